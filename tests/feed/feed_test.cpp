@@ -54,6 +54,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   ledger::Ledger ledger{ledger::genesis(small_plant(), 1, true)};
   delivery::Store counts;
   std::vector<NodeIndex> heard;
+  bool is_doubted = false;
   std::optional<PlantTime> rival_word;
   std::vector<std::string> second_agents;
   Feed feed{*this,
@@ -63,6 +64,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
                return Ack{};
              },
              {},
+             [this](const Grant& /*grant*/) { return is_doubted; },
              [this](NodeIndex, const Hello& hello) { return hello.address == "here" ? rival_word : std::nullopt; },
              [this](std::string name) { second_agents.push_back(std::move(name)); }}};
   Outlet outlet;
@@ -217,6 +219,20 @@ TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
   admit("a", kEdgeA);
   say(Started{"a", ledger.find("a")->grants.at(0).id, micros(1h)});
   EXPECT_EQ(ledger.find("a")->grants.at(0).start_us, micros(1s + 10ms));
+}
+
+TEST_F(Feeds, AMoveDoesNotTakeOverOnAPathThatMayHaveFailed) {
+  say(Subscribe{1});
+  admit("a", kEdgeA);
+  say(Started{"a", ledger.find("a")->grants.at(0).id, micros(1s)});
+  admit(chain_spec("a", 5'000), grant_on(kEdgeB, 5));
+  const Started started{"a", ledger.find("a")->grants.at(0).id, micros(1s)};
+  is_doubted = true;
+  say(started);
+  EXPECT_EQ(ledger.find("a")->state, State::admitted);
+  is_doubted = false;
+  say(started);
+  EXPECT_EQ(ledger.find("a")->state, State::running);
 }
 
 TEST_F(Feeds, AGraphStartsThoughTheControllerOfItsFirstSourceDoesNotHearTheOther) {

@@ -105,6 +105,31 @@ TEST_F(Offers, AFollowerRelaysItsSubscribersHeartbeatsAndALateOneUndoesNoNews) {
   EXPECT_EQ(monitors[0].agents(at(0)).front().controller, 2);
 }
 
+TEST_F(Offers, AReportedSilenceIsAnAlarmUntilTheLedgerHasItOrItEnds) {
+  pass(1s);
+  Micros local_us = 0;
+  const auto report = [&](std::vector<protocol::LinkReport> reports) {
+    for (const replica::Member member : {0, 1}) {
+      const Micros plant_us = ask(0).clock.value().plant_us;
+      for (protocol::LinkReport& one : reports) one.since_us = plant_us - 50'000;
+      monitors.at(member).on_heartbeat(at(member), 7, {++local_us, plant_us, {{0, 1, 2, 3, 4, 5}, reports}, 0});
+    }
+    pass(10ms);
+  };
+  const LinkIndex link = testing::link_to(testing::kEdgeA);
+  for (const bool is_false : {true, false}) {
+    report({{link, testing::kSwitch}});
+    for (const Monitor& monitor : monitors) {
+      EXPECT_TRUE(monitor.is_alarmed(now));
+      EXPECT_TRUE(monitor.doubts(*tables.plant, *testing::grant_on(testing::kEdgeA), now));
+      EXPECT_FALSE(monitor.doubts(*tables.plant, *testing::grant_on(testing::kEdgeB), now));
+    }
+    is_false ? report({}) : tables.set_health(link_part(link), {Condition::suspect});
+    pass(10ms);
+    for (const Monitor& monitor : monitors) EXPECT_FALSE(monitor.is_alarmed(now));
+  }
+}
+
 TEST_F(Offers, ALeaderThatHearsNoMajorityTakesNoAgentToBeAbsent) {
   pass(1s);
   EXPECT_FALSE(monitors[0].awaits_agents(now));

@@ -84,7 +84,7 @@ class Leader final : public CommandLog {
     const std::vector<Change> changes = ledger_.take_changes();
     pool_.on_changes(changes);
     for (const auto& [before, after] : changes) {
-      service_.on_change(ledger_, *after);
+      service_.on_change(ledger_, {before, after});
       if (grooms) groomer_.on_change({before, after}, micros(now));
       for_each_only_in(before, after, [&](const Holding& holding) { watched_.release(*holding.grant); });
       for_each_only_in(after, before, [&](const Holding& holding) { EXPECT_TRUE(watched_.book(holding.grant)); });

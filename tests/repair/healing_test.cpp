@@ -64,6 +64,18 @@ class Healing : public RepairTest {
     run_on(kEdgeA, "newcomer", 9);
   }
 
+  // The same, but the newcomer is there because its own node has failed.
+  void lose_home_to_a_refugee() {
+    run_readmitted("pinned", kEdgeA, 5, {kEdgeA});
+    run_on(kEdgeC, "newcomer", 9);
+    leader.apply({SetMode{{node_part(kEdgeB)}, Mode::cordoned}});
+    fail(kEdgeA);
+    judge(kEdgeA, Condition::healthy);
+    judge_and_mend(kEdgeC, Condition::failed, ledger.tables().time_us);
+    start("newcomer");
+    ASSERT_EQ(grants("newcomer"), on(kEdgeA));
+  }
+
   Grants on(NodeIndex edge) { return {{edge, Phase::active}}; }
   Purpose purpose(const std::string& id) { return ledger.find(id)->grants.front().purpose; }
 };
@@ -96,8 +108,17 @@ TEST_F(Healing, AChainThatIsNoWorseOffStaysAndNothingIsSearchedAtRest) {
   EXPECT_EQ(leader.jobs, jobs);
 }
 
-TEST_F(Healing, AChainThatNoFailureTouchedYieldsToOneThatWasRevoked) {
+TEST_F(Healing, AChainThatNoFailureTouchedNeverYields) {
   lose_home_to_a_newcomer();
+  const ChainPtr newcomer = ledger.find("newcomer");
+  live_for(15 * kSecond);
+  EXPECT_EQ(ledger.find("newcomer"), newcomer);
+  EXPECT_EQ(state("pinned"), State::revoked);
+}
+
+TEST_F(Healing, AChainThatAFailureMovedYieldsToOneThatWasRevoked) {
+  lose_home_to_a_refugee();
+  judge(kEdgeC, Condition::healthy);
   live_for(kSecond);
   EXPECT_EQ(grants("pinned"), on(kEdgeA));
   EXPECT_EQ(state("newcomer"), State::running);
@@ -124,11 +145,14 @@ TEST_F(Healing, ARevokedChainThatHasOtherRoomDoesNotWaitLongForItsHome) {
   run_readmitted("c", kEdgeA, 5, {kEdgeA, kEdgeB});
   run_on(kEdgeB, "brief", 5);
   fail(kEdgeA);
-  judge(kEdgeA, Condition::healthy);
   Spec slow = chain_spec("slow");
   slow.stages.front().program = "large";
   slow.stages.front().startup_us = 20 * kSecond;
-  run_as(slow, kEdgeA);
+  run_as(slow, kEdgeC);
+  judge(kEdgeA, Condition::healthy);
+  judge_and_mend(kEdgeC, Condition::failed, ledger.tables().time_us);
+  start("slow");
+  judge(kEdgeC, Condition::healthy);
   for (int tick = 0; tick < 60; ++tick) {
     while (leader.plan()) leader.commit();
     leader.pass(50 * kMillisecond);
@@ -139,8 +163,9 @@ TEST_F(Healing, ARevokedChainThatHasOtherRoomDoesNotWaitLongForItsHome) {
 }
 
 TEST_F(Healing, NoChainYieldsOntoACordonedNode) {
-  leader.apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
-  lose_home_to_a_newcomer();
+  lose_home_to_a_refugee();
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});
+  judge(kEdgeC, Condition::healthy);
   live_for(15 * kSecond);
   EXPECT_EQ(state("pinned"), State::revoked);
   leader.apply({SetMode{{node_part(kEdgeC)}, Mode::open}});
@@ -150,7 +175,8 @@ TEST_F(Healing, NoChainYieldsOntoACordonedNode) {
 }
 
 TEST_F(Healing, AChainWithATimedChangeDoesNotYield) {
-  lose_home_to_a_newcomer();
+  lose_home_to_a_refugee();
+  judge(kEdgeC, Condition::healthy);
   const Micros at_us = ledger.tables().time_us + 60 * kSecond;
   leader.apply({Decide{.steps = {Retire{"newcomer"}}, .plant_version = 1, .at = Instant{at_us, at_us}}});
   ASSERT_TRUE(ledger.find("newcomer")->timed);

@@ -141,10 +141,12 @@ class Follower {
     const Sinks sinks = sinks_of(spec_);
     std::size_t served = 0;
     for (const Sink& sink : sinks) {
-      if (is_without(sink.node)) continue;
       const auto arrives = [&](const WalkedHop& hop) {
         return hop.message == sink.from && plant_.to(hop.resource) == sink.node;
       };
+      // A device with both roles may lack only that of a source, and the hops tell.
+      const bool is_source = std::ranges::count(sources_of(spec_), sink.node, &Source::node) > 0;
+      if (is_without(sink.node) && !(is_source && std::ranges::any_of(hops_, arrives))) continue;
       if (std::ranges::count_if(hops_, arrives) != 1)
         return fmt::format("the path does not run every stage and end at the sink {}", plant_.nodes()[sink.node].id);
       ++served;

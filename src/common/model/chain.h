@@ -183,11 +183,14 @@ struct Chain {
   bool awaits_source = false;  // meanwhile: the new source has yet to say that it has heard, so the old ones go on
   std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
   std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
+  // Until its spec has taken over: the one of its duty, which is repaired like any other and can have the chain back.
+  std::optional<SpecPtr> earlier;
 
   [[nodiscard]] const Timed& next() const { return **timed; }
   [[nodiscard]] bool is_upcoming(const Holding& holding) const {
     return timed && next().spec && holding.generation == next().generation;
   }
+  [[nodiscard]] bool is_earlier(Revision of_grants) const { return earlier && of_grants == duty->generation; }
   // Its only spec is that of its timed change. It stays `admitted` until then.
   [[nodiscard]] bool is_waiting() const { return timed && next().spec && next().generation == generation; }
   [[nodiscard]] const std::string& id() const { return spec->id; }
@@ -197,7 +200,7 @@ struct Chain {
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
        sink_missing = 26, changed = 30, applied = 31, former_grants = 40, home = 41, handover_us = 50,
-       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70);
+       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -44,6 +44,12 @@ void hold_to_present_specs(Decide& decide, const ledger::Ledger& ledger) {
   for (ledger::Step& step : decide.steps) require_spec_as_of(*revision, ledger.find(id_of(step)), step);
 }
 
+bool takes_room(const Decide& decide) {
+  return !decide.moves.empty() || std::ranges::any_of(decide.steps, [](const ledger::Step& step) {
+    return is_put(step) && !std::get<Put>(step).grants.empty();
+  });
+}
+
 }  // namespace
 
 void Admissions::turn_away(RequestId id, std::string why) {
@@ -268,6 +274,7 @@ void Admissions::go_on(RequestId id, job_pool::Hold hold, Answer* previewed, con
     return finish(entry, std::move(*previewed));
   }
   auto& decide = std::get<Decide>(pending.planned->action);
+  if (context_.is_alarmed() && takes_room(decide)) return defer(entry, {.outlasts_alarm = true});
   if (!pending.is_long() && right_of_way_.must_yield(pending.request->decide, context_.now())) return defer(entry);
   for (std::size_t step = 0; step < advised.size(); ++step) {
     Put* put = std::get_if<Put>(&decide.steps[step]);

@@ -18,6 +18,8 @@ class Context {
   [[nodiscard]] virtual RefusalPtr overdue(Micros since) const = 0;
   // The plant time of the last word from that node's agent.
   [[nodiscard]] virtual Micros heard_us(NodeIndex node) const = 0;
+  // A failure may have been reported that the ledger does not know of. Its chains come first for any room.
+  [[nodiscard]] virtual bool is_alarmed() const = 0;
   [[nodiscard]] virtual std::int64_t plans_for_advice() const = 0;
 
   virtual void answer(RequestId id, Answer answer) = 0;

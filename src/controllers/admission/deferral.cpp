@@ -74,6 +74,7 @@ std::optional<Deferral> Deferrals::of(const Request& request, Micros arrived) co
 }
 
 bool Deferrals::is_over(const Deferral& deferral) const {
+  if (deferral.outlasts_alarm) return !context_.is_alarmed();
   return context_.now() >= deferral.until || (deferral.doubted && !is_in_doubt(*deferral.doubted));
 }
 

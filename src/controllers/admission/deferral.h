@@ -13,6 +13,7 @@ namespace hollowmere::admission {
 struct Deferral {
   Micros until = 0;
   std::optional<PartIndex> doubted;
+  bool outlasts_alarm = false;  // see Context::is_alarmed
 };
 
 // Puts a refusal off for a moment if its cause is about to pass: it lacks only the room of the chain's own draining

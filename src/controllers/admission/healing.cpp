@@ -134,7 +134,9 @@ class Search {
     if (!make_room(planner_, shuffle_.holders(), request, progress_)) return false;
     std::ranges::stable_sort(request.decide.moves, {}, &ledger::Move::wave);
     for (ledger::Move& move : request.decide.moves) {
-      if (!shuffle_.move(shuffle_.mover_of(move.id), std::move(move.grants), Purpose::yield)) return false;
+      // A chain that no failure has touched never gives way.
+      Mover& other = shuffle_.mover_of(move.id);
+      if (other.chain->home.empty() || !shuffle_.move(other, std::move(move.grants), Purpose::yield)) return false;
     }
     return shuffle_.move(mover, std::get<ledger::Put>(request.decide.steps.front()).grants, Purpose::heal);
   }

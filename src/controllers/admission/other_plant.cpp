@@ -63,15 +63,24 @@ void admit(repair::Rehearsal& rehearsal, std::vector<Applicant>& applicants, std
   }
 }
 
-}  // namespace
+// As its timed change will leave it, if that is a put.
+ChainPtr after_its_change(const ChainPtr& chain) {
+  if (!chain->timed) return chain;
+  if (!chain->next().spec) return nullptr;
+  Chain later{.spec = *chain->next().spec, .generation = chain->next().generation};
+  std::ranges::copy_if(chain->grants, std::back_inserter(later.grants),
+                       [&](const Holding& holding) { return chain->is_upcoming(holding); });
+  return std::make_shared<const Chain>(std::move(later));
+}
 
-Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_pool::Progress& progress) {
+Transplant transplant_all(const ledger::Tables& today, std::span<const ChainPtr> chains, const OtherPlant& other,
+                          job_pool::Progress& progress) {
   absl::flat_hash_set<std::string_view> left_out(other.retire.begin(), other.retire.end());
   for (const SpecPtr& spec : other.chains) left_out.insert(spec->id);
   Transplant result;
   std::vector<Applicant> applicants;
-  for (const ChainPtr& chain : today.sorted_chains()) {
-    if (chain->over() || left_out.contains(chain->id())) continue;
+  for (const ChainPtr& chain : chains) {
+    if (!chain || chain->over() || left_out.contains(chain->id())) continue;
     try {
       applicants.push_back(translate(*chain, *today.plant, *other.plant));
     } catch (const InputError& error) {
@@ -98,6 +107,24 @@ Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_
     if (!applicant.grants.empty()) result.added.push_back(applicant.spec->id);
   }
   result.tables = repair::scratch_copy(rehearsal.ledger().tables(), true);
+  return result;
+}
+
+}  // namespace
+
+Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_pool::Progress& progress) {
+  std::vector<ChainPtr> chains = today.sorted_chains();
+  Transplant result = transplant_all(today, chains, other, progress);
+  if (std::ranges::none_of(chains, [](const ChainPtr& chain) { return chain->timed && chain->next().spec; }))
+    return result;
+  std::ranges::transform(chains, chains.begin(), after_its_change);
+  for (const auto& [id, why] : transplant_all(today, chains, other, progress).refused) {
+    if (std::ranges::count(result.refused, id, &Transplant::Refused::id) > 0) continue;
+    Refusal later = *why;
+    later.message = "after the timed changes, " + later.message;
+    result.refused.push_back({id, std::make_shared<const Refusal>(std::move(later))});
+    if (std::erase(result.moved, id) + std::erase(result.added, id) == 0 && result.kept > 0) --result.kept;
+  }
   return result;
 }
 

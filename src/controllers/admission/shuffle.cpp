@@ -43,7 +43,6 @@ bool Shuffle::move(Mover& mover, Grants place, Purpose purpose) {
 
 bool Shuffle::send_home(Mover& mover) {
   tries_left_ = kMostAsked;
-  moves_anybody_ = mover.lacks;
   stuck_.clear();
   return go_home(mover, Purpose::heal);
 }
@@ -114,7 +113,7 @@ Shuffle::Grants Shuffle::search(const Mover& mover, const Spec& spec, const Gran
 }
 
 bool Shuffle::may_leave(const Mover& mover) const {
-  return mover.can_move && !stuck_.contains(&mover) && (moves_anybody_ || !mover.chain->home.empty());
+  return mover.can_move && !stuck_.contains(&mover) && !mover.chain->home.empty();
 }
 
 // Those that may leave, and share an overbooked slot with the target. If it lacks no slot, it lacks memory or

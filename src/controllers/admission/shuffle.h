@@ -50,8 +50,7 @@ class Shuffle {
   // Each of these changes nothing if it fails.
   // The place must be free beside the present one.
   bool move(Mover& mover, Grants place, Purpose purpose);
-  // Those in the way go home too, or step aside. That is asked of a chain that no failure has displaced only for the
-  // sake of one that lacks something.
+  // Those in the way go home too, or step aside. That is never asked of a chain that no failure has touched.
   bool send_home(Mover& mover);
 
   // The first new place that will do: with the grants that it keeps, or else anywhere. Empty if there is none.
@@ -82,7 +81,6 @@ class Shuffle {
 
   // While a chain is sent home.
   int tries_left_ = 0;
-  bool moves_anybody_ = false;
   Grants claimed_;  // the homes of those that wait
   absl::flat_hash_set<const Mover*> stuck_;
 };

@@ -136,8 +136,9 @@ class Controller::Parts final : private admission::Context {
       standing.lags = monitor.lags(situation());
       if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
       repairs.set_homecoming(groomer.is_homecoming(standing.now));
+      repairs.set_alarmed(is_alarmed());
       repairs.work(*standing.ledger, host_time(standing.now), standing.leading());
-      groomer.tend(*standing.ledger, standing.now, standing.leading(), repairs.is_idle());
+      groomer.tend(*standing.ledger, standing.now, standing.leading(), repairs.is_idle() && !is_alarmed());
       admissions.work();
       if (standing.serving()) reads.work();
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
@@ -183,19 +184,21 @@ class Controller::Parts final : private admission::Context {
   Agreement agreement{settings.self, settings.members, [this](Fingerprint fingerprint) { send_to_all(fingerprint); }};
   health::Monitor monitor;
   delivery::Collector deliveries;
-  feed::Feed feed{proposer,
-                  deliveries.store(),
-                  {[this](std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
-                     return monitor.on_heartbeat(situation(), boot, heartbeat);
-                   },
-                   [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
-                     deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
-                   },
-                   [this](NodeIndex node, const protocol::Hello& hello) -> std::optional<PlantTime> {
-                     if (standing.tables().addresses[node] == hello.address) return std::nullopt;
-                     return monitor.word_of_other(node, hello.boot, host_time(standing.now));
-                   },
-                   [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); }}};
+  feed::Feed feed{
+      proposer,
+      deliveries.store(),
+      {[this](std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+         return monitor.on_heartbeat(situation(), boot, heartbeat);
+       },
+       [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
+         deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
+       },
+       [this](const Grant& grant) { return monitor.doubts(*standing.tables().plant, grant, host_time(standing.now)); },
+       [this](NodeIndex node, const protocol::Hello& hello) -> std::optional<PlantTime> {
+         if (standing.tables().addresses[node] == hello.address) return std::nullopt;
+         return monitor.word_of_other(node, hello.boot, host_time(standing.now));
+       },
+       [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool};
@@ -206,6 +209,7 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] Micros now() const override { return standing.now; }
   [[nodiscard]] Micros plant_now() const override { return standing.plant_now(); }
   [[nodiscard]] Micros heard_us(NodeIndex node) const override { return monitor.heard_us(node); }
+  [[nodiscard]] bool is_alarmed() const override { return monitor.is_alarmed(host_time(standing.now)); }
   [[nodiscard]] std::int64_t plans_for_advice() const override { return settings.plans_for_advice; }
   [[nodiscard]] bool serving() const override { return standing.serving(); }
   [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
@@ -332,7 +336,7 @@ class Controller::Parts final : private admission::Context {
     std::vector<ledger::Change> changes = standing.ledger->take_changes();
     pool.on_changes(changes);
     for (ledger::Change& change : changes) {
-      repairs.on_change(*standing.ledger, *change.after);
+      repairs.on_change(*standing.ledger, change);
       admissions.on_change(change.after);
       groomer.on_change(change, standing.now);
       outages_.on_change(change);

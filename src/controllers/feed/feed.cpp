@@ -223,6 +223,9 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
                            started.has_only_heard};
   };
   if (holding == chain->grants.end() || !ledger::is_news(*chain, *holding, command())) return;
+  // The report may be old, and its chain would give up a path that works. The source repeats it.
+  if (chain->duty && chain->state != State::displaced && listeners_.doubts && listeners_.doubts(*holding->grant))
+    return;
   if (!is_common(*holding->grant, start, now)) return;
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
   // future.

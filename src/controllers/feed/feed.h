@@ -22,6 +22,8 @@ class Feed {
   struct Listeners {
     std::function<protocol::Ack(std::uint64_t boot, const protocol::Heartbeat&)> heartbeat;
     std::function<void(std::uint64_t boot, const std::vector<NodeIndex>& named, protocol::Tallies)> tallies;
+    // Whether its path may have failed, though the ledger does not say so yet.
+    std::function<bool(const Grant&)> doubts;
     // The last word of another agent that is registered for the node, and is heard.
     std::function<std::optional<PlantTime>(NodeIndex, const protocol::Hello&)> rival = [](NodeIndex, const auto&) {
       return std::optional<PlantTime>();

@@ -83,6 +83,38 @@ void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkRep
     return health.condition != Condition::failed || now - plant_time(health.since_us) < timers::kPromise;
   };
   out_.hurry |= !leads(at) && std::ranges::any_of(reports, has_chains_out);
+  for (const protocol::LinkReport& report : reports) {
+    if (has_chains_out(report) && !is_silent(at.tables->health[link_part(report.link)].condition))
+      alarms_.try_emplace(report.link, now);
+  }
+}
+
+// One that the leader has not shared within the two seconds must not hold up the plant.
+void Monitor::drop_settled_alarms(const ledger::Tables& tables, PlantTime now) {
+  absl::erase_if(alarms_, [&](const auto& alarm) {
+    const LinkIndex link = alarm.first;
+    if (!tables.plant->has_part(link_part(link)) || is_silent(tables.health[link_part(link)].condition)) return true;
+    const auto reports_it = [&](NodeIndex end) {
+      const protocol::LinkReport* report = evidence_.of(end).report_on(link);
+      return report != nullptr && report->state == protocol::LinkState::silent &&
+             now - evidence_.of(end).sent() < timers::kLease;
+    };
+    return std::chrono::abs(now - alarm.second) >= timers::kPromise ||
+           !(reports_it(tables.plant->links()[link].a) || reports_it(tables.plant->links()[link].b));
+  });
+}
+
+bool Monitor::is_alarmed(HostTime now) const {
+  return !alarms_.empty() || (now - back_at_ < timers::kLease && awaits_agents(now));
+}
+
+bool Monitor::doubts(const Plant& plant, const Grant& grant, HostTime now) const {
+  const std::optional<PlantTime> plant_now = clock_.read(now);
+  return plant_now && any_part(plant, grant, [&](PartIndex part) {
+           const std::uint32_t index = index_of_part(part);
+           if (is_link_part(part)) return alarms_.contains(index);
+           return evidence_.awaits(index, *plant_now) && evidence_.of(index).sent() < evidence_.roll_called();
+         });
 }
 
 // A follower's ledger is current if it has all that the leader had a moment ago. That is not so if it has no leader,
@@ -172,6 +204,7 @@ void Monitor::work(const Situation& at) {
     if (gap < -timers::kHeartbeatEvery) evidence_ = {};
     if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery || is_deaf_leader(at)) evidence_.call_roll(*now);
     if (gap >= timers::kOverdueAfter && at.tables->chains.size() > 0) back_at_ = at.now;
+    drop_settled_alarms(*at.tables, *now);
     // One that only rejoins a working group has upset nobody.
     if (leads(at) && at.now - back_at_ < timers::kLease) alarm_delay_.expect_stalls(*now);
   }

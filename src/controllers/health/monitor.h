@@ -77,6 +77,11 @@ class Monitor {
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;
 
+  // A silence has been reported that the ledger does not know of yet, or its report may be waiting to be read.
+  [[nodiscard]] bool is_alarmed(HostTime now) const;
+  // The same, for the path of one grant.
+  [[nodiscard]] bool doubts(const Plant& plant, const Grant& grant, HostTime now) const;
+
   // It has yet to apply what the leader had a while ago.
   [[nodiscard]] bool lags(const Situation& at) const { return !leads(at) && at.applied < overdue_; }
   [[nodiscard]] std::vector<MemberStatus> members(const Situation& at) const;
@@ -107,6 +112,7 @@ class Monitor {
   [[nodiscard]] bool lacks_relay(const protocol::Heartbeat& heartbeat, HostTime now) const;
   void relay(HostTime now);
   void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
+  void drop_settled_alarms(const ledger::Tables& tables, PlantTime now);
   void keep_time(const Situation& at);
   void rule(const Situation& at, PlantTime now);
 
@@ -116,6 +122,7 @@ class Monitor {
   WallClocks wall_clocks_;
   Evidence evidence_;
   AlarmDelay alarm_delay_;
+  absl::flat_hash_map<LinkIndex, PlantTime> alarms_;  // when each was first heard of
   HostTime held_until_ = host_time(kNever);
   std::vector<Peer> peers_;
   std::deque<Mark> marks_;                         // oldest first

@@ -24,6 +24,24 @@ void drop_if_overtaken(Chain& chain, const Spec& spec) {
   if (chain.timed && chain.next().spec && **chain.next().spec == spec) drop_timed(chain);
 }
 
+// What has not started gives way to the new spec, which may have taken its room.
+void supersede(Chain& chain) {
+  std::erase_if(chain.grants, [&](const Holding& holding) {
+    return holding.phase == Phase::installing && !chain.is_upcoming(holding);
+  });
+  for (Holding& holding : chain.grants) holding.superseded = false;
+}
+
+// The chains that a changeover retires only to make way for their own next specs.
+absl::flat_hash_set<std::string_view> interrupted_by(const Decide& decide) {
+  absl::flat_hash_set<std::string_view> ids;
+  for (const Step& step : decide.steps) {
+    const Put* put = std::get_if<Put>(&step);
+    if (put != nullptr && put->interrupt && decide.changeover) ids.insert(put->spec->id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 std::vector<GrantId> present_grants(const Chain& chain) {
@@ -115,14 +133,17 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
 std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
   std::vector<GrantPtr> grants;
   if (decide.at) return grants;
+  const auto interrupted = interrupted_by(decide);
   for (const Step& step : decide.steps) {
     const Put* put = std::get_if<Put>(&step);
     const ChainPtr chain = decide.changeover == (put == nullptr) ? find(id_of(step)) : nullptr;
     if (!chain || (put != nullptr && !put->keeps.empty())) continue;
+    const bool keeps_timed = put != nullptr || (interrupted.contains(chain->id()) && tables_.has_rules_of(kRelease040));
     for (const Holding& holding : chain->grants) {
-      const bool goes = put == nullptr ||
-                        (!chain->is_upcoming(holding) &&
-                         (put->interrupt || holding.phase == Phase::installing || holding.tenure == Tenure::in_line));
+      const bool goes = chain->is_upcoming(holding)
+                            ? !keeps_timed
+                            : put == nullptr || put->interrupt || holding.phase == Phase::installing ||
+                                  holding.tenure == Tenure::in_line;
       if (goes) grants.push_back(holding.grant);
     }
   }
@@ -168,7 +189,7 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .duty = before->duty,
              .timed = before->timed,
              .hindrance = before->hindrance};
-    drop_if_overtaken(chain, *put.spec);
+    tables_.has_rules_of(kRelease040) ? supersede(chain) : drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
     if (put.interrupt && is_interrupted(*before, tables_.time_us)) chain.due_us = before->due_us;
   }
@@ -203,12 +224,7 @@ Outcome Ledger::run(const Decide& decide) {
   if (decide.at) return set_time(decide, same);
 
   // A chain that is retired only to make way for its own next spec stays due, so that its gap is counted.
-  absl::flat_hash_set<std::string_view> interrupted;
-  for (const Step& step : decide.steps) {
-    const Put* put = std::get_if<Put>(&step);
-    if (put != nullptr && put->interrupt && decide.changeover && tables_.has_rules_of(kRelease030))
-      interrupted.insert(put->spec->id);
-  }
+  const auto interrupted = interrupted_by(decide);
   // Those that free come first, so that no revision is overbooked.
   Outcome outcome{.statuses = std::vector<ChainPtr>(decide.steps.size())};
   std::ranges::transform(decide.steps, outcome.statuses.begin(), [&](const Step& step) {
@@ -219,9 +235,11 @@ Outcome Ledger::run(const Decide& decide) {
     const ChainPtr before = find(id_of(decide.steps[index]));
     if (!before) continue;  // it was retired long ago, and an earlier step has pushed it out of the remembered ones
     Chain chain = *before;
-    undergo(chain, LifeEvent::retire);
-    if (chain.duty && interrupted.contains(chain.id())) chain.due_us = tables_.time_us;
-    if (!contested->empty()) std::erase_if(chain.grants, in_the_way);
+    const bool comes_back = interrupted.contains(chain.id()) && tables_.has_rules_of(kRelease030);
+    undergo(chain, comes_back && tables_.has_rules_of(kRelease040) ? LifeEvent::interrupt : LifeEvent::retire);
+    if (chain.duty && comes_back) chain.due_us = tables_.time_us;
+    std::erase_if(chain.grants,
+                  [&](const Holding& holding) { return !chain.is_upcoming(holding) && in_the_way(holding); });
     outcome.statuses[index] = publish(before, std::move(chain));
   }
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {

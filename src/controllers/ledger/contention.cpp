@@ -1,34 +1,68 @@
 #include "ledger/contention.h"
 
+#include <algorithm>
+
+#include "analysis/proof.h"
 #include "ledger/lifecycle.h"
+#include "model/graph.h"
 
 namespace hollowmere::ledger {
 namespace {
 
+enum class Stake : std::uint8_t { none, starting, suspected, placeless };
+
 // A repair may lead over a link of the same failure that has yet to be reported. So it counts only once it runs, unless
 // that takes long.
-bool is_contender(const Tables& tables, const Chain& chain) {
-  if (chain.state != State::displaced) return false;
+Stake stake_of(const Tables& tables, const Chain& chain, const Spec& spec) {
+  if (chain.state != State::displaced) return Stake::none;
   const auto need = need_of(tables, chain);
-  return need && need->kind == Need::path ? need->is_waiting() : startup_of(*chain.spec) == 0;
+  if (need && need->is_move) return Stake::none;
+  if (!need || need->kind != Need::path) return startup_of(spec) == 0 ? Stake::starting : Stake::none;
+  if (tables.has_rules_of(kRelease040) && is_loading_unheard(tables, chain, *need)) return Stake::none;
+  return !need->is_waiting() ? Stake::none : need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
+}
+
+bool has_lost_an_end(const Tables& tables, const Spec& spec) {
+  const auto is_lost = [&](NodeIndex end) { return is_silent(tables.health[node_part(end)].condition); };
+  return is_line(spec) && (is_lost(spec.source) || is_lost(spec.sink));
 }
 
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
-  const bool waits = is_contender(tables, chain);
+  const SpecPtr& spec = waits_behind(chain) ? *chain.earlier : chain.spec;
+  const Stake stake = stake_of(tables, chain, *spec);
+  const auto needs_memory = [](const Stage& stage) { return stage.memory_mb > 0; };
+  if (stake == Stake::placeless || (stake == Stake::suspected && std::ranges::any_of(spec->stages, needs_memory))) {
+    placeless_[chain.id()] = spec;
+  } else if (!placeless_.empty()) {
+    placeless_.erase(chain.id());
+  }
+  const bool waits = stake != Stake::none;
   const auto known = waiting_.empty() ? waiting_.end() : waiting_.find(chain.id());
   const bool waited = known != waiting_.end();
-  if (waited && waits && known->second == chain.spec) return false;
+  if (waited && waits && known->second == spec) return false;
   if (waited) {
     count(*tables.plant, *known->second, -1);
     waiting_.erase(known);
   }
   if (waits) {
-    count(*tables.plant, *chain.spec, 1);
-    waiting_.emplace(chain.id(), chain.spec);
+    count(*tables.plant, *spec, 1);
+    waiting_.emplace(chain.id(), spec);
   }
   return waited && !waits;
+}
+
+bool Contention::is_claimed(const Tables& tables, const Grant& grant) const {
+  if (placeless_.empty() || !tables.has_rules_of(kRelease040)) return false;
+  return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
+    const auto may_run = [&](const Stage& stage) {
+      return analysis::may_run(*tables.plant, stage, index_of_resource(hop.resource));
+    };
+    return !is_link_resource(hop.resource) && std::ranges::any_of(placeless_, [&](const auto& one) {
+      return !has_lost_an_end(tables, *one.second) && std::ranges::any_of(one.second->stages, may_run);
+    });
+  });
 }
 
 // A device may have another home now.

@@ -24,12 +24,17 @@ class Contention {
   [[nodiscard]] bool is_contested(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
     return scarcity_.is_scarce(tables, occupancy, grant);
   }
+  // Whether it has a job on a node that a chain with no place may run on. Idle lanes say nothing of memory. Nor do
+  // they help a chain that has found no place by the time that its path is down: it lacks a cable, a process or one
+  // long gap.
+  [[nodiscard]] bool is_claimed(const Tables& tables, const Grant& grant) const;
 
  private:
   void count(const Plant& plant, const Spec& spec, std::int64_t sign);
 
   absl::flat_hash_map<std::string, SpecPtr> waiting_;
-  absl::btree_map<int, std::int64_t> priorities_;  // how many have each
+  absl::flat_hash_map<std::string, SpecPtr> placeless_;  // those of them that claim every node
+  absl::btree_map<int, std::int64_t> priorities_;        // how many have each
   Scarcity scarcity_;
 };
 

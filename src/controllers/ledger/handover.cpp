@@ -206,14 +206,14 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
   }
 }
 
-// False if there is no old spec that works.
+// False if there is no old spec to go back to. One that has lost its path is then repaired.
 bool Ledger::take_back(const ChainPtr& before, RefusalPtr why) {
   if (!before->duty || before->duty->generation == before->generation || !tables_.has_rules_of(kRelease030))
     return false;
   const Roster old(tables_, *before, before->duty->generation);
-  if (!old.works()) return false;
+  if (!before->earlier && !old.works()) return false;
   Chain chain = *before;
-  chain.spec = old.grants.front().holding->spec;
+  chain.spec = before->earlier ? *before->earlier : old.grants.front().holding->spec;
   chain.generation = before->duty->generation;
   chain.spec_revision = tables_.revision + 1;
   chain.handover_us.reset();

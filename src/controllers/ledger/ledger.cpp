@@ -184,7 +184,13 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
   const std::uint32_t before = std::exchange(tables_.feature_version, raise.version);
   if (before < kRelease040) occupancy_ = occupancy_of(tables_, false);
   if (before < kRelease030) adopt_rules_of_030();
-  if (before < kRelease040 && tables_.has_rules_of(kRelease040)) mend_grants();
+  if (before < kRelease040 && tables_.has_rules_of(kRelease040)) {
+    mend_grants();
+    // Their needs are others now.
+    for (const ChainPtr& chain : tables_.sorted_chains()) {
+      if (chain->state == State::displaced || chain->state == State::admitted) publish(chain, *chain);
+    }
+  }
   return {};
 }
 

@@ -41,21 +41,23 @@ bool is_still_needed(const Chain& chain, const Ranked& ranked) {
              ranked.fallback->grant->covers.end();
 }
 
-void keep_present_grants(const Tables& tables, const Chain& chain, const Roster& roster, Micros now,
-                         std::vector<Holding>& grants) {
-  const bool is_relieved = is_idle(chain) && roster.works();
+// Of the present spec, or of the earlier one.
+void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster, std::vector<Holding>& grants) {
+  const bool is_earlier = roster.kept > 0 && chain.is_earlier(roster.grants[0].holding->generation);
+  const bool is_relieved = !is_earlier && is_idle(chain) && roster.works();
   for (std::size_t index = 0; index < roster.grants.size(); ++index) {
     const Ranked& ranked = roster.grants[index];
     const Holding& holding = *ranked.holding;
-    if (index >= roster.kept) {
+    // A move that the put has cut short must not leave the earlier spec with less than it had.
+    if (index >= roster.kept && !(is_earlier && ranked.is_sound() && ranked.active() && !holding.repairs)) {
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(chain, ranked) &&
           (roster.complete() || is_relieved)) {
         // The kept grant may have another phase, so they overlap by whole periods.
-        const Micros started =
-            std::max({now, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
+        const Micros started = std::max(
+            {tables.time_us, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
         grants.push_back(drained_from(holding, started + 2 * Cycles(*holding.grant).length_us() +
                                                    notice_of_phase(tables, holding, *roster.grants[0].holding)));
         continue;
@@ -65,9 +67,21 @@ void keep_present_grants(const Tables& tables, const Chain& chain, const Roster&
   }
 }
 
+bool lacks_an_end(const Tables& tables, const Spec& spec) {
+  return tables.programs->lacks(spec, ProgramRole::source) || tables.programs->lacks(spec, ProgramRole::sink);
+}
+
 bool is_left_idle(const Tables& tables, const Chain& chain, const Holding& holding) {
-  return holding.generation != chain.generation && (tables.programs->lacks(*holding.spec, ProgramRole::source) ||
-                                                    tables.programs->lacks(*holding.spec, ProgramRole::sink));
+  return holding.generation != chain.generation && lacks_an_end(tables, *holding.spec);
+}
+
+// The spec outlasts its grants, so that it can get new ones.
+void note_earlier(const Tables& tables, Chain& chain) {
+  if (!tables.has_rules_of(kRelease040) || !chain.duty || has_taken_over(chain)) return chain.earlier.reset();
+  for (const Holding& holding : chain.grants) {
+    if (holding.generation == chain.duty->generation && holding.phase == Phase::active) chain.earlier = holding.spec;
+  }
+  if (chain.earlier && lacks_an_end(tables, **chain.earlier)) chain.earlier.reset();
 }
 
 void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
@@ -76,6 +90,8 @@ void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<H
     if (holding.grant->is_fallback() || holding.tenure == Tenure::in_line) continue;
     if (holding.phase == Phase::draining) {
       if (drained_at(holding) > tables.time_us) grants.push_back(holding);
+    } else if (chain.is_earlier(holding.generation)) {
+      continue;
     } else if (holding.phase == Phase::active && (chain.over() || is_left_idle(tables, chain, holding))) {
       grants.push_back(drained_from(holding, tables.time_us));
     } else if (holding.phase == Phase::active && holding.generation != chain.generation &&
@@ -119,7 +135,9 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
     const Ranked ranked = rank(tables, chain, holding);
     if (twin == grants.end() || ranked.grade >= Grade::stranded) continue;
     // A newer spec supersedes what has not started, and may have taken its room.
-    if (holding.phase == Phase::installing && holding.generation != chain.generation) continue;
+    if (holding.phase == Phase::installing && holding.generation != chain.generation &&
+        !chain.is_earlier(holding.generation))
+      continue;
     if (twin->phase != Phase::draining && holding.phase == Phase::draining) {
       if (drained_at(holding) > tables.time_us) grants.push_back(holding);
     } else if (twin->phase != Phase::draining) {
@@ -174,8 +192,12 @@ void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
 }
 
 bool is_still_the_cause(const Tables& tables, const Chain& chain, const Ranked& best) {
-  return chain.displacement && lasts(tables, *chain.displacement) &&
-         (best.grade == Grade::stranded || uses(*tables.plant, *best.holding->grant, chain.displacement->cause));
+  if (!chain.displacement || !lasts(tables, *chain.displacement)) return false;
+  // A repair that dies before it has run does not start the two seconds again.
+  const bool is_running_out = chain.trouble && tables.has_rules_of(kRelease040) &&
+                              tables.time_us < chain.displacement->began_us() + micros(timers::kPromise);
+  return is_running_out || best.grade == Grade::stranded ||
+         uses(*tables.plant, *best.holding->grant, chain.displacement->cause);
 }
 
 // The frames that left before a move are on the old grants, which may have a longer gap.
@@ -195,7 +217,10 @@ void note_gap_of_draining(const Tables& tables, Chain& chain) {
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
 void explain_displacement(const Tables& tables, const Roster& roster, Chain& chain) {
   if (!chain.trouble) chain.displacement.reset();
-  if (roster.grants.empty()) return;
+  if (roster.grants.empty()) {
+    if (!chain.trouble) chain.trouble = make_refusal(Reason::path_failed, "its path is lost");
+    return;
+  }
   if (const Ranked& best = roster.grants[0]; !best.works() && !is_still_the_cause(tables, chain, best))
     chain.displacement = failure_of(tables, best);
   const Ranked& worst = *std::ranges::max_element(roster.grants, {}, &Ranked::grade);
@@ -208,8 +233,14 @@ void explain_displacement(const Tables& tables, const Roster& roster, Chain& cha
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 
-State state_of(const Chain& chain, const Roster& roster) {
+// The roster is that of the spec which has the frames.
+State state_of(const Tables& tables, const Chain& chain, const Roster& roster) {
   if (!roster.works()) return State::displaced;
+  if (waits_behind(chain)) return roster.delivers() ? State::admitted : State::displaced;
+  // Its earlier spec has found no place, so nothing flows until this one does.
+  if (chain.state == State::displaced && chain.duty && !has_taken_over(chain) && !chain.earlier && !is_idle(chain) &&
+      tables.has_rules_of(kRelease040))
+    return State::displaced;
   if (!is_in_service(chain)) return State::admitted;
   if (roster.delivers()) return State::running;
   // An attached chain may have been given this grant while it was idle.
@@ -301,6 +332,7 @@ void settle_present(const Tables& tables, Chain& chain) {
   chain.gap_us = 0;
   if (chain.over()) {
     chain.duty.reset();
+    chain.earlier.reset();
     chain.handover_us.reset();
     chain.displacement.reset();
     chain.standby_missing = false;
@@ -313,10 +345,16 @@ void settle_present(const Tables& tables, Chain& chain) {
       const bool can_begin = !chain.source_missing && (!chain.sink_missing || !chain.duty);
       if (chain.handover_us == 0 && can_begin) begin_trial(tables, chain);
     }
-    chain.state = state_of(chain, roster);
+    note_earlier(tables, chain);
+    const std::optional<Roster> earlier =
+        chain.earlier ? std::make_optional<Roster>(tables, chain, chain.duty->generation) : std::nullopt;
+    // A spec that holds no grant at all is not admitted.
+    const bool tells_of_earlier = earlier && waits_behind(chain) && (roster.kept > 0 || !earlier->delivers());
+    const Roster& carrying = tells_of_earlier ? *earlier : roster;
+    chain.state = state_of(tables, chain, carrying);
     note_health(tables, roster, chain);
     if (chain.state == State::displaced) {
-      explain_displacement(tables, roster, chain);
+      explain_displacement(tables, carrying, chain);
     } else {
       chain.trouble.reset();
       explain_lost_sink(tables, roster, chain);
@@ -324,11 +362,12 @@ void settle_present(const Tables& tables, Chain& chain) {
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);
     chain.standby_missing = lacks_its_standby(chain, roster);
-    keep_present_grants(tables, chain, roster, tables.time_us, grants);
-    correct_causes(tables, roster, grants);
+    keep_grants(tables, chain, roster, grants);
+    correct_causes(tables, carrying, grants);
   }
   if (!chain.protection_missing) chain.former_grants.clear();
   keep_leaving_grants(tables, chain, grants);
+  if (chain.earlier) keep_grants(tables, chain, Roster(tables, chain, chain.duty->generation), grants);
   keep_fallbacks(tables, chain, grants);
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
   const bool has_shed =
@@ -337,6 +376,12 @@ void settle_present(const Tables& tables, Chain& chain) {
   note_gap_of_draining(tables, chain);
   // A fallback that it has let go may have held up a hand-over, or have counted as protection.
   if (has_shed) settle_present(tables, chain);
+}
+
+// A put of the very spec has done what the timed change was going to do, once it can no longer be taken back.
+bool is_forestalled(const Tables& tables, const Chain& chain) {
+  return chain.timed && chain.next().spec && chain.generation > chain.next().generation && !chain.earlier &&
+         !chain.over() && tables.has_rules_of(kRelease040) && **chain.next().spec == *chain.spec;
 }
 
 bool has_switched(const Chain& before, const Chain& after) {
@@ -383,9 +428,11 @@ void undergo(Chain& chain, LifeEvent event, RefusalPtr why) {
       chain.grants.clear();
       return;
     case LifeEvent::retire:
+      drop_timed(chain);
+      [[fallthrough]];
+    case LifeEvent::interrupt:
       chain.state = State::retired;
       chain.trouble.reset();
-      drop_timed(chain);
       return;
   }
 }
@@ -429,6 +476,11 @@ void settle(const Tables& tables, Chain& chain) {
     std::erase_if(chain.grants, is_upcoming);
   }
   settle_present(tables, chain);
+  if (is_forestalled(tables, chain)) {
+    drop_timed(chain);
+    chain.hindrance.reset();
+    upcoming.clear();
+  }
   mark_instants(tables, chain);
   for (Holding& holding : upcoming) holding.from_us = timed_instant(chain);
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
@@ -480,7 +532,9 @@ bool is_consistent(const Chain& chain) {
     case State::revoked:
       return chain.trouble && chain.grants.empty() && !chain.duty;
     case State::retired:
-      return !has_grant(Phase::installing) && !has_grant(Phase::active) && !chain.duty && !chain.timed;
+      return !chain.duty && std::ranges::all_of(chain.grants, [&](const Holding& holding) {
+        return holding.phase == Phase::draining || chain.is_upcoming(holding);
+      });
   }
   return false;
 }
@@ -494,7 +548,7 @@ bool same_status(const Chain& a, const Chain& b) {
          a.handover_us == b.handover_us && a.awaits_source == b.awaits_source && a.hindrance == b.hindrance &&
          a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&
          a.source_missing == b.source_missing && a.sink_missing == b.sink_missing && a.without == b.without &&
-         std::ranges::equal(a.grants, b.grants, {}, look, look);
+         a.earlier.has_value() == b.earlier.has_value() && std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 
 }  // namespace hollowmere::ledger

@@ -20,6 +20,7 @@ enum class LifeEvent : std::uint8_t {
   displace,  // a timed change finds its grants gone
   revoke,
   retire,
+  interrupt,  // it is retired only until the put of the same changeover, and keeps its timed change
 };
 
 // `why` is for the two that are troubles.
@@ -44,18 +45,19 @@ struct Need {
   Condition verdict = Condition::healthy;
   const Holding* best = nullptr;      // into the chain; null if it has no grant left
   const Holding* fallback = nullptr;  // that carries it, or on which it could escape
-  Revision generation = 0;            // of the last two kinds, whose grants must not be taken for the present spec's
+  Revision generation = 0;            // of the grants that it needs, unless they are for the present spec
   bool has_lost_a_sink = false;       // of a graph that runs on, in the two seconds after that failure
   bool lacks_standby = false;
+  bool is_move = false;     // it is the path of a spec that waits behind an earlier one, so no cycle depends on it
   bool must_leave = false;  // its best grant is unfit, and is given up if there is no place beside it
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
   [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }
   [[nodiscard]] bool is_final() const { return verdict == Condition::failed; }
-  // It is placed now, by any means, or revoked.
+  // It is placed now, by any means, or revoked. A move is taken back instead.
   [[nodiscard]] bool is_last_chance() const { return kind == path && is_final(); }
   // A sink gets nothing, so it has a displaced chain's turn, and its right to a lower priority's new place.
-  [[nodiscard]] bool is_outage() const { return kind == path || has_lost_a_sink; }
+  [[nodiscard]] bool is_outage() const { return (kind == path && !is_move) || has_lost_a_sink; }
   [[nodiscard]] bool has_last_resort() const { return is_outage() && is_final(); }
   // Its fallback becomes its grant if there is no free room.
   [[nodiscard]] bool may_promote() const { return fallback != nullptr && (kind == escape || is_final()); }
@@ -65,12 +67,19 @@ struct Need {
   }
 };
 
+// Its earlier spec still has the frames.
+inline bool waits_behind(const Chain& chain) {
+  return chain.earlier && (chain.handover_us.value_or(0) == 0 || chain.awaits_source);
+}
+
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 // A chain that runs may need something for its present spec and for its timed change. This is the one that comes
 // second, and has its turn if the first finds no place.
 std::optional<Need> second_need_of(const Tables& tables, const Chain& chain);
 // The spec that its new grants are to prove.
 const Spec& spec_for(const Chain& chain, const Need& need);
+// Makes a grant that has just been added one of that spec.
+void assign(Holding& added, const Chain& chain, const Need& need);
 
 // The sources and sinks that the new grants of a graph may leave out: those that it does without already.
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, const Need& need);
@@ -88,6 +97,9 @@ std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain);
 // Whether the agents may be sending the chain's frames over this fallback.
 bool is_carrying(const Tables& tables, const Chain& chain, const Holding& fallback);
 
+// Whether nothing is wrong with the grant that it is starting up on, but that an agent of it is out of touch. That
+// agent may well have the grant, and be back before the stages are ready.
+bool is_loading_unheard(const Tables& tables, const Chain& chain, const Need& need);
 // Whether the grant is not worth keeping in case the alarm is false, so that its chain may exchange it for another.
 bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding);
 // Whether the chain exchanges that grant for the ones that it needs.
@@ -97,6 +109,8 @@ bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding
 
 // Whether the grant is a repair that is still within its own two seconds.
 bool is_provisional(const Tables& tables, const Holding& holding);
+// The one order for scarce room, lowest first: by priority, and then by the tighter deadline.
+inline std::pair<int, std::int32_t> turn_of(const Spec& spec) { return {-spec.priority, spec.deadline_us}; }
 // Whether `chain`, rather than be revoked, may take the room of that grant of `other`.
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding);
 

@@ -31,9 +31,12 @@ bool awaits_verdict(const Health& health) {
 
 // The verdict is final once no part that could bring the chain a path back is still in doubt.
 Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& roster) {
-  if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed)
-    return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
-                                                                                 : Condition::healthy;
+  if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed) {
+    if (std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0) return Condition::suspect;
+    // No verdict comes on a stranded grant. Only a chain whose cycles are not due yet can wait for the agent.
+    const bool is_due = chain.duty || chain.due_us != 0;
+    return is_due && tables.has_rules_of(kRelease040) ? Condition::failed : Condition::healthy;
+  }
   // The failure that displaced it may be over, and its repair held up by another that has only just begun.
   const auto is_doubted = [&](const Ranked& ranked) {
     return any_part(*tables.plant, *ranked.holding->grant,
@@ -55,6 +58,12 @@ const Holding* way_off_its_link(const Tables& tables, const Chain& chain, const 
            rank(tables, chain, other).grade == Grade::good && tables.takes_grant(*other.grant);
   });
   return found != chain.grants.end() ? &*found : nullptr;
+}
+
+Condition verdict_on(const Ranked& ranked) {
+  return ranked.own_grade == Grade::suspect ? Condition::suspect
+         : ranked.own_grade == Grade::down  ? Condition::down
+                                            : Condition::failed;
 }
 
 bool touches(const Plant& plant, PartIndex part, NodeIndex node) {
@@ -83,31 +92,51 @@ Need need_of_graph(const Tables& tables, const Chain& chain, Need::Kind kind, co
   return {.kind = kind, .verdict = tables.health_of(*failure).condition, .best = best, .has_lost_a_sink = true};
 }
 
+// What one spec's grants lack in order to run, and to stay where they are.
+std::optional<Need> need_of_path(const Tables& tables, const Chain& chain, const Roster& roster) {
+  const Holding* best = roster.kept > 0 ? roster.grants[0].holding : nullptr;
+  if (!roster.works()) return Need{Need::path, verdict_on(tables, chain, roster), best};
+  const Ranked& first = roster.grants[0];
+  if (first.fallback != nullptr) return Need{Need::carried, verdict_on(first), best, first.fallback};
+  if (first.grade == Grade::torn) return need_of_graph(tables, chain, Need::branch, best);
+  if (!first.should_move()) return std::nullopt;
+  // While its own path is in doubt, a search that finds no place shows nothing.
+  const auto is_doubted = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
+  return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat,
+              .best = best,
+              .fallback = way_off_its_link(tables, chain, first),
+              .must_leave = best->flaw == Flaw::unfit && best->generation == chain.generation &&
+                            !any_part(*tables.plant, *best->grant, is_doubted)};
+}
+
+// The spec that has the frames comes first, and then a path for the one that waits behind it.
+std::optional<Need> need_in_a_move(const Tables& tables, const Chain& chain) {
+  std::optional<Need> earlier = need_of_path(tables, chain, Roster(tables, chain, chain.duty->generation));
+  if (earlier) earlier->generation = chain.duty->generation;
+  if (earlier && earlier->kind == Need::path) return earlier;
+  if (const Roster roster(tables, chain); !roster.works()) {
+    if (roster.kept == 0) return Need{.verdict = Condition::failed, .is_move = true};
+    return Need{.verdict = verdict_on(roster.grants[0]), .best = roster.grants[0].holding, .is_move = true};
+  }
+  // A move that is about to be made is the quickest way off a part that still works.
+  const bool is_slow =
+      chain.source_missing || chain.sink_missing || startup_of(*chain.spec) > startup_of(**chain.earlier);
+  return earlier && (earlier->kind <= Need::branch || is_slow) ? earlier : std::nullopt;
+}
+
 std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
+  if (waits_behind(chain)) {
+    if (std::optional<Need> need = need_in_a_move(tables, chain)) return need;
+  }
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
       !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
       chain.grants.front().flaw == Flaw::none && std::ranges::none_of(chain.grants, &Holding::overbooks)) {
     return std::nullopt;
   }
   const Roster roster(tables, chain);
-  const Holding* best = roster.kept > 0 ? roster.grants[0].holding : nullptr;
-  if (!roster.works()) return Need{Need::path, verdict_on(tables, chain, roster), best};
+  if (std::optional<Need> need = need_of_path(tables, chain, roster)) return need;
   const Ranked& first = roster.grants[0];
-  if (first.fallback != nullptr) {
-    const Condition verdict = first.own_grade == Grade::failed ? Condition::failed
-                              : first.own_grade == Grade::down ? Condition::down
-                                                               : Condition::suspect;
-    return Need{Need::carried, verdict, best, first.fallback};
-  }
-  if (first.grade == Grade::torn) return need_of_graph(tables, chain, Need::branch, best);
-  if (first.should_move()) {
-    // While its own path is in doubt, a search that finds no place shows nothing.
-    const auto is_doubted = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
-    return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat,
-                .best = best,
-                .fallback = way_off_its_link(tables, chain, first),
-                .must_leave = best->flaw == Flaw::unfit && !any_part(*tables.plant, *best->grant, is_doubted)};
-  }
+  const Holding* best = first.holding;
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
   const auto is_suspect = [&](const Holding& holding) {
     return holding.phase != Phase::draining && !chain.is_upcoming(holding) &&
@@ -152,7 +181,13 @@ std::optional<Need> second_need_of(const Tables& tables, const Chain& chain) {
 
 const Spec& spec_for(const Chain& chain, const Need& need) {
   if (need.kind == Need::readmission) return *revoked_spec(chain);
+  if (chain.is_earlier(need.generation)) return **chain.earlier;
   return need.kind == Need::upcoming ? **chain.next().spec : *chain.spec;
+}
+
+void assign(Holding& added, const Chain& chain, const Need& need) {
+  if (chain.is_earlier(need.generation))
+    std::tie(added.generation, added.spec) = std::pair(need.generation, *chain.earlier);
 }
 
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, const Need& need) {
@@ -180,6 +215,11 @@ std::vector<GrantPtr> sound_grants(const Tables& tables, const Chain& chain) {
   return grants;
 }
 
+bool is_loading_unheard(const Tables& tables, const Chain& chain, const Need& need) {
+  return need.kind == Need::path && need.best != nullptr && startup_of(*need.best->spec) > 0 &&
+         rank(tables, chain, *need.best).grade == Grade::stranded;
+}
+
 bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
   const Ranked ranked = rank(tables, chain, holding);
   return ranked.grade >= Grade::down ||
@@ -188,8 +228,11 @@ bool is_lost(const Tables& tables, const Chain& chain, const Holding& holding) {
 
 bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const Holding& holding, bool last_resort) {
   if (need.kind == Need::upcoming) return chain.is_upcoming(holding);
+  if (chain.is_earlier(holding.generation) && need.generation != holding.generation) return false;
+  // A move gives its room to the spec that has the frames, rather than cost the chain its place.
+  if (chain.is_earlier(need.generation) && holding.generation == chain.generation && !last_resort) return false;
   // It had better go back to an old spec that works than be out while the new one starts again.
-  const bool is_way_back = chain.spec->attached && chain.handover_us && chain.duty &&
+  const bool is_way_back = !chain.earlier && chain.spec->attached && chain.handover_us && chain.duty &&
                            holding.generation == chain.duty->generation && rank(tables, chain, holding).works();
   return !chain.is_upcoming(holding) && !is_way_back &&
          ((last_resort && need.kind == Need::path) || is_lost(tables, chain, holding) ||
@@ -200,8 +243,10 @@ bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding
   if (chain.is_upcoming(holding)) return false;
   const Grade grade = rank(tables, chain, holding).grade;
   // A chain whose stages are slow to start would be out for long if it gave up its own grant for a false alarm.
+  const bool is_earlier = chain.is_earlier(holding.generation);
   return grade == Grade::failed ||
-         (grade == Grade::down && startup_of(*chain.spec) == 0 && !chain.over() && Roster(tables, chain).works());
+         (grade == Grade::down && startup_of(is_earlier ? **chain.earlier : *chain.spec) == 0 && !chain.over() &&
+          Roster(tables, chain, is_earlier ? holding.generation : chain.generation).works());
 }
 
 bool is_provisional(const Tables& tables, const Holding& holding) {
@@ -212,7 +257,9 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
-  return chain.displacement && other.spec->priority < chain.spec->priority && is_provisional(tables, holding) &&
+  const bool comes_first = tables.has_rules_of(kRelease040) ? turn_of(*chain.spec) < turn_of(*other.spec)
+                                                            : other.spec->priority < chain.spec->priority;
+  return chain.displacement && comes_first && is_provisional(tables, holding) &&
          came_no_later(tables, *chain.displacement, *holding.repairs);
 }
 

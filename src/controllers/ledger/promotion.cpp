@@ -43,6 +43,7 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
   Chain chain = *present;
   if (booked) {
     add_grants(chain, {grant});
+    assign(chain.grants.back(), chain, need);
   } else {
     std::erase_if(chain.grants, [&](const Holding& holding) { return holding.id == need.fallback->id; });
   }

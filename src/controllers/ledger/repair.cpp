@@ -17,8 +17,9 @@ namespace {
 Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain& winner) {
   const auto holding = std::ranges::find(chain.grants, grant, &Holding::id);
   Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
-  trouble.message = fmt::format("{} on its path has failed, and {}, of a higher priority, needed its new place",
-                                describe(plant, *chain.spec, *holding->repairs), winner.id());
+  trouble.message = fmt::format(
+      "{} on its path has failed, and {}, {}, needed its new place", describe(plant, *chain.spec, *holding->repairs),
+      winner.id(), winner.spec->priority > chain.spec->priority ? "of a higher priority" : "with a tighter deadline");
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
   chain.displacement = holding->repairs;
   chain.grants.erase(holding);
@@ -26,9 +27,9 @@ Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain
 }
 
 // Whether a graph's new grants have no hop but those that it holds already.
-bool is_what_is_left(const Chain& chain, const std::vector<GrantPtr>& grants) {
+bool is_what_is_left(const Chain& chain, const Spec& spec, const std::vector<GrantPtr>& grants) {
   return std::ranges::all_of(grants, [&](const GrantPtr& grant) {
-    return std::ranges::all_of(walk(*chain.spec, *grant), [&](const WalkedHop& hop) {
+    return std::ranges::all_of(walk(spec, *grant), [&](const WalkedHop& hop) {
       return std::ranges::any_of(chain.grants, [&](const Holding& own) {
         return (grant->is_fallback() || !own.grant->is_fallback()) && has_hop(*own.grant, *hop.hop, hop.message);
       });
@@ -39,8 +40,9 @@ bool is_what_is_left(const Chain& chain, const std::vector<GrantPtr>& grants) {
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
-  return std::ranges::any_of(
-      grants, [&](const GrantPtr& grant) { return contention_.is_contested(tables_, occupancy_, *grant); });
+  return std::ranges::any_of(grants, [&](const GrantPtr& grant) {
+    return contention_.is_contested(tables_, occupancy_, *grant) || contention_.is_claimed(tables_, *grant);
+  });
 }
 
 // Gives the grants back if they take room that a displaced chain is waiting for.
@@ -108,11 +110,22 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
   if (before->state != State::revoked) {
     const auto need = need_of(tables_, *before);
     if (!need || !need->is_last_chance()) return;
+    if (item.generation != need->generation && tables_.has_rules_of(kRelease040)) return;
     const bool has_time =
         before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
-    // A new spec that loses its place before it has run must not cost the chain that the old one can still serve.
-    if (take_back(before, no_result((*before->trouble)->message))) return;
+    if (!before->is_earlier(need->generation)) {
+      // A new spec that loses its place before it has run must not cost the chain that the old one can still serve.
+      if (take_back(before, no_result((need->is_move ? *item.revocation : *before->trouble)->message))) return;
+    } else if (!before->source_missing && !before->sink_missing) {
+      // The new spec is all that is left, and is displaced until it runs.
+      Chain chain = *before;
+      std::erase_if(chain.grants, [&](const Holding& holding) {
+        return holding.phase != Phase::draining && chain.is_earlier(holding.generation);
+      });
+      chain.earlier.reset();
+      return void(publish(before, std::move(chain)));
+    }
   }
   Chain chain = *before;
   undergo(chain, LifeEvent::revoke, *item.revocation);
@@ -161,7 +174,8 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   });
   if (!book_instead(item.grants, replaced) && !(need.has_last_resort() && preempt(*before, item, replaced)))
     return true;
-  const bool comes_first = need.kind == Need::path || (need.mends_a_graph() && is_what_is_left(*before, item.grants)) ||
+  const bool is_pruned = need.mends_a_graph() && is_what_is_left(*before, spec_for(*before, need), item.grants);
+  const bool comes_first = (need.kind == Need::path && !need.is_move) || is_pruned ||
                            (need.has_lost_a_sink && !contention_.has_priority_above(before->spec->priority));
   if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : chain.grants)
@@ -173,8 +187,11 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   if (moves_whole && tables_.has_rules_of(kRelease030))
     chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
   // What stands in for a provisional grant, or beside it, is provisional too.
-  for (Holding& added : std::span(chain.grants).last(item.grants.size()))
-    added.repairs = need.kind == Need::path ? before->displacement : need.best->repairs;
+  const bool ends_outage = tables_.has_rules_of(kRelease040) ? need.is_outage() && !is_pruned : need.kind == Need::path;
+  for (Holding& added : std::span(chain.grants).last(item.grants.size())) {
+    added.repairs = ends_outage ? before->displacement : need.best != nullptr ? need.best->repairs : std::nullopt;
+    assign(added, chain, need);
+  }
   publish(before, std::move(chain));
   return true;
 }

@@ -71,6 +71,8 @@ Outcome Ledger::run(const SetMode& set) {
   }
   for (const PartIndex part : set.parts) {
     Health health = tables_.health[part];
+    // Only opening the part calls a drain off.
+    if (health.mode == Mode::draining && set.mode == Mode::cordoned && tables_.has_rules_of(kRelease040)) continue;
     health.mode = set.mode;
     tables_.set_health(part, health);
   }

@@ -26,6 +26,9 @@ constexpr std::size_t kSmallRound = 16;
 constexpr int kRestFactor = 20;
 constexpr Duration kLongestRest = std::chrono::seconds(10);
 
+// After a final step that changed nothing. It may have been lost on its way into the log, so it is not given up.
+constexpr Duration kRestInVain = 2 * timers::kGatherFor;
+
 // It takes no grant now, but may turn out to work.
 bool is_in_doubt(const Health& health) {
   return health.mode == Mode::open && health.condition != Condition::failed &&
@@ -41,15 +44,31 @@ std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
 }
 
 // As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
-Duration patience_with_doubt(const ledger::Tables& tables, const Chain& chain) {
-  const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : kNever);
+// A start-up comes on top of the two seconds, and a move has none.
+Duration patience_with_doubt(const ledger::Tables& tables, const Chain& chain, const Need& need) {
+  const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : 0);
+  if (is_loading_unheard(tables, chain, need))
+    return timers::kRecheckUntil + std::max(Duration(startup_of(*need.best->spec)) - silence, Duration::zero());
+  if (need.is_move) return timers::kRecheckUntil;
+  if (!chain.displacement) return timers::kDownAfter;
   return std::clamp(timers::kRecheckUntil - silence, timers::kDownAfter, timers::kRecheckUntil);
+}
+
+// Its frames flow, or are not due. Other chains of the same failure may be unreported until the part is down, and
+// could not take that room back.
+bool can_wait_for_verdict(const Need& need) {
+  return need.verdict == Condition::suspect && (need.kind == Need::carried || need.is_move);
+}
+
+auto key_of(const Chain& chain, const Need& need) {
+  return std::tuple(chain.spec_revision, need.generation, need.kind, need.verdict);
 }
 
 }  // namespace
 
 Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
-  return {rank, -chain.spec->priority, chain.spec->deadline_us, chain.id()};
+  const auto [priority, deadline_us] = ledger::turn_of(*chain.spec);
+  return {rank, priority, deadline_us, chain.id()};
 }
 
 void Queue::reset(const ledger::Ledger& ledger) {
@@ -66,6 +85,7 @@ void Queue::remove(const std::string& id) {
   for (Parked& parked : parked_) parked.ids.erase(id);
   cut_off_.erase(id);
   doubtful_.erase(id);
+  if (unexplained_.erase(id) > 0 && unexplained_.empty()) opened_ = {};
   entries_.erase(entry);
 }
 
@@ -76,7 +96,17 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     repaired_.erase(chain.id());
   }
 
-  const std::optional<Need> need = need_of(tables, chain);
+  if (lacks_explanation(tables, chain) && (explanations_left_ > 0 || unexplained_.contains(chain.id()))) {
+    if (const auto known = entries_.find(chain.id()); known != entries_.end()) {
+      if (known->second.stage == Entry::Stage::planning || unexplained_.contains(chain.id())) return;
+      remove(chain.id());
+    }
+    --explanations_left_;
+    unexplained_.insert(chain.id());
+    return void(due_.insert((entries_[chain.id()] = {.urgency = urgency_of(Class::explanation, chain)}).urgency));
+  }
+  std::optional<Need> need = need_of(tables, chain);
+  if (need && can_wait_for_verdict(*need)) need.reset();
   std::optional<PartIndex> cause;
   if (need && chain.displacement &&
       (need->best == nullptr || !uses(*tables.plant, *need->best->grant, chain.displacement->cause)))
@@ -86,28 +116,30 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
     entry.distant_cause = cause;
-    if (need && entry.need == std::tuple(chain.spec_revision, need->kind, need->verdict)) return;
+    if (need && entry.need == key_of(chain, *need)) return;
     refused = entry.refused;
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::first_try, Class::carried, Class::carried,  Class::escape, Class::protection,
-                                    Class::retreat,   Class::retreat, Class::upcoming, Class::retry};
+  constexpr std::array kClassOfKind{Class::move,    Class::carried, Class::carried,  Class::escape, Class::protection,
+                                    Class::retreat, Class::retreat, Class::upcoming, Class::retry};
   Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
   } else if (need->is_outage() && refused && need->verdict == Condition::down) {
     rank = Class::second_try;
   }
-  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
-                                         .need = {chain.spec_revision, need->kind, need->verdict},
-                                         .distant_cause = cause,
-                                         .refused = refused};
+  Entry& entry = entries_[chain.id()] = {
+      .urgency = urgency_of(rank, chain), .need = key_of(chain, *need), .distant_cause = cause, .refused = refused};
   if (need->kind != Need::readmission) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
   entry.stage = Entry::Stage::parked;
   parked_[1].ids.insert(chain.id());
   parked_[1].seen = UINT64_MAX;
+}
+
+void Queue::on_freed(const ledger::Tables& tables, const GrantPtr& grant) {
+  if (!unexplained_.empty() && tables.takes_grant(*grant)) opened_.grants.push_back(grant);
 }
 
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
@@ -119,7 +151,9 @@ void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
       continue;
     }
     wake_cut_off();
-    if (closed_.erase(part) > 0) parked_[1].rest_until = kLongAgo;
+    if (closed_.erase(part) == 0) continue;
+    parked_[1].rest_until = kLongAgo;
+    if (!unexplained_.empty()) opened_.parts.push_back(part);
   }
   if (round_) round_->parts_changed = true;
   wake_doubtful();
@@ -144,6 +178,7 @@ void Queue::set_homecoming(bool is_on) {
 
 std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
   if (round_) return std::nullopt;
+  if (is_alarmed_ && !has_due()) return doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
   if (!due_.empty() || (!cut_off_.empty() && plant_version_ != tables.plant_version)) return kLongAgo;
   std::optional<HostTime> due = doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
   for (std::size_t line = 0; line < parked_.size(); ++line) {
@@ -154,9 +189,19 @@ std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
   return due;
 }
 
+bool Queue::has_due() const {
+  return !due_.empty() && (!is_alarmed_ || std::get<Class>(*due_.begin()) <= Class::second_try);
+}
+
 bool Queue::should_yield() const {
-  return round_ && round_->rank > Class::second_try && !due_.empty() &&
-         std::get<Class>(*due_.begin()) <= Class::second_try;
+  return round_ && round_->rank > Class::second_try &&
+         (is_alarmed_ || (!due_.empty() && std::get<Class>(*due_.begin()) <= Class::second_try));
+}
+
+void Queue::rest(const std::string& id, HostTime until) {
+  entries_.at(id).stage = Entry::Stage::parked;
+  doubtful_.insert(id);
+  doubts_end_ = std::min(doubts_end_, until);
 }
 
 void Queue::wake_doubtful() {
@@ -182,8 +227,11 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
     Parked& parked = parked_[line];
     const bool is_next = due_.empty() || std::get<Class>(*due_.begin()) > kClassOfLine[line];
     const bool is_under_way = !due_.empty() && std::get<Class>(*due_.begin()) == Class::retry;
-    const bool starts_over = line == 1 && is_under_way && std::exchange(retries_start_over_, false);
+    // Room that opens in the middle of a sweep is not for whoever is next. But the last must get their turn too.
+    const bool has_opened = parked.woken_at != tables.openings && parked.ids.size() < kLargestRound / 2;
+    const bool starts_over = line == 1 && is_under_way && (std::exchange(retries_start_over_, false) || has_opened);
     if (!(starts_over || (is_next && now >= parked.rest_until)) || parked.seen == counts_of(tables)[line]) continue;
+    parked.woken_at = tables.openings;
     for (const std::string& id : std::exchange(parked.ids, {})) {
       Entry& entry = entries_.at(id);
       entry.stage = Entry::Stage::due;
@@ -193,7 +241,10 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
   }
 }
 
-std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, int below_priority) {
+std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, const Chain& first) {
+  // Each deadline makes a round of its own, for which a chain near the end of its two seconds has no time.
+  const bool has_time =
+      first.displacement && ledger.tables().time_us < first.displacement->began_us() + micros(timers::kRecheckUntil);
   std::vector<Victim> found;
   absl::erase_if(repaired_, [&](const std::string& id) {
     const ChainPtr chain = ledger.find(id);
@@ -201,12 +252,14 @@ std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, int 
     for (const Holding& holding : chain->grants) {
       if (!is_provisional(ledger.tables(), holding)) continue;
       is_over = false;
-      if (chain->spec->priority < below_priority) found.push_back({chain, holding.id, holding.grant});
+      if (has_time ? ledger::turn_of(*first.spec) < ledger::turn_of(*chain->spec)
+                   : chain->spec->priority < first.spec->priority)
+        found.push_back({chain, holding.id, holding.grant});
     }
     return is_over;
   });
   std::ranges::sort(found, {},
-                    [](const Victim& victim) { return std::pair(-victim.chain->spec->priority, victim.id); });
+                    [](const Victim& victim) { return std::pair(ledger::turn_of(*victim.chain->spec), victim.id); });
   return found;
 }
 
@@ -215,10 +268,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   const ChainPtr first = ledger.find(std::get<std::string>(*due_.begin()));
   std::vector<Victim> candidates;
   if (rank == Class::last_chance) {
-    candidates = provisional_grants(ledger, first->spec->priority);
+    candidates = provisional_grants(ledger, *first);
     options.held = parts_where(tables, &Health::is_last_resort);
-    if (time_passes_) options.doubted = parts_where(tables, is_in_doubt);
   }
+  if (time_passes_ && (rank == Class::last_chance || rank == Class::move))
+    options.doubted = parts_where(tables, is_in_doubt);
   const auto spares = [&](const Chain& chain) {
     return [&](const Victim& victim) {
       return !may_preempt(tables, chain, *victim.chain,
@@ -228,11 +282,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   options.victims = candidates;
   const auto spared = static_cast<std::ptrdiff_t>(std::erase_if(options.victims, spares(*first)));
   // The chains of a round share their last resorts, so they must have the same right to them.
-  absl::flat_hash_map<std::pair<PartIndex, Micros>, bool> alike;
+  absl::flat_hash_map<std::tuple<PartIndex, Micros, std::int32_t>, bool> alike;
   const auto is_alike = [&](const Chain& chain) {
     if (candidates.empty() || &chain == first.get()) return true;
     const Displacement cause = chain.displacement.value_or(Displacement{});
-    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us});
+    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, chain.spec->deadline_us});
     if (is_new) known->second = std::ranges::count_if(candidates, spares(chain)) == spared;
     return known->second;
   };
@@ -240,9 +294,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
 
   options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
-  std::size_t left = rank > Class::carried ? kSmallRound
-                     : options.sifts       ? std::max(useful_size_, kFirstGroup)
-                                           : kLargestRound;
+  // Retries see the same room only if they are in one round.
+  std::size_t left = rank == Class::retry    ? kLargestRound
+                     : rank > Class::carried ? kSmallRound
+                     : options.sifts         ? std::max(useful_size_, kFirstGroup)
+                                             : kLargestRound;
   std::vector<Task> tasks;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
   std::size_t stages = 0;
@@ -263,7 +319,8 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
       continue;
     }
     Entry& entry = entries_.at(chain->id());
-    if (rank == Class::last_chance && !entry.waits_until) entry.waits_until = now + patience_with_doubt(tables, *chain);
+    if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
+      entry.waits_until = now + patience_with_doubt(tables, *chain, *need);
     tasks.push_back({chain, need.value_or(Need{}), now < entry.waits_until.value_or(now)});
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
@@ -277,7 +334,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   if (plant_version_ != ledger.tables().plant_version) wake_cut_off();
   plant_version_ = ledger.tables().plant_version;
   wake_parked(ledger.tables(), now);
-  if (due_.empty()) {
+  if (!has_due()) {
     mostly_refused_ = false;
     useful_size_ = 0;
     return nullptr;
@@ -285,8 +342,10 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   const Class rank = std::get<Class>(*due_.begin());
   const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
   Round::Options options{.explains =
-                             explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound)};
+                             rank == Class::explanation ||
+                             (explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound))};
   options.is_homecoming = is_homecoming_ && rank == Class::retry;
+  if (rank == Class::explanation) options.opened = opened_;
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
   round_ = {rank, now, counts_of(ledger.tables()), ledger.tables().revision};
   round_->was_homecoming = options.is_homecoming;
@@ -325,26 +384,17 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     const ChainPtr chain = ledger.find(id);
     Entry& entry = entries_.at(id);
     const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
-    const bool is_revoked =
-        chain && chain->state == State::revoked && chain->spec_revision == task.chain->spec_revision;
-    const bool lacks_numbers = task.only_explains()
-                                   ? task.result == Result::untried
-                                   : !task.chain->over() && task.result == Result::no_room && !task.why;
-    if (is_revoked && lacks_numbers && explanations_left_ > 0) {
-      --explanations_left_;
-      entry = {.urgency = urgency_of(Class::explanation, *chain)};
-      due_.insert(entry.urgency);
-      continue;
-    }
+    const bool was_held = task.result == Result::placed && (waits || was_in_vain);
+    // It ends the need one way or the other.
+    const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final());
     if (task.result == Result::placed && chain != task.chain) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !round_->parts_changed) {
-      entry.stage = Entry::Stage::parked;
-      doubtful_.insert(id);
-      doubts_end_ = std::min(doubts_end_, *entry.waits_until);
-    } else if (!task.only_explains() && (!task.need.is_final() || task.need.mends_a_graph()) &&
-               (refused || ((waits || was_in_vain) && task.result == Result::placed))) {
+      rest(id, *entry.waits_until);
+    } else if (!task.only_explains() && !is_decisive && (refused || was_held)) {
       park(task);
+    } else if (was_held || (refused && was_in_vain)) {
+      rest(id, now + kRestInVain);
     } else {
       // It was not tried, or it lost a race.
       entry.stage = Entry::Stage::due;

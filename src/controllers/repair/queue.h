@@ -31,11 +31,16 @@ class Queue {
   // Forgets the round under way, and takes in every chain.
   void reset(const ledger::Ledger& ledger);
   void on_change(const ledger::Tables& tables, const Chain& chain);
+  // The room that it frees was not there for the chains that were revoked before.
+  void on_freed(const ledger::Tables& tables, const GrantPtr& grant);
   // Their health or mode has changed, which can change a chain's need though its status stays the same.
   void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts);
 
   // Meanwhile the retries of chains that have a home (ledger/home.h) take that or nothing.
   void set_homecoming(bool is_on);
+
+  // Meanwhile a failure has been reported that the ledger does not know of, so only outages get room.
+  void set_alarmed(bool is_on) { is_alarmed_ = is_on; }
 
   // When next_round() has one, if the ledger stays as it is.
   [[nodiscard]] std::optional<HostTime> next_due(const ledger::Tables& tables) const;
@@ -54,6 +59,7 @@ class Queue {
     first_try,
     second_try,  // its path is down now, so it may use its own room and that of the chains that have left
     carried,
+    move,
     escape,
     waiting_retry,
     protection,
@@ -70,7 +76,7 @@ class Queue {
 
     Urgency urgency;
     // A chain is due again when any of these changes.
-    std::tuple<Revision, ledger::Need::Kind, Condition> need;
+    std::tuple<Revision, Revision, ledger::Need::Kind, Condition> need;
     std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
@@ -81,6 +87,7 @@ class Queue {
   struct Parked {
     absl::flat_hash_set<std::string> ids;
     std::uint64_t seen = 0;
+    std::uint64_t woken_at = 0;  // Tables::openings
     HostTime rest_until = kLongAgo;
   };
   using Counts = std::array<std::uint64_t, 2>;  // beside parked_
@@ -90,10 +97,12 @@ class Queue {
   static Urgency urgency_of(Class rank, const Chain& chain);
   void remove(const std::string& id);
   void park(const Task& task);
+  void rest(const std::string& id, HostTime until);
+  [[nodiscard]] bool has_due() const;
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
-  [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, int below_priority);
+  [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, const Chain& first);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
                                              Round::Options& options);
 
@@ -107,6 +116,10 @@ class Queue {
   HostTime doubts_end_ = host_time(kNever);
   absl::flat_hash_set<std::string> repaired_;  // every chain with a provisional grant, and some that had one
 
+  // The revoked chains that have yet to say what was short, and what has opened since the first of them.
+  absl::flat_hash_set<std::string> unexplained_;
+  Round::Opened opened_;
+
   struct Started {
     Class rank;
     HostTime at;
@@ -117,6 +130,7 @@ class Queue {
   };
   std::optional<Started> round_;
   bool is_homecoming_ = false;
+  bool is_alarmed_ = false;
   bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again
   std::size_t explanations_left_;
   bool time_passes_;

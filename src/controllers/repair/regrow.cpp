@@ -54,9 +54,9 @@ Grants pruned_family(const ledger::Tables& tables, const Chain& chain, const led
   const Remnant remnant = remnant_of(tables, best);
   Grants family;
   const auto add = [&](const Holding& holding) {
-    Grant rest = pruned(plant, *chain.spec, *holding.grant, remnant);
+    Grant rest = pruned(plant, spec_for(chain, need), *holding.grant, remnant);
     if (any_part(plant, rest, is_closed) || !tables.programs->can_run(rest) ||
-        analysis::proof_fault(plant, *chain.spec, rest))
+        analysis::proof_fault(plant, spec_for(chain, need), rest))
       return;
     std::erase_if(rest.covers, [&](PartIndex part) { return !uses(plant, *family.front(), part); });
     if (!holding.grant->is_fallback() || (rest.is_fallback() && rest.kept_at < rest.hops.size()))
@@ -71,7 +71,7 @@ Grants pruned_family(const ledger::Tables& tables, const Chain& chain, const led
 
 planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                      const ledger::Need& need, planner::PlanOptions options) {
-  const Spec& spec = *chain.spec;
+  const Spec& spec = spec_for(chain, need);
   const auto plan_as = [&](bool must_gain, bool alone) {
     std::tie(options.must_gain, options.alone) = std::pair(must_gain, alone);
     return planner.plan(spec, options);

@@ -100,6 +100,14 @@ std::vector<ChainPtr> Rehearsal::fail(const std::vector<PartIndex>& parts) {
   return hit;
 }
 
+void Rehearsal::pass_until(Micros time_us) {
+  while (ledger_.tables().time_us < time_us) {
+    ledger_.advance(std::min(time_us, ledger_.next_expiry()));
+    follow_changes();
+    settle();
+  }
+}
+
 void Rehearsal::restore(const std::vector<PartIndex>& parts) {
   std::erase_if(broken_, [&](PartIndex part) { return std::ranges::count(parts, part) > 0; });
   std::vector<PartIndex> back = std::exchange(silent_, silenced_by(ledger_.plant(), broken_));

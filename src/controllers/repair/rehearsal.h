@@ -36,6 +36,8 @@ class Rehearsal {
   // The parts fall silent together, with all that depends on them, and the verdict takes its course. Returns the
   // chains that were on them, as they were at the first alarm.
   std::vector<ChainPtr> fail(const std::vector<PartIndex>& parts);
+  // Time passes until then, with its timed changes and the repairs that they need.
+  void pass_until(Micros time_us);
   // They work again, and so does what was silent only because of them.
   void restore(const std::vector<PartIndex>& parts);
 

@@ -21,6 +21,9 @@ using Result = Task::Result;
 constexpr std::size_t kMostRefusals = 16;
 // With more, a group's share of the nodes is soon full, and it takes the others' gaps after all.
 constexpr std::size_t kMostShares = 6;
+constexpr std::string_view kNoOtherPlace = ", and there is no other place";
+// Afterwards the plant says little of what a chain lacked when it was revoked.
+constexpr Micros kExplainWithin = 60 * kSecond;
 
 planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chain, const Need& need, bool explain) {
   planner::PlanOptions options{.may_lack = ends_to_spare(tables, chain, need), .explain = explain};
@@ -28,10 +31,10 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
     options.mends = need.best->grant;
     options.release_us = need.best->grant->release_us;
     if (need.kind <= Need::branch) options.replaces = need.best->grant;
-  } else if (chain.duty && chain.duty->generation == chain.generation) {
+  } else if (chain.duty && (chain.duty->generation == chain.generation || chain.is_earlier(need.generation))) {
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
-  options.is_out = need.kind == Need::path;
+  options.is_out = need.kind == Need::path && !need.is_move;
   options.must_gain = need.kind == Need::upcoming && ledger::is_hindered_by_an_end(chain);
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
@@ -97,11 +100,11 @@ bool waits_for_home(const ledger::Tables& tables, planner::Planner& planner, con
 }
 
 RefusalPtr revocation_of(const Task& task) {
-  const Refusal& cause = **task.chain->trouble;
+  const Refusal cause = task.need.is_move ? Refusal{.message = "its path is lost"} : **task.chain->trouble;
   Refusal refusal = task.why ? *task.why : Refusal{};
   const std::string detail = task.why ? ": " + refusal.message : "";
   const bool is_told = task.chain->state == State::revoked;
-  refusal.message = fmt::format("{}{}{}", cause.message, is_told ? "" : ", and there is no other place", detail);
+  refusal.message = fmt::format("{}{}{}", cause.message, is_told ? "" : kNoOtherPlace, detail);
   refusal.reason = Reason::path_failed;
   refusal.part = cause.part;
   return std::make_shared<const Refusal>(std::move(refusal));
@@ -118,6 +121,13 @@ bool overlap(const Grant& one, const Grant& other) {
       one.hops, [&](const Hop& hop) { return std::ranges::count(other.hops, hop.resource, &Hop::resource) > 0; });
 }
 
+// Its new grant would be stranded from the start.
+bool can_promote(const ledger::Tables& tables, const Need& need) {
+  return need.may_promote() && !any_part(*tables.plant, *need.fallback->grant, [&](PartIndex part) {
+           return tables.health[part].condition == Condition::unreachable;
+         });
+}
+
 bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.grants, grant, &Holding::id) > 0; }
 
 void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) {
@@ -126,6 +136,11 @@ void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, 
 }
 
 }  // namespace
+
+bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
+  return chain.state == State::revoked && (*chain.trouble)->message.ends_with(kNoOtherPlace) &&
+         tables.time_us < chain.changed_us + kExplainWithin;
+}
 
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
   Trial trial(planner);
@@ -271,7 +286,13 @@ void Round::merge(job_pool::Workspace& workspace) {
   Trial trial(workspace.planner);
   const std::vector<Task*> desperate = merge_drafts(workspace, trial);
   if (!desperate.empty()) use_last_resort(workspace, trial, desperate);
+  for (const GrantPtr& grant : options_.opened.grants) {
+    if (const std::size_t before = trial.mark(); !workspace.view->takes_grant(*grant) || !trial.book(grant))
+      trial.undo_to(before);
+  }
+  for (const PartIndex part : options_.opened.parts) workspace.planner.set_open(part, false);
   write_command(workspace);
+  set_open(workspace, options_.opened.parts, false);
 }
 
 void Round::discard() {
@@ -335,7 +356,7 @@ void Round::write_command(job_pool::Workspace& workspace) {
     const Chain& chain = *task.chain;
     ledger::Repair::Item item{
         .id = chain.id(), .spec_revision = chain.spec_revision, .generation = task.need.generation};
-    item.promotes = task.result != Result::untried && task.need.may_promote();
+    item.promotes = task.promotes = task.result != Result::untried && can_promote(*workspace.view, task.need);
     if (task.result == Result::placed) {
       item.grants = task.grants;
       item.replaces = task.replaces;
@@ -347,7 +368,8 @@ void Round::write_command(job_pool::Workspace& workspace) {
       if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains)
         task.why = explain(*workspace.view, workspace.planner, chain, task.need);
-      if (chain.over() && !task.why) continue;
+      if (chain.over() && task.result == Result::untried) continue;
+      if (chain.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
       item.revocation = revocation_of(task);
     } else if (task.result != Result::untried && task.need.must_leave) {
       item.gives_up = true;

@@ -32,7 +32,8 @@ struct Task {
   job_pool::Grants grants;
   GrantId twin = 0;
   std::vector<GrantId> replaces;
-  RefusalPtr why;  // it has no place, if that is known
+  bool promotes = false;  // failing the grants, its fallback becomes its grant
+  RefusalPtr why;         // it has no place, if that is known
 
   [[nodiscard]] bool only_explains() const { return chain->over() && need.kind < ledger::Need::upcoming; }
 };
@@ -54,6 +55,12 @@ struct Victim {
 // was made, or last refreshed.
 class Round {
  public:
+  // Room that chains did not have when they were revoked.
+  struct Opened {
+    std::vector<GrantPtr> grants;
+    std::vector<PartIndex> parts;
+  };
+
   struct Options {
     // Most are expected to find no place. Each is then a group by itself, since a "no" collides with nothing.
     // Otherwise a group is the chains of one zone or of one batched program, which would all reach for the same room.
@@ -64,6 +71,7 @@ class Round {
     std::vector<Victim> victims;  // the last to give way first
     std::vector<PartIndex> held;
     std::vector<PartIndex> doubted;  // it cannot use these, but may wait for them
+    Opened opened;                   // it is left out of their explanations
   };
 
   using Share = std::pair<std::uint32_t, std::uint32_t>;  // `shares` and `share` of planner::PlanOptions
@@ -105,6 +113,8 @@ class Round {
   ledger::Repair command_;
 };
 
+// Whether it has just been revoked, with no word of what was short. The status tells, so any leader can see to it.
+bool lacks_explanation(const ledger::Tables& tables, const Chain& chain);
 // Searches once more for what the chain needs, and says what is short. Null if it finds a place after all.
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                    const ledger::Need& need);

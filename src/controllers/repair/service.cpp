@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/chain_diff.h"
 #include "model/timers.h"
 
 namespace hollowmere::repair {
@@ -10,6 +11,12 @@ void Service::reset(const ledger::Ledger& ledger) {
   if (run_) std::exchange(run_, nullptr)->progress->abandoned = true;
   reported_.clear();
   queue_.reset(ledger);
+}
+
+void Service::on_change(const ledger::Ledger& ledger, const ledger::Change& change) {
+  for_each_only_in(change.before, change.after,
+                   [&](const Holding& holding) { queue_.on_freed(ledger.tables(), holding.grant); });
+  queue_.on_change(ledger.tables(), *change.after);
 }
 
 void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now) {
@@ -25,13 +32,15 @@ void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex
 
 // A dead node's links are reported one by one. Planning for all its chains together gives the higher priorities the
 // first choice, and the same result in whatever order the reports came. They are complete once each link has an end
-// that is as silent as itself; a cut cable never has one.
+// that is as silent as itself; a cut cable never has one. A node with one link falls silent with its switch too.
 HostTime Service::gathered_at(const ledger::Tables& tables) {
   const auto is_explained = [&](LinkIndex index) {
     const Link& link = tables.plant->links()[index];
     const Condition condition = tables.health[link_part(index)].condition;
-    return !is_silent(condition) || tables.health[node_part(link.a)].condition >= condition ||
-           tables.health[node_part(link.b)].condition >= condition;
+    const auto explains = [&](NodeIndex end) {
+      return tables.plant->ports(end).size() > 1 && tables.health[node_part(end)].condition >= condition;
+    };
+    return !is_silent(condition) || explains(link.a) || explains(link.b);
   };
   if (std::ranges::all_of(reported_, is_explained)) return kLongAgo;
   return std::min(last_report_ + timers::kGatherFor, first_report_ + 3 * timers::kGatherFor);

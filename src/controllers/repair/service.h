@@ -18,11 +18,13 @@ class Service {
   Service(ledger::CommandLog& log, job_pool::Pool& pool) : log_(log), pool_(pool) {}
 
   void reset(const ledger::Ledger& ledger);
-  void on_change(const ledger::Ledger& ledger, const Chain& chain) { queue_.on_change(ledger.tables(), chain); }
+  void on_change(const ledger::Ledger& ledger, const ledger::Change& change);
   // Their health or mode has changed.
   void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now);
 
   void set_homecoming(bool is_on) { queue_.set_homecoming(is_on); }
+
+  void set_alarmed(bool is_on) { queue_.set_alarmed(is_on); }
 
   // Takes the next step, if one is due.
   void work(const ledger::Ledger& ledger, HostTime now, bool leading);

@@ -55,7 +55,7 @@ Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : table
   std::vector<std::size_t> riders(plant.part_bound());
   std::vector<std::vector<ChainPtr>> by_end(plant.nodes().size());
   tables.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain || chain->over() || chain->is_waiting()) return;
+    if (!chain || chain->over()) return;
     for (const NodeIndex end : ends_of(*chain->spec)) by_end[end].push_back(chain);
     for (const Holding& holding : chain->grants)
       any_part(plant, *holding.grant, [&](PartIndex part) { return ++riders[part], false; });

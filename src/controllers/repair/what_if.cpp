@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "ledger/timed.h"
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "model/walk.h"
@@ -112,6 +113,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
     ChainPtr at_alarm;
     ChainPtr at_end;
     Micros placed_us;
+    ChainPtr at_switch;  // if its timed change has found no other place
   };
   std::vector<Fate> fates;
   rehearsal.mark();
@@ -123,15 +125,31 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
       placed_us = std::min(placed_us, rehearsal.made_at(holding.id).value_or(kNever));
     fates.push_back({hit, after, placed_us == kNever ? since_us : placed_us});
   }
+  // Such a change has a last try at its instant, when the old specs make room.
+  std::vector<Fate*> hindered;
+  for (Fate& fate : fates) {
+    const Chain& chain = *fate.at_end;
+    if (chain.timed && chain.next().spec && !chain.over() && !ledger::upcoming_works(ledger.tables(), chain))
+      hindered.push_back(&fate);
+  }
+  std::ranges::sort(hindered, {}, [](const Fate* fate) { return fate->at_end->next().at.plant_us; });
+  for (Fate* fate : hindered) {
+    rehearsal.pass_until(fate->at_end->next().at.plant_us);
+    fate->at_switch = ledger.find(fate->at_end->id());
+  }
   rehearsal.undo();
 
   const std::vector<PartIndex> silent = silenced_by(ledger.plant(), parts);
   Forecast forecast;
-  for (const auto& [at_alarm, at_end, placed_us] : fates) {
+  for (const auto& [at_alarm, at_end, placed_us, at_switch] : fates) {
     const ChainPtr chain = ledger.find(at_alarm->id());
     const Spec& spec = *chain->spec;
     if (at_end->state == State::revoked || (at_end->is_waiting() && !chain->is_waiting())) {
       forecast.lost.push_back({chain, *at_end->trouble});
+    } else if (at_switch && at_switch->state == State::revoked) {
+      Refusal why = **at_switch->trouble;
+      why.message = "at its timed change, " + why.message;
+      forecast.lost.push_back({chain, std::make_shared<const Refusal>(std::move(why))});
     } else if (at_end->without.size() > chain->without.size()) {
       forecast.reduced.push_back({chain, at_end->without});
     } else if (at_alarm->state == State::displaced || at_alarm->without != chain->without) {

@@ -1,0 +1,177 @@
+// A failure while a new spec waits behind the one that has the frames, and what else a put must not cost its chain.
+
+#include "fixture.h"
+#include "ledger/timed.h"
+
+namespace hollowmere::repair {
+namespace {
+
+constexpr Instant kTomorrow{100 * kSecond, 6};
+
+class WaitingMove : public RepairTest {
+ protected:
+  static Spec spec_on(std::vector<NodeIndex> on, std::int32_t startup_us = 0) {
+    Spec spec = chain_spec("c");
+    spec.stages[0].on = std::move(on);
+    spec.stages[0].startup_us = startup_us;
+    spec.stages[0].program = startup_us > 0 ? "new" : "old";
+    return spec;
+  }
+
+  Put planned(const Spec& spec, NodeIndex edge) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    return {.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
+  }
+
+  void put(const Spec& spec, NodeIndex edge, std::optional<Instant> at = {}) {
+    ASSERT_EQ(leader.apply({Decide{.steps = {planned(spec, edge)}, .plant_version = 1, .at = at}}).statuses.size(), 1U);
+  }
+
+  void run(const Spec& spec, NodeIndex edge) {
+    put(spec, edge);
+    start("c");
+  }
+
+  void start_on(NodeIndex edge) {
+    const ChainPtr before = chain();
+    leader.apply({Started{"c", std::ranges::find(before->grants, edge, edge_of)->id, ledger.tables().time_us}});
+  }
+
+  void fail(NodeIndex edge) { judge_and_mend(edge, Condition::failed, ledger.tables().time_us); }
+  void set(NodeIndex node, Condition condition) {
+    leader.apply({SetHealth{{{node_part(node), condition, ledger.tables().time_us}}}});
+    leader.mend();
+  }
+  void wait(Micros time) {
+    leader.pass(time);
+    leader.mend();
+  }
+  ChainPtr chain() { return ledger.find("c"); }
+};
+
+TEST_F(WaitingMove, TheSpecThatHasTheFramesIsRepairedAndTheMoveGoesOn) {
+  run(spec_on({kEdgeA, kEdgeC}), kEdgeA);
+  const Spec next = spec_on({kEdgeB}, 30 * kSecond);
+  put(next, kEdgeB);
+  judge_and_mend(kEdgeA, Condition::suspect);
+  EXPECT_EQ(state("c"), State::displaced);
+  start_on(kEdgeC);
+  fail(kEdgeA);
+  EXPECT_EQ(state("c"), State::admitted);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}, {kEdgeC, Phase::active}}));
+  EXPECT_EQ(*chain()->grants.back().spec, spec_on({kEdgeA, kEdgeC}));
+  EXPECT_EQ(*decode_tables(encode_tables(ledger.tables())).sorted_chains().at(0)->earlier.value(),
+            spec_on({kEdgeA, kEdgeC}));
+
+  start_on(kEdgeB);
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(*chain()->spec, next);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeC, Phase::draining}}));
+}
+
+TEST_F(WaitingMove, ItIsTakenBackThoughTheOldPathDiedWithIt) {
+  Spec old = spec_on({});
+  Spec next = spec_on({kEdgeA}, 30 * kSecond);
+  old.stages[0].wcet_us = next.stages[0].wcet_us = 3'000;
+  run(old, kEdgeA);
+  put(next, kEdgeA);
+  fail(kEdgeA);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(*chain()->spec, old);
+  EXPECT_TRUE(chain()->failed_change);
+}
+
+TEST_F(WaitingMove, ItGivesItsRoomToTheSpecThatHasTheFrames) {
+  run(spec_on({kEdgeA, kEdgeB}), kEdgeA);
+  put(spec_on({kEdgeB}, 30 * kSecond), kEdgeB);
+  fail(kEdgeA);
+  ASSERT_EQ(grants("c").back(), std::pair(kEdgeB, Phase::installing));
+  EXPECT_EQ(*chain()->grants.back().spec, spec_on({kEdgeA, kEdgeB}));
+}
+
+TEST_F(WaitingMove, WithNoPlaceForTheOldSpecTheChainIsDisplacedUntilTheNewOneRuns) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(spec_on({kEdgeB}, 30 * kSecond), kEdgeB);
+  fail(kEdgeA);
+  EXPECT_EQ(state("c"), State::displaced);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(WaitingMove, OneThatIsStrandedDoesNotDisplaceItsChainAndIsTakenBack) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(spec_on({kEdgeB}), kEdgeB);
+  set(kCamera, Condition::unreachable);
+  EXPECT_EQ(state("c"), State::admitted);
+  wait(2 * kSecond);
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+}
+
+TEST_F(WaitingMove, OneThatIsStrandedDoesNotKeepItsChainFromBeingRevoked) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(spec_on({kEdgeB}), kEdgeB);
+  set(kCamera, Condition::unreachable);
+  leader.pass(kSecond);
+  judge_and_mend(kEdgeA, Condition::failed, 100 * kMillisecond);
+  wait(kSecond);
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, ATimedChangeThatIsStrandedAtItsInstantIsRevoked) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
+  set(kEdgeB, Condition::unreachable);
+  wait(kTomorrow.plant_us);
+  wait(kSecond);
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, ARepairThatLoadsOutlastsAnAgentsAbsenceButNotForEver) {
+  run(spec_on({kEdgeA, kEdgeB}, 8 * kSecond), kEdgeA);
+  fail(kEdgeA);
+  wait(3 * kSecond);
+  set(kCamera, Condition::unreachable);
+  wait(2 * kSecond);
+  set(kCamera, Condition::healthy);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  set(kCamera, Condition::unreachable);
+  wait(5 * kSecond);
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, AnInterruptionKeepsTheTimedChangeAndItsRoom) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
+  Put fix{.spec = share(chain_spec("c", 7'000)), .interrupt = true, .grants = {grant_on(kEdgeA, 7)}};
+  const Decide changeover{.steps = {Retire{"c"}, fix}, .changeover = true, .plant_version = 1};
+  EXPECT_EQ(ledger.reusable(changeover).size(), 1U);
+  ASSERT_EQ(leader.apply({changeover}).statuses.size(), 2U);
+  start("c");
+  wait(kTomorrow.plant_us);
+  EXPECT_EQ(*chain()->spec, spec_on({kEdgeB}));
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(WaitingMove, APutOfTheTimedSpecEndsTheTimedChangeOnlyOnceItRuns) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  const Spec next = spec_on({kEdgeB, kEdgeC});
+  put(next, kEdgeB, kTomorrow);
+  put(next, kEdgeC);
+  leader.apply({SetMode{{node_part(kEdgeB)}, Mode::cordoned}});
+  fail(kEdgeC);
+  ASSERT_TRUE(chain()->failed_change);
+  EXPECT_TRUE(chain()->timed);
+
+  judge_and_mend(kEdgeC, Condition::healthy);
+  put(next, kEdgeC);
+  start_on(kEdgeC);
+  EXPECT_FALSE(chain()->timed);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}, {kEdgeA, Phase::draining}}));
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
