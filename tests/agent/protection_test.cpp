@@ -29,7 +29,7 @@ Way protected_way(GrantId id, std::string chain, std::int32_t release_us = 0, st
 // Over the second edge node, in the slots that a grant with that release would have so many periods later.
 Install fallback_for(const Way& way, std::int32_t late, std::int32_t release_us = 0,
                      PartIndex covers = node_part(kEdge1)) {
-  Install install = Way{.edge = kEdge2, .release_us = release_us}.install(0);
+  Install install = Way{.edge = kEdge2, .release_us = release_us, .sink = way.sink}.install(0);
   const Holding twin = way.install(0).holding;
   Grant grant = *twin.grant;
   for (std::size_t hop = 1; hop < grant.hops.size(); ++hop) {
@@ -394,6 +394,35 @@ TEST_P(Fallbacks, WhereTheReserveIsTooSmallTheHigherPriorityGetsIt) {
     // The frames of one may say a moment earlier that the failure is confirmed.
     EXPECT_LE(missed(rig.delivery(first_is_higher ? "c" : "d")), 1);
     EXPECT_NEAR(missed(rig.delivery(first_is_higher ? "d" : "c")), 100, 3);
+  }
+}
+
+TEST_P(Fallbacks, AlsoIfItsFallbackIsAroundALinkAndTheOtherAroundANodeElsewhere) {
+  Way high = protected_way(1, "c", 0, 9);
+  high.sink = kSw2;
+  Way low = protected_way(2, "d", 250, 0);
+  low.edge = kEdge2;
+  protect(high, fallback_for(high, 4, 0, link_part(2)));
+  protect(low, fallback_for(low, 4, 0, node_part(kPlc)));
+  rig.fault(kSw2, {.links = {"l2", "l5"}});
+  rig.run(1'300 * kMs);
+  EXPECT_GT(switched(), 220);
+  EXPECT_LE(missed(rig.delivery("c")), 1);  // until the failures are confirmed, the priorities do not count
+}
+
+// One dead node would explain both silences, and its reserve holds only the fallback that covers it.
+TEST_P(Fallbacks, ButNotAroundALinkIntoTheNodeThatTheOtherCovers) {
+  for (const auto& [link, node] : {std::pair(2, kSw2), std::pair(1, kEdge1)}) {
+    rig = Rig(GetParam());
+    rig.run(50 * kMs);
+    const Way high = protected_way(1, "c", 0, 9);
+    const Way low = protected_way(2, "d", 125, 0);
+    protect(high, fallback_for(high, 4, 0, link_part(link)));
+    protect(low, fallback_for(low, 4, 0, node_part(node)));
+    rig.fault(kEdge1, {.links = {"l" + std::to_string(link)}});
+    rig.run(kSecond);
+    EXPECT_GT(switched(), 180) << link;
+    EXPECT_LE(missed(rig.delivery("d")), 1) << link;
   }
 }
 

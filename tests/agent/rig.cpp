@@ -41,6 +41,7 @@ Install Way::install(Micros at_us) const {
   std::vector resources{link_resource(0, false), link_resource(up, false), node_resource(edge),
                         link_resource(up + 1, false), link_resource(5, false)};
   std::vector<NodeIndex> path{kCam, kSw1, edge, edge, kSw2, kPlc};
+  if (sink == kSw2) resources.pop_back(), path.pop_back();
   for (int lap = 0; lap < laps; ++lap) {
     resources.insert(resources.begin() + 1, {link_resource(1, false), link_resource(2, false), link_resource(4, true),
                                              link_resource(3, true)});
@@ -52,7 +53,7 @@ Install Way::install(Micros at_us) const {
   }
   Spec spec{.id = chain,
             .source = kCam,
-            .sink = kPlc,
+            .sink = sink,
             .deadline_us = deadline_us,
             .bytes = bytes,
             .period_us = period_us,
@@ -65,7 +66,7 @@ Install Way::install(Micros at_us) const {
 }
 
 BeginDuty Way::duty(Micros from_us) const {
-  return {chain, {generation, kPlc, period_us, deadline_us, from_us}, attached};
+  return {chain, {generation, sink, period_us, deadline_us, from_us}, attached};
 }
 
 Rig::Rig(bool one_process, double traffic, Jitter link_jitter, std::int32_t lanes)

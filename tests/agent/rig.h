@@ -33,7 +33,8 @@ struct Way {
   std::int32_t priority = 5;
   Protection protection = Protection::none;
   bool attached = false;
-  int laps = 0;  // from sw1 round both edge nodes and back, before the rest
+  int laps = 0;           // from sw1 round both edge nodes and back, before the rest
+  NodeIndex sink = kPlc;  // or sw2
 
   [[nodiscard]] protocol::Install install(Micros at_us) const;
   [[nodiscard]] protocol::BeginDuty duty(Micros from_us) const;

@@ -13,7 +13,7 @@ bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, pr
   const GrantTable::Entry* entry = grants.find(fallback);
   if (entry == nullptr || entry->holding.twin != twin) return false;
   defect.from_us = std::max(defect.from_us, entry->at_us);
-  defect.confirmed &= has_reserve;
+  defect.confirmed &= may_claim;
   dataplane.switch_over(fallback, defect, avoids_far_node, now);
   return true;
 }
@@ -52,9 +52,12 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
     for (const auto& [fallback, keepings] : ways) {
       const auto is_here = [&](const protocol::Keeping& one) { return one.needs_notice && one.twin_place == place; };
       if (std::ranges::none_of(keepings, is_here)) continue;
+      // If the far node is dead, its reserve is for others. Further on, only a way that leads through it shows that.
+      const bool may_claim =
+          has_reserve && (avoids_far_node || std::ranges::count(fallback->path, entry_.path[failed_ + 1]) > 0);
       // A second reason must not take the place of the better one.
       if (std::ranges::count(out.switches, fallback->holding.id, &Switch::fallback) == 0)
-        out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve});
+        out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve, may_claim});
       // One that is still loading, or is being replaced, may have a counterpart further upstream.
       // And a graph's may be kept at further places.
       const bool is_replaced = fallback->holding.phase == Phase::draining && entry_.holding.phase != Phase::draining;

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <span>
 
+#include "base/sorted.h"
 #include "model/timers.h"
 
 namespace hollowmere::dataplane {
@@ -88,7 +89,10 @@ void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   if (std::exchange(claim.version, flows_.version()) == flows_.version()) return;
   const Flow* flow = flows_.find(claim.grant);
   claim.need = flow == nullptr ? Footprint() : footprint_on(index, *flow, timing_);
-  if (flow != nullptr) claim.priority = flow->holding.spec->priority;
+  if (flow == nullptr) return;
+  claim.priority = flow->holding.spec->priority;
+  claim.covers = flow->grant().covers;
+  claim.path = flow->path;
 }
 
 void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
@@ -132,6 +136,14 @@ bool ReserveArbiter::Claim::meets(Slots slots) const {
   });
 }
 
+// A way around a link yields to the ways around a node only if it leads through that node, which may be the one failure
+// behind both silences. Otherwise they are two failures, and the priorities decide.
+std::tuple<int, std::int32_t, Micros, GrantId> ReserveArbiter::Claim::rank(std::span<const PartIndex> avoided) const {
+  const auto is_avoided = [&](NodeIndex node) { return std::ranges::binary_search(avoided, node_part(node)); };
+  const bool is_of_use = urgency == kConfirmed && std::ranges::none_of(path, is_avoided);
+  return {is_of_use ? kConfirmed + kAvoidsFarNode : urgency, priority, -since_us, grant};
+}
+
 absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, ResourceIndex index,
                                                                         Slots wanted) {
   const Resource& resource = resources_[index];
@@ -145,13 +157,21 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
       if (std::exchange(claim->search, searches_) != searches_) nearby.push_back(claim);
     }
   }
+  std::erase_if(nearby, [&](const Claim* claim) { return claim != &own && !claim->meets(wanted); });
+  std::vector<PartIndex> avoided;
+  for (Claim* claim : nearby) {
+    update(*claim, index);
+    if (claim->urgency > kConfirmed && wanted.first * timing_.slot_us < claim->until_us)
+      avoided.insert(avoided.end(), claim->covers.begin(), claim->covers.end());
+  }
+  sort_and_drop_repeats(avoided);
+  const auto own_rank = own.rank(avoided);
   absl::InlinedVector<Rival, 8> rivals;
   for (Claim* claim : nearby) {
     Claim& other = *claim;
-    if (&other == &own || !other.meets(wanted)) continue;
-    update(other, index);
+    if (&other == &own) continue;
     Rival rival{&other};
-    const Flow* flow = !other.outranked && other.rank() > own.rank() ? flows_.find(other.grant) : nullptr;
+    const Flow* flow = !other.outranked && other.rank(avoided) > own_rank ? flows_.find(other.grant) : nullptr;
     if (flow != nullptr) rival.first_until_us = std::min(other.until_us, flow->until_us);
     for (const Slots& used : other.used) {
       if (used.first < wanted.end && wanted.first < used.end) rival.used.push_back(used);

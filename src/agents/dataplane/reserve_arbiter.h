@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -36,8 +37,8 @@ class ReserveArbiter {
   struct Claim {
     // Whether it may need any of them.
     [[nodiscard]] bool meets(Slots slots) const;
-    // The greater comes first.
-    [[nodiscard]] auto rank() const { return std::tuple(urgency, priority, -since_us, grant); }
+    // The greater comes first. `avoided` has the parts that confirmed rivals take for dead.
+    [[nodiscard]] std::tuple<int, std::int32_t, Micros, GrantId> rank(std::span<const PartIndex> avoided) const;
 
     GrantId grant = 0;
     std::uint8_t urgency = 0;
@@ -50,6 +51,8 @@ class ReserveArbiter {
     std::uint64_t search = 0;   // the last that has found it
     std::uint64_t version = 0;  // of the flows, for `need`
     Footprint need;
+    std::vector<PartIndex> covers;
+    std::vector<NodeIndex> path;
   };
 
   struct Resource {
