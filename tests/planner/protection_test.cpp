@@ -84,6 +84,22 @@ TEST(Protection, OneSpareServesAllTheOtherNodes) {
   EXPECT_EQ(desk.refuse(protect(spec, Protection::none)).reason, Reason::no_room);
 }
 
+TEST(Protection, OneFallbackServesForAnEdgeNodeAndItsOnlySwitchWhereTwoDoNotFit) {
+  Sketch sketch;
+  const NodeIndex camera = sketch.device();
+  const NodeIndex plc = sketch.device();
+  const std::vector switches{sketch.network_switch(), sketch.network_switch()};
+  sketch.link(switches[0], switches[1]);
+  for (const NodeIndex hub : switches) {
+    for (const NodeIndex node : {camera, plc, sketch.edge()}) sketch.link(node, hub);
+  }
+  Desk desk(sketch.plant());
+  const Spec spec = protect(chain(camera, plc, 8'000, {1'200}), Protection::full);
+  const std::vector<GrantPtr> grants = desk.admit(spec);
+  EXPECT_EQ(std::ranges::count_if(grants, &Grant::is_fallback), 1);
+  EXPECT_EQ(exposure(desk, spec, grants).exposed, (std::vector{node_part(camera), node_part(plc)}));
+}
+
 TEST(Protection, AnOverbookedLinkLendsNoMoreThanItsCapacity) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());

@@ -160,7 +160,28 @@ class Protector {
     }
     std::ranges::sort(narrow);
     narrow = with_links_into(narrow);
-    return narrow != covers && add_fallback_for(part, narrow);
+    return (narrow != covers && add_fallback_for(part, narrow)) || add_joint_fallback(part, narrow, missing);
+  }
+
+  // Two fallbacks that cover one link both draw on its reserve, as those for an edge node and for its only switch do.
+  // Where there is no room for both, one has to do the work of all that it meets in this way.
+  bool add_joint_fallback(PartIndex part, const Parts& covers, const Parts& was_missing) {
+    const Grants before = grants_;
+    Parts joint = covers;
+    for (std::size_t index = grants_.size(); index-- > booked_;) {
+      const GrantPtr other = grants_[index];
+      if (std::ranges::find_first_of(other->covers, covers) == other->covers.end()) continue;
+      joint.insert(joint.end(), other->covers.begin(), other->covers.end());
+      search_.bookings().release(*other);
+      grants_.erase(grants_.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+    if (grants_.size() == before.size()) return false;
+    sort_and_drop_repeats(joint);
+    if (add_fallback_for(part, joint) && std::ranges::includes(was_missing, missing())) return true;
+    for (; grants_.size() > booked_; grants_.pop_back()) search_.bookings().release(*grants_.back());
+    grants_ = before;
+    for (const GrantPtr& grant : std::span(grants_).subspan(booked_)) search_.bookings().book(grant);
+    return false;
   }
 
   // The reserve that is there comes first, and then more of it. The same slots on a like node are quickest to find, and
