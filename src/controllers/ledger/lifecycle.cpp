@@ -33,9 +33,10 @@ Holding drained_from(Holding holding, Micros stop_us) {
 }
 
 // The better grant may lead over the same dead node, by a link that has yet to be reported. So a fallback goes on
-// carrying until the chain would survive its parts without it. A program's death is reported whole, and its node
-// may well serve the better grant's other stages.
-bool is_still_needed(const Chain& chain, const Ranked& ranked) {
+// carrying until the chain would survive its parts without it, or until the verdict, which all those reports precede.
+// A program's death is reported whole, and its node may well serve the better grant's other stages.
+bool is_still_needed(const Tables& tables, const Chain& chain, const Ranked& ranked) {
+  if (ranked.own_grade == Grade::failed && tables.has_rules_of(kRelease040)) return false;
   return ranked.fallback != nullptr && !ranked.worst_program &&
          std::ranges::find_first_of(ranked.fallback->grant->covers, chain.exposed) !=
              ranked.fallback->grant->covers.end();
@@ -53,7 +54,7 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
-      if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(chain, ranked) &&
+      if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(tables, chain, ranked) &&
           (roster.complete() || is_relieved)) {
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started = std::max(

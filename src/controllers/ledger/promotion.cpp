@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <tuple>
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -31,14 +33,94 @@ bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallb
          (trigger == Trigger::link && !any_part(*tables.plant, *twin.grant, is_silent_node));
 }
 
+// Whether the chain's frames would stop without a fallback of that grant. Those of a timed change have yet to begin.
+bool depends_on(const Tables& tables, const Chain& chain, const Holding& twin) {
+  if (!tables.has_rules_of(kRelease040)) return true;
+  if (chain.is_upcoming(twin) || twin.phase == Phase::draining) return false;
+  const Roster roster(tables, chain, twin.generation);
+  const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
+  return (carrier != roster.grants.end() ? *carrier : roster.grants.front()).holding == &twin;
+}
+
+// The greater gets the reserve.
+struct Standing {
+  bool has_reserve = false;
+  bool is_needed = true;
+  int priority = 0;
+  auto operator<=>(const Standing&) const = default;
+};
+
+// A fallback that is in the way of a promotion.
+struct Rival {
+  ChainPtr chain;
+  const Holding* fallback = nullptr;
+  const Holding* twin = nullptr;
+  bool carries = false;
+  std::optional<Standing> claim;
+
+  // Of equals, the one whose failure is final first has carried for longer, so the agents favour it too.
+  [[nodiscard]] bool stays(const Tables& tables, Standing other) const {
+    return tables.has_rules_of(kRelease040) ? claim > other : claim >= other;
+  }
+};
+
+// Those of a grant that has been booked.
+std::vector<Rival> rivals_on(const Ledger& ledger, const Occupancy& occupancy, const Grant& grant) {
+  const Tables& tables = ledger.tables();
+  std::vector<ResourceIndex> crowded;
+  std::vector<PartIndex> parts;
+  for (const Hop& hop : grant.hops) {
+    if (!occupancy.is_overbooked(hop.resource)) continue;
+    crowded.push_back(hop.resource);
+    parts.push_back(part_of(hop.resource));
+  }
+  std::vector<Rival> rivals;
+  for (const ChainPtr& other : ledger.chains_on(parts)) {
+    for (const Holding& holding : other->grants) {
+      const auto is_in_the_way = [&](const Hop& hop) {
+        return std::ranges::count(crowded, hop.resource) > 0 && occupancy.is_overbooked(*holding.grant, hop);
+      };
+      if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
+      rivals.push_back({.chain = other, .fallback = &holding, .carries = is_carrying(tables, *other, holding)});
+      if (!rivals.back().carries) continue;
+      // The reserve holds one fallback of each chain for a failure, so only the surest has a claim.
+      const Holding& twin = *std::ranges::find(other->grants, holding.twin, &Holding::id);
+      if (rank(tables, *other, twin).fallback != &holding) continue;
+      rivals.back().twin = &twin;
+      rivals.back().claim = {has_reserve(tables, twin, holding), depends_on(tables, *other, twin),
+                             other->spec->priority};
+    }
+  }
+  return rivals;
+}
+
+// Its alarm may be false, or it may be about to get a place of its own. The chain that waits for that has been without
+// frames since the later of the two failures, and its two seconds count from then.
+bool may_leave(const Tables& tables, const Rival& rival, const Ranked& waiting) {
+  const Ranked twin = rank(tables, *rival.chain, *rival.twin);
+  const auto since = [&](const Ranked& one) { return tables.health_of(one.worst_part, one.worst_program).since_us; };
+  return twin.awaits_verdict() ||
+         tables.time_us < std::max(since(twin), since(waiting)) + micros(timers::kRecheckUntil);
+}
+
 }  // namespace
 
 // After one failure this always succeeds, since the reserve holds all the fallbacks for any one part. After several, a
-// chain that finds the reserve taken loses its fallback, and is displaced like any other.
+// chain that finds the reserve taken for good loses its fallback, and is displaced like any other.
 void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
-  const bool booked =
-      book_from_reserve({has_reserve(tables_, *need.best, *need.fallback), before->spec->priority}, grant);
+  // A chain that only leaves a degraded link takes nothing that another's frames depend on.
+  const Standing claim{.has_reserve = has_reserve(tables_, *need.best, *need.fallback),
+                       .priority = need.kind == Need::carried ? before->spec->priority : -1};
+  const bool booked = book_from_reserve({claim.has_reserve, claim.priority}, grant);
+  if (!booked && tables_.has_rules_of(kRelease040)) {
+    occupancy_.book(grant);
+    const std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
+    occupancy_.release(*grant);
+    const Ranked own = rank(tables_, *before, *need.best);
+    const auto is_awaited = [&](const Rival& one) { return one.stays(tables_, claim) && may_leave(tables_, one, own); };
+    if (std::ranges::any_of(rivals, is_awaited)) return;
+  }
   const ChainPtr present = find(before->id());  // it may have lost another fallback of its own
   Chain chain = *present;
   if (booked) {
@@ -50,45 +132,23 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
   publish(present, std::move(chain));
 }
 
-// Books the grant, and drops the fallbacks that no longer fit beside it: idle ones first, and then by priority. One
-// that carries a chain with as good a claim stays; if that is too much, nothing is booked or dropped. A claim is
-// whether the reserve was kept for it, and then its priority.
+// Books the grant, and drops the fallbacks that no longer fit beside it: idle ones first, and then by their claims. One
+// with a better claim stays; if that is too much, nothing is booked or dropped. `claim` is whether the reserve was kept
+// for the grant, and its priority.
 bool Ledger::book_from_reserve(std::pair<bool, int> claim, const GrantPtr& grant) {
   if (occupancy_.book(grant)) return true;
-  std::vector<ResourceIndex> crowded;
-  std::vector<PartIndex> parts;
-  for (const Hop& hop : grant->hops) {
-    if (!occupancy_.is_overbooked(hop.resource)) continue;
-    crowded.push_back(hop.resource);
-    parts.push_back(part_of(hop.resource));
-  }
-  struct Rival {
-    ChainPtr chain;
-    const Holding* fallback;
-    bool is_surest;
-    bool carries;
-  };
-  std::vector<Rival> rivals;
-  for (const ChainPtr& other : chains_on(parts)) {
-    for (const Holding& holding : other->grants) {
-      const auto is_in_the_way = [&](const Hop& hop) {
-        return std::ranges::count(crowded, hop.resource) > 0 && occupancy_.is_overbooked(*holding.grant, hop);
-      };
-      if (!holding.grant->is_fallback() || std::ranges::none_of(holding.grant->hops, is_in_the_way)) continue;
-      const bool carries = is_carrying(tables_, *other, holding);
-      // The reserve holds one fallback of each chain for a failure, so only the surest has a right to stay.
-      const auto twin = std::ranges::find(other->grants, holding.twin, &Holding::id);
-      const bool is_surest = carries && rank(tables_, *other, *twin).fallback == &holding;
-      if (!is_surest || decltype(claim)(has_reserve(tables_, *twin, holding), other->spec->priority) < claim)
-        rivals.push_back({other, &holding, is_surest, carries});
-    }
-  }
-  std::ranges::stable_sort(rivals, std::greater(), [](const Rival& rival) {
-    return std::tuple(rival.is_surest, rival.carries, rival.chain->spec->priority);
+  std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
+  std::erase_if(rivals, [&](const Rival& rival) {
+    return rival.stays(tables_, {.has_reserve = claim.first, .priority = claim.second});
+  });
+  std::ranges::stable_sort(rivals, std::greater(), [&](const Rival& rival) {
+    return std::tuple(rival.claim.has_value(), tables_.has_rules_of(kRelease040) ? rival.claim : std::nullopt,
+                      rival.carries, rival.chain->spec->priority);
   });
 
   for (const Rival& rival : rivals) occupancy_.release(*rival.fallback->grant);
-  const bool fits = std::ranges::none_of(crowded, [&](ResourceIndex each) { return occupancy_.is_overbooked(each); });
+  const bool fits =
+      std::ranges::none_of(grant->hops, [&](const Hop& hop) { return occupancy_.is_overbooked(hop.resource); });
   std::erase_if(rivals, [&](const Rival& rival) { return book_all({rival.fallback->grant}); });
   // They stay booked until their chains are published.
   for (const Rival& rival : rivals) occupancy_.book(rival.fallback->grant);
