@@ -56,6 +56,29 @@ TEST_F(SharedSpare, ATimedChangeThatHasLostItsNodeDoesNotKeepItFromAChainThatRun
   EXPECT_TRUE(is_promoted("a"));
 }
 
+// Its deadline is the old one, so it expires before the grant that it drains with.
+TEST_F(SharedSpare, AFallbackThatWasDrainingDuringAnEditDoesNotStopTheLedger) {
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  const Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
+  leader.apply({Decide{.steps = {put}, .plant_version = 1}});
+  start("c");
+  const NodeIndex spare = grants("c", true).at(0).first;
+  leader.apply({SetMode{{node_part(spare)}, Mode::draining}});
+  leader.mend();
+  start("c");
+  ASSERT_EQ(std::ranges::count(grants("c", true), std::pair(spare, Phase::draining)), 1);
+  spec.deadline_us *= 2;
+  const Put edit{.spec = share(spec), .keeps = present_grants(*ledger.find("c"))};
+  ASSERT_FALSE(leader.apply({Decide{.steps = {edit}, .plant_version = 1}}).again);
+  leader.apply({Decide{.steps = {Retire{"c"}}}});
+  leader.pass(spec.deadline_us * 3 / 4);
+  EXPECT_EQ(grants("c").size(), 1U);
+  leader.pass(spec.deadline_us);
+  EXPECT_TRUE(ledger.find("c")->grants.empty());
+}
+
 TEST_F(SharedSpare, AnEqualWhoseNodeFallsSilentLaterDoesNotKeepIt) {
   admit("a", kEdgeA);
   admit("b", kEdgeB);

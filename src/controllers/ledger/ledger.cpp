@@ -82,7 +82,13 @@ void Ledger::advance(Micros now, Micros wall_us) {
   for (std::size_t fetched = 0; next_expiry() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
     const ChainPtr before = find(expiries_.begin()->second->id());
-    publish(before, *before);
+    if (publish(before, *before) != before) continue;
+    // What has expired goes, whatever else would keep it. So each turn of this loop makes progress.
+    Chain chain = *before;
+    std::erase_if(chain.grants, [&](const Holding& holding) {
+      return holding.phase == Phase::draining && drained_at(holding) <= tables_.time_us;
+    });
+    publish(before, std::move(chain));
   }
 }
 
