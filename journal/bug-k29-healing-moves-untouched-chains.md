@@ -11,3 +11,4 @@
 **Tests.** `Healing.AChainThatNoFailureTouchedNeverYields`. The tests in which a newcomer yielded now use a chain that a failure has moved.
 
 **Cost and limits.** A chain whose room a newcomer has taken stays out, or unprotected, until there is other room.
+With no newcomers, `bench/planner/wear.py --cells 4 --seeds 11 12 --loads protected mixed` ends 2 of 849 chains and 7 of 665 protections short. With 0.3.0 it is 1 and 8.

@@ -2,10 +2,12 @@
 
 #include "model/protection.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
 #include "rig.h"
+#include "works.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -533,6 +535,80 @@ TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
   EXPECT_GT(switched, 103);
   rig.run(500 * kMs);
   EXPECT_EQ(missed(rig.delivery("c")), 0);
+}
+
+// Bugs that are still open. The check that a promise asks for is expected to fail.
+class OpenBugs : public Fallbacks {
+ protected:
+  Micros gap_of(const Way& way, const Install& fallback) {
+    const Grant& grant = *fallback.holding.grant;
+    return gap_us(rig.plant(), *way.install(0).holding.grant, grant, grant.covers.front());
+  }
+  Micros lost_us(const std::string& chain) { return static_cast<Micros>(missed(rig.delivery(chain))) * kPeriod; }
+};
+INSTANTIATE_TEST_SUITE_P(Processes, OpenBugs, testing::Values(false));
+
+TEST_P(OpenBugs, K18AnAgentThatIsBusyAsItsLinkDiesKeepsTheStatedGap) {
+  const Way way = protected_way(1, "c");
+  const Install fallback = fallback_for(way, 4, 0, link_part(2));
+  protect(way, fallback);
+  const auto be_busy = [&] {
+    for (int stall = 0; stall < 30; ++stall) {
+      rig.at(kEdge1).paused = true;
+      rig.run(80 * kMs);
+      rig.at(kEdge1).paused = false;
+      rig.run(2 * kMs);
+    }
+  };
+  be_busy();
+  ASSERT_EQ(lost_us("c"), 0);
+  rig.fault(kSw2, {.links = {"l2"}});
+  be_busy();
+  rig.run(kSecond);
+  ASSERT_GT(switched(), 90);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_us("c"), gap_of(way, fallback)), "gap_of");
+}
+
+TEST_P(OpenBugs, K40AFalseSwitchLeavesTheReserveToARealFailure) {
+  const Way needy = protected_way(1, "c");
+  const Way mistaken = protected_way(2, "d", 125);
+  const Install fallback = fallback_for(needy, 4, 0, link_part(2));
+  const auto lost_with = [&](bool has_rival, Micros held_us, Micros failure_after_us) {
+    rig = Rig();
+    rig.run(50 * kMs);
+    protect(needy, fallback);
+    protect(mistaken, fallback_for(mistaken, 4, has_rival ? 0 : 2'000, link_part(1)));
+    rig.delay = [this, until_us = rig.now() + held_us](const Datagram& datagram) {
+      return std::stoi(datagram.to) == static_cast<int>(kSw1) ? std::max<Micros>(0, until_us - rig.now()) : 0;
+    };
+    rig.run(failure_after_us);
+    rig.fault(kSw2, {.links = {"l2"}});
+    rig.run(kSecond);
+    return lost_us("c");
+  };
+  Micros excess_us = 0;
+  for (const Micros after_us : {0 * kMs, 10 * kMs, 20 * kMs, 30 * kMs}) {
+    for (const Micros held_us : {25 * kMs, 40 * kMs, 60 * kMs}) {
+      const Micros allowed_us = std::max(gap_of(needy, fallback), lost_with(false, held_us, after_us));
+      excess_us = std::max(excess_us, lost_with(true, held_us, after_us) - allowed_us);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_us, 0), "excess_us");
+}
+
+TEST_P(OpenBugs, K41ASimulatedFallbackLeavesTheReserveToARealOneOfAHigherPriority) {
+  rig = Rig();
+  Carriers carriers(rig);
+  rig.run(50 * kMs);
+  const Way real = attached(protected_way(1, "c", 0, 9));
+  const Way simulated = protected_way(2, "d", 125, 1);
+  for (const Way& way : {real, simulated}) rig.admit(way);
+  rig.send(fallback_for(simulated, 4));
+  rig.send(fallback_for(real, 4));
+  rig.run(300 * kMs);
+  silence("edge1", kSecond);
+  ASSERT_LE(missed(rig.delivery("c")), 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(missed(rig.delivery("d")), 90), "missed");
 }
 
 }  // namespace

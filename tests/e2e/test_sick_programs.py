@@ -14,7 +14,7 @@ def chain(name="c", **fields):
                          stages=[{"program": "model", "wcet_us": 10_000, "out_bytes": 16}], **fields)
 
 
-class SickPrograms(harness.TestCase):
+class Programs(harness.TestCase):
     def begin(self, edges=("edge-1", "edge-2", "edge-3"), **fields):
         """Returns the node that runs the stage."""
         self.cluster = self.start(plant(), controllers=1, agents=6)
@@ -66,6 +66,8 @@ class SickPrograms(harness.TestCase):
         self.assertNotEqual(self.hear(None)[-1]["node"], node)
         self.assertEqual([entry for entry in self.story("displaced") if entry["state"] == "revoked"], [])
 
+
+class SickPrograms(Programs):
     def test_a_trial_that_waits_for_a_frame_gives_way_to_a_newer_put(self):
         self.begin()
         self.set_mood("cam-1", "skips")

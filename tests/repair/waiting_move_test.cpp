@@ -101,6 +101,15 @@ TEST_F(WaitingMove, WithNoPlaceForTheOldSpecTheChainIsDisplacedUntilTheNewOneRun
   EXPECT_EQ(state("c"), State::running);
 }
 
+TEST_F(WaitingMove, OneThatLosesItsPathDoesNotTakeTheRoomOfTheSpecThatHasTheFrames) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  const GrantId own = chain()->grants.front().id;
+  put(spec_on({kEdgeA, kEdgeB}, 30 * kSecond), kEdgeB);
+  fail(kEdgeB);
+  EXPECT_NE(state("c"), State::displaced);
+  EXPECT_EQ(std::ranges::count(chain()->grants, own, &Holding::id), 1);
+}
+
 TEST_F(WaitingMove, OneThatIsStrandedDoesNotDisplaceItsChainAndIsTakenBack) {
   run(spec_on({kEdgeA}), kEdgeA);
   put(spec_on({kEdgeB}), kEdgeB);

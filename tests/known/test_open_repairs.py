@@ -1,0 +1,63 @@
+"""Open bugs of the life cycle: repairs, moves and timed changes."""
+import time
+
+import harness
+import test_sick_programs
+from harness import chain, wait_for
+from known import demand, expected_failure
+from test_agent import ask
+
+
+def cut_off(cluster, node):
+    ask(cluster.agent(node), '{"op": "cut"}')
+
+
+class TimedChanges(harness.TestCase):
+    @expected_failure("K20")
+    def test_a_revoked_chain_says_so_until_its_timed_put_begins(self):
+        cluster = self.start(controllers=1, agents=6)
+        cluster.put(chain("c", on=["edge-1"]), wait="running")
+        cluster.cli("apply", "-f", self.write("timed.json", [chain("c", on=["edge-2"])]), "--at", "+1h")
+        cluster.kill(cluster.agent("edge-1"))
+        wait_for(lambda: cluster.status("c")["state"] not in ("running", "displaced"), "the revocation")
+        state = cluster.status("c")["state"]
+        demand(state == "revoked", f"it is {state}")
+
+    @expected_failure("K28", by_chance=True)
+    def test_one_that_is_not_ready_costs_a_healthy_path_no_cycle(self):
+        cluster = self.start(controllers=1, agents=6)
+        cluster.put(chain("c", on=["edge-1"]), wait="running")
+        cut_off(cluster, "edge-2")
+        timed = self.write("timed.json", [chain("c", on=["edge-2"])])
+        if cluster.cli("apply", "-f", timed, "--at", "+3s", expect=None).returncode != 0:
+            return  # The agent was missed before the put came.
+        time.sleep(5)
+        counts = cluster.delivery()["c"]
+        demand(counts["missed"]["no_grant"] + counts["missed"]["lost"] == 0, f"the chain missed {counts['missed']}")
+
+
+class RealPrograms(test_sick_programs.Programs):
+    @expected_failure("K33", by_chance=True)
+    def test_a_chain_whose_only_stage_fails_every_frame_does_not_say_that_it_runs(self):
+        self.set_mood(self.begin(edges=("edge-1",)), "fails")
+        self.hear("failed", count=60)
+        demand(self.cluster.status("c")["state"] != "running", "it is running, with no result for three seconds")
+
+    @expected_failure("K7", by_chance=True)
+    def test_a_chain_whose_trial_is_taken_back_runs_only_once_its_camera_has_heard(self):
+        old = self.begin(edges=("edge-1", "edge-2"))
+        [new] = {"edge-1", "edge-2"} - {old}
+        self.set_mood("cam-1", "skips")  # which keeps the trial open
+        self.hear("nothing")
+        spec = test_sick_programs.chain()
+        spec["stages"][0]["on"] = [new]
+        self.cluster.put(spec)
+        self.hear("nothing", count=20)
+        cut_off(self.cluster, "cell")
+        self.cluster.kill(self.cluster.agent(new))
+        self.set_mood("cam-1", "")
+        wait_for(lambda: (now := self.cluster.status("c")).get("failed_change") or now["state"] == "revoked", "an end")
+        before = len(self.heard())
+        time.sleep(2)
+        has_results = any(one["cause"] is None for one in self.heard()[before:])
+        demand(has_results or self.cluster.status("c")["state"] != "running", "it is running, and no result comes")
