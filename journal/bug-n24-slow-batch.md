@@ -8,7 +8,10 @@
 
 **Fix.** A seat's repeats are merged in or erased in one pass, and the load is kept as a sum.
 
-**Test.** `Work.OfASeatGrowsOnlyWithItsRepeats`.
+That was not enough: 1,000 chains of 10 ms still took 2.6 s, and 250 of 1 ms 3.6 s. So each batch now has its own period, and is listed once for each repeat only
+where a slower chain sits in it. Those two repairs then took 0.6 and 0.4 s, in one run each on a busy machine.
 
-**What is left.** A booking still takes time in proportion to the repeats. In `schedule`, that failure now takes 0.4 s of processor time, and with 60 chains of 1 ms 0.6 s.
+**Tests.** `Work.OfASeatGrowsOnlyWithItsRepeats`, `Work.OfASeatDoesNotGrowWithASlowChainThatItDoesNotSitWith`.
+
+**What is left.** The chains that share a slow chain's batch, with its program and in its slot, still book each repeat. So slow chains in every batch of a node would bring the delay back.
 The work is not counted against the search's bound, since a search that gives up for it would revoke a chain that has a place.

@@ -158,6 +158,7 @@ TEST(Work, OfASeatGrowsOnlyWithItsRepeats) {
     Batches batches;
     Batches::Change change;
     batches.take({.period = repeats, .seat = &later}, 1, change);
+    batches.take({.period = repeats, .seat = &seat}, 1, change);
     batches.take({.period = 1, .seat = &later}, 1, change);
     return seconds_for([&] {
       for (std::int32_t round = 0; round < 160'000 / repeats; ++round) {
@@ -166,6 +167,19 @@ TEST(Work, OfASeatGrowsOnlyWithItsRepeats) {
     });
   };
   EXPECT_LT(seconds_with(20'000), 8 * seconds_with(200));
+}
+
+TEST(Work, OfASeatDoesNotGrowWithASlowChainThatItDoesNotSitWith) {
+  const Seat seat{0, 1, {1, 2}};
+  const Seat other{0, 2, {1, 2}};
+  Batches batches;
+  Batches::Change change;
+  batches.take({.period = 20'000, .seat = &seat}, 1, change);
+  batches.take({.period = 8, .first = 1, .seat = &seat}, 1, change);
+  batches.take({.period = 8, .seat = &other}, 1, change);
+  EXPECT_EQ(change.added.size(), 3);
+  EXPECT_EQ(batches.all().size(), 3);
+  EXPECT_EQ(batches.lane_slots(), 1 + 2 * 2'500);
 }
 
 // A frame in each slot, whose fallback could start in any of many periods and fits in none.

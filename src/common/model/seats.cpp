@@ -117,50 +117,79 @@ std::size_t Batches::place_of(ProgramKey program, std::int32_t first, std::span<
 }
 
 const Batch* Batches::find(ProgramKey program, std::int64_t first, std::span<const std::int32_t> lengths) const {
-  if (batches_.empty()) return nullptr;
-  const auto start = static_cast<std::int32_t>(first % slots_);
-  const std::size_t place = place_of(program, start, lengths);
-  if (place == batches_.size()) return nullptr;
-  const Batch& batch = batches_[place];
-  return batch.program == program && batch.first == start && std::ranges::equal(batch.lengths, lengths) ? &batch
-                                                                                                        : nullptr;
+  for (const std::int32_t period : periods_) {
+    const auto start = static_cast<std::int32_t>(first % period);
+    const std::size_t place = place_of(program, start, lengths);
+    if (place == batches_.size()) continue;
+    const Batch& batch = batches_[place];
+    if (batch.program == program && batch.period == period && batch.first == start &&
+        std::ranges::equal(batch.lengths, lengths))
+      return &batch;
+  }
+  return nullptr;
 }
 
 void Batches::take(const TakenSeat& taken, std::int32_t sign, Change& change) {
-  make_room_for(taken, change);
+  const std::int32_t period = make_room_for(taken, change);
   const Seat& seat = *taken.seat;
-  // A short period has a batch in each of its repeats, so they are added and erased all at once.
+  // Beside a slower chain it has a batch in each of its repeats, so they are added and erased all at once.
   std::vector<Batch> opened;
   bool has_emptied = false;
-  for (std::int32_t first = taken.first % taken.period; first < slots_; first += taken.period) {
+  for (std::int32_t first = taken.first % taken.period; first < period; first += taken.period) {
     const Batch* known = find(seat.program, first, seat.lengths);
     CHECK(known != nullptr || sign > 0);
     Batch& batch = known != nullptr ? batches_[known - batches_.data()]
-                                    : opened.emplace_back(Batch{seat.program, first, seat.lengths});
+                                    : opened.emplace_back(Batch{seat.program, period, first, seat.lengths});
     take_in(batch, taken, sign, change);
     has_emptied |= is_empty(batch);
   }
   if (has_emptied) std::erase_if(batches_, is_empty);
-  if (opened.empty()) return;
+  insert(std::move(opened));
+}
+
+void Batches::insert(std::vector<Batch> batches) {
+  if (batches.empty()) return;
+  std::ranges::sort(batches, is_in_order);
   const auto known = std::ssize(batches_);
-  std::ranges::move(opened, std::back_inserter(batches_));
+  std::ranges::move(batches, std::back_inserter(batches_));
   std::ranges::inplace_merge(batches_, batches_.begin() + known, is_in_order);
 }
 
-// A draw is removed just as it was added, so the reserve is listed anew with the longer period.
-void Batches::make_room_for(const TakenSeat& taken, Change& change) {
-  if (slots_ > 0 && slots_ % taken.period == 0) return;
-  const std::int32_t longer = slots_ == 0 ? taken.period : std::lcm(slots_, taken.period);
-  std::vector<Batch> repeated;
-  for (const Batch& batch : batches_) {
-    list_reserve(taken.node, batch, change.removed);
-    for (std::int32_t first = batch.first; first < longer; first += slots_) repeated.emplace_back(batch).first = first;
-  }
-  std::ranges::sort(repeated, is_in_order);
-  batches_ = std::move(repeated);
-  if (slots_ > 0) lane_slots_ *= longer / slots_;
+void Batches::note_period(std::int32_t period) {
+  if (std::ranges::count(periods_, period) > 0) return;
+  periods_.push_back(period);
+  const std::int32_t longer = std::lcm(std::max(slots_, 1), period);
+  lane_slots_ *= longer / std::max(slots_, 1);
   slots_ = longer;
-  for (const Batch& batch : batches_) list_reserve(taken.node, batch, change.added);
+}
+
+// A draw is removed just as it was added, so a batch's reserve is listed anew with the longer period.
+std::int32_t Batches::make_room_for(const TakenSeat& taken, Change& change) {
+  const Seat& seat = *taken.seat;
+  const Batch* same = find(seat.program, taken.first, seat.lengths);
+  if (same != nullptr && same->period == taken.period) return taken.period;
+  std::vector<Batch*> met;
+  std::int32_t period = taken.period;
+  for (Batch& batch : std::ranges::equal_range(batches_, seat.program, {}, &Batch::program)) {
+    if ((batch.first - taken.first) % std::gcd(batch.period, taken.period) != 0 || batch.lengths != seat.lengths)
+      continue;
+    met.push_back(&batch);
+    period = std::lcm(period, batch.period);
+  }
+  note_period(period);
+  std::vector<Batch> repeats;
+  for (Batch* batch : met) {
+    if (batch->period == period) continue;
+    list_reserve(taken.node, *batch, change.removed);
+    const std::int32_t step = std::exchange(batch->period, period);
+    list_reserve(taken.node, *batch, change.added);
+    for (std::int32_t first = batch->first + step; first < period; first += step) {
+      repeats.emplace_back(*batch).first = first;
+      list_reserve(taken.node, repeats.back(), change.added);
+    }
+  }
+  insert(std::move(repeats));
+  return period;
 }
 
 // A part's frames come on top of the grants', so with a grant's seat they need the next one's time instead.
@@ -170,7 +199,7 @@ void Batches::take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, C
     const std::int32_t before = std::min(batch.frames, batch.frames + sign);
     batch.frames += sign;
     for (const Run& run : lanes_added(batch.lengths, before, before + 1))
-      lane_slots_ += std::int64_t{sign} * run.count * run.amount;
+      lane_slots_ += std::int64_t{sign} * run.count * run.amount * (slots_ / batch.period);
     list(taken.node, batch, kGranted, {before, before + 1}, gained);
     for (const auto& [part, frames] : batch.drawn) {
       list(taken.node, batch, part, {before, before + 1}, sign > 0 ? change.removed : change.added);
@@ -191,7 +220,7 @@ void Batches::list(NodeIndex node, const Batch& batch, PartIndex part, std::pair
                    std::vector<Draw>& draws) const {
   for (std::int32_t before = frames.first; before < frames.second; ++before) {
     for (const Run& run : lanes_added(batch.lengths, before, before + 1))
-      draws.push_back({node_resource(node), part, slots_, batch.first + run.first, run.count, run.amount});
+      draws.push_back({node_resource(node), part, batch.period, batch.first + run.first, run.count, run.amount});
   }
 }
 

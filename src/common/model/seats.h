@@ -52,9 +52,10 @@ struct TakenSeat {
 // The seats of one chain's grants, each frame once, and those that its fallbacks need besides. Sorted.
 std::vector<TakenSeat> seats_taken_by(std::span<const Grant* const> grants, std::int32_t slot_us);
 
-// The frames that are seated together on one node.
+// The frames that are seated together on one node, once in every `period` slots.
 struct Batch {
   ProgramKey program = 0;
+  std::int32_t period = 0;
   std::int32_t first = 0;
   std::vector<std::int32_t> lengths;
   std::int32_t frames = 0;                                           // of grants; may be more than one batch's
@@ -64,7 +65,7 @@ struct Batch {
   [[nodiscard]] std::int32_t frames_drawn(PartIndex part) const;
 };
 
-// The batches of one node.
+// The batches of one node. Each has its own period, so a slow chain adds work only for those that it sits with.
 class Batches {
  public:
   // What a seat changes, as draws on the node's lanes. Those for kGranted are booked and not reserved.
@@ -89,7 +90,10 @@ class Batches {
  private:
   [[nodiscard]] std::size_t place_of(ProgramKey program, std::int32_t first,
                                      std::span<const std::int32_t> lengths) const;
-  void make_room_for(const TakenSeat& taken, Change& change);
+  void note_period(std::int32_t period);
+  // Gives all batches that the seat meets one period, a multiple of its own, and returns that.
+  std::int32_t make_room_for(const TakenSeat& taken, Change& change);
+  void insert(std::vector<Batch> batches);
   void take_in(Batch& batch, const TakenSeat& taken, std::int32_t sign, Change& change);
   void list(NodeIndex node, const Batch& batch, PartIndex part, std::pair<std::int32_t, std::int32_t> frames,
             std::vector<Draw>& draws) const;
@@ -97,7 +101,8 @@ class Batches {
 
   std::int32_t slots_ = 0;
   std::int64_t lane_slots_ = 0;
-  std::vector<Batch> batches_;
+  absl::InlinedVector<std::int32_t, 4> periods_;  // that batches have had
+  std::vector<Batch> batches_;                    // no two of one program and lengths ever start in the same slot
 };
 
 }  // namespace hollowmere

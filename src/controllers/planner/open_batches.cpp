@@ -45,7 +45,7 @@ void add_room_to_fill(const Batches& batches, std::span<std::int32_t> row) {
   for (const Batch& batch : batches.all()) {
     if (!is_open(batch)) continue;
     const std::int32_t taken = batch.lengths[batch.frames % batch.seats() - 1];
-    for (std::size_t start = batch.first; start < row.size(); start += batches.slots()) {
+    for (std::size_t start = batch.first; start < row.size(); start += batch.period) {
       std::size_t slot = (start + taken) % row.size();
       for (std::int32_t left = batch.lengths.back() - taken; left > 0; --left) {
         ++row[slot];

@@ -146,6 +146,22 @@ SeatOffer SeatFinder::offer_on(NodeIndex node, float to_beat, std::span<const st
   return best;
 }
 
+// Those that the chain could join, by their first slot and size, until they repeat for it.
+SeatFinder::Starts SeatFinder::starts_among(const Batches& batches) const {
+  Starts starts;
+  for (const Batch& batch : batches.of(program_)) {
+    if (batch.frames % batch.seats() == 0 && bookings_.borrowing() == nullptr) continue;
+    if (batch.lengths.size() > lengths_.size() ||
+        !std::equal(batch.lengths.begin(), batch.lengths.end(), lengths_.begin()))
+      continue;
+    const std::int64_t end = std::min<std::int64_t>(batches.slots(), std::lcm(batch.period, pattern()));
+    for (std::int32_t first = batch.first; first < end; first += batch.period) starts.emplace_back(first, &batch);
+  }
+  const auto order = [](const auto& start) { return std::pair(start.first, start.second->seats()); };
+  if (!std::ranges::is_sorted(starts, {}, order)) std::ranges::sort(starts, {}, order);
+  return starts;
+}
+
 SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
   SeatOffer best;
   const Batches* batches = bookings_.occupancy().batches(node);
@@ -153,12 +169,9 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
   read_limits(node);
   // A batch that repeats within the period is weighed once.
   absl::InlinedVector<std::pair<std::int32_t, std::int32_t>, 8> seen;
-  for (const Batch& batch : batches->of(program_)) {
-    if (batch.frames % batch.seats() == 0 && bookings_.borrowing() == nullptr) continue;
-    if (batch.lengths.size() > lengths_.size() ||
-        !std::equal(batch.lengths.begin(), batch.lengths.end(), lengths_.begin()))
-      continue;
-    const std::pair kind(start_of(batch), batch.seats());
+  for (const auto& [first, open] : starts_among(*batches)) {
+    const Batch& batch = *open;
+    const std::pair kind(start_of(first), batch.seats());
     if (std::ranges::count(seen, kind) > 0) continue;
     seen.push_back(kind);
     const auto is_this = [&](const BatchPlace& place) { return place.meets({node, program_, period_, kind.first}); };
@@ -166,7 +179,7 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
     const std::int32_t time = time_in_batch(batch.lengths.back(), kind.first);
     const float way = score_of(time);
     const std::optional<float> seat =
-        way < std::min(to_beat, best.score) ? cost_of_seat(node, *batches, batch) : std::nullopt;
+        way < std::min(to_beat, best.score) ? cost_of_seat(node, *batches, batch, kind.first) : std::nullopt;
     if (!seat) continue;
     const float cost = *seat + costs_.node_fee(node, alone_.cost());
     const float score = way + cost;
@@ -177,9 +190,9 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
 }
 
 // In slots of the chain's period.
-std::int32_t SeatFinder::start_of(const Batch& batch) const {
+std::int32_t SeatFinder::start_of(std::int32_t first) const {
   const Rate& rate = spec_->rate;
-  return static_cast<std::int32_t>((rate.has_leap_slots() ? rate.without_leaps(batch.first) : batch.first) % period_);
+  return static_cast<std::int32_t>((rate.has_leap_slots() ? rate.without_leaps(first) : first) % period_);
 }
 
 void SeatFinder::read_limits(NodeIndex node) {
@@ -197,16 +210,15 @@ void SeatFinder::read_limits(NodeIndex node) {
 
 // Where periods differ, some instances may find the batch open and others have to start one. Nothing if one of them
 // finds no lane, or all would start one.
-std::optional<float> SeatFinder::cost_of_seat(NodeIndex node, const Batches& batches, const Batch& batch) {
+std::optional<float> SeatFinder::cost_of_seat(NodeIndex node, const Batches& batches, const Batch& batch,
+                                              std::int32_t start) {
   const Borrowing* borrowing = bookings_.borrowing();
-  const std::int32_t start = start_of(batch);
   if (borrowing != nullptr && borrowing->has_seat(node, batch.seats(), start, period_)) return 0;
-  const std::int64_t pattern = spec_->rate ? spec_->rate.slots : period_;
   const std::int64_t row = std::max(std::ssize(bookings_.occupancy().row(node_resource(node))), std::ssize(calls_));
   const std::int64_t seats = batch.seats();
   std::int64_t instances = 0, joined = 0, added = 0, seated = 0;
   bool fits = true;
-  for (std::int64_t repeat = 0, end = std::lcm(row, pattern); repeat < end && fits; repeat += pattern) {
+  for (std::int64_t repeat = 0, end = std::lcm(row, pattern()); repeat < end && fits; repeat += pattern()) {
     for_each_start(spec_->rate, start, [&](std::int32_t first) {
       if (!fits) return;
       const Batch* met = batches.find(program_, repeat + first, batch.lengths);

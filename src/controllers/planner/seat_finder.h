@@ -49,6 +49,10 @@ class SeatFinder {
     float least_score = kUnusable;
   };
 
+  using Starts = absl::InlinedVector<std::pair<std::int32_t, const Batch*>, 16>;
+
+  // The chain's frames repeat after so many slots.
+  [[nodiscard]] std::int64_t pattern() const { return spec_->rate ? spec_->rate.slots : period_; }
   void list_openings();
   [[nodiscard]] float slots_for_a_frame(std::int32_t seats) const;
   // Of what a frame that takes so many slots takes beyond the least.
@@ -56,8 +60,10 @@ class SeatFinder {
   [[nodiscard]] float score_of(std::int32_t time);
   [[nodiscard]] std::int32_t time_in_batch(std::int32_t length, std::optional<std::int32_t> start) const;
   [[nodiscard]] SeatOffer best_seat_on(NodeIndex node, float to_beat);
-  [[nodiscard]] std::int32_t start_of(const Batch& batch) const;
-  [[nodiscard]] std::optional<float> cost_of_seat(NodeIndex node, const Batches& batches, const Batch& batch);
+  [[nodiscard]] std::int32_t start_of(std::int32_t first) const;
+  [[nodiscard]] Starts starts_among(const Batches& batches) const;
+  [[nodiscard]] std::optional<float> cost_of_seat(NodeIndex node, const Batches& batches, const Batch& batch,
+                                                  std::int32_t start);
   [[nodiscard]] bool has_lanes(NodeIndex node, std::int64_t first, std::int32_t in_period, const Run& run) const;
   void read_limits(NodeIndex node);
 
