@@ -247,6 +247,16 @@ TEST_P(Injected, ALinkThatKeepsDroppingOutIsDegradedBetweenItsDropoutsToo) {
   }
 }
 
+TEST_P(Injected, SoIsOneWhoseDropoutsAreLongEnoughToBeReported) {
+  for (int dropouts = 0; dropouts < 6; ++dropouts) {
+    rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
+    rig.run(60 * kMs);
+    rig.fault(kSw1, {Fault::Kind::restore, {}, {"l1"}});
+    rig.run(kSecond);
+  }
+  EXPECT_GT(std::ranges::count(rig.links_in(kSw1, LinkState::degraded), LinkIndex(1)), 0);
+}
+
 TEST_P(Injected, LinksWhoseDelaysAddUpToTooMuchAreDegradedForAsLongAsTheyAreSlow) {
   rig.admit({.laps = 1});
   const auto slow_down = [&](Micros delay_us) {

@@ -205,13 +205,12 @@ bool LinkSession::count_losses(std::uint16_t sequence, const MonitorSettings& se
   return true;
 }
 
-// One that was reported as a silence counts as an outage instead. What overflows the socket of a host that has stalled
-// is no loss of the link's.
+// One that was reported as a silence counts too, unless the link was down: a suspicion may end before a chain has left.
+// What overflows the socket of a host that has stalled is no loss of the link's.
 void LinkSession::count_dropouts(std::int32_t lost, const MonitorSettings& settings, const MonitorTime& now) {
   if (lost == 1) return dropouts_.leak(kDropoutsForEachSingleLoss);
-  if (state_ == LinkState::silent || settings.unread_us > 0 ||
-      now.local - settings.resumed_local < 2 * settings.tick_us)
-    return;
+  const bool was_down = state_ == LinkState::silent && lost * settings.tick_us >= micros(timers::kDownAfter);
+  if (was_down || settings.unread_us > 0 || now.local - settings.resumed_local < 2 * settings.tick_us) return;
   const Micros apart_us = std::min(now.local - std::exchange(dropout_local_, now.local), kBearableDropoutEvery);
   // It is not well before it has gone without one for longer than it used to.
   if (dropouts_.overflows(kExcessDropouts))
