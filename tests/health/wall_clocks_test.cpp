@@ -48,6 +48,27 @@ TEST(WallClocks, CountForNothingAloneOrAgainstAgentsThatKnowTheTime) {
   EXPECT_EQ(resumed({kTrue, kTrue}, kTrue - 20s), kTrue - 20s);
 }
 
+TEST(WallClocks, CountAgainstAgentsWhoseTimeIsAnotherClusters) {
+  EXPECT_EQ(resumed({kTrue, kTrue}, PlantTime(1s)), kTrue);
+}
+
+TEST(WallClocks, ForgetWhatTheyKnewOfSuchACluster) {
+  WallClocks wall(0, 1, kLead + micros(kTrue - 1s));
+  wall.read(logged(), kLead + micros(kTrue), kStart);
+  EXPECT_EQ(wall.reckon(kStart).time, kTrue);
+}
+
+TEST(WallClocks, ALeaderLogsNoTimeUntilAFollowerHasLoadedTheLedgerAndReadItsOwn) {
+  WallClocks wall(0, 3, std::nullopt);
+  wall.read(logged(), kLead + micros(kTrue), kStart);
+  PlantClock clock;
+  for (Duration after{}; !clock.read(kStart); after += 50ms) {
+    if (after >= 3s) wall.hear(1, kTrue + after, kStart + after);
+    clock.lead(kLogged, kStart + after, wall.reckon(kStart + after));
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(WallClocks, NeedNotAgreeWithTheLastLeaders) {
   const Micros own_lead_us = kLead + micros(24h);
   WallClocks before(0, 1, std::nullopt);

@@ -68,7 +68,8 @@ void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
   } else if (source_ == TimeSource::none) {
     // What it decided by the log's time would lie in the past for the agents. But there may be no agent to ask.
     if (!waiting_since_) waiting_since_ = now;
-    if (closes_at_ || now - *waiting_since_ < timers::kOverdueAfter) return;
+    // Its entries would tell the followers that no time has passed, so their wall clocks come first.
+    if (closes_at_ || wall.is_awaited || now - *waiting_since_ < timers::kOverdueAfter) return;
     source_ = TimeSource::log;
   }
   // Plant time never comes back, so a clock that nothing bears out waits until running agents would have called.
@@ -121,9 +122,12 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now,
       std::clamp(last_voter_at_ + kToNextVoter, *closes_at_, *closes_at_ + 2 * timers::kLease);
   if (now < (lacks_votes ? line_ends_at : *closes_at_) && !all_have_voted) return;
   const std::vector<Micros> offsets = sorted_offsets(confirmed_ >= needed);
-  if (offsets.size() < needed && wall.is_awaited) return;
+  // Agents whose time lies before the log's have it from another cluster, which a restore has replaced.
+  const bool agents_know =
+      offsets.size() >= needed && offsets[(offsets.size() - 1) / 2] > micros(logged - timers::kLease) - micros(now);
+  if (!agents_know && wall.is_awaited) return;
   raise(micros(logged) - micros(now));
-  if (offsets.size() >= needed) {
+  if (agents_know) {
     raise(offsets[(offsets.size() - 1) / 2]);
     // Two heartbeats may have waited equally long. But none makes a clock seem ahead, so a time that many have reached
     // holds.

@@ -9,6 +9,8 @@ namespace {
 
 // Clocks that differ by more do not bear each other out.
 constexpr Micros kMostDisagreement = 60 * kSecond;
+// A majority is up, but a follower reads its clock only once it has loaded the ledger. One of 0.3.0 never tells it.
+constexpr Duration kToLoad = std::chrono::seconds(10);
 
 // Snapshots and backups before release 0.4.0 lack the wall time. A timed change has both times. Failing that, the last
 // change of a chain was no later than the snapshot, so it errs towards the future.
@@ -27,7 +29,9 @@ std::optional<Micros> lead_in(const ledger::Tables& tables) {
 void WallClocks::read(const ledger::Tables& tables, Micros wall_us, HostTime now) {
   if (read_at_) return;
   read_at_ = now;
-  if (const auto lead_us = lead_us_ ? lead_us_ : lead_in(tables)) hear(self_, plant_time(wall_us - *lead_us), now);
+  // A memory by which it is earlier than the log is of another cluster, which a restore has replaced.
+  const bool remembers = lead_us_ && wall_us - *lead_us_ > tables.time_us - micros(timers::kLease);
+  if (const auto lead_us = remembers ? lead_us_ : lead_in(tables)) hear(self_, plant_time(wall_us - *lead_us), now);
 }
 
 std::optional<PlantTime> WallClocks::own(HostTime now) const {
@@ -47,8 +51,8 @@ Reckoning WallClocks::reckon(HostTime now) const {
     if (offset_us) known.push_back(*offset_us);
   }
   std::ranges::sort(known, std::greater());
-  Reckoning reckoning{.is_awaited =
-                          read_at_ && known.size() < offsets_.size() && now - *read_at_ < timers::kOverdueAfter};
+  const Duration patience = known.size() == 1 ? kToLoad : timers::kOverdueAfter;
+  Reckoning reckoning{.is_awaited = read_at_ && known.size() < offsets_.size() && now - *read_at_ < patience};
   const auto pair = std::ranges::adjacent_find(known, [](Micros a, Micros b) { return a - b <= kMostDisagreement; });
   if (pair != known.end()) reckoning.time = plant_time(micros(now) + pair[1]);
   reckoning.is_alone = offsets_.size() == 1;
