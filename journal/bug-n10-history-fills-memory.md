@@ -13,4 +13,4 @@
 **Tests.** `History.LetsGoOfLargeStatusesSoon`, `Encodings.GiveBackItemsOfAnySizeInAnyOrder`.
 
 **Left.** Large specs that neither repeat nor compress still take their size for each key, revision and history entry. Only refusing them or
-forgetting sooner would bound that.
+forgetting sooner would bound that. `tests/known/test_open_saved_data.py` shows it: about 600 KB for each put of a random spec of 130 KB.

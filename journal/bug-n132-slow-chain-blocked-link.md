@@ -9,4 +9,4 @@
 **Test.** `tests/agent/parcel_watch_test.cpp`.
 
 **What is left.** A chain with a period above about half a second is still out for more than two seconds. To judge by one lost frame would condemn links for a single packet.
-The carrier would have to send test packets between the frames.
+The carrier would have to send test packets between the frames. A test in that file shows it, and is expected to fail.

@@ -11,6 +11,6 @@
 **Test.** `Verdicts.ANodeThatDiesJustBeforeTheWholePlantIsUnheardLikeTheRest`.
 
 **What is left.** If the witnesses of a suspect link only lose the controllers, and most of the plant is still heard, the link stays suspect until one of
-them is back. Letting it fail with age would revoke chains on the word of an alarm that may have ended.
+them is back. Letting it fail with age would revoke chains on the word of an alarm that may have ended. `tests/known/test_open_health.py` shows that.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 #include "dataplane/parcel_watch.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace hollowmere::dataplane {
@@ -16,6 +17,11 @@ TEST(ParcelWatch, ASlowChainShowsABlockedLinkWithTwoLostFrames) {
   EXPECT_EQ(reports_until_blocked(100 * kMillisecond), 6);
   EXPECT_EQ(reports_until_blocked(500 * kMillisecond), 3);
   EXPECT_EQ(reports_until_blocked(kSecond), 3);
+}
+
+// An open bug: N132.
+TEST(ParcelWatch, IsExpectedToFailToShowItWithinTwoSecondsUnderAChainOfOneSecond) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(reports_until_blocked(kSecond), 2), "");
 }
 
 TEST(ParcelWatch, OneLostFrameOfASlowChainDoesNotThoughReportsOvertakeTheirParcels) {
