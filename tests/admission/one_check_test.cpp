@@ -1,5 +1,7 @@
 // Grants serve their spec however they came about, and go on doing so when the plant changes.
 
+#include <gtest/gtest-spi.h>
+
 #include "analysis/service.h"
 #include "analysis/suggested.h"
 #include "bench.h"
@@ -28,6 +30,32 @@ Spec graph_spec() {
 
 bool has_standby_apart(const Chain& chain) {
   return chain.grants.size() == 2 && analysis::has_own_edge_nodes(*chain.grants[0].grant, *chain.grants[1].grant);
+}
+
+// Edge nodes a and b hang on `near`, and c on `far`. Only a long way through `far` leads to a without `near`.
+Layout forked_layout() {
+  Layout layout = small_layout();
+  constexpr NodeIndex kNear = 6, kFar = 7, kFurther = 8;
+  for (const char* id : {"near", "far", "further"}) layout.nodes.push_back({id, NodeKind::network_switch});
+  layout.links[link_to(kEdgeA)].b = layout.links[link_to(kEdgeB)].b = kNear;
+  layout.links[link_to(kEdgeC)].b = kFar;
+  for (const auto& [a, b] : {std::pair{kSwitch, kNear}, {kSwitch, kFar}, {kFar, kFurther}, {kFurther, kEdgeA}})
+    layout.links.push_back({layout.nodes[a].id + "-" + layout.nodes[b].id, a, b, 1'000, 1, 125'000});
+  return layout;
+}
+
+Spec spec_on(std::vector<NodeIndex> nodes, bool standby) {
+  Spec spec = chain_spec("c", 2'000);
+  spec.stages[0].on = std::move(nodes);
+  spec.standby = standby;
+  return spec;
+}
+
+std::ptrdiff_t grants_through_near(const Bench& bench) {
+  const Plant& plant = bench.ledger.plant();
+  return std::ranges::count_if(bench.ledger.find("c")->grants, [&](const Holding& holding) {
+    return uses(plant, *holding.grant, node_part(*plant.find_node("near")));
+  });
 }
 
 // Its first link has amounts that add up to 2^32 in each slot, and its job has a seat.
@@ -191,6 +219,27 @@ TEST(Edits, DoNotTakeASecondCopyForAStandby) {
   EXPECT_TRUE(has_standby_apart(*bench.ledger.find("c")));
 }
 
+TEST(Edits, MoveAGrantThatIsInTheWayOfItsNewStandby) {
+  Bench bench(forked_layout());
+  for (const Spec& spec : {spec_on({kEdgeA}, false), spec_on({kEdgeA, kEdgeB}, true)}) {
+    ASSERT_FALSE(bench.put(spec));
+    bench.settle();
+    EXPECT_EQ(grants_through_near(bench), 1);
+  }
+  EXPECT_TRUE(has_standby_apart(*bench.ledger.find("c")));
+}
+
+TEST(Edits, MoveAStandbyThatGainsAWayAroundWithAnotherNode) {
+  Layout layout = forked_layout();
+  layout.links.pop_back();
+  Bench bench(layout);
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+  bench.settle();
+  ASSERT_FALSE(bench.put(spec_on({}, true)));
+  bench.settle();
+  EXPECT_EQ(grants_through_near(bench), 1);
+}
+
 TEST(Planning, CountsTheMemoryThatAGraphsStageGains) {
   Layout layout = small_layout();
   layout.nodes[kEdgeA].memory_mb = 1'000;
@@ -267,6 +316,20 @@ TEST(PlantChange, MovesAStandbyOffACableThatItNeedNoLongerShare) {
   EXPECT_FALSE(chain->standby_missing);
   ASSERT_TRUE(has_standby_apart(*chain));
   EXPECT_NE(chain->grants[0].grant->hops.back().resource, chain->grants[1].grant->hops.back().resource);
+}
+
+// An open bug: N176.
+TEST(PlantChange, IsExpectedToFailToMoveAGrantThatIsInTheWayOfItsStandby) {
+  Layout layout = forked_layout();
+  layout.links.pop_back();
+  Bench bench(layout);
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA}, false)));
+  bench.settle();
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+  bench.settle();
+  ASSERT_FALSE(bench.leader.apply({bench.checked(forked_layout())}).again);
+  bench.settle();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(grants_through_near(bench) == 1 || bench.ledger.find("c")->standby_missing), "");
 }
 
 TEST(PlantChange, KeepsASurvivalTimeAndStatesTheNewGap) {

@@ -6,6 +6,7 @@
 
 #include "analysis/service.h"
 #include "ledger/ledger.h"
+#include "ledger/ways_around.h"
 #include "model/graph.h"
 #include "model/protection.h"
 
@@ -20,12 +21,23 @@ bool still_serves(const Plant& plant, const Spec& spec, const Grant& grant) {
   return rebound.programs == grant.programs;
 }
 
+bool may_use_same_nodes(const Spec& before, const Spec& spec) {
+  const auto same_nodes = [](const Stage& a, const Stage& b) { return a.needs == b.needs && a.on == b.on; };
+  return std::ranges::equal(spec.stages, before.stages, same_nodes);
+}
+
 // What a chain has to survive follows from its level of protection, and from the nodes that its stages may use.
 bool has_same_ways(const Spec& before, const Spec& spec) {
-  const auto same_nodes = [](const Stage& a, const Stage& b) { return a.needs == b.needs && a.on == b.on; };
   return spec.protection == Protection::none ||
-         (spec.protection <= before.protection && spec.standby == before.standby &&
-          std::ranges::equal(spec.stages, before.stages, same_nodes));
+         (spec.protection <= before.protection && spec.standby == before.standby && may_use_same_nodes(before, spec));
+}
+
+// The first grant may be in its standby's way, and only a move plans the two together.
+bool has_close_standby(const Plant& plant, const Spec& spec, std::span<const GrantPtr> family) {
+  ledger::Ways ways(plant);
+  return std::ranges::any_of(family.subspan(1), [&](const GrantPtr& grant) {
+    return !grant->is_fallback() && ways.are_too_close(spec, *grant, *family.front());
+  });
 }
 
 // Whatever would serve the old spec serves this one. The two have the same shape.
@@ -110,6 +122,8 @@ bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& prese
     standby = std::get<std::vector<GrantPtr>>(std::move(plan));
     family.insert(family.end(), standby.begin(), standby.end());
   }
+  const bool has_new_ways = spec.standby && (!present.spec->standby || !may_use_same_nodes(*present.spec, spec));
+  if (has_new_ways && has_close_standby(plant, spec, family)) return false;
   // A chain that lacks an end or its protection for the moment is proven to get them back only for what it had asked.
   const bool has_stale_ways = spec.protection != Protection::none && !holdings.front()->avoidable.empty();
   const bool loses_its_copy = spec.protection != Protection::none && has_twin(*present.spec) && !has_twin(spec);

@@ -28,9 +28,12 @@ bool Ways::exist(const Spec& spec, PartIndex part) {
 bool Ways::is_too_close(const Chain& chain, const Holding& standby) {
   const auto twin = std::ranges::find(chain.grants, standby.twin, &Holding::id);
   if (!standby.spec->standby || twin == chain.grants.end() || twin->phase == Phase::draining) return false;
-  return !analysis::has_own_edge_nodes(*standby.grant, *twin->grant) ||
-         any_part(plant_, *standby.grant,
-                  [&](PartIndex part) { return uses(plant_, *twin->grant, part) && exist(*standby.spec, part); });
+  return are_too_close(*standby.spec, *standby.grant, *twin->grant);
+}
+
+bool Ways::are_too_close(const Spec& spec, const Grant& standby, const Grant& twin) {
+  return !analysis::has_own_edge_nodes(standby, twin) ||
+         any_part(plant_, standby, [&](PartIndex part) { return uses(plant_, twin, part) && exist(spec, part); });
 }
 
 std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain) {

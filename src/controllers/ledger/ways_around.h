@@ -19,6 +19,8 @@ class Ways {
 
   // One for each of the chain's grants whose marks are not right for this plant.
   std::vector<SetPlant::WaysAround> changes_for(const Chain& chain);
+  // Whether the two share an edge node, or a part with a way around.
+  bool are_too_close(const Spec& spec, const Grant& standby, const Grant& twin);
 
  private:
   using Key = std::tuple<PartIndex, std::vector<NodeIndex>,
