@@ -245,7 +245,7 @@ TEST_P(Frames, AnEditThatKeepsTheGrantLosesNoCycleAndTakesEffect) {
   EXPECT_NEAR(rig.delivery().on_time, 198, 2);
   EXPECT_EQ(missed(rig.delivery()), 0);
   edit({.deadline_us = kMs});
-  rig.run(kSecond);
+  rig.run(kSecond / 2);  // until the misses count
   const std::uint64_t late = rig.delivery().jitter;
   rig.run(kSecond);
   EXPECT_NEAR(rig.delivery().jitter - late, 100, 1);

@@ -18,20 +18,9 @@ bool are_of_one_cycle(const Spec& spec, const Frame& a, const Frame& b) {
   return Cycles(spec).containing(a.instance_us) == Cycles(spec).containing(b.instance_us);
 }
 
-// Whether it is a source of that graph, of which nothing goes to that sink.
-bool passes_by(const Spec& spec, NodeIndex source, const Sink& sink) {
-  Messages behind{sink.from};
-  for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
-    if (std::ranges::count(behind, made_by(stage)) > 0)
-      std::ranges::copy(inputs_of(spec, stage), std::back_inserter(behind));
-  }
-  return std::ranges::count(sources_of(spec), source, &Source::node) > 0 &&
-         std::ranges::count(behind, sent_by(source)) == 0;
-}
-
-// An instance is named by its agent's clock, so a step of that ends what can be said of the chain.
+// An instance is named by its agent's clock, so a step of that, or of plant time, ends what can be said of the chain.
 Programs::Log before_step(Programs::Log log, const Plant& plant, const Breakdowns& breakdowns) {
-  Micros stepped_at = kNever;
+  Micros stepped_at = breakdowns.straight_until();
   for (const std::vector<Frame>* frames : {&log.sent, &log.heard}) {
     for (const Frame& frame : *frames)
       stepped_at = std::min(stepped_at, breakdowns.stepped_at(*plant.find_node(frame.node)));
@@ -68,7 +57,9 @@ class Accounting {
   void require_specs_in_order(const std::vector<Frame>& heard) const {
     std::map<std::string, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
-      if (frame.trail == 0 || is_of_unheard_withdrawal(frame)) continue;
+      if (frame.trail == 0 ||
+          excuses(is_of_unheard_withdrawal(frame), "a result of a timed spec whose withdrawal may be unheard"))
+        continue;
       std::size_t& spec = reached[frame.node];
       while (spec < specs_.size() && !leaves_trail(plant_, *specs_[spec], frame.node, frame.trail)) ++spec;
       world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
@@ -84,8 +75,10 @@ class Accounting {
       const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at) - kLongestWait;
       const Micros until = sent.at + kLongestWait;
       const auto is_served = [&](const Sink& sink) {
-        return has_word_of(heard[sink.node], sent) || has_stand_in(log, heard[sink.node], sent) ||
-               (may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent)) ||
+        return has_word_of(heard[sink.node], sent) ||
+               excuses(has_stand_in(log, heard[sink.node], sent), "a frame of a former camera that heard late") ||
+               excuses(may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent),
+                       "a frame of a camera that was out of phase") ||
                breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
       };
       const auto is_due_to_retire = [&](const Chain& chain) {
@@ -114,6 +107,11 @@ class Accounting {
   }
 
  private:
+  [[nodiscard]] bool excuses(bool applies, std::string_view what) const {
+    if (applies) world_.count(fmt::format("excused: {}", what));
+    return applies;
+  }
+
   template <class Test>
   [[nodiscard]] bool had_status(Micros from, Micros until, const Test& test) const {
     for (auto status = history_.begin(); status != history_.end() && status->at <= until; ++status) {
@@ -144,7 +142,7 @@ class Accounting {
     const auto is_just_retired = [&](const Chain& chain) {
       const auto ends_it = [&](const Record::Status& before, const Record::Status& after) {
         return before.chain.get() == &chain && after.chain->state == State::retired && after.at <= result.at &&
-               result.at <= after.at + kLongestWait;
+               result.at <= after.at + 2 * result.period_us + latest_deadline_us(**chain.next().spec);
       };
       return std::ranges::adjacent_find(history_, ends_it) != history_.end();
     };
@@ -175,8 +173,11 @@ class Accounting {
           if (holding.from_us <= last_us && (latest == nullptr || holding.from_us > latest->from_us)) latest = &holding;
         }
       }
-      return heard.contains(other.instance_us) && latest != nullptr && latest->from_us <= first_us &&
-             is_source_of(*latest->spec, sent) != is_source_of(*latest->spec, other);
+      if (!heard.contains(other.instance_us) || latest == nullptr || latest->from_us > first_us ||
+          is_source_of(*latest->spec, sent) == is_source_of(*latest->spec, other))
+        return false;
+      const Frame& former = is_source_of(*latest->spec, sent) ? other : sent;
+      return breakdowns_.last_in_touch(*plant_.find_node(former.node), former.at) < former.at;
     });
   }
 
@@ -231,9 +232,19 @@ class Accounting {
 
 }  // namespace
 
+bool passes_by(const Spec& spec, NodeIndex source, const Sink& sink) {
+  Messages behind{sink.from};
+  for (std::size_t stage = spec.stages.size(); stage-- > 0;) {
+    if (std::ranges::count(behind, made_by(stage)) > 0)
+      std::ranges::copy(inputs_of(spec, stage), std::back_inserter(behind));
+  }
+  return std::ranges::count(sources_of(spec), source, &Source::node) > 0 &&
+         std::ranges::count(behind, sent_by(source)) == 0;
+}
+
 void require_frames_accounted_for(World& world, const Record& record, const Programs& programs,
                                   const Breakdowns& breakdowns) {
-  if (breakdowns.time_was_bent()) return;
+  if (breakdowns.time_was_bent()) world.count("excused: runs whose frames were judged only until plant time was bent");
   for (const auto& [id, whole] : programs.logs()) {
     const Programs::Log log = before_step(whole, *record.tables().plant, breakdowns);
     const Accounting accounting(world, record, breakdowns, id);

@@ -59,7 +59,7 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
       plant_(record.tables().plant) {
   record.on_change.emplace_back([this](const ledger::Change& change) {
     require_no_grant_on_the_dead(change);
-    dues_.note(change);
+    dues_.note(change, world_.now());
   });
   watch();
 }
@@ -312,6 +312,7 @@ bool Breakdowns::is_cleared(const Breakdown& breakdown) const {
 
 void Breakdowns::watch() {
   const Micros now = world_.now();
+  if (!time_was_bent()) straight_until_ = now;
   if (!controllers_.majority_works()) no_majority_at_ = now;
   std::erase_if(present_, [&](const Breakdown* breakdown) { return breakdown->over_at < now; });
   for (Breakdown* breakdown : present_) {
@@ -485,12 +486,16 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
 void Breakdowns::require_each_cycle_counted_once() {
   world_.run_for(micros(timers::kMaxLag) + 150 * kMillisecond);  // until the last misses count
   std::map<NodeIndex, Micros> unwatched;
+  std::vector<Dues::Lapse> lapses;
   for (const Breakdown& each : breakdowns_) {
+    if (each.kind != Kind::kill && each.kind != Kind::clock_step) continue;
+    const Micros heard_until = last_in_touch(each.host->node, each.struck_at) - kCatchUp;
+    for (const PartIndex part : each.parts) lapses.push_back({index_of_part(part), heard_until, each.over_at});
     // The cycles that were on their way count too.
     for (const PartIndex part : each.kind == Kind::kill ? each.parts : std::vector<PartIndex>())
       unwatched[index_of_part(part)] += std::min(each.over_at, world_.now()) - each.struck_at + kAftermath;
   }
-  if (!time_was_bent()) dues_.require_counted(world_, agents_.deliveries(), unwatched, has_stepped_a_clock());
+  if (!time_was_bent()) dues_.require_counted(world_, agents_.deliveries(), unwatched, lapses);
 }
 
 }  // namespace hollowmere::simulation

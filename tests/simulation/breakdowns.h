@@ -90,6 +90,8 @@ class Breakdowns {
   [[nodiscard]] Micros stepped_at(NodeIndex node) const;
   [[nodiscard]] bool has_stepped_a_clock() const { return stepped_ != nullptr; }
   [[nodiscard]] bool time_was_bent() const { return record_.time_was_bent(); }
+  // The last time at which plant time surely had not been bent, or never if it has not been.
+  [[nodiscard]] Micros straight_until() const { return time_was_bent() ? straight_until_ : kNever; }
   // Until the last breakdown that was checked had been dealt with.
   [[nodiscard]] Micros took() const { return took_; }
 
@@ -130,6 +132,7 @@ class Breakdowns {
   std::map<NodeIndex, std::vector<Span>> out_of_touch_;  // by agent
   Dues dues_;
   Micros no_majority_at_ = 0;  // the last time
+  Micros straight_until_ = 0;
   Micros took_ = 0;
   const Agents::Host* stepped_ = nullptr;
 };

@@ -5,7 +5,7 @@
 
 namespace hollowmere::simulation {
 
-void Dues::note(const ledger::Change& change) {
+void Dues::note(const ledger::Change& change, Micros now) {
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
   account.over = after.over();
@@ -14,7 +14,8 @@ void Dues::note(const ledger::Change& change) {
   const bool switches = before.timed && before.next().at.plant_us <= after.changed_us;
   account.switched_unready |= switches && !is_ready_to_switch(before);
   if (after.duty && after.due_us != 0 && (!before.duty || before.duty->generation != after.duty->generation))
-    account.backdated += cycles_ended_by(*after.duty, after.changed_us) + 1;
+    account.backdated.push_back(
+        {now - (after.changed_us - after.due_us), now, cycles_ended_by(*after.duty, after.changed_us) + 1});
   // A spec that was due from an instant, and has not started, has lost its cycles since.
   if (!before.duty && before.due_us != 0 && !before.over() && (after.over() || after.generation != before.generation))
     allow(account, before, Cycles(*before.spec).between(before.due_us, after.changed_us) + 1);
@@ -70,7 +71,7 @@ void Dues::keep_counts(const std::vector<Delivery>& deliveries) {
 }
 
 void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries,
-                           const std::map<NodeIndex, Micros>& unwatched, bool a_clock_stepped) const {
+                           const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses) const {
   std::map<std::string, std::int64_t> counted;
   for (const Delivery& delivery : deliveries) counted[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
   for (const auto& [chain, account] : accounts_) {
@@ -78,8 +79,14 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
       if (!account.over) continue;
       // A sink counts from when it has a grant. If it is killed or its clock steps, it forgets the frames that it has
       // no duty for yet.
-      const bool was_killed = std::ranges::any_of(due.sinks, [&](NodeIndex sink) { return unwatched.contains(sink); });
-      std::int64_t uncounted = account.switched_unready || a_clock_stepped || was_killed ? account.backdated : 0;
+      std::int64_t uncounted = 0;
+      for (const Backdated& backdated : account.backdated) {
+        const auto hits = [&sinks = due.sinks, &backdated](const Lapse& lapse) {
+          return sinks.contains(lapse.node) && lapse.from <= backdated.until && backdated.from <= lapse.until;
+        };
+        uncounted += account.switched_unready || std::ranges::any_of(lapses, hits) ? backdated.cycles : 0;
+      }
+      if (counted[id] < due.least && uncounted > 0) world.count("excused: backdated cycles that a sink may lack");
       uncounted += kept_.contains(id) ? kept_.at(id) : 0;
       for (const auto& [node, time_us] : unwatched)
         uncounted += due.sinks.contains(node) ? time_us / due.shortest_period_us : 0;

@@ -14,12 +14,19 @@ namespace hollowmere::simulation {
 // How many cycles each chain was due by the ledger's history, to hold against what its sinks have counted.
 class Dues {
  public:
-  void note(const ledger::Change& change);
+  // A time in which a node's agent could forget the frames that it had no duty for yet, by the world's clock.
+  struct Lapse {
+    NodeIndex node = 0;
+    Micros from = 0;
+    Micros until = 0;
+  };
+
+  void note(const ledger::Change& change, Micros now);
   // A process that is killed takes its counts with it.
   void keep_counts(const std::vector<Delivery>& deliveries);
   // For chains that are over. `unwatched` says for how long each node had no agent that could count.
   void require_counted(World& world, const std::vector<Delivery>& deliveries,
-                       const std::map<NodeIndex, Micros>& unwatched, bool a_clock_stepped) const;
+                       const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses) const;
 
  private:
   struct Due {
@@ -28,9 +35,15 @@ class Dues {
     std::set<NodeIndex> sinks;
     Micros shortest_period_us = kNever;
   };
+  // Cycles that were due before the sinks were told of their duty.
+  struct Backdated {
+    Micros from = 0;
+    Micros until = 0;
+    std::int64_t cycles = 0;
+  };
   struct Account {
     std::map<std::string, Due> rows;  // a graph has one for each sink
-    std::int64_t backdated = 0;       // cycles that were due before the sink was told of its duty
+    std::vector<Backdated> backdated;
     bool switched_unready = false;
     bool over = false;
   };

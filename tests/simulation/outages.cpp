@@ -1,9 +1,11 @@
 #include "simulation/outages.h"
 
 #include "job_pool/mirror.h"
+#include "ledger/handover.h"
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/timers.h"
+#include "simulation/accounting.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -86,7 +88,6 @@ Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdo
 
 void Outages::watch() {
   if (ended_) return;
-  if (!breakdowns_.time_was_bent()) straight_until_ = world_.now();
   allow_for_clock_steps();
   for (auto& [id, account] : accounts_) review(account);
   for (std::size_t number = 0; number < readers_.size(); ++number) {
@@ -173,17 +174,21 @@ void Outages::review(Account& account) {
   if (const Micros from_us = chain.duty ? trial_from(chain) : std::max(trial_from(chain), chain.due_us);
       from_us != 0 && !chain.over())
     account.uncounted = {world_.now() - record_.plant_now() + from_us, world_.now()};
-  const auto has_not_heard = [&](Micros decided_at) {
+  const auto has_not_heard = [&](Micros decided_at, NodeIndex sink) {
     return std::ranges::any_of(sources_of(*chain.spec), [&](const Source& source) {
-      return breakdowns_.last_in_touch(source.node, world_.now()) <= decided_at + kWatchEvery;
+      const auto is_aside = [&](const Sink& one) {
+        return one.node == sink && passes_by(*chain.spec, source.node, one);
+      };
+      return breakdowns_.last_in_touch(source.node, world_.now()) <= decided_at + kWatchEvery &&
+             std::ranges::none_of(sinks_of(*chain.spec), is_aside);
     });
   };
   // A source that has lost touch as the cancel was being decided switches all the same, until it hears. And one that
   // has stopped for a trial stays so.
-  if ((account.cancelled.until != 0 && account.cancelled.until <= world_.now() + kLongestPeriod &&
-       has_not_heard(account.cancelled.from)) ||
-      (account.taken_back_at && has_not_heard(*account.taken_back_at))) {
-    for (auto& [sink, outlet] : account.outlets)
+  for (auto& [sink, outlet] : account.outlets) {
+    if ((account.cancelled.until != 0 && account.cancelled.until <= world_.now() + kLongestPeriod &&
+         has_not_heard(account.cancelled.from, sink)) ||
+        (account.taken_back_at && has_not_heard(*account.taken_back_at, sink)))
       outlet.allowed.push_back({world_.now(), world_.now() + kLongestPeriod + kWatchEvery, kAnyNumber});
   }
   // Its status has said so. The old spec stops all the same.
@@ -409,7 +414,7 @@ void Outages::read(Agents::Host& host, Reader& reader) {
 void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
   std::ranges::stable_sort(outlet.allowed, std::greater(), &Cycles::count);
   for (Cycles& missed : outlet.missed) {
-    if (missed.until > straight_until_ && breakdowns_.time_was_bent()) continue;
+    if (missed.until > breakdowns_.straight_until()) continue;
     bool had_gap = false;
     for (Cycles& allowed : outlet.allowed) {
       if (allowed.until < missed.from || missed.until < allowed.from) continue;
