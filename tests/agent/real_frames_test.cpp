@@ -317,14 +317,16 @@ TEST(RealMoves, TheSinkSeesEachInstanceOnceWhateverThePhases) {
   }
 }
 
-// The camera has its turn at the old release for as long as the old grant is held.
+// The camera has its turn at the old release until the ledger says that the new grant runs.
 TEST(RealMoves, AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt) {
   Works works;
   works.admit(attached());
   works.rig.run(100 * kMs);
   works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
-  works.start(attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0));
-  works.rig.run(10 * kPeriod);
+  const Install next = attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(works.rig.plant_time());
+  works.rig.send(next);
+  works.rig.run(15 * kPeriod);
+  works.start(next);
   works.drain(1);
   works.rig.run(500 * kMs);
   for (const Carriers::Heard& heard : works.carriers.heard)
@@ -350,17 +352,57 @@ TEST(RealMoves, ARepairWithALaterPhaseHasTheTurnsOnceItRunsThoughTheOldGrantIsHe
 }
 
 TEST(RealMoves, ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing) {
-  Works works;
-  works.admit(attached({.release_us = 8'000}));
-  works.carriers.answer = [](const Carriers::Called& call) {
-    return Carriers::Answer{0, call.program.node == "edge2" ? Cause::failed : Cause::none};
-  };
-  works.rig.send(attached({.id = 2, .edge = kEdge2}).install(works.rig.plant_time()));
-  works.rig.run(500 * kMs);
-  works.rig.send(Remove{2, works.rig.plant_time()});
-  works.rig.run(500 * kMs);
-  EXPECT_THAT(works.misses(), IsEmpty());
-  EXPECT_EQ(works.counted_misses(), 0);
+  for (Micros wait_us = 0; wait_us < kPeriod; wait_us += kMs) {
+    SCOPED_TRACE(wait_us);
+    Works works;
+    works.admit(attached({.release_us = 8'000}));
+    works.rig.run(wait_us);
+    works.carriers.answer = [](const Carriers::Called& call) {
+      return Carriers::Answer{0, call.program.node == "edge2" ? Cause::failed : Cause::none};
+    };
+    works.rig.send(attached({.id = 2, .edge = kEdge2}).install(works.rig.plant_time()));
+    works.rig.run(500 * kMs);
+    works.rig.send(Remove{2, works.rig.plant_time()});
+    works.rig.run(500 * kMs);
+    EXPECT_THAT(works.misses(), IsEmpty());
+    EXPECT_EQ(works.counted_misses(), 0);
+  }
+}
+
+// The ledger holds a silent grant until the verdict on its path, and does not tell it to stop.
+TEST(RealMoves, AGrantThatRunsHasTheTurnsThoughTheOldPathFellSilentDuringTheMove) {
+  for (const std::int32_t from_us : {0, 8'000}) {
+    SCOPED_TRACE(from_us);
+    Works works;
+    works.admit(attached({.release_us = from_us}));
+    works.start(attached({.id = 2, .edge = kEdge2, .release_us = 8'000 - from_us}).install(0));
+    works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+    works.rig.run(5 * kPeriod);
+    works.carriers.heard.clear();
+    works.rig.run(300 * kMs);
+    EXPECT_THAT(works.misses(), IsEmpty());
+  }
+}
+
+// As when a trial is set while a move's old grant still drains.
+TEST(RealMoves, ADrainingGrantDoesNotGetTheTurnBackWhenItsSuccessorIsToldToStop) {
+  for (const std::int32_t from_us : {0, 8'000}) {
+    SCOPED_TRACE(from_us);
+    Works works;
+    works.admit(attached({.release_us = from_us}));
+    Install next = attached({.id = 2, .edge = kEdge2, .release_us = 8'000 - from_us}).install(0);
+    next.holding.start_us = works.start(next);
+    works.rig.send(Update{1, Phase::draining, 0, works.rig.plant_time() + 500 * kMs});
+    works.rig.run(5 * kPeriod);
+    works.carriers.answer = [](const Carriers::Called& call) {
+      return Carriers::Answer{0, call.program.node == "edge1" ? Cause::failed : Cause::none};
+    };
+    next.holding.phase = Phase::active;
+    next.holding.until_us = works.rig.plant_time() + 300 * kMs;
+    works.rig.send(next);
+    works.rig.run(250 * kMs);
+    EXPECT_THAT(works.misses(), IsEmpty());
+  }
 }
 
 TEST(RealMoves, AfterAChangeOfPeriodTheSinkFollowsTheNewOne) {

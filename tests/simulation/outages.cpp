@@ -61,6 +61,28 @@ Micros trial_from(const Chain& chain) { return chain.handover_us.value_or(0); }
 
 bool is_in_service(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
+// A camera has one turn in a cycle. What its old grant is held for beyond the overlap, at another phase, is only for
+// the frames of a camera that hears late. It does not stand in for the new grant then.
+Micros overlaps_until(const ledger::Tables& tables, const Chain& chain, const Holding& old) {
+  Micros notice_us = 0;
+  for (const Holding& next : chain.grants) {
+    if (next.generation == old.generation && next.phase == Phase::active && !next.grant->is_fallback())
+      notice_us = std::max(notice_us, ledger::notice_of_phase(tables, old, next));
+  }
+  return old.stop_us - notice_us;
+}
+
+// Nor does the new grant stand in for the old one, until the frames that were taken for that have arrived.
+bool awaits_the_turn(const ledger::Tables& tables, const Chain& chain, const Holding& next, Micros now_us) {
+  return next.phase == Phase::active && std::ranges::any_of(chain.grants, [&](const Holding& old) {
+           if (old.generation != next.generation || old.phase != Phase::draining || old.grant->is_fallback())
+             return false;
+           const Micros notice_us = ledger::notice_of_phase(tables, old, next);
+           const Micros told_us = old.stop_us - notice_us - 2 * Cycles(*old.grant).length_us();
+           return notice_us != 0 && now_us <= told_us + kLongestFlight;
+         });
+}
+
 bool has_any(const std::vector<PartIndex>& parts, const std::vector<PartIndex>& wanted) {
   return std::ranges::find_first_of(parts, wanted) != parts.end();
 }
@@ -154,9 +176,11 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
     const Micros due_from_us = is_on_trial ? trial_from(chain) + kLongestPeriod : is_due ? chain.duty->from_us : 0;
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
       if (holding.generation != generation || holding.grant->is_fallback()) return false;
+      if (awaits_the_turn(record_.tables(), chain, holding, record_.plant_now())) return false;
       const bool carries_all =
-          !is_due || ((holding.phase == Phase::active || holding.stop_us > record_.plant_now()) &&
-                      (holding.start_us <= due_from_us || holding.start_us + kLongestFlight < record_.plant_now()));
+          !is_due ||
+          ((holding.phase == Phase::active || overlaps_until(record_.tables(), chain, holding) > record_.plant_now()) &&
+           (holding.start_us <= due_from_us || holding.start_us + kLongestFlight < record_.plant_now()));
       // If a trial fails, the old spec's sinks have missed its cycles too.
       return std::ranges::all_of(sinks_of(*holding.spec), [&](const Sink& one) {
         return (one.node != sink && !is_on_trial) || (carries_all && delivers(holding, one.node));

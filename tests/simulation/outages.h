@@ -94,7 +94,6 @@ class Outages {
   std::vector<Reader> readers_;  // by agent
   std::set<std::uint32_t> interrupting_;
   std::uint64_t clock_steps_ = 0;  // of controllers
-  Micros straight_until_ = 0;      // plant time had not been bent by then
   bool ended_ = false;
 };
 

@@ -158,9 +158,8 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
   holding.phase = update.phase;
   holding.start_us = update.start_us;
   holding.stop_us = update.stop_us;
-  // A repair that runs takes a real source's turns over.
-  if (holding.repairs && holding.spec->attached && holding.phase == Phase::active && is_source(found->second))
-    dataplane_.install(found->second, -kNever, now);
+  // Who has a real source's turns depends on which grants run, and which drain.
+  if (holding.spec->attached && is_source(found->second)) dataplane_.install(found->second, -kNever, now);
   follow_phase(found->second, now);
   return &found->second;
 }

@@ -29,14 +29,21 @@ Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
   return turn_us;
 }
 
-// The grant that it has replaced is held until the verdict on its path.
-bool has_repaired(const Flow& flow) { return flow.holding.repairs && flow.holding.phase == Phase::active; }
+// A silent grant that it has replaced is held until the verdict on its path. But in a protected chain's move, the old
+// grant is also held while the new one waits for its fallbacks or its standby.
+bool has_taken_over(const Flow& flow) {
+  const Holding& holding = flow.holding;
+  const bool is_alone = holding.spec->protection == Protection::none && !holding.spec->standby;
+  return holding.phase == Phase::active && (holding.repairs || is_alone);
+}
 
 // A move to another phase has one picture in each cycle, which would be stale on the later grant. So the turn stays
 // with the old grant while the new one may yet fail or be withdrawn, and passes when the old one is told to stop.
 bool has_turn_before(const Flow& one, const Flow& other) {
+  const bool other_drains = other.holding.phase == Phase::draining;
+  if ((one.holding.phase == Phase::draining) != other_drains) return other_drains;
   if (one.stop_us != other.stop_us) return one.stop_us > other.stop_us;
-  return one.holding.id < other.holding.id ? !has_repaired(other) : has_repaired(one);
+  return one.holding.id < other.holding.id ? !has_taken_over(other) : has_taken_over(one);
 }
 
 bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
@@ -46,8 +53,9 @@ bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
   const bool leaves = std::ranges::any_of(flows.all(), [&](const Flow* later) {
     if (later->holding.generation != flow.holding.generation || later->release_us <= flow.release_us) return false;
     const Micros its_us = cycles.first_release(later->release_us, release_us);
-    return later->next_release_us <= its_us && its_us < later->stop_us && !later->removed() &&
-           has_turn_before(*later, flow);
+    // A grant that starts late in the cycle finds that turn taken already.
+    const bool releases = later->next_release_us <= its_us || later->released_us >= its_us;
+    return releases && its_us < later->stop_us && !later->removed() && has_turn_before(*later, flow);
   });
   flow.has_own_turns = !leaves;
   return leaves;
@@ -112,8 +120,9 @@ void Carrier::take(const protocol::Install& install) {
   }
   flows_.install(install, -kNever, now_);
   Flow& flow = *flows_.find(grant);
-  if (has_repaired(flow) && !flow.sources.empty()) {
-    for (Flow* other : flows_.all()) other->has_own_turns &= other->holding.generation != flow.holding.generation;
+  if (has_taken_over(flow) && !flow.sources.empty()) {
+    for (Flow* other : flows_.all())
+      other->has_own_turns &= other->holding.generation != flow.holding.generation || other->holding.id > grant;
   }
   flow.has_own_turns |= install.rescue;
   if (!has_served_) calls_.inherit(flow, now_);

@@ -1,0 +1,28 @@
+# N164: the camera's turn was with the wrong grant
+
+**Found by** an independent tester that is a model, and by the simulation. [N62's fix](bug-n62-stale-result.md) brought it in. Of 3,000 new seeds 11 broke a rule, where 0.3.0
+had 9 in 24,000, and nine of those lost an attached chain's cycles.
+
+A camera has one turn in a cycle, so while a chain has grants of two phases only one of them brings a fresh picture. Three cases chose the wrong one.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A drain's new grant had an earlier phase and a broken model, and the healthy chain lost cycles (seeds 934 and 1209). | The new grant started after the old one's turn in that cycle, saw no turn to leave, and kept the turns for good. | A turn that has been taken counts like one that is to come. |
+| A chain that had left a sick program lost four more cycles when a change was put (seed 599). | The trial told the new grant to stop before the old one's drain ended, and the one that stops later had the turn. | A grant that drains yields to one that does not. |
+| A chain was `running` and got no good result for 0.6 s (seed 50002209). | Its old node died during a move. The ledger holds such a grant until the verdict, and only a repair took the turn from it. | Any unprotected chain's new grant takes the turn once it runs. |
+
+**Tests.** In `RealMoves` of `agent_test`: `ABrokenGrantWithAnEarlierPhaseCostsTheOldOneNothing`, which had tried one instant of the cycle and now tries ten,
+`ADrainingGrantDoesNotGetTheTurnBackWhenItsSuccessorIsToldToStop` and `AGrantThatRunsHasTheTurnsThoughTheOldPathFellSilentDuringTheMove`.
+`AResultIsJudgedFromTheReleaseOfItsPicture…` had used the third case to get stale results. It now gets them while the new grant installs, and asserts the same.
+
+**What is left.** In a protected chain's move the old grant is also held for a good reason, and the agent cannot tell the two apart. If its path is silent and no fallback carries it,
+it keeps the turn until the verdict. Seed 50001410 lost a cycle so.
+
+## The simulation's check took each grant to stand in for the other
+
+That held on 0.3.0 only because stale results counted as good. Now a frame is lost if the path fails that it was taken for, though a grant of another phase is held too (seeds 301, 1416 and 1456).
+No agent can prevent that, and no promise covers it, since the chain's own path has failed.
+
+The check is looser in two places, both only for an attached chain with a draining grant of another phase. The old grant stands in for the new one for two periods, as on 0.3.0, and not
+through the half second that has been added since. The new one stands in for the old one from 160 ms after that was told to stop, where it had been 160 ms after its own start.
+A chain whose two paths are healthy may still lose nothing.
