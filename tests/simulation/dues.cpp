@@ -60,8 +60,8 @@ void Dues::note(const ledger::Change& change, Micros now) {
 
 void Dues::allow(Account& account, const Chain& chain, std::int64_t cycles) {
   const Sinks sinks = sinks_of(*chain.spec);
-  for (std::uint8_t sink = 0; sink < sinks.size(); ++sink) {
-    const auto index = has_graph_form(*chain.spec) ? std::optional(sink) : std::nullopt;
+  for (std::size_t sink = 0; sink < sinks.size(); ++sink) {
+    const auto index = has_graph_form(*chain.spec) ? std::optional(static_cast<std::uint8_t>(sink)) : std::nullopt;
     account.rows[row_id(chain.id(), index, sinks[sink].node)].most += std::max<std::int64_t>(0, cycles);
   }
 }
