@@ -6,6 +6,6 @@
 
 **Cause.** Every open connection counted, whatever its node's condition and whoever was registered for it.
 
-**Fix.** A failed node is never waited for. For any other, only the registered agent's version counts.
+**Fix.** A failed node is not waited for, once its agent has gone ([N161](bug-n161-upgrade-ends-early.md)). For any other, only the registered agent's version counts.
 
 **Test.** `Feeds.AnAgentThatHangsHoldsNoUpgradeBackOnceItsNodeHasFailedOrHasAnother`.

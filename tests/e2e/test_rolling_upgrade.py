@@ -197,6 +197,16 @@ class RollingUpgrade(harness.TestCase):
         self.replace_controller((self.cluster.leader() + 1) % 3, harness.BINARY)
         self.assertIn("the upgrade is not finished", self.cluster.cli("status", expect=1).stdout)
 
+    def test_old_agents_hold_it_back_though_their_nodes_have_failed_with_their_switches(self):
+        cluster = self.cluster
+        for index in range(3):
+            self.replace_controller(index, harness.BINARY)
+        for node in ("sw-1", "sw-2"):
+            cluster.kill(cluster.agent(node))
+        wait_for(lambda: all(cluster.get(f"/v1/nodes/{node}")["condition"] == "failed" for node in EDGES), "verdicts")
+        wait_for(lambda: self.summary()[1].get("not_upgraded") == ["cell", *EDGES], "it to name the agents that run")
+        self.assertEqual(self.summary()[0], self.previous_version)
+
     def test_a_refused_retire_is_refused_by_the_old_controllers_too(self):
         cluster = self.cluster
         single = chain("batched", stages=[{"program": "p", "wcet_us": 500, "out_bytes": 64}], deadline_us=1_000_000)

@@ -38,6 +38,9 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
     propose({ledger::Decide{.steps = {ledger::Put{.spec = share(spec), .grants = {grant}}}, .plant_version = 1}}, {});
   }
   void admit(const std::string& id, NodeIndex edge) { admit(chain_spec(id), grant_on(edge)); }
+  std::vector<NodeIndex> nodes_below(std::uint32_t version, bool are_gone = true) {
+    return feed.nodes_below(version, ledger.tables(), [&](NodeIndex) { return are_gone; });
+  }
   Outlet::Output output() {
     outlet.take(feed.take_orders(), now);
     return outlet.take_output(now);
@@ -81,22 +84,27 @@ TEST_F(Feeds, AnAgentOfAnEarlierFeatureVersionIsRejected) {
 TEST_F(Feeds, AnAgentHoldsTheNextVersionBackUntilItSaysSoOrHasFailed) {
   const std::uint32_t present = kSupportedFeatureVersion;
   ledger.apply({ledger::Register{{kEdgeA}, "there"}});
-  EXPECT_THAT(feed.nodes_below(present, ledger.tables()), ElementsAre(kEdgeA));
+  EXPECT_THAT(nodes_below(present), ElementsAre(kEdgeA));
   ledger.apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}});
-  EXPECT_THAT(feed.nodes_below(present, ledger.tables()), ElementsAre());
-  EXPECT_THAT(feed.nodes_below(present + 1, ledger.tables()), ElementsAre(kSwitch));
+  EXPECT_THAT(nodes_below(present), ElementsAre());
+  EXPECT_THAT(nodes_below(present + 1), ElementsAre(kSwitch));
 }
 
 TEST_F(Feeds, AnAgentThatHangsHoldsNoUpgradeBackOnceItsNodeHasFailedOrHasAnother) {
   const std::uint32_t next = kSupportedFeatureVersion + 1;
   ledger.apply({ledger::Register{{kSwitch}, "here"}});
-  EXPECT_THAT(feed.nodes_below(next, ledger.tables()), ElementsAre(kSwitch));
+  EXPECT_THAT(nodes_below(next), ElementsAre(kSwitch));
   ledger.apply({ledger::SetHealth{{{node_part(kSwitch), Condition::failed}}}});
-  EXPECT_THAT(feed.nodes_below(next, ledger.tables()), ElementsAre());
+  EXPECT_THAT(nodes_below(next), ElementsAre());
   feed.on_frame(2, encode(ToController(Hello{.nodes = {"sw"}, .address = "there", .feature_version = next})));
   ledger.apply({ledger::Register{{kSwitch}, "there"}});
   ledger.apply({ledger::SetHealth{{{node_part(kSwitch), Condition::healthy}}}});
-  EXPECT_THAT(feed.nodes_below(next, ledger.tables()), ElementsAre());
+  EXPECT_THAT(nodes_below(next), ElementsAre());
+}
+
+TEST_F(Feeds, AnAgentThatIsHeardHoldsTheNextVersionBackThoughItsNodeHasFailed) {
+  ledger.apply({ledger::SetHealth{{{node_part(kSwitch), Condition::failed}}}});
+  EXPECT_THAT(nodes_below(kSupportedFeatureVersion + 1, false), ElementsAre(kSwitch));
 }
 
 TEST_F(Feeds, AnAddressFromBeforeARestoreIsMarkedUntilItsAgentIsBack) {

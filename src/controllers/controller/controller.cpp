@@ -113,7 +113,7 @@ class Controller::Parts final : private admission::Context {
       if (read->with_view && standing.ledger) cluster->timings = feed.timings(standing.tables());
       if (const std::uint32_t version = kSupportedFeatureVersion;
           standing.ledger && standing.tables().feature_version < version)
-        cluster->not_upgraded = feed.nodes_below(version, standing.tables());
+        cluster->not_upgraded = nodes_below(version);
       cluster->waiting = waiting;
       const bool caught_up = standing.ledger && !standing.role.quarantined;
       reply(id,
@@ -367,11 +367,18 @@ class Controller::Parts final : private admission::Context {
       proposer.propose({ledger::Retime{{standing.plant_now() + at.wall_us - standing.wall_us, at.wall_us}}}, {});
   }
 
+  [[nodiscard]] std::vector<NodeIndex> nodes_below(std::uint32_t version) const {
+    return feed.nodes_below(version, standing.tables(), [this](NodeIndex node) {
+      const std::optional<PlantTime> absent_at = monitor.absent_at(node);
+      return absent_at && monitor.heard_us(node) < micros(*absent_at - timers::kLease);
+    });
+  }
+
   void do_chores() {
     next_chores_ = standing.now + kChoresEvery;
     if (standing.serving()) {
       features.tend(standing.tables().feature_version, *standing.role.leader, standing.now,
-                    [&](std::uint32_t version) { return feed.nodes_below(version, standing.tables()).empty(); });
+                    [&](std::uint32_t version) { return nodes_below(version).empty(); });
     }
     agreement.tend();
     if (standing.leading()) retime_changes();

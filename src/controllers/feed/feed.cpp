@@ -70,7 +70,8 @@ void Feed::reject_if_old(const Session& session) {
                                  feature_version_, session.hello.feature_version));
 }
 
-std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Tables& tables) const {
+std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Tables& tables,
+                                         const std::function<bool(NodeIndex)>& is_gone) const {
   std::vector<std::optional<std::uint32_t>> least(tables.addresses.size());
   for (const auto& [id, session] : sessions_) {
     for (const NodeIndex node : session.named) {
@@ -81,8 +82,8 @@ std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Ta
   }
   std::vector<NodeIndex> nodes;
   for (NodeIndex node = 0; node < least.size(); ++node) {
-    if (!tables.plant->has_part(node_part(node)) || tables.health[node_part(node)].condition == Condition::failed)
-      continue;
+    if (!tables.plant->has_part(node_part(node))) continue;
+    if (tables.health[node_part(node)].condition == Condition::failed && is_gone(node)) continue;
     if (least[node] ? *least[node] < version : !tables.addresses[node].empty()) nodes.push_back(node);
   }
   return nodes;

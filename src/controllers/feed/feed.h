@@ -52,8 +52,10 @@ class Feed {
 
   // The latest from each agent that has measured anything, and has not been replaced by another.
   [[nodiscard]] std::vector<protocol::TimingsPtr> timings(const ledger::Tables& tables) const;
-  // Those whose agents may not support that feature version: they say so, or they are unheard and have not failed.
-  [[nodiscard]] std::vector<NodeIndex> nodes_below(std::uint32_t version, const ledger::Tables& tables) const;
+  // Those whose agents may not support that feature version: they say so, or they are unheard. A failed node is left
+  // out once its agent `is_gone`, since nodes also fail with their links.
+  [[nodiscard]] std::vector<NodeIndex> nodes_below(std::uint32_t version, const ledger::Tables& tables,
+                                                   const std::function<bool(NodeIndex)>& is_gone) const;
   [[nodiscard]] std::size_t subscribers() const { return subscribers_; }
 
  private:
