@@ -76,6 +76,16 @@ class UpTest(harness.TestCase):
         self.assertFalse(alive(old))
         self.assertEqual(cluster.put(chain("c1", on=["edge-9"]), wait="running")["state"], "running")
 
+    def test_drops_dead_agents_whose_nodes_have_been_removed(self):
+        cluster = self.start(harness.plant(edges=9), agents=12)
+        for number in range(2, 10):
+            cluster.kill(cluster.agent(f"edge-{number}"))
+        cluster.call("PUT", "/v1/plant", harness.plant(edges=1))
+        cluster.kill(cluster.controller((cluster.leader() + 1) % 3))  # the agents are rejected while it starts
+        run("up", "--dir", cluster.dir)
+        self.assertCountEqual([node for agent in cluster.manifest["agents"] for node in agent["nodes"]],
+                              ["cell", "sw-1", "sw-2", "edge-1"])
+
     def test_leaves_an_agent_running_that_lost_one_of_its_nodes(self):
         cluster = self.start(agents=1)
         cluster.cli("plant", "-f", self.write("smaller.json", harness.plant(edges=2)))

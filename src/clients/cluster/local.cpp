@@ -112,11 +112,10 @@ class Launch {
       start_missing(manifest_.agents, started_agents_);
       start_missing(manifest_.controllers, started_controllers_);
       if (!fresh_) {
-        end_cuts(manifest_.controllers, manifest_.agents);
+        // One that has just been started has no cut, and is rejected if the plant has lost its node.
+        end_cuts(manifest_.controllers, old_agents());
         const PlantPtr running = follow_plant(end);
-        for (const Process& agent : manifest_.agents) {
-          if (std::ranges::count(started_agents_, agent.pid, &Process::pid) == 0) restore_parts(agent, *running);
-        }
+        for (const Process& agent : old_agents()) restore_parts(agent, *running);
       }
       await_controllers(manifest_, end, true);
     } catch (...) {
@@ -127,6 +126,16 @@ class Launch {
   }
 
  private:
+  [[nodiscard]] bool was_running(const Process& agent) const {
+    return std::ranges::count(started_agents_, agent.pid, &Process::pid) == 0;
+  }
+
+  [[nodiscard]] std::vector<Process> old_agents() const {
+    std::vector<Process> agents = manifest_.agents;
+    std::erase_if(agents, [this](const Process& agent) { return !was_running(agent); });
+    return agents;
+  }
+
   void lay_out() {
     manifest_ = {.dir = fs::canonical(options_.dir), .traffic = options_.traffic.value_or(1)};
     make_credentials(manifest_, options_.tls);
@@ -224,8 +233,7 @@ class Launch {
       std::vector<std::string> kept = agent.nodes;
       std::erase_if(kept, [&](const std::string& node) { return unhosted.erase(node) == 0; });
       // An agent goes on without a node that was removed, and a restart would cost its other nodes' chains cycles.
-      const bool was_running = std::ranges::count(started_agents_, agent.pid, &Process::pid) == 0;
-      if (kept == agent.nodes || (was_running && !kept.empty())) {
+      if (kept == agent.nodes || (was_running(agent) && !kept.empty())) {
         manifest_.agents.push_back(agent);
         continue;
       }
