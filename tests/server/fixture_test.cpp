@@ -84,6 +84,12 @@ TEST(OldData, AReplayedLogEqualsTheBackupThatWasTakenAtItsEnd) {
   EXPECT_TRUE(encode_backup(saved.cluster, saved.tables) == encode_backup(replayed.cluster, replayed.tables));
 }
 
+TEST(Restore, ReplaysNothingThatConcernsAChain) {
+  const Salvage replaced =
+      salvage(HOLLOWMERE_SOURCE_DIR "/tests/server/fixtures/aborted-at-a-revocation", Wanted::access);
+  EXPECT_TRUE(replaced.state.tables.sorted_chains().empty());
+}
+
 // Its last entry revokes a chain whose timed change no longer has enough processes. No controller could apply that.
 TEST(OldData, ALogThatStoppedItsControllersOpens) {
   const ledger::Ledger ledger(

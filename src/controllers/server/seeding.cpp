@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <functional>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -48,6 +49,20 @@ InputError no_ledger(const fs::path& directory) {
   return InputError(fmt::format("{} holds no ledger; try another controller's{}", directory.string(), more));
 }
 
+bool concerns_access(const ledger::Command& command) {
+  return std::holds_alternative<ledger::CreateToken>(command.action) ||
+         std::holds_alternative<ledger::RevokeToken>(command.action) ||
+         std::holds_alternative<ledger::RevokeKey>(command.action) ||
+         std::holds_alternative<ledger::RaiseFeatures>(command.action);
+}
+
+void apply_wanted(ledger::Ledger& ledger, std::string_view bytes, Wanted wanted) {
+  if (wanted == Wanted::everything || bytes.empty()) return controller::apply_entry(ledger, bytes);
+  controller::LogEntry entry = controller::decode_entry(bytes);
+  for (controller::Batch& batch : entry.batches) std::erase_if(batch.commands, std::not_fn(concerns_access));
+  controller::apply_entry(ledger, controller::encode_entry(entry));
+}
+
 }  // namespace
 
 // A backup cannot know what came after it, not even that it was restored before. The wall clock can: no history makes
@@ -74,7 +89,7 @@ Seeded restore_cluster(const fs::path& directory, Backup backup, bool replace) {
   bool knows_revocations = false;
   if (held.snapshot.data) {
     try {
-      const Salvage replaced = salvage(directory);
+      const Salvage replaced = salvage(directory, Wanted::access);
       keep_revocations(replaced.state.tables, backup.tables);
       knows_revocations = replaced.state.cluster == backup.cluster && replaced.damage.empty();
     } catch (const DecodeError& error) {  // a restore is also the way out of a ledger that cannot be loaded
@@ -88,7 +103,7 @@ Seeded restore_cluster(const fs::path& directory, Backup backup, bool replace) {
 
 // The log's last entries may never have been committed. Their clients were told that the outcome is unknown, and the
 // ledger rechecks each, so keeping them breaks no promise; dropping them might.
-Salvage salvage(const fs::path& directory) {
+Salvage salvage(const fs::path& directory, Wanted wanted) {
   if (!fs::is_directory(directory)) throw InputError(directory.string() + " is not a directory");
   const replica::Loaded loaded = replica::read_directory(directory);
   const replica::Stored& stored = loaded.stored;
@@ -104,9 +119,14 @@ Salvage salvage(const fs::path& directory) {
   history.insert(history.end(), stored.entries.begin(), stored.entries.end());
   history.emplace_back(replica::Role{.quarantined = false});  // no old entry follows
   history = legacy::Upgrade().pass(std::move(history));
-  ledger::Ledger ledger(ledger::decode_tables(*std::get<replica::Snapshot>(history.front()).data));
+  ledger::Tables tables = ledger::decode_tables(*std::get<replica::Snapshot>(history.front()).data);
+  if (wanted == Wanted::access) {
+    tables.chains = {};
+    tables.nominations = {};
+  }
+  ledger::Ledger ledger(std::move(tables));
   for (const replica::Notice& notice : history) {
-    if (const auto* entry = std::get_if<replica::Entry>(&notice)) controller::apply_entry(ledger, *entry->data);
+    if (const auto* entry = std::get_if<replica::Entry>(&notice)) apply_wanted(ledger, *entry->data, wanted);
     for (const ledger::Chore& chore : ledger.take_chores()) chore();
   }
   salvaged.state = {stored.lineage.cluster, ledger::decode_tables(ledger::save_tables(ledger.tables()))};

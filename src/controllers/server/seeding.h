@@ -31,8 +31,11 @@ struct Salvage {
   std::vector<std::uint64_t> replaces;  // see replica::Stored
 };
 
+// A restore is the way out of an entry that cannot be applied, so it replays only what concerns tokens and keys.
+enum class Wanted : std::uint8_t { everything, access };
+
 // Changes nothing. Throws InputError if the directory holds no ledger.
-Salvage salvage(const std::filesystem::path& directory);
+Salvage salvage(const std::filesystem::path& directory, Wanted wanted = Wanted::everything);
 // The override: begins a new epoch from what was salvaged, which a majority can start without the rest.
 Seeded recover_cluster(const std::filesystem::path& directory, Salvage salvaged);
 
