@@ -89,7 +89,7 @@ class Graphs : public testing::TestWithParam<bool> {
   std::vector<Delivery> sinks() {
     std::vector<Delivery> rows;
     for (const NodeIndex node : {kPlc, kCam}) rows.push_back(rig.at(node).agent->tallies(rig.now()).at(0));
-    return by_chain(rows, [](std::string_view, bool) { return SpecPtr(); }).at(0).sinks.value;
+    return by_chain(rows, [](std::string_view) { return SpecPtr(); }).at(0).sinks.value;
   }
   std::vector<int> misses() {
     std::vector<int> counts;

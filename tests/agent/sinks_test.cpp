@@ -29,5 +29,54 @@ TEST(AdoptedSink, ItsCyclesAreCountedOnlyFromItsArrival) {
   EXPECT_EQ(counted.cycles(), 100);
 }
 
+TEST(ALinesSinks, EachHasARowOfItsOwn) {
+  constexpr Micros kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  Revision generation = 0;
+  for (const NodeIndex sink : {kPlc, kCamera, kPlc}) {
+    const Micros from_us = static_cast<Micros>(generation) * kSecond;
+    sinks.begin({"c", {++generation, sink, kPeriod, kPeriod, from_us}}, from_us);
+    sinks.end({"c", generation, from_us + kSecond});
+  }
+  const std::vector<Delivery> rows = sinks.tallies(5 * kSecond, kNever);
+  ASSERT_EQ(rows.size(), 2);
+  EXPECT_EQ(std::tuple(rows[0].id, rows[0].sink, rows[0].lost), std::tuple(std::string("c"), kPlc, 200U));
+  EXPECT_EQ(std::tuple(rows[1].id, rows[1].sink, rows[1].lost), std::tuple(row_id("c", 0, kCamera), kCamera, 100U));
+}
+
+// The ledger dates a switch by the last camera, and a join that can spare that one has given results long before.
+TEST(TrialThatPasses, ItsResultsFromBeforeItsDutyCountAsTheyCame) {
+  constexpr Micros kPeriod = 10 * kMillisecond;
+  constexpr Micros kFirstSwitch = kSecond;
+  constexpr Micros kLastSwitch = 1'500 * kMillisecond;
+  for (const Micros told_us : {kLastSwitch - 3 * kPeriod, kLastSwitch + 20 * kPeriod}) {
+    Sinks sinks;
+    sinks.keep_only({}, 0, 0);
+    Spec spec = chain_spec("c");
+    spec.attached = true;
+    Holding old{.generation = 1, .spec = share(spec), .grant = grant_on(kEdgeA)};
+    Holding tried = old;
+    tried.generation = 2;
+    tried.tenure = Tenure::on_trial;
+    old.until_us = kFirstSwitch;
+    sinks.expect(old, 0, 0);
+    sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+    sinks.expect(tried, 0, 0);
+    sinks.note_terms(old);
+    sinks.note_terms(tried);
+    for (Micros at_us = 0; at_us < 2 * kSecond; at_us += kPeriod) {
+      if (at_us == told_us) {
+        sinks.end({"c", 1, kLastSwitch});
+        sinks.begin({"c", {2, kPlc, kPeriod, kPeriod, kLastSwitch}}, at_us);
+      }
+      sinks.arrive({at_us < kFirstSwitch ? 1 : 2, 0}, at_us, protocol::Fate::on_time, at_us);
+    }
+    const Delivery counted = sinks.tallies(2 * kSecond + kPeriod, kNever).at(0);
+    EXPECT_EQ(counted.on_time, 200);
+    EXPECT_EQ(counted.cycles(), 200);
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::dataplane

@@ -25,8 +25,7 @@ class Rows : public testing::Test {
     specs[id] = std::make_shared<const Spec>(spec);
   }
   Lost read() {
-    const std::vector<Delivery> chains =
-        by_chain(rows, [&](std::string_view id, bool /*even_retired*/) { return specs[std::string(id)]; });
+    const std::vector<Delivery> chains = by_chain(rows, [&](std::string_view id) { return specs[std::string(id)]; });
     EXPECT_TRUE(std::ranges::is_sorted(chains, {}, &Delivery::id));
     Lost lost;
     for (const Delivery& chain : chains) {
@@ -69,6 +68,16 @@ TEST_F(Rows, ASinkKeepsItsCountsInAnyPlaceAndTheChainsOwnNeverFall) {
   EXPECT_EQ(read(), (Lost{{"fan", {101, 20, 101}}}));
   put("fan", kDisplay);
   EXPECT_EQ(read(), (Lost{{"fan", {101, 20}}}));
+}
+
+TEST_F(Rows, WhatALineCountedAtEachOfItsSinksStaysThere) {
+  count("fan", {}, kPlc, 100);
+  count("fan", {}, kDisplay, 20);
+  EXPECT_EQ(read(), (Lost{{"fan", {120}}}));
+  count("fan", 0, kPlc, 1);
+  count("fan", 1, kDisplay, 2);
+  put("fan", kPlc, {{kDisplay}});
+  EXPECT_EQ(read(), (Lost{{"fan", {121, 101, 22}}}));
 }
 
 }  // namespace

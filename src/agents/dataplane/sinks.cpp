@@ -30,6 +30,17 @@ Sinks::Account& Sinks::account_of(Key key, Micros now) {
   return entry->second;
 }
 
+std::string Sinks::row_of(const std::string& chain, const Duty& duty) const {
+  const auto first = sinks_of_lines_.find(chain);
+  const bool is_later_sink = !duty.index && first != sinks_of_lines_.end() && first->second != duty.sink;
+  return row_id(chain, is_later_sink ? 0 : duty.index, duty.sink);
+}
+
+CycleLog* Sinks::log_before(const Account& account) {
+  const auto old = accounts_.find(account.tried_for);
+  return old != accounts_.end() && old->second.log ? &*old->second.log : nullptr;
+}
+
 void Sinks::adopt(NodeIndex node, Micros now) {
   if (watching_since_ != kNever) adopted_us_[node] = now;
 }
@@ -58,7 +69,7 @@ void Sinks::note_terms(const Holding& holding) {
     for (auto& [key, account] : accounts_) {
       if (!account.log || account.log->ended()) continue;
       const Duty& duty = account.log->duty();
-      if (duty.sink != node || account.row != row_id(holding.spec->id, duty.index, node)) continue;
+      if (duty.sink != node || account.row != row_of(holding.spec->id, duty)) continue;
       found->second.tried_for = key;
       account.has_trial = true;
     }
@@ -81,10 +92,10 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
     open(account, *std::exchange(account.tentative, std::nullopt), now);
     account.log->end(account.tentative_until_us);
   }
+  if (account.log ? release_us < account.log->duty().from_us : account.is_taken_back) {
+    if (CycleLog* old = log_before(account)) old->record(release_us, fate, now);
+  }
   if (account.log) return account.log->record(release_us, fate, now);
-  if (const auto old = accounts_.find(account.tried_for);
-      old != accounts_.end() && old->second.log && account.is_taken_back)
-    old->second.log->record(release_us, fate, now);
   if (!account.early.empty()) {
     auto& [first_us, last_us, their_fate] = account.early.back();
     if (fate == their_fate && first_us <= release_us && release_us <= account.cycles.after(last_us, 1))
@@ -103,7 +114,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   if (!message.is_tentative && std::exchange(account.is_inherited, false) && account.log && account.log->ended())
     close(account, now);
   if (account.log) return account.log->follow(message.duty);
-  account.row = row_id(message.chain, message.duty.index, message.duty.sink);
+  account.row = row_of(message.chain, message.duty);
   if (message.is_tentative) {
     Duty duty = message.duty;
     if (account.early.empty()) return void(account.tentative = duty);
@@ -118,11 +129,11 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   open(account, message.duty, now);
 }
 
-void Sinks::record_early(const Account& account, CycleLog& log, Micros now) {
+void Sinks::record_early(const Account& account, CycleLog& log, Micros now, Micros before_us) {
   for (const auto& [first_us, last_us, fate] : account.early) {
-    for (Micros at_us = first_us; at_us < last_us; at_us = account.cycles.after(at_us, 1))
+    for (Micros at_us = first_us; at_us < std::min(last_us, before_us); at_us = account.cycles.after(at_us, 1))
       log.record(at_us, fate, std::min(now, at_us));
-    log.record(last_us, fate, std::min(now, last_us));
+    if (last_us < before_us) log.record(last_us, fate, std::min(now, last_us));
   }
 }
 
@@ -131,6 +142,9 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
     account.watched_from_us = std::max(account.watched_from_us, adopted->second);
   account.log.emplace(duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) account.log->join(watching_since_);
+  if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink);
+  // The ledger dates a switch by the last source, and a spec that can spare that one has given results before.
+  if (CycleLog* old = log_before(account)) record_early(account, *old, now, duty.from_us);
   record_early(account, *account.log, now);
   account.early = {};
 }
@@ -155,7 +169,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
   absl::flat_hash_map<std::string, const Duty*> kept;
   for (const protocol::BeginDuty& begin : duties) {
     const Duty& duty = begin.duty;
-    kept.emplace(row_id(begin.chain, duty.index, duty.sink), &duty);
+    kept.emplace(row_of(begin.chain, duty), &duty);
     const auto found = accounts_.find({duty.generation, duty.index.value_or(0)});
     if (found == accounts_.end() || !found->second.log) continue;
     Account& account = found->second;
@@ -198,7 +212,11 @@ void Sinks::close(Account& account, Micros now) {
   past.generation = std::max(past.generation, account.log->duty().generation);
   past_order_.erase(std::exchange(past.stamp, ++stamp_));
   past_order_.emplace(stamp_, account.row);
-  if (past_.size() > kMaxPast) past_.erase(past_order_.extract(past_order_.begin()).mapped());
+  if (past_.size() > kMaxPast) {
+    const std::string oldest = past_order_.extract(past_order_.begin()).mapped();
+    past_.erase(oldest);
+    sinks_of_lines_.erase(oldest);
+  }
   account.log.reset();
   account.watched_from_us = now;
 }

@@ -74,13 +74,17 @@ class Sinks {
   };
 
   Account& account_of(Key key, Micros now);
-  static void record_early(const Account& account, CycleLog& log, Micros now);
+  [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
+  // The log of the generation that this one was tried for, or null.
+  CycleLog* log_before(const Account& account);
+  static void record_early(const Account& account, CycleLog& log, Micros now, Micros before_us = kNever);
   void take_back_trials(Key key);
   void open(Account& account, const Duty& duty, Micros now);
   void close(Account& account, Micros now);
 
   absl::flat_hash_map<Key, Account> accounts_;
   absl::flat_hash_map<std::string, Past> past_;
+  absl::flat_hash_map<std::string, NodeIndex> sinks_of_lines_;  // by row
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;

@@ -1,7 +1,6 @@
 #include "model/delivery.h"
 
 #include <fmt/core.h>
-#include <map>
 #include <utility>
 
 #include "model/graph.h"
@@ -15,47 +14,27 @@ constexpr std::string_view kBeforeSink = " \x1f";
 
 struct SinkRow {
   std::size_t index = 0;
-  Delivery counts;
+  const Delivery& counts;
 };
 
-// The length of the graph's id, if it is the row of one of its sinks.
-std::optional<std::size_t> graph_of(const Delivery& row, FindSpec find_spec) {
-  const std::string& id = row.id;
-  if (id.size() < 3 || static_cast<std::size_t>(id.back() - '0') >= kMaxSinks) return std::nullopt;
-  if (const std::size_t end = id.find(kBeforeSink); end != std::string::npos) return end;
-  const bool is_former = !row.sink && id[id.size() - 2] == ' ' && !find_spec(id, true);
-  return is_former ? std::optional(id.size() - 2) : std::nullopt;
-}
-
-// In the spec's order. The rows tell that by themselves, unless a sink or a place has changed.
-std::vector<std::optional<NodeIndex>> order_of(const std::string& id, const std::vector<SinkRow>& rows,
-                                               FindSpec find_spec) {
+// In the spec's order. Of a chain that has been forgotten, only the rows tell that.
+std::vector<std::optional<NodeIndex>> order_of(const SpecPtr& spec, const std::vector<SinkRow>& rows) {
   std::vector<std::optional<NodeIndex>> order;
-  bool has_changed = false;
+  if (spec) {
+    for (const Sink& sink : sinks_of(*spec)) order.emplace_back(sink.node);
+    return order;
+  }
   for (const auto& [index, counts] : rows) {
     order.resize(std::max(order.size(), index + 1));
-    if (!counts.sink || order[index] == counts.sink) continue;
-    has_changed |= order[index] || std::ranges::count(order, counts.sink) > 0;
-    order[index] = counts.sink;
-  }
-  if (const SpecPtr spec = find_spec(id, has_changed)) {
-    order.clear();
-    for (const Sink& sink : sinks_of(*spec)) order.emplace_back(sink.node);
+    if (counts.sink) order[index] = counts.sink;
   }
   return order;
 }
 
-// `chain` has what it counted while it was a line.
-void add_sinks(Delivery& chain, std::vector<SinkRow> rows, FindSpec find_spec) {
+void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec) {
   std::vector<Delivery>& sinks = chain.sinks.value;
   std::vector<Delivery>& former = chain.former_sinks.value;
-  const Delivery line = chain;
-  for (const std::optional<NodeIndex> node : order_of(chain.id, rows, find_spec))
-    sinks.push_back({.id = chain.id, .sink = node});
-  for (const auto& [index, counts] : rows) {
-    if (index == 0) chain.add(counts);
-  }
-  if (line.cycles() > 0) rows.push_back({0, line});
+  for (const std::optional<NodeIndex> node : order_of(spec, rows)) sinks.push_back({.id = chain.id, .sink = node});
   for (const SinkRow& row : rows) {
     // A row that names no sink is older than those that do. So it is of the one that has left its place since, if any.
     std::optional<NodeIndex> node = row.counts.sink;
@@ -77,27 +56,33 @@ std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> in
   return index ? fmt::format("{} {}", chain, int{*index}) : std::string(chain);
 }
 
-std::vector<Delivery> by_chain(std::vector<Delivery> rows, FindSpec find_spec) {
+std::string_view chain_of(const Delivery& row, FindSpec find_spec) {
+  const std::string_view id = row.id;
+  if (id.size() < 3 || static_cast<std::size_t>(id.back() - '0') >= kMaxSinks) return id;
+  if (const std::size_t end = id.find(kBeforeSink); end != std::string::npos) return id.substr(0, end);
+  const bool is_former = !row.sink && id[id.size() - 2] == ' ' && !find_spec(id);
+  return is_former ? id.substr(0, id.size() - 2) : id;
+}
+
+std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec) {
+  std::vector<std::pair<std::string_view, const Delivery*>> sorted;
+  sorted.reserve(rows.size());
+  for (const Delivery& row : rows) sorted.emplace_back(chain_of(row, find_spec), &row);
+  std::ranges::sort(sorted);
   std::vector<Delivery> chains;
-  chains.reserve(rows.size());
-  std::map<std::string, std::vector<SinkRow>> graphs;
-  for (Delivery& row : rows) {
-    const std::optional<std::size_t> length = graph_of(row, find_spec);
-    if (!length) {
-      chains.push_back(std::move(row));
-      continue;
+  std::vector<SinkRow> own;
+  for (auto next = sorted.begin(); next != sorted.end(); own.clear()) {
+    Delivery& chain = chains.emplace_back(Delivery{std::string(next->first)});
+    bool has_sinks = false;
+    for (; next != sorted.end() && next->first == chain.id; ++next) {
+      const Delivery& row = *next->second;
+      const bool is_placed = row.id != chain.id;
+      own.push_back({is_placed ? static_cast<std::size_t>(row.id.back() - '0') : 0, row});
+      if (own.back().index == 0) chain.add(row);
+      has_sinks |= is_placed;
     }
-    std::vector<SinkRow>& own = graphs[row.id.substr(0, *length)];
-    own.push_back({static_cast<std::size_t>(row.id.back() - '0'), std::move(row)});
+    if (has_sinks) add_sinks(chain, own, find_spec(chain.id));
   }
-  std::ranges::sort(chains, {}, &Delivery::id);
-  const std::ptrdiff_t lines = std::ssize(chains);
-  for (auto& [id, own] : graphs) {
-    const auto line = std::ranges::lower_bound(chains.begin(), chains.begin() + lines, id, {}, &Delivery::id);
-    const bool was_line = line != chains.begin() + lines && line->id == id;
-    add_sinks(was_line ? *line : chains.emplace_back(Delivery{id}), std::move(own), find_spec);
-  }
-  std::ranges::inplace_merge(chains, chains.begin() + lines, {}, &Delivery::id);
   return chains;
 }
 

@@ -47,14 +47,16 @@ struct Delivery {
 };
 
 // Agents and controllers count a line in a row with its id, and a graph in one for each sink and place in the spec.
+// In one process that row of a line keeps its first sink, and a later one is counted as a graph's first is.
 std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, NodeIndex sink);
 // As release 0.3.0 names it. That may also be another chain's id.
 std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> index);
 
-// Null if there is no such chain. A retired one costs more to find.
-using FindSpec = absl::FunctionRef<SpecPtr(std::string_view id, bool even_retired)>;
-// Sorted by id.
-std::vector<Delivery> by_chain(std::vector<Delivery> rows, FindSpec find_spec);
+// Null if there is no such chain, live or retired.
+using FindSpec = absl::FunctionRef<SpecPtr(std::string_view id)>;
+std::string_view chain_of(const Delivery& row, FindSpec find_spec);
+// Adds up the rows of any number of processes. Sorted by id.
+std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec);
 // Of a graph's counts, or the line's own. Nothing counted if it has no such sink.
 Delivery counts_at(const Delivery& chain, NodeIndex sink);
 

@@ -62,18 +62,19 @@ void note_misses(const Context& context, const controller::Reply& reply) {
 std::vector<Delivery> deliveries_in(const controller::Reply& reply) {
   // Most plants need neither.
   absl::flat_hash_map<std::string_view, SpecPtr> live;
-  absl::flat_hash_map<std::string, std::size_t> retired;
-  return by_chain(delivery::add_up(reply.tallies), [&](std::string_view id, bool even_retired) -> SpecPtr {
+  absl::flat_hash_map<std::string_view, std::size_t> retired;
+  std::vector<Delivery> rows;
+  for (const auto& of_process : reply.tallies) rows.insert(rows.end(), of_process->begin(), of_process->end());
+  return by_chain(rows, [&](std::string_view id) -> SpecPtr {
     if (!reply.view) return nullptr;
     if (live.empty()) for_each_chain(*reply.view, [&](const Chain& chain) { live.emplace(chain.id(), chain.spec); });
     if (const auto found = live.find(id); found != live.end()) return found->second;
-    if (!even_retired) return nullptr;
     const auto& archive = reply.view->retired;
     if (retired.empty()) {
       for (std::size_t at = archive.begin_position(); at < archive.end_position(); ++at)
         retired[archive.label(at)] = at;
     }
-    const auto found = retired.find(std::string(id));
+    const auto found = retired.find(id);
     return found == retired.end() ? nullptr : archive.item(found->second)->spec;
   });
 }

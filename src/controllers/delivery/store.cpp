@@ -28,6 +28,11 @@ bool is_sound(const SinkRecord& record) {
          std::ranges::adjacent_find(*record.chains, std::greater_equal(), &Delivery::id) == record.chains->end();
 }
 
+const Delivery* find_row(const SinkRecord& record, const std::string& id) {
+  const auto found = std::ranges::lower_bound(*record.chains, id, {}, &Delivery::id);
+  return found != record.chains->end() && found->id == id ? &*found : nullptr;
+}
+
 // A verdict is dated by the agent's last word. One that is out of touch works on, until its neighbours miss it too.
 Micros silent_since(NodeIndex node, const ledger::Tables& tables) {
   Micros since_us = tables.health[node_part(node)].since_us;
@@ -67,9 +72,10 @@ struct Unobserved {
     Delivery& row = lost.emplace_back(Delivery{
         .id = former_row_id(chain, duty.index), .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
     // A process of release 0.3.0 may come back, and go on with its own rows.
-    const auto own = std::ranges::lower_bound(*record.chains, row.id, {}, &Delivery::id);
-    if (own != record.chains->end() && own->id == row.id && !own->sink) return;
-    row.id = row_id(chain, duty.index, duty.sink);
+    const Delivery* own = find_row(record, row.id);
+    if (own != nullptr && !own->sink) return;
+    const bool is_later_sink = !duty.index && own != nullptr && own->sink != duty.sink;
+    row.id = row_id(chain, is_later_sink ? 0 : duty.index, duty.sink);
     row.sink = duty.sink;
   }
 
@@ -122,6 +128,12 @@ void Store::note_silences(const ledger::Tables& tables, std::span<const PartInde
         std::max({entry.record.silent_us, entry.record.counted_us + 1, silent_since(index_of_part(part), tables)});
     entry.checksum = checksum(entry.record);
   }
+}
+
+bool Store::has_row(std::uint64_t boot, const Delivery& row) const {
+  const auto found = entries_.find(boot);
+  const Delivery* known = found != entries_.end() ? find_row(found->second.record, row.id) : nullptr;
+  return known != nullptr && known->sink == row.sink;
 }
 
 std::vector<Delivery> Store::follow(std::uint64_t boot, std::vector<Delivery> counted) const {
