@@ -1,0 +1,239 @@
+// Open bugs of frames and their counts. Each test is expected to fail at its last line, and only there.
+
+#include <gmock/gmock.h>
+
+#include "changes.h"
+#include "ledger/handover.h"
+
+namespace hollowmere::agent {
+namespace {
+
+void expected_failure(const char* bug, bool promise_holds) {
+  EXPECT_FALSE(promise_holds) << bug << " no longer shows, so take its mark off";
+}
+
+class OpenFrames : public Changes {
+ protected:
+  using Changes::Changes;
+
+  void begin() {
+    ASSERT_TRUE(put(spec));
+    run(2 * kSecond);
+    ASSERT_EQ(ledger.find("c")->state, State::running);
+    ASSERT_TRUE(all_are_good());
+  }
+  // The second camera is the PLC, which is in another agent than the first and the sink.
+  void add_camera(int min_inputs) {
+    spec.sink = kCam;
+    spec.other_sources = {{kPlc, 500}};
+    spec.stages[0].min_inputs = min_inputs;
+  }
+  Micros set_timed_upgrade() {
+    const Micros at_us = (rig.plant_time() / kSecond + 3) * kSecond;
+    spec.stages[0].program = "v2";
+    put_at(spec, at_us);
+    run(200 * kMs);
+    return at_us;
+  }
+  // The node's agent loses its controllers just before it would hear the instant of the switch.
+  void put_and_cut_off(NodeIndex node) {
+    ASSERT_TRUE(put(spec));
+    before_news = [this, node] {
+      if (ledger::is_on_trial(*ledger.find("c"))) rig.fault(node, {Fault::Kind::cut});
+    };
+    run(150 * kMs);
+    ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+    before_news = [] {};
+  }
+  void lose_all_frames_for(Micros duration) {
+    const auto delays = std::exchange(carriers.delays, [](const Carriers::Sent&) { return std::vector<Micros>(); });
+    run(duration);
+    carriers.delays = delays;
+  }
+  [[nodiscard]] bool all_are_good() const { return std::ranges::all_of(heard("c"), &Carriers::Heard::is_intact); }
+  // By its own name, but for those still on their way.
+  [[nodiscard]] bool each_frame_is_told() const {
+    return std::ranges::all_of(sent("c"), [&](Micros instance_us) {
+      return instance_us > rig.plant_time() - 12 * kPeriod ||
+             std::ranges::count(carriers.heard, instance_us, &Carriers::Heard::instance_us) == 1;
+    });
+  }
+
+  Spec spec = spec_of("c");
+};
+
+TEST_F(OpenFrames, ACancelledChangeCostsNoFrameOfASourceThatLosesTouchJustThen) {
+  begin();
+  const Micros at_us = set_timed_upgrade();
+  rig.fault(kCam, {Fault::Kind::cut});
+  ASSERT_FALSE(ledger.apply({ledger::Cancel{at_us}}).refusal);
+  run(at_us + 300 * kMs - rig.plant_time());
+  expected_failure("K8", all_are_good());
+}
+
+TEST_F(OpenFrames, ATimedSpecThatARetireHasEndedGivesNoResult) {
+  begin();
+  run(set_timed_upgrade() - 2 * kMs - rig.plant_time());
+  news_takes_us = 40 * kMs;
+  retire("c");
+  run(300 * kMs);
+  expected_failure("K9", std::ranges::none_of(heard("c"), [](const Carriers::Heard& result) {
+                     return result.programs == std::vector<std::string>{"v2"};
+                   }));
+}
+
+TEST_F(OpenFrames, ACameraThatLosesTouchAsItsSpecIsReplacedSendsNoMore) {
+  add_camera(1);
+  begin();
+  spec.other_sources.clear();
+  spec.stages[0].min_inputs = 0;
+  put_and_cut_off(kPlc);
+  run(2 * kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  carriers.calls.clear();
+  run(100 * kMs);
+  expected_failure("K10", std::ranges::none_of(carriers.calls, [](auto& call) { return call.program.node == "plc"; }));
+}
+
+TEST_F(OpenFrames, ASinkThatIsOutOfTouchHearsOfAFirstTrialsLostFrames) {
+  carriers.delays = [](const Carriers::Sent&) { return std::vector<Micros>(); };
+  put_and_cut_off(kPlc);
+  run(400 * kMs);
+  ASSERT_GT(sent("c").size(), 30);
+  expected_failure("K13", each_frame_is_told());
+}
+
+TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
+  begin();
+  drain(edge(), 5'000);
+  while (ledger.find("c")->grants.back().phase != Phase::draining) run(kMs);
+  lose_all_frames_for(kSecond);
+  run(300 * kMs);
+  ASSERT_TRUE(heard("c").back().is_intact);
+  expected_failure("K14", each_frame_is_told());
+}
+
+TEST_F(OpenFrames, TheFramesOfAFormerCameraThatHearsLateAreToldToo) {
+  begin();
+  rig.fault(kCam, {Fault::Kind::cut});
+  spec.source = kPlc;
+  spec.release_us = 250;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  expected_failure("K15", each_frame_is_told());
+}
+
+TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
+  add_camera(1);
+  begin();
+  rig.fault(kPlc, {Fault::Kind::cut});
+  drain(edge(), 5'000);
+  run(2 * kSecond);
+  ASSERT_EQ(ledger.find("c")->grants.size(), 1);
+  ASSERT_EQ(ledger.find("c")->grants[0].grant->release_us, 5'000);
+  expected_failure("K16", each_frame_is_told());
+}
+
+TEST_F(OpenFrames, ASinkThatIsKilledInATrialHasCountedItsCycles) {
+  begin();
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(700 * kMs);
+  ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  const Delivery first = rig.delivery();
+  rig.restart(kPlc);
+  carriers.restart(kPlc);
+  run(3 * kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  const auto failed = std::ranges::count(heard("c"), Cause::failed, &Carriers::Heard::cause);
+  expected_failure("K17", std::cmp_greater_equal(first.failed + rig.delivery().failed + 30, failed));
+}
+
+TEST_F(OpenFrames, AProtectedGraphGetsASparedInputBackWithinItsGap) {
+  run_us = 800;
+  spec = spec_of("c");
+  spec.protection = Protection::edge;
+  spec.stages.resize(3, spec.stages[0]);
+  spec.stages[1].program = "v2";
+  spec.stages[1].from = {sent_by(kCam)};
+  spec.stages[2].program = "v3";
+  spec.stages[2].from = {made_by(0), made_by(1)};
+  spec.stages[2].min_inputs = 1;
+  begin();
+  const auto last_of_v2 = std::ranges::find_if(carriers.calls, [](auto& call) { return call.program.name == "v2"; });
+  carriers.answer = [sick = last_of_v2->program](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program == sick ? Cause::failed : Cause::none};
+  };
+  run(ledger.find("c")->gap_us + 12 * kPeriod);
+  ASSERT_TRUE(all_are_good());
+  expected_failure("K38", heard("c").back().programs.size() == 3);
+}
+
+TEST_F(OpenFrames, ACameraThatHearsOfANewSpecSecondsLateStarvesNoJoin) {
+  add_camera(0);
+  begin();
+  spec.stages[0].program = "v2";
+  put_and_cut_off(kPlc);
+  run(1'300 * kMs);
+  expected_failure("K39", all_are_good());
+}
+
+TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineAreOnTime) {
+  run_us = 4'000;
+  spec = spec_of("c");
+  spec.release_us = 9'000;
+  spec.stages.resize(2, spec.stages[0]);
+  spec.stages[1].program = "v2";
+  begin();
+  run_us = 0;
+  spec.release_us = 0;
+  spec.stages = {{.wcet_us = 200, .out_bytes = 64, .program = "v3"}};
+  spec.deadline_us = 4 * kMs;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  expected_failure("K44", std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
+                     return result.programs.size() == 2 || result.at_us <= result.instance_us + spec.deadline_us;
+                   }));
+}
+
+TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
+  spec.stages[0].on = {kEdge1};
+  spec.release_us = 0;
+  begin();
+  spec.id = "d";
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  expect_one_turn_on_a_lane();
+  const auto is_stage = [](const Carriers::Called& call) { return call.program.role == Role::stage; };
+  const Micros start_us = std::ranges::find_if(carriers.calls, is_stage)->at_us;
+  carriers.is_stalled = [&](NodeIndex node) { return node == kEdge1 && (rig.plant_time() - start_us) % kPeriod < kMs; };
+  carriers.calls.clear();
+  run(100 * kMs);
+  std::erase_if(carriers.calls, std::not_fn(is_stage));
+  const auto overlap = [&](auto& one, auto& next) { return next.at_us < one.at_us + run_us; };
+  expected_failure("K47", std::ranges::adjacent_find(carriers.calls, overlap) == carriers.calls.end());
+}
+
+class OpenInOneAgent : public OpenFrames {
+ protected:
+  OpenInOneAgent() : OpenFrames(kSupportedFeatureVersion, true) {}
+};
+
+TEST_F(OpenInOneAgent, AFirstSpecWhoseCamerasAllFailDoesNotRun) {
+  spec.other_sources = {{kPlc, 100}};
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.sink = kCam;
+  spec.other_sinks = {{.node = kPlc, .from = sent_by(kPlc)}};
+  attach(kPlc, ProgramRole::sink, "c");
+  carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::failed}; };
+  ASSERT_TRUE(put(spec));
+  run(2 * kSecond);
+  ASSERT_EQ(heard("c").back().cause, Cause::failed);
+  expected_failure("N67", ledger.find("c")->state != State::running);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
