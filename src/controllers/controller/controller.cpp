@@ -12,6 +12,7 @@
 #include "controller/reads.h"
 #include "controller/standing.h"
 #include "delivery/collector.h"
+#include "delivery/own_rows.h"
 #include "feed/feed.h"
 #include "health/monitor.h"
 #include "ledger/features.h"
@@ -191,6 +192,8 @@ class Controller::Parts final : private admission::Context {
          return monitor.on_heartbeat(situation(), boot, heartbeat);
        },
        [this](std::uint64_t boot, const std::vector<NodeIndex>& nodes, protocol::Tallies tallies) {
+         if (!standing.ledger) return;
+         delivery::keep_own_rows(*standing.ledger, deliveries.store(), boot, nodes, tallies.chains);
          deliveries.on_tallies(boot, nodes, std::move(tallies), standing.plant_now());
        },
        [this](const Grant& grant) { return monitor.doubts(*standing.tables().plant, grant, host_time(standing.now)); },
