@@ -238,11 +238,8 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
     if (context_.ledger().must_wait(decide)) {
       // The trial's end may be on its way, as after the controllers' own outage.
       pending.blocked_since = std::min(pending.blocked_since, context_.now());
-      if (context_.now() - pending.blocked_since > kSecond) {
-        for (ledger::FailTrial& failure : ledger::trials_to_supersede(context_.ledger(), decide))
-          log_.propose({std::move(failure)}, {});
-      }
-      return defer(entry);
+      const bool has_waited = context_.now() - pending.blocked_since > kSecond;
+      if (!has_waited || !ledger::may_pass_trials(context_.ledger(), decide)) return defer(entry);
     }
     // A retry may have been refused for the room that its own first attempt holds.
     if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(entry);

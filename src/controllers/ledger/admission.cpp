@@ -119,7 +119,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     if (put == nullptr || same[index]) continue;
     if (decide.plant_version != tables_.plant_version) return again;
     const ChainPtr chain = find(put->spec->id);
-    if (chain && is_on_trial(*chain) && !decide.at) return Outcome{.again = true, .waits = true};
+    if (chain && is_on_trial(*chain) && !decide.at && !has_stalled_trial(tables_, *chain))
+      return Outcome{.again = true, .waits = true};
     if (put->saw_timed && chain && !chain->timed) return again;
     if (put->keeps.empty() ? put->grants.empty() : decide.at || !can_keep(chain, *put)) return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
@@ -181,7 +182,15 @@ ChainPtr Ledger::edit(const Put& put) {
 
 ChainPtr Ledger::admit(const Put& put, bool interrupts) {
   if (!put.keeps.empty()) return edit(put);
-  const ChainPtr before = find(put.spec->id);
+  ChainPtr before = find(put.spec->id);
+  if (before && has_stalled_trial(tables_, *before)) {
+    take_back(before, no_result("a newer put came before it had a frame to work on"));
+    before = find(put.spec->id);
+    if (*before->spec == *put.spec) {
+      for (const GrantPtr& grant : put.grants) occupancy_.release(*grant);
+      return before;
+    }
+  }
   Chain chain;
   if (before) {
     chain = {.generation = before->generation,

@@ -125,23 +125,31 @@ RefusalPtr no_result(std::string_view cause) {
                       fmt::format("the new spec gave no good result, so the old one keeps the chain: {}", cause));
 }
 
-std::vector<FailTrial> trials_to_supersede(const Ledger& ledger, const Decide& waiting) {
-  std::vector<FailTrial> failures;
-  for (const auto& step : waiting.steps) {
+bool has_stalled_trial(const Tables& tables, const Chain& chain) {
+  if (!is_on_trial(chain) || !chain.duty || !chain.spec->attached || !tables.has_rules_of(kRelease040) ||
+      tables.time_us <= *chain.handover_us + trial_us(*chain.spec) + kSecond)
+    return false;
+  const auto is_under_way = [&](const Holding& holding) {
+    if (holding.tenure != Tenure::on_trial || holding.grant->is_fallback()) return true;
+    return holding.phase != Phase::installing && std::ranges::all_of(ends_of(*chain.spec), [&](NodeIndex end) {
+             return tables.health[node_part(end)].condition == Condition::healthy ||
+                    std::ranges::count(holding.grant->without, end) > 0;
+           });
+  };
+  return chain.duty->generation != chain.generation && std::ranges::all_of(chain.grants, is_under_way) &&
+         Roster(tables, chain, chain.duty->generation).works();
+}
+
+bool may_pass_trials(const Ledger& ledger, const Decide& decide) {
+  bool has_one = false;
+  for (const Step& step : decide.steps) {
     const Put* put = std::get_if<Put>(&step);
     const ChainPtr chain = put != nullptr ? ledger.find(put->spec->id) : nullptr;
-    if (!chain || !chain->duty || !is_on_trial(*chain) || !chain->spec->attached || *chain->spec == *put->spec)
-      continue;
-    const Tables& tables = ledger.tables();
-    const auto is_heard = [&](NodeIndex end) { return tables.health[node_part(end)].condition == Condition::healthy; };
-    const auto tried = std::ranges::find(chain->grants, Tenure::on_trial, &Holding::tenure);
-    if (tried != chain->grants.end() && tables.time_us > *chain->handover_us + trial_us(*chain->spec) + kSecond &&
-        std::ranges::all_of(ends_of(*chain->spec), [&](NodeIndex end) {
-          return is_heard(end) || std::ranges::count(tried->grant->without, end) > 0;
-        }))
-      failures.push_back({chain->id(), tried->id, "a newer put came before it had a frame to work on"});
+    if (!chain || !is_on_trial(*chain) || *chain->spec == *put->spec) continue;
+    if (!has_stalled_trial(ledger.tables(), *chain)) return false;
+    has_one = true;
   }
-  return failures;
+  return has_one;
 }
 
 void begin_trial(const Tables& tables, Chain& chain) {

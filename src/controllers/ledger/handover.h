@@ -49,8 +49,10 @@ inline bool is_interrupted(const Chain& chain, Micros now_us) {
 std::optional<Duty> awaited_duty(const Chain& chain);
 // Whether a source's report on that grant changes anything.
 bool is_news(const Chain& chain, const Holding& holding, const Started& started);
-// A trial stays open for as long as its source skips every period, which must not keep a newer put waiting.
-std::vector<FailTrial> trials_to_supersede(const Ledger& ledger, const Decide& waiting);
+// Its trial is overdue though its ends are heard, so it waits for a frame. A put that is admitted takes it back.
+bool has_stalled_trial(const Tables& tables, const Chain& chain);
+// Whether trials keep it waiting, and only such ones.
+bool may_pass_trials(const Ledger& ledger, const Decide& decide);
 // What a client is told of a change that is taken back for that cause.
 RefusalPtr no_result(std::string_view cause);
 
