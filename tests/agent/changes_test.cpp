@@ -299,6 +299,126 @@ TEST_F(Proofs, ATrialWaitsForACameraThatHasNothing) {
   EXPECT_EQ(delivery.cycles(), delivery.on_time);
 }
 
+class StalledTrial : public Proofs {
+ protected:
+  void SetUp() override {
+    begin();
+    camera = Cause::nothing;
+    spec.stages[0].program = "v2";
+    ASSERT_TRUE(put(spec));
+    run(2 * kSecond);
+    ASSERT_TRUE(ledger::has_stalled_trial(ledger.tables(), *ledger.find("c")));
+  }
+  ledger::Outcome put_if(Revision revision) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    ledger::Decide decide = lab::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
+    std::get<ledger::Put>(decide.steps.at(0)).if_match = revision;
+    EXPECT_TRUE(ledger::may_pass_trials(ledger, decide));
+    return ledger.apply({decide});
+  }
+  std::string program_once_the_camera_sends() {
+    run(kSecond);
+    camera = Cause::none;
+    run(kSecond);
+    EXPECT_EQ(ledger.find("c")->state, State::running);
+    EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+    EXPECT_EQ(rig.delivery().cycles(), rig.delivery().on_time);
+    return heard("c").back().programs.at(0);
+  }
+};
+
+TEST_F(StalledTrial, OutlastsAPutThatIsRefusedOrTimed) {
+  const Revision revision = ledger.find("c")->revision;
+  spec.stages[0].program = "v3";
+  EXPECT_TRUE(put_if(revision - 1).refusal);
+  const std::int32_t deadline_us = std::exchange(spec.deadline_us, 1'000);
+  EXPECT_TRUE(put_if(revision).refusal);
+  EXPECT_EQ(ledger.find("c")->revision, revision);
+  spec.deadline_us = deadline_us;
+  put_at(spec, (rig.plant_time() / kSecond + 3'600) * kSecond);
+  ASSERT_FALSE(ledger.apply({ledger::Cancel{ledger.find("c")->next().at.wall_us}}).refusal);
+  EXPECT_EQ(program_once_the_camera_sends(), "v2");
+}
+
+TEST_F(StalledTrial, GoesOnThroughAnEdit) {
+  ++spec.priority;
+  EXPECT_EQ(put_if(ledger.find("c")->revision).statuses.size(), 1);
+  EXPECT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  EXPECT_EQ(program_once_the_camera_sends(), "v2");
+}
+
+TEST_F(StalledTrial, GivesWayToAPutThatIsAdmitted) {
+  spec.stages[0].program = "v3";
+  EXPECT_EQ(put_if(ledger.find("c")->revision).statuses.size(), 1);
+  EXPECT_EQ(program_once_the_camera_sends(), "v3");
+}
+
+TEST_F(StalledTrial, EndsWithAPutOfTheOldSpec) {
+  spec.stages[0].program = "v1";
+  EXPECT_EQ(put_if(ledger.find("c")->revision).statuses.size(), 1);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_EQ(program_once_the_camera_sends(), "v1");
+}
+
+class QuietStages : public Changes {
+ protected:
+  // Whether an upgrade of the first stage passes while these programs skip.
+  bool passes(const std::vector<std::string>& quiet_ones, std::size_t stages) {
+    Spec spec = spec_of("c");
+    spec.stages.resize(stages, spec.stages[0]);
+    if (stages > 1) spec.stages[1].program = "v3";
+    carriers.answer = [&](const Carriers::Called& call) {
+      return Carriers::Answer{0, std::ranges::count(quiet_ones, call.program.name) > 0 ? Cause::nothing : Cause::none};
+    };
+    for (const char* program : {"v1", "v2"}) {
+      spec.stages[0].program = program;
+      EXPECT_TRUE(put(spec));
+      run(1'500 * kMs);
+    }
+    return ledger.find("c")->state == State::running && !ledger.find("c")->failed_change;
+  }
+};
+
+TEST_F(QuietStages, ALastStageThatSkipsAsBeforePassesATrial) { EXPECT_TRUE(passes({"v3"}, 2)); }
+TEST_F(QuietStages, OneThatKeepsTheFrameFromTheNextDoesNot) { EXPECT_FALSE(passes({"v1", "v2"}, 2)); }
+TEST_F(QuietStages, OneThatSkipsWhereTheOldOneGaveResultsDoesNot) { EXPECT_FALSE(passes({"v2"}, 1)); }
+
+TEST_F(QuietStages, OneThatFailsOnlyAtItsColdStartRuns) {
+  bool is_cold = true;
+  carriers.answer = [&](const Carriers::Called& call) {
+    if (call.program.role != Role::stage) return Carriers::Answer{};
+    return Carriers::Answer{0, std::exchange(is_cold, false) ? Cause::failed : Cause::nothing};
+  };
+  ASSERT_TRUE(put(spec_of("c")));
+  run(1'500 * kMs);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
+TEST_F(Changes, AChainLeavesItsFallbackThoughItsCameraSkips) {
+  Spec spec = spec_of("c");
+  spec.protection = Protection::edge;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::nothing}; };
+  const NodeIndex first = edge();
+  rig.at(first).paused = true;
+  run(300 * kMs);
+  ledger.apply({ledger::SetHealth{{{node_part(first), Condition::failed, rig.plant_time()}}}});
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  spec.protection = Protection::none;
+  const ledger::Repair::Item item{.id = "c",
+                                  .spec_revision = ledger.find("c")->spec_revision,
+                                  .grants = std::get<std::vector<GrantPtr>>(planner.plan(spec))};
+  const GrantId repair = ledger.tables().next_grant;
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  run(kSecond);
+  const ChainPtr chain = ledger.find("c");
+  const auto found = std::ranges::find(chain->grants, repair, &Holding::id);
+  ASSERT_NE(found, chain->grants.end());
+  EXPECT_EQ(found->phase, Phase::active);
+}
+
 TEST_F(Proofs, AFirstSpecThatFailsOnEachFrameDoesNotRunByItsSkippedPeriods) {
   sends_every = 2;
   spec.stages[0].program = "broken";

@@ -217,6 +217,44 @@ TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
   expected_failure("K47", std::ranges::adjacent_find(carriers.calls, overlap) == carriers.calls.end());
 }
 
+TEST_F(OpenFrames, AChainWhoseCameraSkipsCanBeMovedToMakeRoom) {
+  begin();
+  carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::nothing}; };
+  run(100 * kMs);
+  drain(edge());
+  run(3 * kSecond);
+  expected_failure("N181", ledger.find("c")->grants.size() == 1);
+}
+
+class StandingLine : public OpenFrames {
+ protected:
+  void SetUp() override {
+    begin();
+    carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::nothing}; };
+    spec.stages[0].program = "broken";
+    ASSERT_TRUE(put(spec));
+    run(kSecond);
+    ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  }
+};
+
+TEST_F(StandingLine, ItsCyclesAreCountedDuringATrial) {
+  const std::uint64_t counted = rig.delivery().cycles();
+  run(kSecond);
+  expected_failure("N165", rig.delivery().cycles() > counted);
+}
+
+TEST_F(StandingLine, ARestartOfItsSinksProgramPassesNoTrial) {
+  ledger.apply({ledger::SetHealth{.programs = {{kPlc, ProgramRole::sink, "c", 0}}}});
+  run(300 * kMs);
+  attach(kPlc, ProgramRole::sink, "c");
+  // The news that a grant has drained waits for other news.
+  ASSERT_TRUE(put(spec_of("d")));
+  run(2 * kSecond);
+  const ChainPtr chain = ledger.find("c");
+  expected_failure("N167", chain->state != State::running || chain->spec->stages[0].program == "v1");
+}
+
 class OpenInOneAgent : public OpenFrames {
  protected:
   OpenInOneAgent() : OpenFrames(kSupportedFeatureVersion, true) {}

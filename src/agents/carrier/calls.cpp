@@ -104,6 +104,7 @@ void explain_lack(Message& message, std::span<const Message> inputs, std::size_t
   // With none at all, they have been let go.
   if (inputs.size() < carried) return message.drop(inputs.empty() ? Fate::host_lag : Fate::lost);
   message.label.culprit = kNothing;
+  message.spared &= ~kHadFrame;
   message.payload = {};
 }
 
@@ -285,6 +286,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
+  if (call.is_nothing && call.key.stage != 0) call.spared |= kHadFrame;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;

@@ -32,7 +32,9 @@ struct Label {
 
 // A bit for each of a spec's stages.
 using StageSet = std::uint32_t;
-static_assert(kMaxGraphStages <= 32);
+static_assert(kMaxGraphStages < 32);
+// Among the spared stages of a skipped period: the stage that made the message had a frame, and nothing to say of it.
+inline constexpr StageSet kHadFrame = StageSet{1} << 31;
 
 // Once it is dropped, only the news goes on.
 struct Message {

@@ -53,6 +53,7 @@ struct Outcome {
   bool is_nothing = false;              // a program has skipped the period
   // It kept to its grant's times, but with a picture that was taken for another grant's release.
   bool is_borrowed = false;
+  bool is_quiet = false;  // the sink's last stage has skipped the period, so the frame has passed all that lead to it
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far

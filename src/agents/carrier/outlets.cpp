@@ -134,7 +134,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
                         .culprit = message.culprit(),
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),
                         .is_nothing = message.is_nothing(),
-                        .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us};
+                        .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
+                        .is_quiet = message.is_nothing() && (message.spared & kHadFrame) != 0};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 

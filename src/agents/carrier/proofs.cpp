@@ -73,6 +73,9 @@ Proofs::Before Proofs::before(const Holding& holding, NodeIndex sink) const {
     if (end == older->second.ends.end()) continue;
     before.has_grant |= other.id != holding.twin && !other.grant->is_fallback();
     before.gets_results |= end->last_good_us != -kNever && end->last_failed_us < end->last_good_us + kFailAfter;
+    before.was_quiet |= end->was_quiet;
+    Micros& skip_us = other.grant->is_fallback() ? before.carried_us : before.brought_us;
+    skip_us = std::max(skip_us, end->last_skip_us);
     before.last_good_us = std::max(before.last_good_us, end->last_good_us);
   }
   return before;
@@ -86,7 +89,10 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   const Before old = before(held.holding, end.node);
   if (has_come) {
     const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && !end.has_failed_stage;
-    return held.is_rescue || (!old.has_grant && is_idle);
+    const Micros lately_us = outcome.release_us - trial_us(spec) / 2;
+    const bool has_old_failed = held.holding.tenure == Tenure::own &&
+                                (old.carried_us > lately_us || std::max(old.brought_us, old.last_good_us) < lately_us);
+    return held.is_rescue || (outcome.is_quiet && old.was_quiet) || (is_idle && (!old.has_grant || has_old_failed));
   }
   if (!is_programs_doing(outcome.fate)) return false;
   // One camera's or display's program must not keep the other sinks from a grant that works.
@@ -111,6 +117,9 @@ void Proofs::note(const Outcome& outcome, bool is_due) {
   end.is_flowing = end.is_flowing || is_enough(held, end, outcome, is_due);
   if (outcome.is_nothing) {
     end.skipping_since_us = std::min(end.skipping_since_us, outcome.release_us);
+    end.last_skip_us = std::max(end.last_skip_us, outcome.release_us);
+    end.was_quiet |= outcome.is_quiet;
+    end.has_failed_stage &= !outcome.is_quiet;
   } else if (outcome.fate == Fate::on_time) {
     end.last_good_us = std::max(end.last_good_us, outcome.release_us);
     end.failing_since_us = kNever;
