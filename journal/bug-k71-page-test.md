@@ -8,7 +8,9 @@ rows said so truly.
 
 **Cause.** The test assumed that only the killed agent falls silent. A machine that holds up another for a few tens of milliseconds makes a second failure.
 
-**Fix.** The test demands the same rows. If they differ and the controller's log has a verdict of `suspect` on a part that does not touch the dead node, it sets the scene up
-again, five times at most. Without such a verdict it fails as before.
+**What failed.** The test was changed to set its scene up again, five times at most, if the rows differed and a healthy part had been suspect. A second reader, which
+is a model, found that looser: any such verdict excused any wrong row. So the test is as it was.
+
+**What is left.** It can still fail on a machine that holds up an agent. A strict form would have to say what the rows are after two failures.
 
 Every end-to-end test now keeps its folder when it fails, with the processes' logs.

@@ -175,7 +175,8 @@ TEST_P(Graphs, ALineOfTheSameChainSharesItsSlots) {
   const Delivery delivery = rig.delivery();
   EXPECT_GT(delivery.on_time, 40);
   EXPECT_EQ(delivery.cycles(), delivery.on_time);
-  EXPECT_EQ(rig.delivery(row_id("c", 1, kPlc)).no_grant, 0);
+  if (GetParam()) return;  // a real camera has one turn in a period, which the line takes
+  EXPECT_EQ(rig.at(kCam).agent->tallies(rig.now()).at(0).no_grant, 0);
 }
 
 TEST_P(Graphs, AJoinNeedsAllOfItsInputs) {

@@ -224,8 +224,8 @@ TEST_P(LargeRooms, OutputsThatAreKeptLeaveRoomForTheNextTurn) {
 }
 
 TEST_P(LargeRooms, FramesThatWaitForTheirSlotsLeaveRoomForOneThatIsDue) {
-  std::vector<Buffer> waiting;
-  for (int frame = 0; frame < 20; ++frame) waiting.push_back(agent->buffer_for(kStage, kLargestFrame));
+  std::vector<Buffer> waiting(20);
+  for (Buffer& frame : waiting) frame = agent->buffer_for(kStage, kLargestFrame);
   agent->call(kStage, {.finish_by = now + 1ms, .input = filled(Buffer(3), "due")}, now);
   const hm_turn turn = take(stage);
   EXPECT_EQ(text(turn.input, turn.input_length), "due");

@@ -170,10 +170,6 @@ class Failures(Page):
         wait_for(lambda: re.search(r"revokedpath_failed: link trunk.*\|≈ [\d.]+ m?s$", self.row("weld-check")))
 
     def test_a_protected_chain_has_one_row_that_ends_where_it_runs(self):
-        self.assertTrue(any(self.follow_one_failure() for _ in range(5)), "each try had a second failure")
-
-    def follow_one_failure(self):
-        """False if the machine held up a healthy agent. Its parts were suspect then, so other rows are right."""
         cluster = self.start(harness.plant(edges=5), traffic=0, controllers=1)
         for name in ("edge", "full"):
             cluster.put(chain(name, protection=name), wait="running")
@@ -183,20 +179,11 @@ class Failures(Page):
         cluster.kill(cluster.agent(dead))
         browser.wait_text("#out-of-service", dead + "failed")
         browser.click("#failovers .note a[href*=failover]")
-
-        def is_right(name):
-            return re.fullmatch(rf"{name}\|{dead}\|{edge_nodes(cluster.status(name))[0]} "
-                                r"(on its fallback|by way of its fallback on edge-\d)\|not measured", self.row(name))
-
-        def had_second_failure():
-            log = Path(cluster.controller(0)["log"]).read_text()
-            return any(dead not in part for part in re.findall(r'"(?:node|link)":"([^"]+)","condition":"suspect"', log))
-        wait_for(lambda: all(map(is_right, hit)) or had_second_failure(), f"the rows of {hit}")
-        if had_second_failure() and not all(map(is_right, hit)):
-            cluster.down()
-            return False
+        for name in hit:
+            wait_for(lambda: re.fullmatch(rf"{name}\|{dead}\|{edge_nodes(cluster.status(name))[0]} "
+                                          r"(on its fallback|by way of its fallback on edge-\d)\|not measured",
+                                          self.row(name)), f"the row of {name}")
         self.assertIn("its fallback", cluster.cli("history", "full").stdout)
-        return True
 
     def test_parts_that_still_work_are_not_called_down(self):
         cluster = self.start(traffic=0, controllers=1)
