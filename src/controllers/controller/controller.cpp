@@ -51,7 +51,10 @@ class Controller::Parts final : private admission::Context {
   void on_snapshot(const replica::Snapshot& snapshot) {
     proposer.on_snapshot();
     auto loaded = std::make_unique<ledger::Ledger>(ledger::decode_tables(*snapshot.data), settings.remembered);
-    if (standing.ledger && standing.tables().epoch != loaded->tables().epoch) monitor.forget_evidence();
+    if (standing.ledger && standing.tables().epoch != loaded->tables().epoch) {
+      monitor.forget_evidence();
+      stored_ = 0;
+    }
     agreement.forget();
     out_.garbage.emplace_back(std::exchange(standing.ledger, std::move(loaded)));
     deliveries.on_snapshot(standing.tables());
@@ -314,9 +317,8 @@ class Controller::Parts final : private admission::Context {
   }
 
   ledger::Outcome apply(const ledger::Command& command) {
-    if (const auto* set = std::get_if<ledger::SetHealth>(&command.action)) {
+    if (const auto* set = std::get_if<ledger::SetHealth>(&command.action); set != nullptr && is_news())
       outages_.on_verdicts(*set, standing.tables());
-    }
     const std::uint64_t plant_version = standing.tables().plant_version;
     ledger::Outcome outcome = standing.ledger->apply(command);
     admissions.on_applied(command, outcome);
@@ -335,6 +337,9 @@ class Controller::Parts final : private admission::Context {
     return outcome;
   }
 
+  // What it reads from its own log after a restart has been counted before.
+  [[nodiscard]] bool is_news() const { return standing.applied > stored_; }
+
   void spread_changes() {
     std::vector<ledger::Change> changes = standing.ledger->take_changes();
     pool.on_changes(changes);
@@ -342,7 +347,7 @@ class Controller::Parts final : private admission::Context {
       repairs.on_change(*standing.ledger, change);
       admissions.on_change(change.after);
       groomer.on_change(change, standing.now);
-      outages_.on_change(change);
+      if (is_news()) outages_.on_change(change);
       out_.events.push_back(change.after);
       feed.on_change(std::move(change));
     }
@@ -395,6 +400,7 @@ class Controller::Parts final : private admission::Context {
 
   Outbox out_;
   OutageCounter outages_{counters};
+  replica::Index stored_ = settings.stored;
   replica::Term led_term_ = 0;
   std::size_t log_bytes_ = 0;
   std::size_t log_entries_ = 0;

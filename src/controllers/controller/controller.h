@@ -20,6 +20,7 @@ struct Settings {
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
   std::size_t snapshot_entries = 100'000;
   std::int64_t plans_for_advice = admission::kPlansForAdvice;
+  replica::Index stored = 0;  // the last entry that it had when it started
 };
 
 // One controller's logic, without I/O. Feed it whatever has happened, then poll it. `now` is the host's monotonic

@@ -37,7 +37,8 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
              .boot = net::random_number(),
-             .workers = threads.planners},
+             .workers = threads.planners,
+             .stored = replica_.stored()},
             notes_in(replica_.idle_store())) {}
 
 ControllerHost::~ControllerHost() {

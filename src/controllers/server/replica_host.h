@@ -35,6 +35,8 @@ class ReplicaHost {
   void save_notes(std::function<std::string()> encode, std::function<void()> saved);
   // Only before `start` and after `stop`.
   [[nodiscard]] replica::Store& idle_store() { return store_; }
+  // The last entry of its log. Only before `start`.
+  [[nodiscard]] replica::Index stored() const { return replica_.status().last_index; }
   [[nodiscard]] replica::Status status() const;
   [[nodiscard]] net::Route route(net::Channel channel);
 
