@@ -8,4 +8,5 @@
 
 **Test.** `test_the_time_in_a_file_is_kept_or_refused` in `tests/e2e/test_asked_for.py`.
 
-**What is left.** The same find says that `schedule` ignores a file's `atomic`. That is open.
+**`schedule`** ignored a file's `atomic`, by the same find, and kept half of it. It now gives such a file to the ledger as one changeover. `Schedules` in
+`tests/e2e/test_foresight.py` shows it.

@@ -1,6 +1,7 @@
 #include "offline/offline.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 #include <algorithm>
 #include <chrono>
 #include <cmath>
@@ -9,7 +10,9 @@
 #include "admission/make_room.h"
 #include "admission/merging.h"
 #include "base/check.h"
+#include "base/error.h"
 #include "format/read.h"
+#include "format/text.h"
 
 namespace hollowmere::offline {
 namespace {
@@ -46,7 +49,7 @@ void Offline::apply(const client::Changes& changes) {
     applying_[change.spec] = &change;
   }
   const bool makes_room = std::exchange(options_.make_room, options_.make_room || changes.make_room);
-  play(events, options_.strategy == Strategy::ladders);
+  changes.atomic || !changes.at.empty() ? apply_whole(events) : play(events, options_.strategy == Strategy::ladders);
   options_.make_room = makes_room;
   applying_.clear();
 }
@@ -172,6 +175,57 @@ void Offline::put(ledger::Put put, float planning_us) {
   const SpecPtr spec = put.spec;
   const ChainPtr before = rehearsal_.ledger().find(spec->id);
   admission::Request request{.decide = {.steps = {std::move(put)}, .plant_version = tables().plant_version}};
+  const ledger::Outcome outcome = see_through(request, planning_us);
+  if (!request.unchanged.front()) tally_.planning_us.push_back(planning_us);
+  if (outcome.refusal) return note_refusal(spec->id, *outcome.refusal);
+  ++tally_.admitted;
+  note_change(before);
+}
+
+// A chain is interrupted by a retire before its put.
+void Offline::apply_whole(std::span<const Event> events) {
+  if (options_.strategy != Strategy::ladders)
+    throw InputError("--strategy compares single plans, so it takes no atomic or timed changeover");
+  admission::Request request{.decide = {.changeover = true, .plant_version = tables().plant_version}};
+  std::vector<ledger::Step>& steps = request.decide.steps;
+  absl::flat_hash_map<std::string_view, Event::Op> last;
+  std::vector<ChainPtr> before;
+  std::vector<std::string_view> puts;
+  std::size_t retires = 0;
+  for (const Event& event : events) {
+    const auto [earlier, first] = last.try_emplace(event.id, event.op);
+    if (!first && (std::exchange(earlier->second, event.op) == Event::Op::put || event.op != Event::Op::put)) {
+      throw InputError(
+          fmt::format("chain {} comes twice; an atomic changeover names an id once, or retires and then puts it",
+                      format::quote(event.id)));
+    }
+    const ChainPtr chain = first ? rehearsal_.ledger().find(event.id) : nullptr;
+    const bool is_listed = chain && chain->state != State::retired;
+    const bool interrupts = event.chain && applying_.at(event.chain)->interrupt;
+    if (is_listed) before.push_back(chain);
+    if (is_listed && (!event.chain || interrupts)) steps.emplace_back(ledger::Retire{event.id});
+    retires += is_listed && !event.chain ? 1 : 0;
+    if (!event.chain) continue;
+    steps.emplace_back(put_of(event));
+    puts.push_back(event.id);
+  }
+  float planning_us = 0;
+  const ledger::Outcome outcome = see_through(request, planning_us);
+  tally_.puts += puts.size();
+  for (const std::string_view id : puts) {
+    tally_.planning_us.push_back(planning_us / static_cast<float>(puts.size()));
+    if (!outcome.refusal) continue;
+    const std::string& culprit = id_of(steps[outcome.refused_step]);
+    const std::string why = fmt::format("it is in one atomic changeover with {}", culprit);
+    note_refusal(std::string(id), id == culprit ? *outcome.refusal : make_refusal((*outcome.refusal)->reason, why));
+  }
+  if (outcome.refusal) return;
+  tally_.admitted += puts.size();
+  tally_.retired += retires;
+  for (const ChainPtr& chain : before) note_change(chain);
+}
+
+ledger::Outcome Offline::see_through(admission::Request& request, float& planning_us) {
   request.make_room = options_.make_room;
   ledger::Outcome outcome = decide(request, planning_us);
   for (std::uint32_t wave = 0; wave < admission::kMostWaves && outcome.nominated.value; ++wave) {
@@ -179,14 +233,12 @@ void Offline::put(ledger::Put put, float planning_us) {
     outcome = decide(request, planning_us);
   }
   CHECK(!outcome.again);
-  if (!request.unchanged.front()) tally_.planning_us.push_back(planning_us);
-  if (outcome.refusal) {
-    tally_.refused.push_back({spec->id, *outcome.refusal});
-    if (tally_.refused.size() == kRefusalsOfAFullPlant) tally_.admitted_until_full = tally_.admitted;
-    return;
-  }
-  ++tally_.admitted;
-  note_change(before);
+  return outcome;
+}
+
+void Offline::note_refusal(std::string id, RefusalPtr refusal) {
+  tally_.refused.push_back({std::move(id), std::move(refusal)});
+  if (tally_.refused.size() == kRefusalsOfAFullPlant) tally_.admitted_until_full = tally_.admitted;
 }
 
 void Offline::plan_for_comparison(ledger::Put& put) {

@@ -47,7 +47,7 @@ class Offline {
   Offline(const PlantPtr& plant, Options options);
 
   void play(std::span<const Event> scenario) { play(scenario, options_.together); }
-  // As `apply` does without --atomic. The changes' conditions are for a cluster, and are not looked at.
+  // As `apply` does. The changes' conditions are for a cluster, and are not looked at. A set time has come.
   void apply(const client::Changes& changes);
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -59,6 +59,10 @@ class Offline {
   [[nodiscard]] ledger::Put put_of(const Event& event) const;
   void put_together(std::span<const Event> events);
   void put(ledger::Put put, float planning_us = 0);
+  void apply_whole(std::span<const Event> events);
+  // Waits for the room that is made for it.
+  ledger::Outcome see_through(admission::Request& request, float& planning_us);
+  void note_refusal(std::string id, RefusalPtr refusal);
   ledger::Outcome decide(admission::Request& request, float& planning_us);
   void plan_for_comparison(ledger::Put& put);
   void retire(const std::string& id);
