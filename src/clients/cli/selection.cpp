@@ -56,7 +56,7 @@ std::optional<format::Selector> selector_of(const Arguments& arguments) {
 
 bool picks(const format::Selector& selector, const json::value& status) { return selector.picks(labels_of(status)); }
 
-json::array fetch_selected(client::Client& client, const Arguments& arguments) {
+json::array fetch_selected(client::Client& client, const Arguments& arguments, Revision* as_of) {
   const format::Selector selector(arguments.text("--selector"), "-l");
   json::value list = client::get(client, "/v1/chains?labels=" + client::escape(arguments.text("--selector")));
   for (const json::value& status : client::list_of(list, "chains")) {
@@ -68,6 +68,7 @@ json::array fetch_selected(client::Client& client, const Arguments& arguments) {
                       text_of(status, "id"), label->key, label->value));
     }
   }
+  if (as_of != nullptr) *as_of = client::integer_of(list, "revision");
   return std::move(list.at("chains").as_array());
 }
 

@@ -15,7 +15,7 @@ inline const Option kSelector{"-l,--selector", "Only chains with these labels, s
 std::optional<format::Selector> selector_of(const Arguments& arguments);
 bool picks(const format::Selector& selector, const boost::json::value& status);
 // The statuses of the chains that -l picks. Throws InputError if it picks one by a slip.
-boost::json::array fetch_selected(client::Client& client, const Arguments& arguments);
+boost::json::array fetch_selected(client::Client& client, const Arguments& arguments, Revision* as_of = nullptr);
 
 // Keeps the changes whose spec or whose present chain -l picks, if it is given. With `prune`, the picked chains that no
 // change names are retired. Throws if a spec would take over a chain that -l does not pick.

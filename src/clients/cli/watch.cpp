@@ -1,5 +1,6 @@
 #include "client/watch.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "base/error.h"
@@ -33,14 +34,18 @@ class Watcher {
     Revision after = client::integer_of(client::get(client, "/v1/chains?limit=1"), "revision");
     if (arguments.has("--after")) after = arguments.integer("--after", 0, INT64_MAX);
     if (!as_json_) say(kRow, "REVISION", "CHAIN", "STATE", "TIME", "BY", "DETAIL");
+    Revision picked_at = after;
     if (selector_) {
-      for (const json::value& status : fetch_selected(client, arguments)) picked_.insert(text_of(status, "id"));
+      for (const json::value& status : fetch_selected(client, arguments, &picked_at))
+        picked_.insert(text_of(status, "id"));
+      if (!arguments.has("--after")) after = picked_at;
     }
     if (arguments.has("--list")) after = list();
     const auto on_gap = [this] {
       remark("The controllers do not have the revisions that come next, so here is every chain as it is now.");
       return list();
     };
+    if (picked_at > after && !pick_as_of(client, after)) after = on_gap();
     const auto on_trouble = [](const std::string& trouble) {
       remark(trouble.empty() ? "Resumed, with nothing missed."
                              : fmt::format("Lost the stream ({}); resuming.", trouble));
@@ -57,6 +62,37 @@ class Watcher {
     const json::value ledger = client::get(client, "/v1/ledger");
     for (const json::value& status : client::list_of(ledger, "chains")) show(status);
     return client::integer_of(ledger, "revision");
+  }
+
+  // Takes the selection back to that revision. False if the history has forgotten requests since then.
+  bool pick_as_of(client::Client& client, Revision revision) {
+    const client::Response response = client.call({.target = fmt::format("/v1/history?limit={}", INT32_MAX)});
+    if (response.status != 200) throw client::ApiError(response);
+    absl::flat_hash_map<std::string, bool> then;  // for the chains that were there
+    absl::flat_hash_set<std::string> changed_since;
+    Revision oldest = 0;
+    const json::value rest = format::parse_json_items(response.body, "entries", [&](const json::value& entry) {
+      const std::string kind = text_of(entry, "kind");
+      const std::string id = text_of(entry, "chain");
+      const bool has_spec = client::field_of(entry, "spec").is_object();
+      if (!has_spec && kind != "retired") return;
+      const auto made = static_cast<Revision>(client::integer_of(entry, "revision"));
+      if (oldest == 0) oldest = made;
+      if (made > revision) {
+        const json::value& previous = client::field_of(entry, "previous");
+        if (kind == "timed" || kind == "cancelled" || !changed_since.insert(id).second) return;
+        if (previous.is_object()) then[id] = picks(*selector_, json::object{{"spec", previous}});
+      } else if (!has_spec) {
+        then.erase(id);
+      } else if (kind != "cancelled" && (kind != "timed" || !then.contains(id))) {
+        then[id] = picks(*selector_, entry);
+      }
+    });
+    for (const std::string& id : changed_since) {
+      picked_.erase(id);
+      if (then[id]) picked_.insert(id);
+    }
+    return client::field_of(rest, "complete_after").is_null() || oldest <= revision + 1;
   }
 
   // The change that takes a chain out of the selection is the last that is shown.
