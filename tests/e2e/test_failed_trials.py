@@ -57,6 +57,15 @@ class FailedTrials(Line):
         self.assertEqual(self.apply([weld("better"), simulated("edited")], *PRUNE, "--atomic", expect=0),
                          {"weld": "moved", "edited": "unchanged", "old": "retired"})
 
+    def test_nothing_is_pruned_for_a_successor_with_a_new_id_that_gives_no_result(self):
+        for number, option in enumerate(("--atomic", "--no-wait")):
+            name = f"next-{number}"
+            specs = [{**weld("bad"), "id": name}, simulated("old", self.large_us), simulated("edited")]
+            done = self.apply(specs, *PRUNE, option, "--timeout", "1s", expect=5)
+            self.assertEqual((done[name], done["weld"]), ("added", "kept"))
+            self.assertIn("weld", self.specs())
+            self.cluster.cli("retire", name)
+
     def test_an_unchanged_chain_that_lacks_its_camera_holds_no_prune_back(self):
         idle = {**weld("good"), "id": "idle", "source": "cam-2"}
         self.cluster.put(idle)

@@ -38,11 +38,6 @@ bool is_getting_ready(const json::value& result) {
   return next.is_null() ? is_starting(result) : !client::flag_of(next, "ready");
 }
 
-bool lacked_room(const json::value& result) {
-  const std::string reason = text_of(result, "reason");
-  return field_of(result, "state").is_null() && (reason == "no_room" || reason == "search_gave_up");
-}
-
 bool lacks_advice(const json::value& result) { return lacked_room(result) && field_of(result, "chains").is_null(); }
 
 bool holds_an_old_grant(const json::value& result) {
@@ -209,17 +204,23 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
 }
 
 void Changeover::send(std::span<Item* const> items, bool atomic, bool may_interrupt) {
+  client::Changes changes = changes_for(items, atomic, may_interrupt);
+  changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
   const json::value body =
       client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
-                                    client::write_changeover(changes_for(items, atomic, may_interrupt), *plant_)}));
-  if (dry_run_) moved_.clear();
+                                    client::write_changeover(changes, *plant_)}));
+  const json::array& results = client::list_of(body, "results");
+  // These could get their room only at the cost of a change that would have been made by then.
+  for (std::size_t place = 0; place < assumed_.size(); ++place) {
+    if (field_of(results.at(place), "state").is_null()) return;
+  }
   has_been_answered_ |= !dry_run_;
   for (const json::value& id : client::list_of(body, "moved")) moved_.emplace(id.as_string());
   revision_ = integer_of(body, "revision");
-  std::size_t place = 0;
+  std::size_t place = assumed_.size();
   for (Item* item : items) {
     place += atomic && item->interrupts ? 1 : 0;
-    item->result = client::list_of(body, "results").at(place++);
+    item->result = results.at(place++);
     if (!dry_run_ && !atomic)
       item->interrupts = item->change.interrupt && has_no_old_grant_left(item->before, item->result);
   }
@@ -254,21 +255,6 @@ void Changeover::find_interruptions(std::span<Item* const> items, bool atomic) {
     if (found > 0 && trial < kMostTrials) continue;
     for (Item* item : std::exchange(others, {})) item->interrupts = true;
   }
-}
-
-void Changeover::plan() {
-  dry_run_ = true;
-  const std::vector<Item*> items = to_send();
-  find_interruptions(items, atomic_);
-  send(items, atomic_);
-  // `apply` would try again in the room that retirements free, and only an atomic dry run counts that room.
-  const bool second_try = !atomic_ && count(Effect::retired) > 0 && !select(lacked_room).empty();
-  if (second_try && items_.size() <= controller::kMaxAtomicSteps) {
-    find_interruptions(items, true);
-    send(items, true);
-  }
-  send_later_items();
-  keep_if_refused();
 }
 
 void Changeover::apply(Patience patience) {
@@ -336,7 +322,7 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
   std::vector<Item*> others;
   std::ranges::copy_if(items, std::back_inserter(others), [](const Item* item) { return !item->change.pruned; });
   const auto has_trial = [](const Item* item) {
-    return item->change.spec && item->was_live && (item->change.spec->attached || is_attached(item->before));
+    return item->change.spec && (item->change.spec->attached || (item->was_live && is_attached(item->before)));
   };
   if (is_timed() || others.size() == items.size() || (std::ranges::none_of(others, has_trial) && !has_times_to_set()))
     return false;
@@ -348,21 +334,22 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
   for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
     if (field_of(result, "state").is_null()) return false;
     const Item* item = others.at(index++);
-    moves |=
-        has_trial(item) && (field_of(result, "spec") != field_of(item->before, "spec") || holds_an_old_grant(result));
+    moves |= has_trial(item) && (!item->was_live || field_of(result, "spec") != field_of(item->before, "spec") ||
+                                 holds_an_old_grant(result));
   }
   return moves;
 }
 
-// New specs that may yet fail. Without waiting, only those count whose programs are tried against an old spec's.
+// New specs that may yet fail. Without waiting, only those count whose programs are tried against an old spec's,
+// or against a pruned chain.
 std::vector<Changeover::Item*> Changeover::on_trial() {
   std::vector<Item*> items = select(is_starting);
   std::erase_if(items, [&](const Item* item) {
     const bool has_programs = is_attached(item->result) || is_attached(item->before);
     const bool may_go_back = holds_an_old_grant(item->result);
     const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back;
-    return is_timed() || !item->change.spec || was_waiting_before ||
-           !(patience_.waits ? has_programs || may_go_back : has_programs && may_go_back);
+    return dry_run_ || is_timed() || !item->change.spec || was_waiting_before ||
+           !(patience_.waits ? has_programs || may_go_back : has_programs && (may_go_back || is_pruning_));
   });
   return items;
 }
@@ -396,10 +383,13 @@ void Changeover::add_advice() {
   }
 }
 
-// A chain that is retired or moved holds its old budget until its last frame is due.
+// A chain that is retired or moved holds its old budget until its last frame is due, unless it is interrupted.
 void Changeover::retry_in_freed_room() {
-  while (!select(lacked_room).empty() && !select(holds_an_old_grant).empty() &&
-         await_none([&] { return select(holds_an_old_grant); }, "make room")) {
+  const auto interrupted = [&] { return std::ranges::count(items_, true, &Item::interrupts); };
+  for (std::ptrdiff_t known = 0; !select(lacked_room).empty();) {
+    const bool has_freed_room =
+        std::exchange(known, interrupted()) < interrupted() || !select(holds_an_old_grant).empty();
+    if (!has_freed_room || !await_none([&] { return select(holds_an_old_grant); }, "make room")) return;
     send_in_parts(select(lacked_room));
   }
 }
@@ -411,8 +401,11 @@ void Changeover::prune() {
   std::erase_if(items, [](const Item* item) { return !item->change.pruned; });
   if (items.empty()) return;
   mention_missing_ends();
+  is_pruning_ = true;
   await_trials();
-  if (!on_trial().empty()) {
+  const bool is_untried = !on_trial().empty();
+  is_pruning_ = false;
+  if (is_untried) {
     for (Item* item : items) item->kept = true;
     return;
   }
@@ -420,6 +413,7 @@ void Changeover::prune() {
   const std::vector<Item*> waiting = select(lacked_room);
   items.insert(items.end(), waiting.begin(), waiting.end());
   if (waiting.size() < count(Effect::refused) || items.size() > controller::kMaxAtomicSteps) return keep_if_refused();
+  if (dry_run_) return rehearse_whole(items);
   const std::vector<Item> tried = items_;
   try {
     find_interruptions(items, true);

@@ -107,6 +107,11 @@ class Changeover {
   void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
   void find_interruptions(std::span<Item* const> items, bool atomic);
   void retry_in_freed_room();
+  // What `plan` does in place of that, and of a prune that goes with puts.
+  void rehearse_retries();
+  void rehearse_whole(std::span<Item* const> items);
+  // False if one dry run cannot carry them beside so many more.
+  [[nodiscard]] bool assume_planned(std::size_t more);
   using Refusals = std::map<std::string, boost::json::object>;  // by chain
   [[nodiscard]] Refusals advised(std::span<Item* const> items, bool atomic);
   void add_advice();
@@ -136,12 +141,14 @@ class Changeover {
   bool takes_back_ = false;  // another changeover, so a failure of its own is not taken back in turn
   bool has_been_answered_ = false;
   bool has_mentioned_ends_ = false;
+  bool is_pruning_ = false;
   Patience patience_;
   Micros end_us_ = 0;
   Revision revision_ = 0;
   std::vector<Item> items_;
-  std::vector<Item*> whole_;     // those that were made all or nothing
-  std::set<std::string> moved_;  // other chains
+  std::vector<Item*> whole_;             // those that were made all or nothing
+  std::vector<client::Change> assumed_;  // a dry run takes these as made and drained
+  std::set<std::string> moved_;          // other chains
 };
 
 }  // namespace hollowmere::cli

@@ -25,4 +25,9 @@ inline bool is_superseded(const boost::json::value& result) {
   return client::field_of(result, "state").is_null() && client::text_of(result, "reason") == "superseded";
 }
 
+inline bool lacked_room(const boost::json::value& result) {
+  const std::string reason = client::text_of(result, "reason");
+  return client::field_of(result, "state").is_null() && (reason == "no_room" || reason == "search_gave_up");
+}
+
 }  // namespace hollowmere::cli

@@ -57,7 +57,7 @@ class Attempt {
     for (ledger::Put* put : puts) applicants.push_back({put->spec, std::exchange(put->grants, {})});
     const std::vector<Applicant> as_given = can_reuse() ? applicants : std::vector<Applicant>();
     const auto is_placed = [](const Applicant& applicant) { return !applicant.grants.empty(); };
-    plan_together(planner_, applicants, {request_.is_all_or_none(), can_reuse()}, progress_);
+    plan_together(planner_, applicants, {request_.is_all_or_none(), !reused_ && !request_.reusable.empty()}, progress_);
     if (!std::ranges::all_of(applicants, is_placed) && can_reuse()) {
       for (std::size_t index = 0; index < puts.size(); ++index) {
         release_all(planner_, applicants[index].grants);
@@ -72,9 +72,13 @@ class Attempt {
       booked_.insert(booked_.end(), puts[index]->grants.begin(), puts[index]->grants.end());
     }
     // The others are planned once more, now for the reason.
+    const auto own_room = reusable_by_chain();
     bool placed = true;
     for (ledger::Put* put : puts) {
-      if (put->grants.empty() && !progress_.abandoned) placed &= place(*put);
+      if (put->grants.empty() && !progress_.abandoned) {
+        const Unbooked own(planner_, own_room.contains(put->spec->id) ? own_room.at(put->spec->id) : Grants());
+        placed &= place(*put);
+      }
     }
     return placed;
   }
@@ -82,6 +86,11 @@ class Attempt {
   Grants finish(bool keep) {
     if (!keep) release_all(planner_, std::exchange(booked_, {}));
     return std::move(booked_);
+  }
+
+  // The puts of a changeover that is not atomic are decided one by one, so none can count on another's old grants.
+  [[nodiscard]] bool reuses_apart() const {
+    return !request_.is_all_or_none() && request_.explain && !request_.make_room && request_.decide.steps.size() > 1;
   }
 
  private:
@@ -97,7 +106,19 @@ class Attempt {
     return fits;
   }
 
-  [[nodiscard]] bool can_reuse() const { return !reused_ && !request_.reusable.empty(); }
+  [[nodiscard]] absl::flat_hash_map<std::string_view, Grants> reusable_by_chain() const {
+    absl::flat_hash_map<std::string_view, Grants> grants;
+    if (!reuses_apart()) return grants;
+    const absl::flat_hash_set<GrantPtr> reusable(request_.reusable.begin(), request_.reusable.end());
+    for (const ChainPtr& chain : request_.present) {
+      for (const Holding& holding : chain ? chain->grants : std::span<const Holding>()) {
+        if (reusable.contains(holding.grant)) grants[chain->id()].push_back(holding.grant);
+      }
+    }
+    return grants;
+  }
+
+  [[nodiscard]] bool can_reuse() const { return !reused_ && !request_.reusable.empty() && !reuses_apart(); }
 
   // Reusing a grant stops its chain without draining, so that is tried last. False if it would free nothing more.
   bool reuse() {
@@ -231,7 +252,8 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
       put->grants = analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed);
     puts.push_back(put);
   }
-  const bool placed = puts.size() == 1 ? attempt.place(*puts.front()) : attempt.place_together(puts);
+  const bool placed =
+      puts.size() == 1 && !attempt.reuses_apart() ? attempt.place(*puts.front()) : attempt.place_together(puts);
   for (std::size_t index = 0; !placed && index < steps.size(); ++index) {
     ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
     if (put == nullptr || !put->refusal || !request.present[index]) continue;

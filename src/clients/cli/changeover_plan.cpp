@@ -1,0 +1,70 @@
+// `plan` takes the steps of `apply`, each as a dry run. A dry run sees none of the earlier ones, so what those have
+// admitted goes along with it: in an atomic changeover, which counts the room that they free.
+
+#include <algorithm>
+
+#include "cli/changeover.h"
+#include "cli/statuses.h"
+#include "controller/request.h"
+
+namespace hollowmere::cli {
+namespace {
+
+// Each takes a dry run of its own.
+constexpr std::size_t kMostLateInterruptions = 64;
+
+}  // namespace
+
+void Changeover::plan() {
+  dry_run_ = true;
+  std::vector<Item*> items = to_send();
+  if (!atomic_) std::erase_if(items, [](const Item* item) { return item->change.pruned; });
+  find_interruptions(items, atomic_);
+  send(items, atomic_);
+  if (!atomic_) rehearse_retries();
+  send_later_items();
+  if (!atomic_) prune();
+  keep_if_refused();
+}
+
+bool Changeover::assume_planned(std::size_t more) {
+  assumed_.clear();
+  for (const Item& item : items_) {
+    const Effect effect = effect_of(item);
+    if (effect == Effect::retired || effect == Effect::moved) assumed_.push_back({item.change.id});
+    if (effect == Effect::added || effect == Effect::moved) assumed_.push_back(client::change_to(item.result, *plant_));
+  }
+  return assumed_.size() + more <= controller::kMaxAtomicSteps;
+}
+
+void Changeover::rehearse_retries() {
+  std::size_t tried_alone = 0;
+  for (std::size_t before = SIZE_MAX; count(Effect::moved) + count(Effect::retired) > 0;) {
+    const std::vector<Item*> waiting = select(lacked_room);
+    if (waiting.empty() || std::exchange(before, waiting.size()) == waiting.size()) break;
+    if (!assume_planned(waiting.size())) break;
+    for (Item* item : waiting) item->interrupts = false;
+    send(waiting, true);
+    // One by one, a chain can reuse only its own room.
+    for (Item* item : select(lacked_room)) {
+      if (!item->change.interrupt || !item->was_live || item->earlier != nullptr) continue;
+      if (++tried_alone > kMostLateInterruptions || !assume_planned(2)) break;
+      item->interrupts = true;
+      send({&item, 1}, true);
+      item->interrupts = !is_refused(*item);
+    }
+  }
+  assumed_.clear();
+}
+
+void Changeover::rehearse_whole(std::span<Item* const> items) {
+  const std::vector<Item> tried = items_;
+  if (assume_planned(items.size() + count(Effect::refused))) {
+    find_interruptions(items, true);
+    send(items, true);
+  }
+  assumed_.clear();
+  if (count(Effect::refused) > 0) std::ranges::copy(tried, items_.begin());
+}
+
+}  // namespace hollowmere::cli
