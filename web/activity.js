@@ -17,8 +17,9 @@ const nodesOf = (ids) => (ids.length > 0 ? listed([...new Set(ids)].map((id) => 
 
 const gapText = (us, measured) => `${measured ? "" : "≈ "}${duration(us)}`;
 
-function gapOf({ state, gap_us: gap, measured, switched, out_us: out, still_out: stillOut }) {
+function gapOf({ state, gap_us: gap, measured, switched, sink, sinks, out_us: out, still_out: stillOut }) {
   if (state === "revoked") return stillOut ? `${gapText(out)} so far` : gapText(out);
+  if (sinks && gap > 0) return measured ? [gapText(gap, true), " at ", link("node", sink)] : `${gapText(gap)} or more`;
   if (gap !== null) return gap === 0 && measured ? "none" : gapText(gap, measured);
   if (state !== "running") return "–";
   return switched ? "not measured" : "kept its path";
@@ -63,7 +64,7 @@ export const failoverView = {
     heading("Failover", failover ? failover.when : "unknown"),
     failover ? [
       html("div", { class: "chips" }, drawCause(failover, Infinity), drawOutcomes(failover)),
-      note("A gap is the cycles that the sink missed. One with ≈ has not been measured, and is estimated from the ledger. " +
+      note("A gap is the cycles that the sink missed, or the worst sink of a graph. One with ≈ has not been measured, and is estimated from the ledger. " +
         "A revoked chain's lasts until it is applied again or retired."),
       drawOutages(failover.longest),
       more("outages", failover.chains - failover.longest.length),

@@ -61,8 +61,11 @@ const draw = (part) => [
   part.mode === "draining" && part.chains.length > 0 && note(link("problem", "on_draining_parts", "Why chains have not left")),
 ];
 
+// A browser takes these two out of a path.
+const isDots = (id) => id === "." || id === "..";
+
 const viewOf = (path) => ({
-  load: async (id) => ({ ...(await get(`${path}/${encodeURIComponent(id)}`)), revision: null }),
+  load: async (id) => ({ ...(await get(`${path}/${isDots(id) ? `-?id=${id}` : encodeURIComponent(id)}`)), revision: null }),
   draw,
 });
 

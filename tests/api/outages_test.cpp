@@ -98,6 +98,29 @@ TEST_F(Joined, ACutLinkIsNotBlamedOnAnEndThatWasSuspectForAMoment) {
   }
 }
 
+TEST(MissesOfAGraph, CountForAsLongAsASinkGetsNothing) {
+  const Spec graph{.id = "g", .sink = 1, .other_sinks = {{.node = 2}}};
+  RecentMisses misses;
+  std::vector<Delivery> last;
+  const auto read = [&](std::uint64_t second, std::uint64_t lost) {
+    std::vector<Delivery> reading{{.id = "g", .on_time = 100 * second}};
+    reading[0].sinks.value = {{.on_time = 100 * second}, {.on_time = 100 * second - lost, .lost = lost}};
+    reading[0].sinks.value[0].sink = 1;
+    reading[0].sinks.value[1].sink = 2;
+    misses.add(std::exchange(last, reading), reading, static_cast<Micros>(second) * kSecond);
+  };
+  const auto missed_at = [&](NodeIndex sink) { return misses.missed_around(graph, sink, 1'500'000, 1'900'000); };
+  read(1, 0);
+  for (std::uint64_t second = 2; second <= 5; ++second) {
+    read(second, 100 * second - 150);
+    EXPECT_FALSE(missed_at(2)) << second;
+  }
+  read(6, 370);
+  read(7, 371);
+  EXPECT_EQ(missed_at(1).value().cycles, 0U);
+  EXPECT_EQ(missed_at(2).value().cycles, 370U);
+}
+
 TEST_F(Joined, ARevokedChainIsOutUntilItIsAdmittedAgain) {
   run("c", kEdgeA);
   judge(kEdgeA, Condition::failed);

@@ -137,6 +137,10 @@ class RollingUpgrade(harness.TestCase):
 
     def put_a_batch_meanwhile(self):
         self.assertEqual(self.cluster.put(BATCHED, expect=409)["reason"], "not_upgraded")
+        self.assertEqual(self.put_early().body["reason"], "not_upgraded")
+
+    def put_early(self):
+        return self.cluster.request("PUT", "/v1/chains/early", {**BATCHED, "id": "early"}, 0, {"Idempotency-Key": "e"})
 
     def has_room_for_headers(self):
         """Release 0.2.0 booked none, so its grant is replaced after the rise. No other fault may show meanwhile."""
@@ -178,6 +182,8 @@ class RollingUpgrade(harness.TestCase):
         load.done.set()
         load.join()
         cluster.put(BATCHED, wait="running")
+        if self.previous_version == 1:
+            self.assertEqual(self.put_early().body.get("reason"), "not_upgraded")
         wait_for(self.has_room_for_headers, "the real frames' grant from release 0.2.0 to be replaced")
         found = {status["id"]: status["spec"] for status in cluster.verify()["chains"] if status["state"] != "retired"}
         self.assertEqual({name: found.get(name) for name in load.told}, load.told)

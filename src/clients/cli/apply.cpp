@@ -86,7 +86,7 @@ int apply(const Arguments& arguments) {
   const bool waits = !arguments.has("--no-wait");
   const Changeover::Patience patience{arguments.duration("--timeout"), waits};
   client::Client client(settings_of(arguments));
-  const PlantPtr plant = client::fetch_plant(client);
+  const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = asked_for(arguments, *plant);
   UndoFile undo(arguments.text("--undo"), identity_of(arguments, changes, *plant), plant);
   Changeover changeover(client, plant, changes_of(arguments, client, *plant, std::move(changes)));
@@ -109,7 +109,7 @@ int apply(const Arguments& arguments) {
 int plan(const Arguments& arguments) {
   if (arguments.has("--plant")) return plan_on_plant(arguments);
   client::Client client(settings_of(arguments));
-  const PlantPtr plant = client::fetch_plant(client);
+  const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = changes_of(arguments, client, *plant, asked_for(arguments, *plant));
   const std::string saved = arguments.text("--save");
   const bool can_be_atomic = changes.list.size() <= controller::kMaxAtomicSteps;
@@ -136,7 +136,7 @@ int retire(const Arguments& arguments) {
     throw InputError("name the chains, their file with -f, or their labels with -l");
   if (arguments.has("CHAIN") && selects) throw InputError("-l picks the chains, so it cannot go with ids");
   client::Client client(settings_of(arguments));
-  const PlantPtr plant = client::fetch_plant(client);
+  const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = load_files(arguments, *plant);
   select_changes(arguments, client, *plant, false, changes);
   for (client::Change& change : changes.list) change = {change.id};

@@ -58,9 +58,11 @@ std::string course_of(const json::value& entry) {
   }
   if (field_of(entry, "gap_us").is_null()) return text;
   const double gap_us = client::number_of(entry, "gap_us");
-  if (gap_us == 0) return fmt::format("{}; no gap at {}", text, text_of(entry, "sink"));
-  return fmt::format("{}; gap of {}{} at {}", text, client::flag_of(entry, "measured") ? "" : "about ",
-                     gap_text(gap_us), text_of(entry, "sink"));
+  const bool is_graph = !field_of(entry, "sinks").is_null();
+  const bool measured = client::flag_of(entry, "measured");
+  if (is_graph && !measured) return fmt::format("{}; gap of about {} or more", text, gap_text(gap_us));
+  if (gap_us == 0) return fmt::format("{}; no gap at {}", text, is_graph ? "any sink" : text_of(entry, "sink"));
+  return fmt::format("{}; gap of {}{} at {}", text, measured ? "" : "about ", gap_text(gap_us), text_of(entry, "sink"));
 }
 
 std::string purpose_text(const json::value& entry) {

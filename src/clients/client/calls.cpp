@@ -48,6 +48,23 @@ PlantPtr fetch_plant(Client& client) {
   return std::make_shared<const Plant>(format::read_layout(format::parse_json(response.body)));
 }
 
+PlantPtr fetch_plant_with_removed(Client& client) {
+  const Response response = client.call({.target = "/v1/plant?removed=true"});
+  if (response.status == 400) return fetch_plant(client);  // from a controller before 0.4.0
+  if (response.status != 200) throw ApiError(response);
+  json::value body = format::parse_json(response.body);
+  std::vector<Node> removed;
+  for (const auto& [list, kind] :
+       {std::pair("removed_edge_nodes", NodeKind::edge), {"removed_devices", NodeKind::device}}) {
+    for (const json::value& id : list_of(body, list))
+      removed.push_back({.id = std::string(id.as_string()), .kind = kind, .removed = true});
+    body.as_object().erase(list);
+  }
+  Layout layout = format::read_layout(body);
+  std::ranges::move(removed, std::back_inserter(layout.nodes));
+  return std::make_shared<const Plant>(std::move(layout));
+}
+
 std::vector<Delivery> deliveries_in(const Response& response) {
   const json::value body = body_of(response);
   std::vector<Delivery> all;

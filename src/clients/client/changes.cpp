@@ -111,6 +111,12 @@ Change read_operation(const Field& field, const Plant& plant) {
   return change;
 }
 
+// Such a chain is over, and cannot be put again.
+bool has_lost_its_nodes(const Field& spec, const Plant& plant) {
+  const auto fits = [&](const Plant& one) { return format::Mistakes().attempt([&] { format::read_spec(spec, one); }); };
+  return plant.with_removed_parts() && !fits(plant) && fits(*plant.with_removed_parts());
+}
+
 // All but the spec, the grants and the timed change only tell how the chain was doing.
 std::optional<Change> declared_by(const Field& field, const Plant& plant) {
   const Fields status(field, {"id",
@@ -153,7 +159,8 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "interrupt_helps",
                               "change",
                               "expected_gap_us"});
-  if (status.get("state").one_of({"retired", "admitted", "running", "displaced", "revoked"}) == 0) return std::nullopt;
+  const std::size_t state = status.get("state").one_of({"retired", "revoked", "admitted", "running", "displaced"});
+  if (state == 0 || (state == 1 && has_lost_its_nodes(status.get("spec"), plant))) return std::nullopt;
   Change change = put_of(status, plant);
   if (const auto id = status.find("id"); id && id->text() != change.id)
     id->fail(fmt::format("is {}, but spec.id is {}", format::quote(id->text()), format::quote(change.id)));

@@ -31,6 +31,13 @@ bool is_edge_node(const Plant& plant, std::string_view id) {
   return node && plant.nodes()[*node].kind == NodeKind::edge;
 }
 
+// A chain keeps such a name in its spec, for the day that the node is back.
+std::optional<NodeIndex> find_removed_edge_node(const Plant& plant, std::string_view id) {
+  if (plant.find_node(id)) return std::nullopt;
+  const PlantPtr& former = plant.with_removed_parts();
+  return former && is_edge_node(*former, id) ? former->find_node(id) : std::nullopt;
+}
+
 // One time, or a list of those for a batch of 1, 2, ... frames. Returns the first.
 std::int32_t read_times(const Field& field, bool has_program, std::vector<std::int32_t>& batch_us) {
   if (!field.value().is_array()) return field.integer<std::int32_t>(1, kMaxTimeUs);
@@ -106,7 +113,17 @@ std::vector<NodeIndex> read_allowed_nodes(const Field& field, const Plant& plant
   std::vector<NodeIndex> nodes;
   const Items items = field.items(kMaxNodes);
   if (items.empty()) field.fail("is empty, which allows no node; leave it out to allow any");
+  const auto is_there = [&](const boost::json::value& id) {
+    return id.is_string() && is_edge_node(plant, id.get_string());
+  };
+  const bool has_a_place = std::ranges::any_of(field.value().get_array(), is_there);
   for (const Field node : items) {
+    if (has_a_place && node.value().is_string()) {
+      if (const auto removed = find_removed_edge_node(plant, node.text())) {
+        nodes.push_back(*removed);
+        continue;
+      }
+    }
     if (admitted && !is_edge_node(plant, node.text())) continue;
     mistakes.attempt([&] { nodes.push_back(read_node_of_kind(node, plant, NodeKind::edge, admitted)); });
   }

@@ -60,6 +60,17 @@ Plant::Plant(Layout layout)
   }
 }
 
+const std::shared_ptr<const Plant>& Plant::with_removed_parts() const {
+  std::call_once(has_restored_, [this] {
+    if (node_by_id_.size() == nodes().size() && link_by_id_.size() == links().size()) return;
+    Layout layout = layout_;
+    for (Node& node : layout.nodes) node.removed = node.removed && find_node(node.id);
+    for (Link& link : layout.links) link.removed = link.removed && find_link(link.id);
+    restored_ = std::make_shared<const Plant>(std::move(layout));
+  });
+  return restored_;
+}
+
 const Jitter& Plant::jitter(JitterIndex index) const {
   static const Jitter kNone;
   return index == kNoJitter ? kNone : layout_.profiles[index];

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -171,6 +172,9 @@ class Plant {
   // Removed parts are not found.
   [[nodiscard]] std::optional<NodeIndex> find_node(std::string_view id) const;
   [[nodiscard]] std::optional<LinkIndex> find_link(std::string_view id) const;
+  // The same plant with its removed parts back in their places, unless another has taken the id. It is only for reading
+  // what was written earlier. Null if none is removed.
+  [[nodiscard]] const std::shared_ptr<const Plant>& with_removed_parts() const;
 
  private:
   [[nodiscard]] NodeIndex end_of(ResourceIndex resource, std::uint32_t end) const {
@@ -187,6 +191,8 @@ class Plant {
   absl::flat_hash_map<std::string_view, LinkIndex> link_by_id_;
   std::vector<std::string_view> edge_labels_;
   absl::flat_hash_map<std::string, std::vector<std::string_view>> spellings_;
+  mutable std::once_flag has_restored_;
+  mutable std::shared_ptr<const Plant> restored_;
 };
 
 using PlantPtr = std::shared_ptr<const Plant>;

@@ -28,6 +28,7 @@ constexpr int kRacesBeforeScatter = 3;
 constexpr int kMostRaces = 32;
 // A repair, or a failure, can spoil the room that was made.
 constexpr std::size_t kMostNominations = 3 * std::size_t{kMostWaves};
+constexpr std::size_t kMostPastTheirCondition = 1'024;
 constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
@@ -48,6 +49,20 @@ bool takes_room(const Decide& decide) {
   return !decide.moves.empty() || std::ranges::any_of(decide.steps, [](const ledger::Step& step) {
     return is_put(step) && !std::get<Put>(step).grants.empty();
   });
+}
+
+// A controller of 0.2.0 cannot name the reason not_upgraded, so the log has it as `impossible`, with this field.
+constexpr const char* kFeatureVersion = "feature_version";
+
+RefusalPtr as_logged(const RefusalPtr& refusal) {
+  if (refusal->reason != Reason::not_upgraded) return refusal;
+  return std::make_shared<const Refusal>(
+      Refusal{.reason = Reason::impossible, .message = refusal->message, .field = kFeatureVersion});
+}
+
+RefusalPtr as_answered(const RefusalPtr& logged) {
+  const bool is_premature = logged && logged->reason == Reason::impossible && logged->field == kFeatureVersion;
+  return is_premature ? make_refusal(Reason::not_upgraded, logged->message) : logged;
 }
 
 }  // namespace
@@ -110,13 +125,14 @@ void Admissions::start(Iterator entry) {
   auto& [id, pending] = *entry;
   if (!pending.planned && pending.write.client_left && *pending.write.client_left)
     return finish(entry, {make_refusal(Reason::busy, "the client closed its connection while the request waited")});
+  if (pending.write.objection) return refuse(entry, pending.write.objection);
   if (waits_for_moves(pending) || waits_for_sources(pending)) return defer(entry);
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
   if (const auto* retires = std::get_if<Decide>(&pending.write.command.action)) {
     if (RefusalPtr refusal = ledger::premature(context_.ledger().tables(), *retires))
-      return finish(entry, {std::move(refusal)});
+      return refuse(entry, std::move(refusal));
   }
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
     if (plant_changes_.has(id)) {
@@ -126,6 +142,12 @@ void Admissions::start(Iterator entry) {
     }
   }
   propose(entry, pending.write.command, nullptr);
+}
+
+void Admissions::refuse(Iterator entry, RefusalPtr refusal) {
+  const ledger::Command& asked = entry->second.write.command;
+  if (!asked.claim) return finish(entry, {std::move(refusal)});
+  propose(entry, {ledger::Refuse{as_logged(refusal)}, asked.claim, asked.author, asked.token}, nullptr);
 }
 
 void Admissions::note_moves(Pending& pending, const std::vector<std::string>& ids) {
@@ -172,11 +194,12 @@ void Admissions::plan(Iterator entry) {
   const ledger::Ledger& ledger = context_.ledger();
   Pending& pending = entry->second;
   Request& request = *pending.request;
-  if (RefusalPtr refusal = ledger::premature(ledger.tables(), request.decide))
-    return finish(entry, {std::move(refusal)});
+  if (RefusalPtr refusal = ledger::premature(ledger.tables(), request.decide)) return refuse(entry, std::move(refusal));
   if (const PlantPtr& read = pending.write.read_against; read && read != ledger.tables().plant && pending.moved.empty())
     return finish(entry,
                   {std::make_shared<const Refusal>(Refusal{.reason = Reason::stale_revision, .field = kReadAgain})});
+  if (request.decide.if_ledger && std::ranges::count(past_their_condition_, pending.write.command.claim) > 0)
+    hold_to_present_specs(request.decide, ledger);
   ++counters_.plans;
   read_ledger(ledger, request);
   request.decide.basis = pending.caught_up ? std::nullopt : std::optional(ledger.tables().openings);
@@ -335,7 +358,7 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
 
 void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
   Pending& pending = entry->second;
-  Answer answer{outcome.refusal.value_or(nullptr), outcome.revision, outcome.repeated.value};
+  Answer answer{as_answered(outcome.refusal.value_or(nullptr)), outcome.revision, outcome.repeated.value};
   const Decide* decide =
       pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
   if (decide != nullptr && decide->steps.empty() && !outcome.statuses.empty()) {
@@ -366,6 +389,10 @@ void Admissions::finish(Iterator entry, Answer answer) {
 void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
   nominated_.follow(context_.ledger().tables());
   const Decide* decide = std::get_if<Decide>(&command.action);
+  if (decide != nullptr && decide->if_ledger && command.claim && outcome.nominated.value) {
+    past_their_condition_.push_back(*command.claim);
+    if (past_their_condition_.size() > kMostPastTheirCondition) past_their_condition_.pop_front();
+  }
   if (decide != nullptr && count_puts(*decide) > kFewPuts) right_of_way_.on_applied(*decide, outcome, context_.now());
 }
 

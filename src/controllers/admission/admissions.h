@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -66,6 +67,8 @@ class Admissions {
   [[nodiscard]] bool waits_for_moves(Pending& pending);
   [[nodiscard]] bool waits_for_sources(const Pending& pending) const;
   void turn_away(RequestId id, std::string why);
+  // Through the log if it has a key, so that the key's first decision stands, whichever that is.
+  void refuse(Iterator entry, RefusalPtr refusal);
   void plan(Iterator entry);
   void on_planned(RequestId id, job_pool::Hold hold, const std::shared_ptr<Answer>& previewed);
   void go_on(RequestId id, job_pool::Hold hold, Answer* previewed, const std::vector<Result>& advised);
@@ -87,6 +90,7 @@ class Admissions {
   Queue ready_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;
   std::size_t proposed_ = 0;
+  std::deque<ledger::Claim> past_their_condition_;  // the last requests, at any controller, whose moves have begun
   Deferrals deferrals_{context_};
   RightOfWay right_of_way_;
   NominatedRoom nominated_{pool_};

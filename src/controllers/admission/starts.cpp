@@ -8,14 +8,6 @@ namespace {
 
 constexpr Micros kWaitForRunning = 30 * kSecond;
 
-bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
-
-void note_failure(const Chain& chain, std::size_t step, Answer& answer) {
-  Result& result = answer.results[step];
-  if (chain.failed_change && (*chain.failed_change)->spec_revision == result.status->spec_revision)
-    result.refusal = (*chain.failed_change)->why;
-}
-
 RefusalPtr why_not_running(const Answer& answer) {
   std::string why = "its status says why";
   for (const Result& result : answer.results) {
@@ -29,17 +21,24 @@ RefusalPtr why_not_running(const Answer& answer) {
 
 }  // namespace
 
+bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
+
+bool follow(const ChainPtr& chain, Result& result) {
+  if (chain->failed_change && (*chain->failed_change)->spec_revision == result.status->spec_revision)
+    result.refusal = (*chain->failed_change)->why;
+  if (chain->spec_revision != result.status->spec_revision) return false;
+  result.status = chain;
+  return true;
+}
+
 void Starts::hold(RequestId id, Answer answer, Micros arrived) {
   Held held{std::move(answer)};
   for (std::size_t step = 0; step < held.answer.results.size(); ++step) {
-    ChainPtr& status = held.answer.results[step].status;
+    const ChainPtr& status = held.answer.results[step].status;
     if (!status || !is_starting(*status)) continue;
     // The decision may be an old one, repeated for its key.
     const ChainPtr present = context_.ledger().find(status->id());
-    if (present) note_failure(*present, step, held.answer);
-    if (!present || present->spec_revision != status->spec_revision) continue;
-    status = present;
-    if (!is_starting(*present)) continue;
+    if (!present || !follow(present, held.answer.results[step]) || !is_starting(*present)) continue;
     waiters_[status->id()].push_back({id, step});
     ++held.starting;
     held.until = std::max(held.until, arrived + kWaitForRunning + startup_of(*status->spec));
@@ -55,11 +54,8 @@ void Starts::on_change(const ChainPtr& chain) {
     const auto held = held_.find(waiter.request);
     if (held == held_.end()) return true;
     Answer& answer = held->second.answer;
-    ChainPtr& status = answer.results[waiter.step].status;
     // A put that another has superseded gets the last status of its own spec, which is not `running`.
-    if (chain->spec_revision == status->spec_revision) status = chain;
-    note_failure(*chain, waiter.step, answer);
-    if (status == chain && is_starting(*chain)) return false;
+    if (follow(chain, answer.results[waiter.step]) && is_starting(*chain)) return false;
     answer.revision = context_.ledger().tables().revision;
     if (--held->second.starting > 0) return true;
     context_.answer(waiter.request, std::move(answer));

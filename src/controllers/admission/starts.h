@@ -9,6 +9,10 @@
 
 namespace hollowmere::admission {
 
+bool is_starting(const Chain& chain);
+// Gives the result a later status of its chain. False if that is another spec's, which tells only of a failed trial.
+bool follow(const ChainPtr& chain, Result& result);
+
 // Answers that are held back until their chains run, or have been replaced or ended.
 class Starts {
  public:

@@ -40,6 +40,8 @@ struct Write {
   // May be null. If the ledger has another plant than this when it is planned, it is answered `stale_revision` with
   // the field kReadAgain, and nothing is decided.
   PlantPtr read_against;
+  // May be null. It is the answer, and nothing is done, unless the write's key has been decided before.
+  RefusalPtr objection;
 };
 
 struct Result {

@@ -218,7 +218,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     }
     steps_ = {};
     sort_and_drop_repeats(reply_.moved);
-    then_(*call_, reply_);
+    options_.wait_running&& options_.key ? with_last_statuses(*call_, reply_, then_) : then_(*call_, reply_);
   }
 
   const CallPtr call_;

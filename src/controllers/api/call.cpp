@@ -125,6 +125,7 @@ void Call::sign(controller::Write& write) {
   write.command.author = author;
   write.command.token = caller.token;
   write.token_replaced = caller.is_replaced;
+  write.objection = objection_;
   has_written_ |= !write.dry_run;
 }
 
@@ -176,7 +177,23 @@ void Call::with_ledger(std::function<void(Call&, const ledger::View&)> then) {
 }
 
 void Call::with_plant(ReadInput step) {
-  ask(controller::ReadRevision{}, [step = std::move(step)](Call& call, auto& reply) { step(call, reply.plant); });
+  ask(controller::ReadRevision{}, [step = std::move(step)](Call& call, auto& reply) {
+    try {
+      step(call, reply.plant);
+    } catch (const InputError& fault) {
+      if (!call.reads_as_retry(step, *reply.plant, fault)) throw;
+    }
+  });
+}
+
+bool Call::reads_as_retry(const ReadInput& step, const Plant& plant, const InputError& fault) try {
+  if (!changes || !request.idempotency_key || !plant.with_removed_parts()) return false;
+  objection_ = std::make_shared<const Refusal>(
+      Refusal{.reason = Reason::bad_input, .message = fault.what(), .field = fault.field()});
+  step(*this, plant.with_removed_parts());
+  return true;
+} catch (const InputError&) {
+  return false;
 }
 
 void Call::with_plant_at_hand(const ReadInput& step) {

@@ -10,6 +10,7 @@
 #include "api/http.h"
 #include "api/tally.h"
 #include "api/target.h"
+#include "base/error.h"
 #include "server/service.h"
 
 namespace hollowmere::api {
@@ -81,7 +82,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void ask_anyway(controller::Request question, OnReply then);
   // Goes on with the ledger as it is now.
   void with_ledger(std::function<void(Call&, const ledger::View&)> then);
-  // For a step that reads input against the plant. It gets one that is no older than the call.
+  // For a step that reads input against the plant. It gets one that is no older than the call. A retry may name parts
+  // that have been removed since its key was decided. Then the step runs again with those, but can change nothing.
   using ReadInput = std::function<void(Call&, const PlantPtr&)>;
   void with_plant(ReadInput step);
   // Spares that round trip, with a plant that may lag. The step must do nothing before it has read its input, and name
@@ -107,12 +109,16 @@ class Call : public std::enable_shared_from_this<Call> {
   bool fails_condition(http::Response& response, std::optional<Revision> etag) const;
   void continue_list(const std::shared_ptr<Listing>& listing);
 
+  // Whether the step could read its input with the plant's removed parts.
+  bool reads_as_retry(const ReadInput& step, const Plant& plant, const InputError& fault);
+
   void turn_away_revoked();
   // A read may use what this controller has applied since the call began, so it asks this once its answer is made.
   [[nodiscard]] bool has_lost_its_token() const;
 
   std::optional<boost::json::value> json_;
   bool has_written_ = false;
+  RefusalPtr objection_;  // for all its writes
 };
 
 using CallPtr = std::shared_ptr<Call>;

@@ -138,8 +138,8 @@ void write_outage(std::string& text, const Outage& outage, const Plant& plant) {
   out.add("kind", outage.displaced ? "displaced" : (outage.is_failure() ? "switched" : "moved"))
       .add("revision", outage.revision)
       .add("chain", outage.spec->id)
-      .add("sink", plant.nodes()[outage.spec->sink].id)
       .add("state", name_of(outage.outcome));
+  if (outage.spec->other_sinks.empty()) out.add("sink", plant.nodes()[outage.spec->sink].id);
   if (outage.cause) {
     format::write_parts(out.key("parts"), {*outage.cause}, plant);
     out.add("condition", name_of(outage.condition)).add("mode", name_of(outage.mode));

@@ -87,9 +87,17 @@ void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartInd
   }));
 }
 
+// A browser takes the ids "." and ".." out of a path.
+void take_id_from_query(Call& call) {
+  const auto id = call.target.text("id");
+  if (id && call.id != "-") throw InputError("id: stands in for the one in the path, which must then be -", "id");
+  if (id) call.id = *id;
+}
+
 }  // namespace
 
 void get_node(Call& call) {
+  take_id_from_query(call);
   call.with_ledger([](Call& call, const ledger::View& view) {
     const auto node = view->plant->find_node(call.id);
     answer_part(call, *view, node ? std::optional(node_part(*node)) : std::nullopt, "node");
@@ -97,6 +105,7 @@ void get_node(Call& call) {
 }
 
 void get_link(Call& call) {
+  take_id_from_query(call);
   call.with_ledger([](Call& call, const ledger::View& view) {
     const auto link = view->plant->find_link(call.id);
     answer_part(call, *view, link ? std::optional(link_part(*link)) : std::nullopt, "link");

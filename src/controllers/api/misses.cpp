@@ -12,6 +12,9 @@ std::uint64_t missed_by(const Delivery& delivery) { return delivery.cycles() - d
 
 // The chain's own counts go by its id.
 std::string key_of(const std::string& id, NodeIndex sink) { return row_id(id, 0, sink); }
+std::string key_of(const Spec& spec, NodeIndex sink) {
+  return spec.other_sinks.empty() ? spec.id : key_of(spec.id, sink);
+}
 
 }  // namespace
 
@@ -55,16 +58,21 @@ void RecentMisses::add(std::span<const Delivery> before, std::span<const Deliver
   last_read_us_ = now;
 }
 
-std::optional<RecentMisses::Missed> RecentMisses::missed_around(const std::string& id, Micros from_us,
+std::optional<RecentMisses::Missed> RecentMisses::missed_around(const Spec& spec, NodeIndex sink, Micros from_us,
                                                                 Micros to_us) const {
   if (from_us < std::max(first_read_us_, last_read_us_ - kWindow) || to_us > last_read_us_) return std::nullopt;
   Missed missed;
-  const auto trail = trails_.find(id);
+  const auto trail = trails_.find(key_of(spec, sink));
   if (trail == trails_.end()) return missed;
+  bool goes_on = false;
   for (const Stretch& stretch : trail->second.stretches) {
-    if (stretch.read_us > from_us && stretch.since_us < to_us)
-      missed = {missed.cycles + stretch.missed, std::min(missed.from_us, stretch.since_us), stretch.read_us};
+    if (stretch.read_us <= from_us || (stretch.since_us >= to_us && !(goes_on && stretch.since_us == missed.to_us)))
+      continue;
+    missed = {missed.cycles + stretch.missed, std::min(missed.from_us, stretch.since_us), stretch.read_us};
+    // The first of them may have begun with good cycles.
+    goes_on = !spec.other_sinks.empty() && (missed.from_us == stretch.since_us || stretch.missed >= stretch.cycles);
   }
+  if (goes_on && missed.to_us == last_read_us_) return std::nullopt;
   return missed;
 }
 
@@ -87,7 +95,7 @@ std::optional<Micros> RecentMisses::below_promise_until(const Chain& chain) cons
   int longest_s = 0;
   if (chain.over()) return std::nullopt;
   for (const Sink& sink : sinks_of(*chain.spec)) {
-    const auto trail = trails_.find(chain.spec->other_sinks.empty() ? chain.id() : key_of(chain.id(), sink.node));
+    const auto trail = trails_.find(key_of(*chain.spec, sink.node));
     if (trail == trails_.end()) continue;
     const auto is_below = [&](int seconds) {
       return trail->second.is_below_promise(Cycles(*chain.spec).length_us(), last_read_us_, seconds * kSecond);

@@ -30,8 +30,10 @@ class RecentMisses {
     Micros from_us = kNever;  // they lie between these two
     Micros to_us = -kNever;
   };
-  // In the readings that cover that time. Nothing unless they cover all of it.
-  [[nodiscard]] std::optional<Missed> missed_around(const std::string& id, Micros from_us, Micros to_us) const;
+  // In the readings that cover that time. Nothing unless they cover all of it. A graph runs again while some of its
+  // sinks still get nothing, so their misses count for as long as they go on, and there is nothing until they end.
+  [[nodiscard]] std::optional<Missed> missed_around(const Spec& spec, NodeIndex sink, Micros from_us,
+                                                    Micros to_us) const;
 
  private:
   // Between two readings.

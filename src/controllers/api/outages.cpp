@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "api/cursor.h"
+#include "model/graph.h"
 #include "model/timers.h"
 
 namespace hollowmere::api {
@@ -65,6 +66,27 @@ void note_end(Outage& outage, HistoryEntry& entry) {
     outage.on_fallback = entry.on_fallback;
     if (outage.displaced && entry.until_us >= outage.silent_us) outage.gap_us = entry.until_us - outage.silent_us;
   }
+}
+
+struct Worst {
+  NodeIndex sink = 0;
+  std::uint64_t cycles = 0;
+};
+
+// Nothing unless every sink's misses are known.
+std::optional<Worst> worst_of(const Outage& outage, const RecentMisses& misses, Micros offset_us) {
+  const Spec& spec = *outage.spec;
+  Worst worst{spec.sink};
+  for (const Sink& sink : sinks_of(spec)) {
+    const Micros deadline_us = std::max(spec.deadline_us, sink.deadline_us);
+    const auto missed = misses.missed_around(spec, sink.node, outage.silent_us + offset_us,
+                                             outage.to_us + deadline_us + kCountedWithin + offset_us);
+    // Misses that may be another outage's say nothing of this one.
+    if (!missed || missed->from_us < outage.previous_us + offset_us || missed->to_us > outage.next_us + offset_us)
+      return std::nullopt;
+    if (missed->cycles > worst.cycles) worst = {sink.node, missed->cycles};
+  }
+  return worst;
 }
 
 }  // namespace
@@ -129,6 +151,7 @@ void Outages::take(std::uint64_t number, HistoryEntry entry, const Plant& plant)
     if (outage == outages_.end() || outage->revision != entry.revision || outage->measured) return;
     outage->gap_us = entry.gap_us;
     outage->measured = true;
+    if (!entry.parts.empty()) outage->worst_sink = index_of_part(entry.parts.front());
     return;
   }
   const auto found = last_of_.find(entry.subject());
@@ -173,14 +196,12 @@ ledger::NoteGaps Outages::measure(const RecentMisses& misses, Micros offset_us, 
     if (outage.measured || !outage.is_failure() || outage.outcome != State::running || outage.to_us > until_us)
       continue;
     const Spec& spec = *outage.spec;
-    const auto missed = misses.missed_around(spec.id, outage.silent_us + offset_us,
-                                             outage.to_us + spec.deadline_us + kCountedWithin + offset_us);
-    // Misses that may be another outage's say nothing of this one.
-    if (!missed || missed->from_us < outage.previous_us + offset_us || missed->to_us > outage.next_us + offset_us)
-      continue;
+    const std::optional<Worst> missed = worst_of(outage, misses, offset_us);
+    if (!missed) continue;
     // A new grant cannot have started in no time, so the sink has yet to report.
     if (missed->cycles == 0 && (outage.gap_us || !is_counted(spec.id))) continue;
     note.gaps.push_back({spec.id, outage.revision, static_cast<Micros>(missed->cycles) * Cycles(spec).length_us()});
+    if (!spec.other_sinks.empty()) note.gaps.back().sink = {node_part(missed->sink)};
   }
   return note;
 }
@@ -207,6 +228,10 @@ void add_course(Object& out, const Outage& outage, const Plant& plant) {
   }
   if (outage.via) add_nodes("via", *outage.via);
   out.add("gap_us", outage.gap_us).add("measured", outage.measured);
+  if (outage.spec->other_sinks.empty()) return;
+  if (const NodeIndex sink = outage.worst_sink.value_or(outage.spec->sink); can_name(plant, node_part(sink)))
+    out.add("sink", plant.nodes()[sink].id);
+  out.add("sinks", outage.spec->other_sinks.size() + 1);
 }
 
 }  // namespace hollowmere::api

@@ -40,6 +40,7 @@ struct Outage {
   Micros next_us = kNever;       // when the one after it began
   std::optional<Micros> gap_us;  // from the silence until the first release on a new grant, unless it is measured
   bool measured = false;
+  std::optional<NodeIndex> worst_sink;  // of a graph whose gap is measured
 
   // Otherwise it was a planned move.
   [[nodiscard]] bool is_failure() const { return displaced || is_silent(condition) || !program.empty(); }
@@ -70,7 +71,7 @@ class Outages {
   absl::flat_hash_map<std::string, Outage*> revoked_;  // and not back yet
 };
 
-// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured".
+// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured"; of a graph also "sink" and "sinks".
 void add_course(Object& out, const Outage& outage, const Plant& plant);
 // A plant that is older than the entry may lack the part. One that is removed keeps its id.
 bool can_name(const Plant& plant, PartIndex part);

@@ -37,16 +37,43 @@ void add_difference(Object& out, std::string_view name, const Layout& present, c
 }
 
 // A chain that is moved to a node labelled T4 would be proven without its time for t4.
-void require_known_spellings(const ledger::Tables& tables, const Layout& wanted) {
+RefusalPtr misspelling_in(const Layout& wanted, const ledger::Tables& tables) {
   const Plant next(wanted);
-  if (std::ranges::equal(next.edge_labels(), tables.plant->edge_labels())) return;
+  if (std::ranges::equal(next.edge_labels(), tables.plant->edge_labels())) return nullptr;
+  RefusalPtr found;
   for_each_chain(tables, [&](const Chain& chain) {
     for (const Stage& stage : chain.spec->stages) {
       const std::string slip = format::misspelt_label(stage, next);
-      if (!slip.empty() && format::misspelt_label(stage, *tables.plant).empty())
-        throw InputError(fmt::format("nodes: for chain {}, {} in its wcet_us_on", chain.id(), slip), "nodes");
+      if (found || slip.empty() || !format::misspelt_label(stage, *tables.plant).empty()) continue;
+      const std::string message = fmt::format("nodes: for chain {}, {} in its wcet_us_on", chain.id(), slip);
+      found =
+          std::make_shared<const Refusal>(Refusal{.reason = Reason::bad_input, .message = message, .field = "nodes"});
     }
   });
+  return found;
+}
+
+// A view has no index of its keys.
+std::optional<ledger::Claim> first_use_of(const ledger::Claim& key, const ledger::Tables& tables) {
+  for (std::size_t at = tables.decisions.begin_position(); at < tables.decisions.end_position(); ++at) {
+    const ledger::Claim& claim = tables.decisions.label(at);
+    if (claim.key_high == key.key_high && claim.key_low == key.key_low) return claim;
+  }
+  return std::nullopt;
+}
+
+// The fields of `jitter` may come in any order.
+Layout with_sorted_profiles(const Layout& given) {
+  Layout layout = given;
+  std::ranges::sort(layout.profiles, {}, &Jitter::name);
+  const auto renumber = [&](JitterIndex& index) {
+    if (index == kNoJitter) return;
+    index = std::ranges::lower_bound(layout.profiles, given.profiles[index].name, {}, &Jitter::name) -
+            layout.profiles.begin();
+  };
+  for (Node& node : layout.nodes) renumber(node.jitter);
+  for (Link& link : layout.links) renumber(link.jitter);
+  return layout;
 }
 
 // One PUT of the plant. It starts again when grants were made on the changed parts while it was being checked.
@@ -62,6 +89,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   using Action = decltype(ledger::Command::action);
 
   [[nodiscard]] std::variant<ledger::SetPlant, RefusalPtr> judge() const {
+    if (RefusalPtr refusal = misspelling_in(wanted_, *view_)) return refusal;
     const std::uint64_t version = view_->plant_version;
     if (options_.if_match.value_or(version) == version) return admission::change_plant(*view_, wanted_);
     return make_refusal(Reason::stale_revision,
@@ -72,10 +100,10 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   // retry must not undo what someone else does next.
   void check(Call& call, const ledger::View& view) {
     view_ = view;
-    require_known_spellings(*view, wanted_);
+    first_use_ = options_.key && !options_.dry_run ? first_use_of(options_.claim({}), *view) : std::nullopt;
     const auto verdict = judge();
     if (const auto* refusal = std::get_if<RefusalPtr>(&verdict)) {
-      if ((*refusal)->reason == Reason::breaks_grants && options_.make_room && make_room(call)) return;
+      if ((*refusal)->reason == Reason::breaks_grants && options_.make_room && !first_use_ && make_room(call)) return;
       if (options_.key && !options_.dry_run) return write(call, ledger::Refuse{*refusal});
       return call.refuse(**refusal, view->plant.get(), view->revision);
     }
@@ -102,11 +130,17 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
     return true;
   }
 
+  [[nodiscard]] std::string describe(const Layout& layout) const {
+    std::string text = "plant\n" + api::describe(options_.if_match);
+    format::write_layout(text, layout);
+    return text;
+  }
+
   void write(Call& call, Action action) {
+    // Controllers before 0.4.0 take the profiles in the order given. One may have had this key, or may yet get it.
     const auto canonical = [&] {
-      std::string text = "plant\n" + describe(options_.if_match);
-      format::write_layout(text, wanted_);
-      return text;
+      const bool as_given = !view_->has_rules_of(kRelease040) || first_use_ == options_.claim(describe(wanted_));
+      return describe(as_given ? wanted_ : with_sorted_profiles(wanted_));
     };
     const bool can_race = std::holds_alternative<ledger::SetPlant>(action);
     call.ask_anyway(
@@ -143,15 +177,27 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   int attempts_ = 0;
   std::set<std::string> moved_;
   ledger::View view_;
+  std::optional<ledger::Claim> first_use_;  // of its key
   std::shared_ptr<const Layout> after_;
 };
+
+void add_removed_nodes(std::string& text, const Plant& plant) {
+  std::vector<std::string_view> edges;
+  std::vector<std::string_view> devices;
+  for (const Node& node : plant.nodes()) {
+    if (node.removed && node.kind != NodeKind::network_switch && !plant.find_node(node.id))
+      (node.kind == NodeKind::edge ? edges : devices).push_back(node.id);
+  }
+  Object::reopen(text).list("removed_edge_nodes", edges).list("removed_devices", devices);
+}
 
 }  // namespace
 
 void get_plant(Call& call) {
-  call.with_ledger([](Call& call, const ledger::View& view) {
+  call.with_ledger([with_removed = call.target.flag("removed")](Call& call, const ledger::View& view) {
     std::string out;
     format::write_layout(out, view->plant->layout());
+    if (with_removed) add_removed_nodes(out, *view->plant);
     call.answer(std::move(out), view->plant_version);
   });
 }

@@ -1,9 +1,11 @@
 #include "api/writes.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "admission/starts.h"
 #include "base/error.h"
 #include "format/fields.h"
 #include "format/write.h"
@@ -12,6 +14,7 @@ namespace hollowmere::api {
 namespace {
 
 constexpr std::size_t kMaxKeyBytes = 255;
+constexpr std::size_t kEventsAtOnce = 1'024;
 
 // An entity tag, or the bare number.
 Revision parse_if_match(std::string_view text) {
@@ -31,6 +34,38 @@ std::optional<Revision> wanted_revision(const Call& call) {
   throw InputError(names_a_thing ? "If-None-Match: a change takes only *, and then no If-Match"
                                  : "If-None-Match: this call does not take it",
                    "If-None-Match");
+}
+
+// The results that are left waiting for a start, by chain.
+using Unstarted = absl::flat_hash_map<std::string, std::vector<controller::Result*>>;
+
+Unstarted unstarted_in(controller::Reply& reply) {
+  Unstarted found;
+  for (controller::Result& result : reply.results) {
+    if (result.status && !result.refusal && admission::is_starting(*result.status))
+      found[result.status->id()].push_back(&result);
+  }
+  return found;
+}
+
+void follow_events(const server::Service& service, Unstarted unstarted) {
+  Revision after = UINT64_MAX;
+  for (const auto& [id, results] : unstarted) {
+    for (const controller::Result* result : results) after = std::min(after, result->status->revision);
+  }
+  while (!unstarted.empty()) {
+    const auto events = service.events(after, kEventsAtOnce);
+    if (!events || events->empty()) return;
+    for (const ChainPtr& event : *events) {
+      const auto found = unstarted.find(event->id());
+      if (found == unstarted.end()) continue;
+      std::erase_if(found->second, [&](controller::Result* result) {
+        return event->revision > result->status->revision && !admission::follow(event, *result);
+      });
+      if (found->second.empty()) unstarted.erase(found);
+    }
+    after = events->back()->revision;
+  }
 }
 
 }  // namespace
@@ -88,10 +123,20 @@ void count_decision(const Context& context, const controller::Reply& reply) {
   ++(reply.refusal ? context.tally.refused[static_cast<std::size_t>(reply.refusal->reason)] : context.tally.accepted);
 }
 
+void with_last_statuses(Call& call, controller::Reply& reply, const Call::OnReply& then) {
+  if (unstarted_in(reply).empty()) return then(call, reply);
+  call.executor = call.context.pool;
+  call.post([then, kept = std::make_shared<controller::Reply>(std::move(reply))](Call& call) {
+    follow_events(call.context.service, unstarted_in(*kept));
+    then(call, *kept);
+  });
+}
+
 void decide(Call& call, controller::Write write, Call::OnReply then) {
   write.progress = call.progress;
   const bool counted = !write.dry_run;
-  const bool timed = counted && !write.wait_running;
+  const bool waits = write.wait_running;
+  const bool timed = counted && !waits;
   call.ask_anyway(std::move(write), [=, then = std::move(then), start = monotonic_now()](Call& call, auto& reply) {
     Tally& tally = call.context.tally;
     if (counted && !must_read_again(reply)) count_decision(call.context, reply);
@@ -100,7 +145,7 @@ void decide(Call& call, controller::Write write, Call::OnReply then) {
       ++tally.decision_buckets[std::ranges::lower_bound(Tally::kDecisionBounds, took) - Tally::kDecisionBounds.begin()];
       tally.decision_sum_us += took;
     }
-    then(call, reply);
+    waits&& reply.repeated ? with_last_statuses(call, reply, then) : then(call, reply);
   });
 }
 

@@ -18,8 +18,12 @@ struct WriteOptions {
   [[nodiscard]] controller::Write write(decltype(ledger::Command::action) action, Canonical canonical) const {
     controller::Write write{{std::move(action)}, dry_run, wait_running && !dry_run};
     write.make_room = make_room;
-    if (key && !dry_run) write.command.claim = ledger::make_claim(*key, canonical() + (make_room ? "make room\n" : ""));
+    if (key && !dry_run) write.command.claim = claim(canonical());
     return write;
+  }
+  // There must be a key.
+  [[nodiscard]] ledger::Claim claim(const std::string& canonical) const {
+    return ledger::make_claim(*key, canonical + (make_room ? "make room\n" : ""));
   }
 
   std::optional<std::string> key;
@@ -43,6 +47,10 @@ void require_reachable(std::string_view id, const std::string& field);
 
 // Nothing was decided, since the write was read against an old plant.
 bool must_read_again(const controller::Reply& reply);
+
+// For `wait=running`. A key keeps the status of its decision, and the ledger only the present one. So where a spec has
+// been replaced since, this looks for its last status among the kept revisions.
+void with_last_statuses(Call& call, controller::Reply& reply, const Call::OnReply& then);
 
 // As Call::ask_anyway, and counts the decision.
 void decide(Call& call, controller::Write write, Call::OnReply then);

@@ -54,8 +54,8 @@ Outcome amend(Tables& tables, const Chronicle& chronicle, const RevokeKey& revok
 }
 
 Outcome amend(Tables& tables, const Chronicle& chronicle, const NoteGaps& note) {
-  for (const auto& [id, began, gap_us] : note.gaps)
-    chronicle.record({.kind = HistoryEntry::measured, .revision = began, .name = id, .gap_us = gap_us});
+  for (const auto& [id, began, gap_us, sink] : note.gaps)
+    chronicle.record({.kind = HistoryEntry::measured, .revision = began, .name = id, .parts = sink, .gap_us = gap_us});
   if (note.below_promise.empty()) return {};
   const BelowPromisePtr before = tables.below_promise.value_or(std::make_shared<const BelowPromise>());
   tables.below_promise = std::make_shared<const BelowPromise>(before->with(note.below_promise, tables.time_us));

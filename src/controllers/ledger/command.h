@@ -224,7 +224,8 @@ struct NoteGaps {
     std::string id;
     Revision began = 0;
     Micros gap_us = 0;
-    TAGS(id = 1, began = 2, gap_us = 3);
+    std::vector<PartIndex> sink;  // of a graph: the one whose gap was the longest
+    TAGS(id = 1, began = 2, gap_us = 3, sink = 4);
   };
   std::vector<Gap> gaps;
   std::vector<BelowPromise::Entry> below_promise;
@@ -236,6 +237,7 @@ struct Claim {
   std::uint64_t key_high = 0;
   std::uint64_t key_low = 0;
   std::uint64_t request = 0;
+  bool operator==(const Claim&) const = default;
   TAGS(key_high = 1, key_low = 2, request = 3);
 };
 

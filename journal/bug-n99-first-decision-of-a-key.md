@@ -1,0 +1,18 @@
+# N99: a key's first decision did not stand for honest retries
+
+**Found by** an independent tester that is a model, on 0.3.0. A retry got 400 after a node was removed, and `key_reused` for another order of a plant's profiles. A
+plant's retry moved chains. One with `wait=running` said `admitted` of a spec that had run. A `not_upgraded` was later admitted under the same key.
+
+**Cause.** Only the ledger knows the keys, and each of these answered or acted before it got there. A key keeps the status of its decision, and the ledger
+only a chain's present one.
+
+**Fix.** Input that fails against the plant is read again with the removed parts. If that works, it goes through the log as a refusal, so the key is looked up
+first. `not_upgraded` goes the same way. It is logged as `impossible` with a field, since 0.2.0 cannot name that reason. A plant's change looks for its key before it
+makes room, and from feature version 3 its profiles are sorted for the key. A retry whose spec has been replaced finds that spec's last status in the kept revisions.
+
+**Test.** `tests/e2e/test_retries.py`, and `put_early` in `test_rolling_upgrade.py`.
+
+**Cost.** A keyed request that names a removed part now uses up its key, and is in `history`. So is a `not_upgraded`, under the reason `impossible`.
+
+**What is left.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. The retry of a maintenance call for a zone
+gets `key_reused` if the zone's parts have changed.

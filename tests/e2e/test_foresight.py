@@ -1,0 +1,92 @@
+"""`plan` and `schedule` say what `apply` does, and the plant's own records can be used again."""
+import json
+
+import harness
+from harness import chain
+
+LINE = {"line": "4"}
+
+
+def filling(name, node, **fields):
+    return chain(name, 6000, [node], deadline_us=100_000, labels=LINE, **fields)
+
+
+class OneLane(harness.TestCase):
+    def setUp(self):
+        super().setUp()
+        self.cluster = self.start(harness.plant(lanes=1), controllers=1, agents=1, traffic=0)
+
+    def changes(self, command, content, *options):
+        done = self.cluster.cli_json(command, "-f", self.write("chains.json", content), *options, expect=None)
+        return {result["id"]: result["change"] for result in done["results"]}
+
+
+class Plans(OneLane):
+    def check(self, content, *options, **expected):
+        self.assertEqual(self.changes("plan", content, *options), expected)
+        self.assertEqual(self.changes("apply", content, *options), expected)
+
+    def test_puts_get_the_room_that_moves_free_one_after_another(self):
+        self.changes("apply", [filling("a", "edge-1"), filling("b", "edge-2"), chain("old", 100, labels=LINE)])
+        self.check([filling("a", "edge-2"), filling("b", "edge-3"), filling("c", "edge-1")],
+                   "--prune", "-l", "line=4", a="moved", b="moved", c="added", old="retired")
+
+    def test_two_chains_swap_only_in_an_atomic_changeover(self):
+        self.changes("apply", [filling("a", "edge-1"), filling("b", "edge-2"), filling("c", "edge-3")])
+        swap = [filling("a", "edge-2"), filling("b", "edge-1"), filling("c", "edge-3", source="cam-2")]
+        self.check(swap, "--interrupt", a="refused", b="refused", c="moved")
+        self.check(swap, "--interrupt", "--atomic", a="moved", b="moved", c="unchanged")
+
+    def test_a_put_gets_the_room_of_a_pruned_chain_unless_another_is_refused(self):
+        self.changes("apply", [filling("old", "edge-1")])
+        self.check([filling("a", "edge-1"), filling("b", "edge-1")], "--prune", "-l", "line=4",
+                   a="refused", b="refused", old="kept")
+        self.check([filling("a", "edge-1")], "--prune", "-l", "line=4", a="added", old="retired")
+
+    def test_a_put_gets_the_room_that_an_interrupted_chain_gives_up(self):
+        self.changes("apply", [chain("a", 8000, ["edge-1"], deadline_us=100_000)])
+        self.check([chain(name, 4000, ["edge-1"], deadline_us=100_000, source="cam-2") for name in "ba"],
+                   "--interrupt", a="moved", b="added")
+
+
+class Records(OneLane):
+    def test_the_own_list_and_an_undo_are_good_after_a_spare_node_is_removed(self):
+        spec = chain("a", on=["edge-1", "edge-3"])
+        self.changes("apply", [spec])
+        self.cluster.cli("drain", "edge-3")
+        self.cluster.cli("plant", "-f", self.write("plant.json", harness.plant(edges=2, lanes=1)), "--make-room")
+        own = self.cluster.cli_json("get")
+        self.assertEqual(self.changes("apply", own), {"a": "unchanged"})
+        self.assertEqual(self.changes("apply", [chain("a")], "--undo", self.folder / "back.json"), {"a": "moved"})
+        self.cluster.cli("apply", "-f", self.folder / "back.json")
+        self.assertEqual(self.cluster.status("a")["spec"]["stages"], spec["stages"])
+        self.cluster.cli("retire", "a")
+        self.assertEqual(self.changes("apply", own), {"a": "added"})
+        for nodes in (["edge-3"], ["edge-1", "edge-4"]):
+            self.cluster.put(chain("b", on=nodes), expect=400)
+
+    def test_a_resumed_watch_picks_by_the_labels_of_that_time(self):
+        self.cluster.put(chain("joins", labels={"line": "5"}), wait="running")
+        after = self.cluster.put(chain("leaves", labels=LINE), wait="running")["revision"]
+        self.cluster.put(chain("leaves", labels={"line": "5"}))
+        self.cluster.put(chain("joins", labels={"line": "5"}, priority=7))
+        self.cluster.put(chain("joins", labels=LINE))
+        self.cluster.put(chain("last", labels=LINE))
+        lines = self.cluster.cli("watch", "-l", "line=4", "--after", after, "--count", 2, "-o", "json").stdout
+        self.assertEqual([(one["id"], one["spec"]["labels"]["line"]) for one in map(json.loads, lines.splitlines())],
+                         [("leaves", "5"), ("joins", "4")])
+
+
+class Schedules(harness.TestCase):
+    def test_an_atomic_file_is_taken_whole_or_not_at_all(self):
+        def held_after(*changes):
+            harness.run("schedule", self.write("plant.json", harness.plant(lanes=1)),
+                        self.write("old.json", filling("old", "edge-1")),
+                        self.write("both.json", {"atomic": True, "changes": changes}),
+                        "--ledger", self.folder / "ledger.json")
+            chains = json.loads((self.folder / "ledger.json").read_text())["chains"]
+            return [status["id"] for status in chains if status["state"] != "retired"]
+        a, b = ({"op": "put", "chain": filling(name, "edge-1")} for name in "ab")
+        retire = {"op": "retire", "id": "old"}
+        self.assertEqual(held_after(retire, a, b), ["old"])
+        self.assertEqual(held_after(a, retire), ["a"])

@@ -1,0 +1,92 @@
+"""An honest retry gets the first answer of its key, whatever has happened since."""
+import threading
+
+import harness
+from harness import chain, edge_nodes, wait_for
+
+
+def without(layout, node):
+    return {**layout, "nodes": [one for one in layout["nodes"] if one["id"] != node],
+            "links": [link for link in layout["links"] if node not in (link["a"], link["b"])]}
+
+
+class Retries(harness.TestCase):
+    def send(self, key, method, path, body):
+        reply = self.cluster.request(method, path, body, 0, {"Idempotency-Key": key})
+        return reply.status, reply.body
+
+    def start_alone(self, layout=None):
+        self.cluster = self.start(layout, controllers=1, agents=1, traffic=0)
+        return self.cluster
+
+    def test_a_retry_may_name_nodes_that_have_been_removed(self):
+        cluster = self.start_alone()
+        calls = [("PUT", "/v1/chains/a", chain("a", on=["edge-3"]))]
+        for name, atomic in (("b", True), ("c", False)):
+            put = {"op": "put", "chain": chain(name, on=["edge-3"])}
+            calls.append(("POST", "/v1/changeovers", {"atomic": atomic, "changes": [put]}))
+        first = [self.send(str(key), *call) for key, call in enumerate(calls)]
+        self.assertEqual([status for status, _ in first], [200] * 3)
+        cordon = ("POST", "/v1/maintenance", {"action": "cordon", "nodes": ["edge-3"]})
+        self.assertEqual(self.send("cordon", *cordon)[0], 200)
+        cluster.cli("retire", "a", "b", "c")
+        smaller = without(harness.plant(), "edge-3")
+        wait_for(lambda: cluster.request("PUT", "/v1/plant", smaller).status == 200, "the grants to drain")
+
+        self.assertEqual([self.send(str(key), *call) for key, call in enumerate(calls)], first)
+        self.assertEqual(self.send("cordon", *cordon)[0], 200)
+        for key, call in enumerate([*calls, cordon]):
+            status, error = self.send(f"new {key}", *call)
+            self.assertEqual((status, error["reason"]), (400, "bad_input"))
+            self.assertIn("edge-3", error["message"])
+        self.assertEqual(cluster.get("/v1/chains")["chains"], [])
+
+    def test_a_plant_is_the_same_with_its_profiles_in_another_order(self):
+        self.start_alone()
+        wait_for(lambda: self.cluster.get("/v1/cluster")["feature_version"] >= 3, "the feature version")
+        a, b = {"exponential_p99_us": 10}, {"exponential_p99_us": 20}
+
+        def put(profiles, used="a"):
+            layout = {**harness.plant(), "jitter": profiles}
+            layout["links"] = [{**link, "jitter": used} for link in layout["links"]]
+            return self.send("k", "PUT", "/v1/plant", layout)
+        self.assertEqual(put({"b": b, "a": a})[0], 200)
+        self.assertTrue(put({"a": a, "b": b})[1].get("repeated"))
+        self.assertEqual(put({"a": a, "b": b}, "b")[1]["reason"], "key_reused")
+
+    def test_the_retry_of_a_plant_moves_no_chain(self):
+        cluster = self.start_alone()
+        remove = ("k", "PUT", "/v1/plant?make_room=true", without(harness.plant(), "edge-3"))
+        self.assertEqual(self.send(*remove)[0], 200)
+        cluster.call("PUT", "/v1/plant", harness.plant())
+        wait_for(lambda: cluster.request("PUT", "/v1/chains/a?wait=running", chain("a", on=["edge-3"])).status == 200,
+                 "the node's return")
+        before = cluster.put(chain("a"))
+        self.assertEqual(edge_nodes(before), ["edge-3"])
+        self.assertTrue(self.send(*remove)[1]["repeated"])
+        self.assertEqual(cluster.status("a"), before)
+
+    def test_a_retry_that_waits_is_told_that_its_spec_ran(self):
+        cluster = self.start_alone()
+        changeover = {"changes": [{"op": "put", "chain": chain("b")}]}
+        for _ in range(2):
+            self.assertEqual(self.send("a", "PUT", "/v1/chains/a?wait=running", chain("a"))[1]["state"], "running")
+            [result] = self.send("b", "POST", "/v1/changeovers?wait=running", changeover)[1]["results"]
+            self.assertEqual((result["state"], result["spec"].get("priority")), ("running", None))
+            for name in "ab":
+                cluster.put(chain(name, priority=7))
+
+    def test_a_retry_is_not_made_stale_by_the_moves_of_its_first_attempt(self):
+        cluster = self.start(harness.plant(edges=2, lanes=1), agents=1, traffic=0)
+        slow = chain("other", 8000)
+        slow["stages"][0]["startup_us"] = 1_000_000
+        held = edge_nodes(cluster.put(slow, wait="running"))
+        headers = {"Idempotency-Key": "k", "If-Match": str(cluster.get("/v1/ledger")["revision"])}
+        body = {"atomic": True, "make_room": True, "changes": [{"op": "put", "chain": chain("new", 8000, held)}]}
+        first = threading.Thread(target=cluster.request, args=("POST", "/v1/changeovers", body, 0, headers))
+        first.start()
+        self.addCleanup(first.join)
+        wait_for(lambda: len(cluster.status("other")["grants"]) > 1 or edge_nodes(cluster.status("other")) != held,
+                 "the move")
+        reply = cluster.request("POST", "/v1/changeovers", body, 1, headers)
+        self.assertEqual(reply.status, 200, reply.body)
