@@ -18,6 +18,11 @@ takes that room or changes one of the chains during the trial, the undo is refus
 during the trial, and a timed one still keep their other changes after a failed trial. The ledger would have to keep each changeover's old specs and
 room until its last trial ends.
 
+**A design for the ledger, which was not built.** From a new feature version, an atomic changeover with a trial leaves a record: its chains' earlier specs, and their old
+grants, which stay booked where the puts did not reuse them. When the last trial passes, the record ends and that room is freed. When one fails, the same entry puts every
+chain back that still has the changeover's spec. A chain whose room was reused is displaced, and repaired as usual. A timed changeover makes its record at its instant.
+This needs a new stored table, a new tenure in the life cycle, and checkers that know both. There was no time to prove those in the simulation, and no code was tried.
+
 **Cost.** With a trial, an atomic changeover's prune is a second decision. `--no-wait` can take as long as a trial.
 
 **The retest** by a second independent tester, a model, found that one unchanged chain whose camera was off held back every prune. A chain that was

@@ -63,6 +63,7 @@ class FailedTrials(Line):
             specs = [{**weld("bad"), "id": name}, simulated("old", self.large_us), simulated("edited")]
             done = self.apply(specs, *PRUNE, option, "--timeout", "1s", expect=5)
             self.assertEqual((done[name], done["weld"]), ("added", "kept"))
+            self.assertEqual(self.apply(specs, *PRUNE, option, "--timeout", "1s", expect=5)["weld"], "kept")
             self.assertIn("weld", self.specs())
             self.cluster.cli("retire", name)
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <boost/json/serialize.hpp>
 
 #include "base/error.h"
@@ -57,6 +58,14 @@ bool holds_the_same(const json::value& before, const json::value& result) {
 }
 
 bool is_attached(const json::value& status) { return client::flag_of(field_of(status, "spec"), "attached"); }
+
+std::vector<std::string> all_ends_of(const json::value& status) {
+  std::vector<std::string> ends;
+  for (const char* kind : {"source", "sink"}) {
+    for (const json::value& end : ends_of(field_of(status, "spec"), kind)) ends.emplace_back(end.as_string());
+  }
+  return ends;
+}
 
 // A call for each id takes several times as long as one for a list.
 std::vector<json::value> statuses_of(client::Client& client, const std::vector<std::string>& ids, json::array known) {
@@ -334,8 +343,9 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
   for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
     if (field_of(result, "state").is_null()) return false;
     const Item* item = others.at(index++);
-    moves |= has_trial(item) && (!item->was_live || field_of(result, "spec") != field_of(item->before, "spec") ||
-                                 holds_an_old_grant(result));
+    moves |=
+        has_trial(item) && (!item->was_live || is_starting(result) ||
+                            field_of(result, "spec") != field_of(item->before, "spec") || holds_an_old_grant(result));
   }
   return moves;
 }
@@ -343,11 +353,21 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
 // New specs that may yet fail. Without waiting, only those count whose programs are tried against an old spec's,
 // or against a pruned chain.
 std::vector<Changeover::Item*> Changeover::on_trial() {
+  // An earlier run may have admitted a successor, so being unchanged is not enough.
+  absl::flat_hash_set<std::string> pruned_ends;
+  for (const Item& item : items_) {
+    if (!item.change.pruned || !is_attached(item.before)) continue;
+    for (std::string& end : all_ends_of(item.before)) pruned_ends.insert(std::move(end));
+  }
+  const auto is_bystander = [&](const json::value& status) {
+    const auto is_shared = [&](const std::string& end) { return pruned_ends.contains(end); };
+    return !is_attached(status) || (lacks_an_end(status) && std::ranges::none_of(all_ends_of(status), is_shared));
+  };
   std::vector<Item*> items = select(is_starting);
   std::erase_if(items, [&](const Item* item) {
     const bool has_programs = is_attached(item->result) || is_attached(item->before);
     const bool may_go_back = holds_an_old_grant(item->result);
-    const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back;
+    const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back && is_bystander(item->result);
     return dry_run_ || is_timed() || !item->change.spec || was_waiting_before ||
            !(patience_.waits ? has_programs || may_go_back : has_programs && (may_go_back || is_pruning_));
   });
