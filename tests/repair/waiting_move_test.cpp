@@ -70,6 +70,41 @@ TEST_F(WaitingMove, TheSpecThatHasTheFramesIsRepairedAndTheMoveGoesOn) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeC, Phase::draining}}));
 }
 
+TEST_F(WaitingMove, TheSpecThatHasTheFramesIsProtectedAgain) {
+  for (const bool standby : {false, true}) {
+    Spec old = spec_on({});
+    old.stages[0].wcet_us = 2'000;
+    old.protection = standby ? Protection::none : Protection::edge;
+    old.standby = standby;
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    planner.set_open(node_part(kEdgeC), false);
+    leader.apply({Decide{.steps = {Put{.spec = share(old), .grants = std::get<job_pool::Grants>(planner.plan(old))}},
+                         .plant_version = 1}});
+    start("c");
+    const Revision generation = chain()->generation;
+    Spec next = spec_on({kEdgeC}, 30 * kSecond);
+    next.stages[0].wcet_us = 2'000;
+    put(next, kEdgeC);
+    fail(kEdgeA);
+    for (int round = 0; round < 3; ++round) {
+      const ChainPtr before = chain();
+      for (const Holding& holding : before->grants) {
+        if (holding.generation == generation) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
+      }
+      wait(100 * kMillisecond);
+    }
+    std::vector<NodeIndex> edges;
+    for (const Holding& holding : chain()->grants) {
+      if (holding.generation == generation && holding.phase == Phase::active) edges.push_back(edge_of(holding));
+    }
+    std::ranges::sort(edges);
+    EXPECT_EQ(edges, (std::vector<NodeIndex>{kEdgeB, kEdgeC})) << standby;
+    EXPECT_FALSE(need_of(ledger.tables(), *chain()));
+    retire("c");
+    judge(kEdgeA, Condition::healthy);
+  }
+}
+
 TEST_F(WaitingMove, ItIsTakenBackThoughTheOldPathDiedWithIt) {
   Spec old = spec_on({});
   Spec next = spec_on({kEdgeA}, 30 * kSecond);

@@ -109,6 +109,11 @@ std::optional<Need> need_of_path(const Tables& tables, const Chain& chain, const
                             !any_part(*tables.plant, *best->grant, is_doubted)};
 }
 
+// A move that is about to be made is the quickest way off a part that still works, and to new protection.
+bool is_slow_move(const Chain& chain) {
+  return chain.source_missing || chain.sink_missing || startup_of(*chain.spec) > startup_of(**chain.earlier);
+}
+
 // The spec that has the frames comes first, and then a path for the one that waits behind it.
 std::optional<Need> need_in_a_move(const Tables& tables, const Chain& chain) {
   std::optional<Need> earlier = need_of_path(tables, chain, Roster(tables, chain, chain.duty->generation));
@@ -118,10 +123,7 @@ std::optional<Need> need_in_a_move(const Tables& tables, const Chain& chain) {
     if (roster.kept == 0) return Need{.verdict = Condition::failed, .is_move = true};
     return Need{.verdict = verdict_on(roster.grants[0]), .best = roster.grants[0].holding, .is_move = true};
   }
-  // A move that is about to be made is the quickest way off a part that still works.
-  const bool is_slow =
-      chain.source_missing || chain.sink_missing || startup_of(*chain.spec) > startup_of(**chain.earlier);
-  return earlier && (earlier->kind <= Need::branch || is_slow) ? earlier : std::nullopt;
+  return earlier && (earlier->kind <= Need::branch || is_slow_move(chain)) ? earlier : std::nullopt;
 }
 
 std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
@@ -156,6 +158,18 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   return Need{.kind = Need::protection, .best = best, .lacks_standby = lacks_standby};
 }
 
+std::optional<Need> earlier_protection(const Tables& tables, const Chain& chain) {
+  if (!waits_behind(chain) || !is_slow_move(chain) || !asks_for_protection(**chain.earlier)) return std::nullopt;
+  Chain earlier = as_earlier(chain);
+  earlier.earlier.reset();
+  earlier.protection_missing = true;  // so that it is looked for
+  std::optional<Need> need = present_need(tables, earlier);
+  if (!need || need->kind != Need::protection) return std::nullopt;
+  need->best = &*std::ranges::find(chain.grants, need->best->id, &Holding::id);
+  need->generation = earlier.generation;
+  return need;
+}
+
 Need upcoming_need(const Chain& chain) {
   return {.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
 }
@@ -166,7 +180,7 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit)
     return Need{.kind = Need::readmission, .generation = chain.generation};
   const std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
-  if (!chain.hindrance) return present;
+  if (!chain.hindrance) return present ? present : earlier_protection(tables, chain);
   // An end can be away for long, and must not keep a timed change from the repair that it needs.
   if (present && (present->kind != Need::regrowth || is_hindered_by_an_end(chain))) return present;
   return upcoming_need(chain);

@@ -85,6 +85,13 @@ struct Roster {
 
 inline bool is_protected(const Chain& chain) { return chain.spec->protection != Protection::none; }
 
+// The chain as if its earlier spec were the present one, to weigh that spec's protection.
+inline Chain as_earlier(Chain chain) {
+  chain.spec = *chain.earlier;
+  chain.generation = chain.duty->generation;
+  return chain;
+}
+
 inline bool lasts(const Tables& tables, const Displacement& failure) {
   return is_silent(tables.health_of(failure).condition);
 }

@@ -6,6 +6,7 @@
 
 #include "analysis/suggested.h"
 #include "ledger/home.h"
+#include "ledger/roster.h"
 #include "model/protection.h"
 #include "repair/trial.h"
 
@@ -102,6 +103,21 @@ planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& plan
   return former.empty() ? std::move(plan) : std::move(former);
 }
 
+// A spec that a move is going to replace gets twins beside its grant, and is not moved for them.
+planner::Plan beside_earlier(const ledger::Tables& tables, planner::Planner& planner, const Chain& earlier,
+                             const ledger::Need& need, bool explain) {
+  const Spec& spec = *earlier.spec;
+  if (need.lacks_standby) return planner.plan(spec, {.twin = need.best->grant, .explain = explain});
+  const Grants sound = ledger::sound_grants(tables, earlier);
+  planner::Plan plan = planner.plan(spec, {.protects = sound, .explain = explain});
+  const auto* added = std::get_if<Grants>(&plan);
+  const auto exposed_with = [&](const Grants& more) {
+    return exposure_with(*tables.plant, spec, sound, more).exposed.size();
+  };
+  if (added == nullptr || exposed_with(*added) < exposed_with({})) return plan;
+  return Refusal{.reason = Reason::no_room, .message = "no fallback would protect it any better"};
+}
+
 }  // namespace
 
 Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
@@ -122,6 +138,10 @@ Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const 
 
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                             const ledger::Need& need, bool explain, GrantId& twin) {
+  if (chain.is_earlier(need.generation)) {
+    twin = need.best->id;
+    return beside_earlier(tables, planner, ledger::as_earlier(chain), need, explain);
+  }
   const Spec& spec = *chain.spec;
   const Grants sound = ledger::sound_grants(tables, chain);
   Grants kept = sound;

@@ -42,7 +42,8 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 }
 
 bool may_go_home(const Chain& chain, const Need& need) {
-  return !chain.home.empty() && (need.kind == Need::protection || need.kind == Need::regrowth);
+  return !chain.home.empty() && !chain.is_earlier(need.generation) &&
+         (need.kind == Need::protection || need.kind == Need::regrowth);
 }
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
