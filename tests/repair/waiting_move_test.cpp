@@ -105,6 +105,24 @@ TEST_F(WaitingMove, TheSpecThatHasTheFramesIsProtectedAgain) {
   }
 }
 
+TEST_F(WaitingMove, NoPutEndsTheRepairThatTheFramesWaitFor) {
+  const Spec old = spec_on({kEdgeA, kEdgeB}, 8 * kSecond);
+  run(old, kEdgeA);
+  fail(kEdgeA);
+  const GrantId repair = chain()->grants.front().id;
+  for (const std::int32_t wcet_us : {1'000, 2'000}) {
+    Spec next = spec_on({kEdgeC}, 30 * kSecond);
+    next.stages[0].wcet_us = wcet_us;
+    put(next, kEdgeC);
+    wait(kSecond);
+    EXPECT_EQ(state("c"), State::displaced);
+    EXPECT_EQ(std::ranges::count(chain()->grants, repair, &Holding::id), 1);
+  }
+  leader.apply({Started{"c", repair, ledger.tables().time_us}});
+  EXPECT_EQ(state("c"), State::admitted);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}, {kEdgeB, Phase::active}}));
+}
+
 TEST_F(WaitingMove, ItIsTakenBackThoughTheOldPathDiedWithIt) {
   Spec old = spec_on({});
   Spec next = spec_on({kEdgeA}, 30 * kSecond);

@@ -6,6 +6,7 @@
 
 #include "ledger/handover.h"
 #include "ledger/ledger.h"
+#include "ledger/roster.h"
 #include "ledger/timed.h"
 
 namespace hollowmere::ledger {
@@ -24,11 +25,21 @@ void drop_if_overtaken(Chain& chain, const Spec& spec) {
   if (chain.timed && chain.next().spec && **chain.next().spec == spec) drop_timed(chain);
 }
 
-// What has not started gives way to the new spec, which may have taken its room.
-void supersede(Chain& chain) {
-  std::erase_if(chain.grants, [&](const Holding& holding) {
-    return holding.phase == Phase::installing && !chain.is_upcoming(holding);
-  });
+// The spec that has the frames, and keeps them while a new one waits.
+std::optional<SpecPtr> spec_on_duty(const Chain& chain) {
+  const bool is_own = chain.duty && chain.duty->generation == chain.generation;
+  return is_own && !chain.source_missing && !chain.sink_missing ? chain.spec : chain.earlier;
+}
+
+// What has not started gives way to a new spec, which may take its room. But not the repair that the frames wait for.
+bool is_superseded(const Tables& tables, const Chain& chain, const Holding& holding) {
+  if (holding.phase != Phase::installing || chain.is_upcoming(holding)) return false;
+  return !tables.has_rules_of(kRelease040) || !spec_on_duty(chain) || holding.generation != chain.duty->generation ||
+         Roster(tables, chain, holding.generation).delivers();
+}
+
+void supersede(const Tables& tables, const Chain& before, Chain& chain) {
+  std::erase_if(chain.grants, [&](const Holding& holding) { return is_superseded(tables, before, holding); });
   for (Holding& holding : chain.grants) holding.superseded = false;
 }
 
@@ -143,7 +154,7 @@ std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
     for (const Holding& holding : chain->grants) {
       const bool goes = chain->is_upcoming(holding)
                             ? !keeps_timed
-                            : put == nullptr || put->interrupt || holding.phase == Phase::installing ||
+                            : put == nullptr || put->interrupt || is_superseded(tables_, *chain, holding) ||
                                   holding.tenure == Tenure::in_line;
       if (goes) grants.push_back(holding.grant);
     }
@@ -198,8 +209,12 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .duty = before->duty,
              .timed = before->timed,
              .hindrance = before->hindrance};
-    tables_.has_rules_of(kRelease040) ? supersede(chain) : drop_if_overtaken(chain, *put.spec);
+    tables_.has_rules_of(kRelease040) ? supersede(tables_, *before, chain) : drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
+    if (!interrupts && tables_.has_rules_of(kRelease040)) chain.earlier = spec_on_duty(*before);
+    // Its two seconds go on.
+    if (chain.earlier && before->state == State::displaced)
+      std::tie(chain.trouble, chain.displacement) = std::tie(before->trouble, before->displacement);
     if (put.interrupt && is_interrupted(*before, tables_.time_us)) chain.due_us = before->due_us;
   }
   if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
