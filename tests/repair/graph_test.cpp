@@ -70,6 +70,36 @@ class GraphTest : public ::testing::TestWithParam<Protection> {
 
 INSTANTIATE_TEST_SUITE_P(, GraphTest, ::testing::Values(Protection::none, Protection::edge));
 
+TEST_P(GraphTest, SaysWhichSinkItLacksAndTakesItBackWhileAMoveWaits) {
+  const Revision generation = chain()->generation;
+  Spec next = chain_spec("strip", 500);
+  next.stages[0].program = "slow";
+  next.stages[0].startup_us = 30 * kSecond;
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(next));
+  leader.apply({Decide{.steps = {Put{.spec = share(next), .grants = grants}}, .plant_version = 1}});
+  const auto lacks_after = [&](Condition condition) {
+    judge(kDisplay, condition);
+    for (int round = 0; round < 3; ++round) {
+      leader.now += std::chrono::seconds(1);
+      leader.mend();
+      const ChainPtr before = chain();
+      for (const Holding& holding : before->grants) {
+        if (holding.generation == generation) leader.apply({Started{"strip", holding.id, ledger.tables().time_us}});
+      }
+      leader.pass(kSecond);
+    }
+    const ChainPtr after = chain();
+    EXPECT_EQ(after->state, State::admitted);
+    for (const Holding& holding : after->grants) {
+      if (holding.generation != generation) continue;
+      EXPECT_EQ(holding.grant->without, after->without);
+    }
+    return after->without;
+  };
+  EXPECT_THAT(lacks_after(Condition::failed), ElementsAre(kDisplay));
+  EXPECT_THAT(lacks_after(Condition::healthy), IsEmpty());
+}
+
 TEST_P(GraphTest, RunsOnWithoutAnyOneEndInTheSameSlotsAndTakesItBack) {
   for (const NodeIndex end : {kDisplay, kPlc, kCamera, kLowCamera}) {
     const GrantPtr whole = chain()->grants.front().grant;

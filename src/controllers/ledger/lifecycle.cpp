@@ -50,7 +50,9 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
     const Ranked& ranked = roster.grants[index];
     const Holding& holding = *ranked.holding;
     // A move that the put has cut short must not leave the earlier spec with less than it had.
-    if (index >= roster.kept && !(is_earlier && ranked.is_sound() && ranked.active() && !holding.repairs)) {
+    const bool is_left = is_earlier && ranked.is_sound() && ranked.active() && !holding.repairs &&
+                         ranked.lacks <= roster.grants[0].lacks;
+    if (index >= roster.kept && !is_left) {
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
@@ -265,7 +267,8 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
 // A graph that runs on remembers the failure that has cost it a sink.
 void explain_lost_sink(const Tables& tables, const Roster& roster, Chain& chain) {
   const auto is_served = [&](const Sink& sink) { return std::ranges::count(chain.without, sink.node) == 0; };
-  if (chain.without.empty() || std::ranges::all_of(sinks_of(*chain.spec), is_served)) return chain.displacement.reset();
+  if (chain.without.empty() || std::ranges::all_of(sinks_of(*roster.grants[0].holding->spec), is_served))
+    return chain.displacement.reset();
   const Ranked& best = roster.grants[0];
   if (best.grade == Grade::torn && !is_still_the_cause(tables, chain, best))
     chain.displacement = failure_of(tables, best);
@@ -353,12 +356,12 @@ void settle_present(const Tables& tables, Chain& chain) {
     const bool tells_of_earlier = earlier && waits_behind(chain) && (roster.kept > 0 || !earlier->delivers());
     const Roster& carrying = tells_of_earlier ? *earlier : roster;
     chain.state = state_of(tables, chain, carrying);
-    note_health(tables, roster, chain);
+    note_health(tables, carrying, chain);
     if (chain.state == State::displaced) {
       explain_displacement(tables, carrying, chain);
     } else {
       chain.trouble.reset();
-      explain_lost_sink(tables, roster, chain);
+      explain_lost_sink(tables, carrying, chain);
     }
     note_exposure(tables, roster, chain);
     if (was_protected && chain.protection_missing) chain.former_grants = staying_grants(chain);

@@ -158,13 +158,16 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   return Need{.kind = Need::protection, .best = best, .lacks_standby = lacks_standby};
 }
 
-std::optional<Need> earlier_protection(const Tables& tables, const Chain& chain) {
-  if (!waits_behind(chain) || !is_slow_move(chain) || !asks_for_protection(**chain.earlier)) return std::nullopt;
+// The ends, the standby or the protection that the spec which has the frames lacks during a slow move.
+std::optional<Need> lack_of_earlier(const Tables& tables, const Chain& chain) {
+  if (!waits_behind(chain) || !is_slow_move(chain)) return std::nullopt;
   Chain earlier = as_earlier(chain);
   earlier.earlier.reset();
   earlier.protection_missing = true;  // so that it is looked for
   std::optional<Need> need = present_need(tables, earlier);
-  if (!need || need->kind != Need::protection) return std::nullopt;
+  if (!need || (need->kind != Need::protection && need->kind != Need::regrowth)) return std::nullopt;
+  if (need->kind == Need::protection && need->mends_a_graph())
+    need = need_of_graph(tables, earlier, Need::regrowth, need->best);
   need->best = &*std::ranges::find(chain.grants, need->best->id, &Holding::id);
   need->generation = earlier.generation;
   return need;
@@ -179,8 +182,13 @@ Need upcoming_need(const Chain& chain) {
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit)
     return Need{.kind = Need::readmission, .generation = chain.generation};
-  const std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
-  if (!chain.hindrance) return present ? present : earlier_protection(tables, chain);
+  std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
+  if (!present || present->kind == Need::protection || present->kind == Need::regrowth) {
+    // A sink that gets nothing now comes before what a spec lacks that has no frames yet.
+    const std::optional<Need> earlier = lack_of_earlier(tables, chain);
+    if (earlier && !chain.hindrance && (!present || earlier->kind == Need::regrowth)) present = earlier;
+  }
+  if (!chain.hindrance) return present;
   // An end can be away for long, and must not keep a timed change from the repair that it needs.
   if (present && (present->kind != Need::regrowth || is_hindered_by_an_end(chain))) return present;
   return upcoming_need(chain);
