@@ -116,6 +116,7 @@ bool Admissions::has_work() const {
 
 void Admissions::work() {
   advisor_.expire();
+  if (context_.is_alarmed()) alarmed_at_ = context_.now();
   for (std::size_t started = 0; started < kStartsAtOnce && has_work(); ++started) {
     if (const auto entry = find(ready_.pop()); entry != pending_.end()) start(entry);
   }
@@ -261,7 +262,8 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
     if (context_.ledger().must_wait(decide)) {
       // The trial's end may be on its way, as after the controllers' own outage.
       pending.blocked_since = std::min(pending.blocked_since, context_.now());
-      const bool has_waited = context_.now() - pending.blocked_since > kSecond;
+      const bool has_waited =
+          !context_.is_alarmed() && context_.now() - std::max(pending.blocked_since, alarmed_at_) > kSecond;
       if (!has_waited || !ledger::may_pass_trials(context_.ledger(), decide)) return defer(entry);
     }
     // A retry may have been refused for the room that its own first attempt holds.

@@ -91,6 +91,7 @@ class Admissions {
   std::vector<std::pair<RequestId, Deferral>> deferred_;
   std::size_t proposed_ = 0;
   std::deque<ledger::Claim> past_their_condition_;  // the last requests, at any controller, whose moves have begun
+  Micros alarmed_at_ = -kNever;                     // until then, the report of a trial's end may have been held up
   Deferrals deferrals_{context_};
   RightOfWay right_of_way_;
   NominatedRoom nominated_{pool_};
