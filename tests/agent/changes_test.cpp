@@ -299,6 +299,19 @@ TEST_F(Proofs, ATrialWaitsForACameraThatHasNothing) {
   EXPECT_EQ(delivery.cycles(), delivery.on_time);
 }
 
+TEST_F(Proofs, APutWhileTheSinkIsBehindIsTriedOnceItHasCaughtUp) {
+  begin();
+  ledger.apply(
+      {ledger::SetHealth{.programs = {{kPlc, ProgramRole::sink, "c", 0, 0, Condition::failed, Ailment::hangs}}}});
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(2 * kSecond);
+  attach(kPlc, ProgramRole::sink, "c");
+  run(3 * kSecond);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
+}
+
 class StalledTrial : public Proofs {
  protected:
   void SetUp() override {

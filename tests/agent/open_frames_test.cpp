@@ -226,6 +226,21 @@ TEST_F(OpenFrames, AChainWhoseCameraSkipsCanBeMovedToMakeRoom) {
   expected_failure("N181", ledger.find("c")->grants.size() == 1);
 }
 
+TEST_F(OpenFrames, ASkipOnAGrantThatIsOnlyTriedHidesNoResult) {
+  begin();
+  const std::string sound = ledger.plant().nodes()[edge()].id;
+  carriers.answer = [&](const Carriers::Called& call) {
+    return Carriers::Answer{
+        0, call.program.role == Role::stage && call.program.node != sound ? Cause::nothing : Cause::none};
+  };
+  carriers.delays = [&, from = Rig::address_of(rig.at(edge()))](const Carriers::Sent& parcel) {
+    return std::vector<Micros>{parcel.from == from ? 100 : 0};
+  };
+  drain(edge(), 0);
+  run(kSecond);
+  expected_failure("N188", all_are_good());
+}
+
 class StandingLine : public OpenFrames {
  protected:
   void SetUp() override {

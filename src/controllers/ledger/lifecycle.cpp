@@ -70,8 +70,16 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
   }
 }
 
+// A sink that is only behind may catch up, and a new spec must then have the old one to go back to.
 bool lacks_an_end(const Tables& tables, const Spec& spec) {
-  return tables.programs->lacks(spec, ProgramRole::source) || tables.programs->lacks(spec, ProgramRole::sink);
+  const AttachedPrograms& programs = *tables.programs;
+  const auto has_gone = [&](NodeIndex sink) {
+    const AttachedProgram* program = programs.find(sink, ProgramRole::sink, key_of_name(spec.id));
+    return program == nullptr || program->ailment != Ailment::hangs || !tables.has_rules_of(kRelease040);
+  };
+  return programs.lacks(spec, ProgramRole::source) ||
+         (programs.lacks(spec, ProgramRole::sink) &&
+          std::ranges::any_of(programs.ends_without(spec, ProgramRole::sink), has_gone));
 }
 
 bool is_left_idle(const Tables& tables, const Chain& chain, const Holding& holding) {
