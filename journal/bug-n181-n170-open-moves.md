@@ -7,4 +7,4 @@ node, so moving it at once could hand it to a broken model, which was N65. That 
 shows the move that waits, and is expected to fail.
 
 **N170.** After a repair to a later phase, a graph with several cameras is `running` while its results are `late`, until the old path's verdict. Its cameras cannot pass their turns to
-the new phase at one instance, so they keep the earlier one while that grant is held. In 0.3.0 those stale results were told as good. It has no test yet.
+the new phase at one instance, so they keep the earlier one while that grant is held. In 0.3.0 those stale results were told as good. `OpenFrames.AGraphThatIsRepairedToALaterPhaseIsOnTimeOnceItRuns` is expected to fail.

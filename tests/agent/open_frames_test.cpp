@@ -241,6 +241,19 @@ TEST_F(OpenFrames, ASkipOnAGrantThatIsOnlyTriedHidesNoResult) {
   expected_failure("N188", all_are_good());
 }
 
+TEST_F(OpenFrames, AGraphThatIsRepairedToALaterPhaseIsOnTimeOnceItRuns) {
+  add_camera(0);
+  spec.deadline_us = 6 * kMs;
+  begin();
+  const NodeIndex first = edge();
+  ledger.apply({ledger::SetHealth{{{node_part(first), Condition::suspect, rig.plant_time()}}}});
+  carriers.is_stalled = [first](NodeIndex node) { return node == first; };
+  drain(first, 5'000);
+  run(400 * kMs);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  expected_failure("N170", heard("c").back().is_intact);
+}
+
 class StandingLine : public OpenFrames {
  protected:
   void SetUp() override {
