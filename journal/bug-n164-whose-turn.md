@@ -16,7 +16,7 @@ A camera has one turn in a cycle, so while a chain has grants of two phases only
 `AResultIsJudgedFromTheReleaseOfItsPicture…` had used the third case to get stale results. It now gets them while the new grant installs, and asserts the same.
 
 **What is left.** In a protected chain's move the old grant is also held for a good reason, and the agent cannot tell the two apart. If its path is silent and no fallback carries it,
-it keeps the turn until the verdict. Seed 50001410 lost a cycle so.
+it keeps the turn until the verdict. Seed 50001410 lost a cycle so. `AProtectedChainsGrantThatRunsHasTheTurns…` is expected to fail.
 
 ## The simulation's check took each grant to stand in for the other
 
@@ -24,5 +24,5 @@ That held on 0.3.0 only because stale results counted as good. Now a frame is lo
 No agent can prevent that, and no promise covers it, since the chain's own path has failed.
 
 The check is looser in two places, both only for an attached chain with a draining grant of another phase. The old grant stands in for the new one for two periods, as on 0.3.0, and not
-through the half second that has been added since. The new one stands in for the old one from 160 ms after that was told to stop, where it had been 160 ms after its own start.
-A chain whose two paths are healthy may still lose nothing.
+through the half second that has been added since. The new one stands in for an old one that has failed from 160 ms after that was told to stop, where it had been 160 ms after its own start.
+A chain whose two paths are healthy may still lose nothing. A second reader accepted the first change. The second had at first distrusted the new grant beside a healthy old one too, and was narrowed on that reader's word.

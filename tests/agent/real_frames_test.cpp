@@ -384,6 +384,21 @@ TEST(RealMoves, AGrantThatRunsHasTheTurnsThoughTheOldPathFellSilentDuringTheMove
   }
 }
 
+// Expected to fail at its last line: nothing tells the agent that the old grant is held only for the verdict.
+TEST(RealMoves, AProtectedChainsGrantThatRunsHasTheTurnsThoughTheOldPathFellSilent) {
+  const auto protect = [](Grant&, Spec& spec) { spec.protection = Protection::edge; };
+  Works works;
+  works.admit(attached(), changed(attached().install(0), protect));
+  works.start(changed(attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0), protect));
+  works.rig.run(5 * kPeriod);
+  ASSERT_THAT(works.misses(), IsEmpty());
+  works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  works.rig.run(5 * kPeriod);
+  works.carriers.heard.clear();
+  works.rig.run(300 * kMs);
+  EXPECT_FALSE(works.misses().empty()) << "the rest of N164 no longer shows, so take its mark off";
+}
+
 // As when a trial is set while a move's old grant still drains.
 TEST(RealMoves, ADrainingGrantDoesNotGetTheTurnBackWhenItsSuccessorIsToldToStop) {
   for (const std::int32_t from_us : {0, 8'000}) {

@@ -73,14 +73,11 @@ Micros overlaps_until(const ledger::Tables& tables, const Chain& chain, const Ho
 }
 
 // Nor does the new grant stand in for the old one, until the frames that were taken for that have arrived.
-bool awaits_the_turn(const ledger::Tables& tables, const Chain& chain, const Holding& next, Micros now_us) {
-  return next.phase == Phase::active && std::ranges::any_of(chain.grants, [&](const Holding& old) {
-           if (old.generation != next.generation || old.phase != Phase::draining || old.grant->is_fallback())
-             return false;
-           const Micros notice_us = ledger::notice_of_phase(tables, old, next);
-           const Micros told_us = old.stop_us - notice_us - 2 * Cycles(*old.grant).length_us();
-           return notice_us != 0 && now_us <= told_us + kLongestFlight;
-         });
+bool awaits_the_turn(const ledger::Tables& tables, const Holding& old, const Holding& next, Micros now_us) {
+  if (old.generation != next.generation || old.phase != Phase::draining || old.grant->is_fallback()) return false;
+  const Micros notice_us = ledger::notice_of_phase(tables, old, next);
+  const Micros told_us = old.stop_us - notice_us - 2 * Cycles(*old.grant).length_us();
+  return next.phase == Phase::active && notice_us != 0 && now_us <= told_us + kLongestFlight;
 }
 
 bool has_any(const std::vector<PartIndex>& parts, const std::vector<PartIndex>& wanted) {
@@ -176,7 +173,10 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
     const Micros due_from_us = is_on_trial ? trial_from(chain) + kLongestPeriod : is_due ? chain.duty->from_us : 0;
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
       if (holding.generation != generation || holding.grant->is_fallback()) return false;
-      if (awaits_the_turn(record_.tables(), chain, holding, record_.plant_now())) return false;
+      const auto loses_its_turns = [&](const Holding& old) {
+        return awaits_the_turn(record_.tables(), old, holding, record_.plant_now()) && !delivers(old, sink);
+      };
+      if (std::ranges::any_of(chain.grants, loses_its_turns)) return false;
       const bool carries_all =
           !is_due ||
           ((holding.phase == Phase::active || overlaps_until(record_.tables(), chain, holding) > record_.plant_now()) &&
