@@ -26,3 +26,22 @@ No agent can prevent that, and no promise covers it, since the chain's own path 
 The check is looser in two places, both only for an attached chain with a draining grant of another phase. The old grant stands in for the new one for two periods, as on 0.3.0, and not
 through the half second that has been added since. The new one stands in for an old one that has failed from 160 ms after that was told to stop, where it had been 160 ms after its own start.
 A chain whose two paths are healthy may still lose nothing. A second reader accepted the first change. The second had at first distrusted the new grant beside a healthy old one too, and was narrowed on that reader's word.
+
+## The campaigns
+
+| Build | Seeds | Violations |
+|---|---|---|
+| 0.3.0 | 24,000 from 40000001 | 9 |
+| 5fa21cb1, before these fixes | 3,000 from 50000001 | 11 |
+| 872c4ab1, after them | 3,000 from 50003001 | 1 |
+
+The one is seed 50004212, in which a chain with a standby loses cycles by what is left above. So few runs cannot tell the last rate from the first.
+
+Four seeds of the middle build were of other kinds, and are not mended. Later changes have shifted them, so they no longer fail.
+
+| Seed | What happened |
+|---|---|
+| 1760 | After a restart of all controllers plant time went back by 1.7 s, which is what is left of [N64](bug-n64-plant-time-goes-back.md). A link between an agent that had stepped and one that had not was called down. |
+| 2066 | A link was degraded after four outages of its node, and a chain whose only other place lay behind it was revoked. |
+| 50001384 | As in [K69](bug-k67-k69-k70-traced-seeds.md), agents that had yet to find a controller again were called unreachable, and a chain that had yet to start was displaced. |
+| 50002828 | A sink's agent was cut off before it heard of a duty, and then killed. The cycles in between were never counted. |
