@@ -3,7 +3,8 @@
 Each file has one design decision: the problem, the options that were tried with their numbers, and what failed. The files are not kept up to
 date, so [the manual](../README.md#documentation) has the last word on what the product does today. A page that a later one supersedes says so at its top.
 
-[open-problems](open-problems.md) is the one list of what is still wrong, missed or not built.
+Each file `bug-*.md` has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
+[The README](../README.md#known-issues) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
 
 ## Aims and figures
 
@@ -141,3 +142,4 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 - [outside-check-4](outside-check-4.md): everything together, through an upgrade and on separate machines.
 - [repeated-real-faults](repeated-real-faults.md): one real test run hundreds of times, and the dozen rare faults that it showed.
 - [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.
+- [false-alarms-after-the-fixes](false-alarms-after-the-fixes.md): ten minutes of 0.4.0 beside 0.3.0, with no fault.

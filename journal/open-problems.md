@@ -1,50 +1,7 @@
 # Open problems
 
-This is the one list of what is known to be wrong, missed or not built, as of 0.3.0. Each line links to its evidence. Take a line out when it is done.
-[Figures](../docs/figures.md) has the current numbers.
-
-## The last simulation campaign
-
-The aim is 200,000 clean runs. After the last fix, [9 of 24,000 runs of all features](long-campaigns.md#all-features-after-the-last-fix) broke a rule. Some of those may be the oracle's fault.
-
-## Promises that are broken in rare cases
-
-| Problem | Where |
-|---|---|
-| An agent that gets more datagrams than it can read makes healthy chains lag, and nothing moves them. Seen twice in the simulation. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
-| A sink cannot know of a first trial's frames while it is out of touch and its path is dead. Nor does it hear of them once that trial's grants have failed, while the source is out of touch. An agent's clock that stepped by 56 ms left one frame in five late. | [every-frame](every-frame.md#still-open) |
-| A graph's camera that is out of touch goes on with a spec that has been replaced, and not every sink hears of those frames. After a first trial it can start a cycle later than the count. | [graph-faults](graph-faults.md#what-is-open) |
-| Not traced, one seed each: a frame that a sink never heard of, and single lost cycles. | [every-frame](every-frame.md#still-open) |
-| During an upgrade from 0.2.0, a change of an attached chain's size waits for the upgrade's end, or can count a miss if its phase is earlier. | [repeated-real-faults](repeated-real-faults.md#the-repeat-on-a-quiet-machine) |
-| A chain's own grants can keep it from being protected again. | [coming-to-rest](coming-to-rest.md#what-is-left) |
-| When a graph's spared stage fails on one node, the graph moves, but even a protected one lacks that input for over a second: the partial result reaches the sink before the fallback's. | [graph-faults](graph-faults.md#what-is-open) |
-| A camera that hears of a new spec over a second late starves its graph's join meanwhile. | [graph-faults](graph-faults.md#what-is-open) |
-| After all controllers restart with TLS on 2 cores, 524 agents take 1.3 to 2.0 s of the two seconds. More agents, or cores that are shared, pass them. | [roll-call](roll-call.md#handshakes-by-rank) |
-| A false switch that no earlier stall has announced can take the reserve from a real failure's first frames, past their `gap_us`. | [link-notices](link-notices.md#on-separate-machines) |
-| A machine that stalls for 34 ms, or up to 74 ms after false alarms, displaces healthy chains: once in three minutes on 34 machines. So does a link that holds datagrams up for as long. On one overloaded machine, 1 of 50 pauses of the controllers did too, by reports that were 0.9 s old. | [roll-call](roll-call.md#false-alarms-around-the-controllers-return), [outside-check-4](outside-check-4.md#false-alarms-that-no-stall-explains) |
-| An agent passes no frame while it installs one message. With 20,000 grants that takes up to 460 ms on a busy machine, and costs cycles. | [keep-alives-first](keep-alives-first.md#one-verdict-on-20000-chains) |
-| Seen once: the page's row of a protected chain did not end where the chain ran, which failed `test_page_truth`. 216 repeats did not show it, and its record is gone. | Not traced |
-| Seen once: a graph on a fallback did not list one of its links as exposed. | [outside-check-4](outside-check-4.md#what-broke) |
-
-## Departures that the checks allow
-
-These promises are broken too. The checks excuse them, so no campaign counts them. [changed-tests](changed-tests.md#they-excuse-a-real-departure) has each excuse and its limits.
-
-| Promise | Departure | Where |
-|---|---|---|
-| 6 | Healing moves chains that the failure did not touch: 51 in two minutes on a full ring. None lost a cycle. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
-| 8 | If a fault takes the first frames of a new phase, the sink hears of their periods under the old phase's names. | [changed-tests](changed-tests.md#with-the-repeated-real-faults) |
-| 8 | A former camera that hears late goes on beside the new one, and the sink hears of one frame for both. | [every-frame](every-frame.md#what-cannot-be-had) |
-| 8 | A graph's camera can be out of phase after an outage, while it is in `without`, or while it is out of touch. Its frames then get no word of their own. | [graph-faults](graph-faults.md#several-real-cameras) |
-| 5, 8 | A source that loses touch as a timed change is cancelled, or ended by a retire, switches all the same. So does one whose cancel the controllers apply only after the instant. The chain may lose cycles until it hears. | [every-frame](every-frame.md#what-cannot-be-had), [long-campaigns](long-campaigns.md#what-is-left) |
-| 8 | A source that is in touch can give a timed spec's results for up to 0.5 s after a retire has ended it. | [changed-tests](changed-tests.md#with-the-seeds-of-attached-chains) |
-| 5 | A retire frees a grant that has frames on it but has not been reported as started, which can cost the last frame. | [repeated-real-faults](repeated-real-faults.md#what-is-open) |
-| A move loses no cycle | A move whose report is committed seconds late switches to a path that has died since, and loses up to three cycles before it is taken back. | [repeated-real-faults](repeated-real-faults.md#a-move-whose-new-path-dies) |
-| 6 | A failed trial is taken back even if the old source is out of touch. The chain then says `running`, and has no frame until that source hears. | [long-campaigns](long-campaigns.md#lost-cycles-of-simulated-frames) |
-| 5 | A timed change is made even if it is not ready. With all agents cut off from the controllers, or no majority, that cost a healthy path 21 cycles or more. | [outside-check-4](outside-check-4.md#where-the-product-and-the-promises-words-differ) |
-| 5 | A follower passes a step of its monotonic clock on to its agents, and real frames miss for up to 0.7 s. | [every-frame](every-frame.md#the-last-campaign) |
-| A move loses no cycle | After a move to a shorter deadline the first results can be late, since they stay in order. | [one-instance](one-instance.md#what-cannot-be-had) |
-| 7 | Busy agents detect a failure later, so a gap can pass `gap_us` and `survival_us`. The simulation allows 100 ms. | [changed-tests](changed-tests.md#with-the-long-campaigns) |
+[The README](../README.md#known-issues) lists the bugs that are open. This page has the rest: aims that are missed, limits of the design, and what is not tested.
+Each line links to its evidence. Take a line out when it is done. [Figures](../docs/figures.md) has the current numbers.
 
 ## Aims that are missed
 

@@ -42,8 +42,8 @@ class WaysBack(Machines):
         shutil.move(copy, self.data(0))
         self.boot(0, 2)
         self.await_log(0, "override_lapsed")
-        self.await_log(2, "joining epoch")
-        self.assertEqual(self.request(0, "GET", "/v1/ledger")[0], 503)
+        self.await_log(2, "setting aside the data of epoch 1")
+        self.assertEqual(wait_for(lambda: self.request(0, "GET", "/v1/ledger")[0], "the first answer"), 503)
         self.boot(1)
         for index in range(3):
             self.assertEqual(self.held(index), ["first", "second"])
