@@ -414,6 +414,22 @@ TEST_F(Mending, AGrantWithoutAProofIsReplacedOrItsChainRevoked) {
   EXPECT_THAT((*bench.ledger.find("hopeless")->trouble)->message, HasSubstr("it may miss 1 of its cycles"));
 }
 
+// Its planner had not yet heard that an upgrade from release 0.2.0 was complete.
+TEST_F(Mending, AGrantThatComesAfterTheRiseWithNoRoomForHeadersIsReplaced) {
+  Bench bench(upgraded());
+  Spec spec = chain_spec("real", 2'000);
+  spec.attached = true;
+  planner::Planner behind = job_pool::planner_for(bench.ledger.tables());
+  behind.set_books_headers(false);
+  const ledger::Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(behind.plan(spec))};
+  ASSERT_FALSE(bench.leader.apply({ledger::Decide{.steps = {put}, .plant_version = 1}}).again);
+  bench.start_all();
+  ASSERT_THAT(bench.faults(), Contains(HasSubstr("headers")));
+  bench.settle();
+  EXPECT_THAT(bench.faults(), IsEmpty());
+  EXPECT_EQ(bench.ledger.find("real")->state, State::running);
+}
+
 TEST_F(Mending, AChainGetsTheProtectionThatItAskedFor) {
   Spec twins = chain_spec("twins", 2'000);
   twins.standby = true;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/service.h"
 #include "base/check.h"
 #include "base/codec.h"
 #include "ledger/authors.h"
@@ -17,6 +18,12 @@
 
 namespace hollowmere::ledger {
 namespace {
+
+// A grant can be planned under the rules of release 0.2.0, and come after they have ended. Its twins go with it.
+bool lacks_headers(const Plant& plant, const Holding& holding) {
+  return holding.twin == 0 && holding.grant->attached && !holding.grant->books_headers &&
+         analysis::grant_fault(plant, *holding.spec, *holding.grant);
+}
 
 Micros first_expiry(const Chain& chain) {
   Micros first = kNever;
@@ -295,8 +302,10 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     return std::ranges::find(chain.grants, id, &Holding::id) != chain.grants.end();
   };
   absl::InlinedVector<std::pair<GrantId, GrantPtr>, 2> added;
-  for (const Holding& holding : after.grants) {
-    if (!before || !holds(*before, holding.id)) added.emplace_back(holding.id, holding.grant);
+  for (Holding& holding : after.grants) {
+    if (before && holds(*before, holding.id)) continue;
+    added.emplace_back(holding.id, holding.grant);
+    if (tables_.has_rules_of(kRelease040) && lacks_headers(plant(), holding)) holding.flaw = Flaw::unfit;
   }
   settle(tables_, after);
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
