@@ -6,7 +6,7 @@ then stayed `admitted`, and no cycle was counted.
 **Cause.** No skipped period proved a grant, also where every stage had had its frame.
 
 **Fix.** A skip by a sink's last stage is marked, in a spare bit of the set of spared stages. It proves a grant if that sink's stage has skipped on an older
-grant too. So a new model that only skips still does not replace one that gave results.
+grant too. That was too wide: see [N194](bug-n194-one-old-skip.md).
 
 **Test.** `QuietStages` in `agent_test`.
 

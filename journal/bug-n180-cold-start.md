@@ -6,4 +6,6 @@ An independent tester that is a model found it. It came with the fix of N65. A m
 
 **Fix.** A skip by the sink's last stage shows that the stages work again.
 
+That left out a stage before the last, which is [N192](bug-n192-cold-start-of-an-earlier-stage.md).
+
 **Test.** `QuietStages.OneThatFailsOnlyAtItsColdStartRuns` in `agent_test`.

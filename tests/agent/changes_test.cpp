@@ -375,11 +375,45 @@ TEST_F(StalledTrial, EndsWithAPutOfTheOldSpec) {
 
 class QuietStages : public Changes {
  protected:
-  // Whether an upgrade of the first stage passes while these programs skip.
-  bool passes(const std::vector<std::string>& quiet_ones, std::size_t stages) {
+  [[nodiscard]] Spec line_of(std::size_t stages) const {
     Spec spec = spec_of("c");
     spec.stages.resize(stages, spec.stages[0]);
     if (stages > 1) spec.stages[1].program = "v3";
+    return spec;
+  }
+
+  // The cold program fails on its first frame. From then on the quiet one skips.
+  bool runs_after_a_cold_start(std::size_t stages, std::string_view cold, std::string_view quiet) {
+    bool is_cold = true;
+    carriers.answer = [&](const Carriers::Called& call) {
+      if (call.program.name == cold && std::exchange(is_cold, false)) return Carriers::Answer{0, Cause::failed};
+      return Carriers::Answer{0, call.program.name == quiet && !is_cold ? Cause::nothing : Cause::none};
+    };
+    EXPECT_TRUE(put(line_of(stages)));
+    run(1'500 * kMs);
+    return ledger.find("c")->state == State::running;
+  }
+
+  // The old model gives each answer for so long, and the last until it is replaced.
+  bool mute_one_passes_after(const std::vector<std::pair<Cause, Micros>>& history) {
+    Spec spec = spec_of("c");
+    EXPECT_TRUE(put(spec));
+    for (const auto& [cause, duration] : history) {
+      carriers.answer = [old = cause](const Carriers::Called& call) {
+        const std::string& name = call.program.name;
+        return Carriers::Answer{0, name == "v1" ? old : name == "v2" ? Cause::nothing : Cause::none};
+      };
+      run(duration);
+    }
+    spec.stages[0].program = "v2";
+    EXPECT_TRUE(put(spec));
+    run(1'500 * kMs);
+    return ledger.find("c")->state == State::running && !ledger.find("c")->failed_change;
+  }
+
+  // Whether an upgrade of the first stage passes while these programs skip.
+  bool passes(const std::vector<std::string>& quiet_ones, std::size_t stages) {
+    Spec spec = line_of(stages);
     carriers.answer = [&](const Carriers::Called& call) {
       return Carriers::Answer{0, std::ranges::count(quiet_ones, call.program.name) > 0 ? Cause::nothing : Cause::none};
     };
@@ -396,15 +430,21 @@ TEST_F(QuietStages, ALastStageThatSkipsAsBeforePassesATrial) { EXPECT_TRUE(passe
 TEST_F(QuietStages, OneThatKeepsTheFrameFromTheNextDoesNot) { EXPECT_FALSE(passes({"v1", "v2"}, 2)); }
 TEST_F(QuietStages, OneThatSkipsWhereTheOldOneGaveResultsDoesNot) { EXPECT_FALSE(passes({"v2"}, 1)); }
 
-TEST_F(QuietStages, OneThatFailsOnlyAtItsColdStartRuns) {
-  bool is_cold = true;
-  carriers.answer = [&](const Carriers::Called& call) {
-    if (call.program.role != Role::stage) return Carriers::Answer{};
-    return Carriers::Answer{0, std::exchange(is_cold, false) ? Cause::failed : Cause::nothing};
-  };
-  ASSERT_TRUE(put(spec_of("c")));
-  run(1'500 * kMs);
-  EXPECT_EQ(ledger.find("c")->state, State::running);
+TEST_F(QuietStages, OneThatFailsOnlyAtItsColdStartRuns) { EXPECT_TRUE(runs_after_a_cold_start(1, "v1", "v1")); }
+TEST_F(QuietStages, SoDoesOneBeforeTheLast) { EXPECT_TRUE(runs_after_a_cold_start(2, "v1", "v1")); }
+TEST_F(QuietStages, SoDoesOneWhoseSuccessorSkips) { EXPECT_TRUE(runs_after_a_cold_start(2, "v1", "v3")); }
+TEST_F(QuietStages, ASkipDoesNotAnswerForALaterStageThatHasFailed) {
+  EXPECT_FALSE(runs_after_a_cold_start(2, "v3", "v1"));
+}
+
+TEST_F(QuietStages, OneThatOnlySkipsDoesNotReplaceOneThatHasSkippedItsLastFrames) {
+  EXPECT_FALSE(mute_one_passes_after({{Cause::none, kSecond}, {Cause::nothing, 20 * kMs}}));
+}
+TEST_F(QuietStages, NorOneThatWasQuietLongAgo) {
+  EXPECT_FALSE(mute_one_passes_after({{Cause::nothing, kSecond}, {Cause::none, kSecond}}));
+}
+TEST_F(QuietStages, ItReplacesOneThatIsQuietButForALastResult) {
+  EXPECT_TRUE(mute_one_passes_after({{Cause::none, kSecond}, {Cause::nothing, kSecond}, {Cause::none, 20 * kMs}}));
 }
 
 TEST_F(Changes, AChainLeavesItsFallbackThoughItsCameraSkips) {

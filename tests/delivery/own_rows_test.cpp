@@ -48,6 +48,12 @@ TEST_F(OwnRows, AnAgentCountsOnlyForChainsThatEndAtItsDevices) {
   EXPECT_FALSE(keeps(kSwitch, {.id = "yet to come", .sink = kPlc}));
 }
 
+// As one does that is cabled only to another device.
+TEST_F(OwnRows, ASinkMayHaveAnAgentOfItsOwn) {
+  EXPECT_TRUE(keeps(kPlc, {.id = "c", .sink = kPlc}));
+  EXPECT_FALSE(keeps(kFarPlc, {.id = "c", .sink = kPlc}));
+}
+
 TEST_F(OwnRows, ARowNeedNotNameItsSinkUntilTheUpgradeIsComplete) {
   Tables tables = decode_tables(encode_tables(ledger.tables()));
   tables.feature_version = kRelease030;

@@ -86,14 +86,15 @@ StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message>
   const Spec& spec = *flow.holding.spec;
   StageSet passed = StageSet{1} << stage;
   for (const Message& input : inputs) {
-    if (input.cause() == Cause::none)
-      passed |= stages_behind(spec, flow.places[input.label.frame.hop].message) & ~input.spared;
+    if (input.cause() == Cause::none) passed |= stages_passed(flow, input);
   }
   return stages_behind(spec, made_by(stage)) & ~passed;
 }
 
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
-void explain_lack(Message& message, std::span<const Message> inputs, std::size_t carried) {
+void explain_lack(const Flow& flow, Message& message, std::span<const Message> inputs) {
+  const std::size_t carried = flow.legs[message.label.frame.hop].inputs;
+  if (message.label.culprit == kNothing) message.spared = 0;
   const auto has_failed = [](const Message& input) {
     return !input.is_alive() && (input.cause() != Cause::absent || input.culprit() != 0);
   };
@@ -104,7 +105,8 @@ void explain_lack(Message& message, std::span<const Message> inputs, std::size_t
   // With none at all, they have been let go.
   if (inputs.size() < carried) return message.drop(inputs.empty() ? Fate::host_lag : Fate::lost);
   message.label.culprit = kNothing;
-  message.spared &= ~kHadFrame;
+  message.spared = 0;
+  for (const Message& input : inputs) message.spared |= stages_passed(flow, input);
   message.payload = {};
 }
 
@@ -143,7 +145,7 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
   const std::size_t usable = std::ranges::count(origins, Cause::none, &attachment::Origin::cause);
   if (usable < inputs_needed(*flow.holding.spec, stage)) {
-    explain_lack(message, inputs, flow.legs[hop].inputs);
+    explain_lack(flow, message, inputs);
     report_.turns.push_back({stage_on(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us,
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
@@ -215,6 +217,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .finish_us = window.finish_us,
                      .is_on_trial = is_tried(flow.holding),
                      .spared = message.spared,
+                     .passed = stages_behind(spec, flow.places[place].message) & ~message.spared,
                      .waiting = {frame}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   const Micros taken_us = message.label.taken_us;
@@ -286,7 +289,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
-  if (call.is_nothing && call.key.stage != 0) call.spared |= kHadFrame;
+  if (call.is_nothing) call.spared = call.passed;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;

@@ -113,6 +113,7 @@ class Calls {
     Micros finish_us = 0;
     bool is_on_trial = false;  // a failure is then put down to the new spec, and not to the program
     StageSet spared = 0;
+    StageSet passed = 0;  // once it has answered
     absl::InlinedVector<protocol::Frame, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;

@@ -39,4 +39,10 @@ StageSet stages_behind(const Spec& spec, hollowmere::Message message) {
   return stages;
 }
 
+StageSet stages_passed(const Flow& flow, const Message& message) {
+  if (!message.is_alive()) return 0;
+  if (message.is_nothing()) return message.spared;
+  return stages_behind(*flow.holding.spec, flow.places[message.label.frame.hop].message) & ~message.spared;
+}
+
 }  // namespace hollowmere::carrier

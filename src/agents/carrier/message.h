@@ -33,14 +33,13 @@ struct Label {
 // A bit for each of a spec's stages.
 using StageSet = std::uint32_t;
 static_assert(kMaxGraphStages < 32);
-// Among the spared stages of a skipped period: the stage that made the message had a frame, and nothing to say of it.
-inline constexpr StageSet kHadFrame = StageSet{1} << 31;
 
 // Once it is dropped, only the news goes on.
 struct Message {
   Label label;
   attachment::Buffer payload;
-  StageSet spared = 0;  // that lead to it, and that a join has done without
+  // The stages that lead to it, and that a join has done without. Of a skipped period, those that did have its frame.
+  StageSet spared = 0;
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
   [[nodiscard]] bool is_nothing() const { return is_alive() && label.culprit == kNothing; }
@@ -86,6 +85,9 @@ inline std::size_t most_bytes(const Flow& flow, std::size_t place) {
 
 // The stage that makes it, and all that lead to that.
 StageSet stages_behind(const Spec& spec, hollowmere::Message message);
+
+// Those that have answered for the frame of a message that is alive.
+StageSet stages_passed(const Flow& flow, const Message& message);
 
 inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }
 

@@ -54,6 +54,7 @@ struct Outcome {
   // It kept to its grant's times, but with a picture that was taken for another grant's release.
   bool is_borrowed = false;
   bool is_quiet = false;  // the sink's last stage has skipped the period, so the frame has passed all that lead to it
+  std::uint32_t passed = 0;  // of a skipped period: a bit for each stage that has had its frame
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far

@@ -127,6 +127,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
+  const StageSet passed = message.is_nothing() ? stages_passed(flow, message) : 0;
+  const hollowmere::Message last = flow.places[place].message;
   const Outcome outcome{.grant = label.frame.grant,
                         .generation = generation,
                         .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
@@ -135,7 +137,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),
                         .is_nothing = message.is_nothing(),
                         .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
-                        .is_quiet = message.is_nothing() && (message.spared & kHadFrame) != 0};
+                        .is_quiet = !is_from_source(last) && (passed >> stage_of(last) & 1) != 0,
+                        .passed = passed};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 

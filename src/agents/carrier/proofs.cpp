@@ -12,6 +12,7 @@ namespace {
 using protocol::Fate;
 
 constexpr Micros kFailAfter = micros(timers::kFailAfter);
+constexpr std::int64_t kFewestQuietFrames = 3;
 
 bool is_programs_doing(Fate fate) { return fate >= Fate::absent && fate != Fate::on_time; }
 
@@ -73,7 +74,7 @@ Proofs::Before Proofs::before(const Holding& holding, NodeIndex sink) const {
     if (end == older->second.ends.end()) continue;
     before.has_grant |= other.id != holding.twin && !other.grant->is_fallback();
     before.gets_results |= end->last_good_us != -kNever && end->last_failed_us < end->last_good_us + kFailAfter;
-    before.was_quiet |= end->was_quiet;
+    before.quiet_us = std::max(before.quiet_us, end->quiet_us);
     Micros& skip_us = other.grant->is_fallback() ? before.carried_us : before.brought_us;
     skip_us = std::max(skip_us, end->last_skip_us);
     before.last_good_us = std::max(before.last_good_us, end->last_good_us);
@@ -88,11 +89,12 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   if (has_come && !outcome.is_nothing) return true;
   const Before old = before(held.holding, end.node);
   if (has_come) {
-    const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && !end.has_failed_stage;
+    const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && end.failed_stages == 0;
     const Micros lately_us = outcome.release_us - trial_us(spec) / 2;
     const bool has_old_failed = held.holding.tenure == Tenure::own &&
                                 (old.carried_us > lately_us || std::max(old.brought_us, old.last_good_us) < lately_us);
-    return held.is_rescue || (outcome.is_quiet && old.was_quiet) || (is_idle && (!old.has_grant || has_old_failed));
+    const bool was_quiet = old.quiet_us != -kNever && old.last_good_us < old.quiet_us + trial_us(spec);
+    return held.is_rescue || (outcome.is_quiet && was_quiet) || (is_idle && (!old.has_grant || has_old_failed));
   }
   if (!is_programs_doing(outcome.fate)) return false;
   // One camera's or display's program must not keep the other sinks from a grant that works.
@@ -118,15 +120,21 @@ void Proofs::note(const Outcome& outcome, bool is_due) {
   if (outcome.is_nothing) {
     end.skipping_since_us = std::min(end.skipping_since_us, outcome.release_us);
     end.last_skip_us = std::max(end.last_skip_us, outcome.release_us);
-    end.was_quiet |= outcome.is_quiet;
-    end.has_failed_stage &= !outcome.is_quiet;
+    end.failed_stages &= ~outcome.passed;
+    if (!outcome.is_quiet) return;
+    // A stage that skips now and then would soon give a result, so one that only skips is not like it.
+    const bool is_long = ++end.quiet_frames >= kFewestQuietFrames &&
+                         end.last_good_us <= outcome.release_us - trial_us(*held.holding.spec);
+    if (is_long || end.last_good_us == -kNever) end.quiet_us = std::max(end.quiet_us, outcome.release_us);
   } else if (outcome.fate == Fate::on_time) {
     end.last_good_us = std::max(end.last_good_us, outcome.release_us);
     end.failing_since_us = kNever;
+    end.quiet_frames = 0;
   } else if (is_programs_doing(outcome.fate)) {
     end.last_failed_us = std::max(end.last_failed_us, outcome.release_us);
     if (outcome.fate != Fate::absent) end.failing_since_us = std::min(end.failing_since_us, outcome.release_us);
-    end.has_failed_stage |= outcome.fate != Fate::absent && outcome.culprit > 0;
+    if (outcome.fate != Fate::absent && outcome.culprit > 0 && *outcome.culprit <= kMaxGraphStages)
+      end.failed_stages |= 1U << (*outcome.culprit - 1);
     end.skipping_since_us = kNever;
   }
 }

@@ -12,7 +12,7 @@ namespace hollowmere::carrier {
 // Whether an attached chain's grant has shown, to each of its sinks in this process, that it may carry the chain. That
 // takes a good result, unless the sink loses nothing by the grant: it has no older one, or gets nothing from that
 // either. A skipped period shows nothing of the stages, so it lets a grant take only the place of one that has failed.
-// But a last stage that skips has had a frame, and that is enough for a sink whose stage did so before.
+// But a last stage that skips has had a frame, and that is enough for a sink whose stage was quiet until then.
 class Proofs {
  public:
   void install(const protocol::Install& install);
@@ -27,8 +27,9 @@ class Proofs {
   struct End {
     NodeIndex node = 0;
     bool is_flowing = false;
-    bool has_failed_stage = false;
-    bool was_quiet = false;
+    std::uint32_t failed_stages = 0;  // a bit for each that has not answered since
+    std::int64_t quiet_frames = 0;    // since the last good one
+    Micros quiet_us = -kNever;        // the last that came after a trial's length of no others
     Micros last_skip_us = -kNever;
     Micros last_good_us = -kNever;
     Micros last_failed_us = -kNever;    // by a program's doing, as the next
@@ -44,7 +45,7 @@ class Proofs {
   struct Before {
     bool has_grant = false;
     bool gets_results = false;
-    bool was_quiet = false;
+    Micros quiet_us = -kNever;
     Micros brought_us = -kNever;  // the last skipped period that a grant has brought
     Micros carried_us = -kNever;  // and a fallback
     Micros last_good_us = -kNever;
