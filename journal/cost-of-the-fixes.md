@@ -1,0 +1,22 @@
+# What the fixes of 0.4.0 cost
+
+`hollowmere bench --seed 8377` on a 32-core AMD EPYC virtual machine, alternately, at eab1138 (0.3.0) and a8073a1a. Every run passed its checks and revoked nothing.
+The host kept the processors waiting for 20 to 82 s in a run of 52 s, and five of the six runs had false alarms. So only large differences would show.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The host's waits, s | 60; 37; 82 | 46; 65; 20 |
+| Chains held: tree | 4,495; 4,510; 4,504 | 4,499; 4,514; 4,503 |
+| Ring | 1,153; 1,153; 1,153 | 1,147; 1,164; 1,159 |
+| Daisy chain | 1,155; 1,155; 1,146 | 1,143; 1,158; 1,151 |
+| Outage p99, ms: a node | 210; 90; 90 | 110; 200; 10 |
+| Eight and the leader | 160; 110; 110 | 170; 140; 100 |
+| A switch | 150; 130; 270 | 160; 160; 140 |
+| Forty nodes | 160; 140; 180 | 160; 170; 150 |
+| Chains displaced by false alarms | 208; 0; 359 | 3; 140; 4 |
+| p99 to `admitted`, ms | 2.9; 6.6; 3.1 | 3.5; 4.2; 2.9 |
+| The same during the failures | 5; 9; 121 | 205; 64; 210 |
+| Decisions a second, 512 clients | 26,870; 35,584; 34,040 | 31,962; 22,870; 35,079 |
+
+Only one row has moved by more than its spread, and that barely. During a failure more puts wait, since they may no longer take room while an alarm lasts. The longest wait
+is about 250 ms in both. The outage of 10 ms is as `bench` reported it, and was not traced. The other costs are in each bug's own page.
