@@ -1,11 +1,15 @@
-# N146: a new cluster beside running agents (open)
+# N146: a new cluster beside running agents counted nothing
 
 **Found by** an independent tester that is a model.
 
-**How it shows.** After `init --plant` beside agents that ran on, an attached chain gets no result, and nothing is counted, until the new plant time passes the old.
+**How it showed.** After `init --plant` beside agents that ran on, an attached chain got no result, and nothing was counted, until the new plant time passed the old.
 
-**Cause,** from reading. A leader whose log has no time yet begins at zero without asking the agents (`PlantClock::lead`). Generations and grant ids begin again too.
+**Cause.** Plant time, generations and grant ids all begin again in a new cluster, and the agents still held the old ones. They did not know which cluster those were from.
 
-**Not fixed.** Either every new cluster waits for its agents' clocks, or an agent learns the cluster's id and forgets everything when it changes. Neither was tried.
+**Fix.** An agent learns the cluster's id with its table, and names it in its heartbeats. A controller of another cluster believes none of its words. If the agent
+subscribes, and that controller has a majority, it tells the agent to start afresh, as in [N175](bug-n175-spare-counted-again.md). So no part of the agent needs to know what to forget.
 
-**Test.** `tests/known/test_open_saved_data.py`, expected to fail.
+**Tests.** `Feeds.AnAgentOfAnotherClusterIsNotBelievedAndGetsNoTable`, `tests/e2e/test_fresh_starts.py`.
+The earlier test of this bug asked for plant time to go on. It was replaced by one of what users see, since a new cluster's time still begins at zero.
+
+**Cost.** New fields in `Welcome`, `Heartbeat` and the controllers' notes.

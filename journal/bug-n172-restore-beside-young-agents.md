@@ -13,5 +13,6 @@ The other controllers also remembered their wall clocks' lead over that cluster'
 
 **What failed.** With only the vote set aside, the change came on time, but plant time still went back.
 
-**What is left.** If the other cluster has run for longer than the backup's had, its time passes for this one's. Agents do not know which cluster their time is from,
-as in [N146](bug-n146-new-cluster-old-agents.md).
+**The other direction.** If the other cluster had run for longer than the backup's, its time still passed for this one's, and a timed change came 17.5 s early.
+Agents now name their cluster ([N146](bug-n146-new-cluster-old-agents.md)), and a controller that changes cluster forgets its clock, its wall clock's lead and its counts.
+`tests/e2e/test_fresh_starts.py` holds that. Only agents and notes of release 0.3.0 still go by the first rule alone.

@@ -1,12 +1,16 @@
-# N175: an agent that takes its node back from a spare counts the spare's cycles again (open)
+# N175: an agent that took its node back from a spare counted the spare's cycles again
 
 **Found by** an independent tester that is a model.
 
-**How it shows.** A sink's agent hangs, or loses the controllers. A spare serves for 8 s and is stopped, and the old agent comes back. 2,124 cycles are counted of 1,344 that were due, and the surplus is `lost`.
+**How it showed.** A sink's agent hung, or lost the controllers. A spare served for 8 s and was stopped, and the old agent came back. 2,124 cycles were counted of 1,344 that were due, and the surplus was `lost`.
 
-**Cause.** The old process counts on through its absence, and the controllers add up all processes' counts.
+**Cause.** The old process counted on through its absence, and the controllers add up all processes' counts.
 
-**Not fixed.** Its counts are running sums, so the spare's time cannot be taken out of them. It would have to begin afresh as a new process, which needs a new message.
-Rejecting it would mend the counts, and leave the node with no agent. Neither was built. Start such an agent again, in place of letting it go on.
+**Fix.** Its counts are running sums, so the spare's time cannot be taken out of them. The controller tells it to start afresh, and it comes back as a new process would.
+A restart is a case that the counts already get right.
 
-**Test.** `tests/known/test_open_health.py`, expected to fail.
+**Tests.** `Feeds.AnAgentWhoseSinksAnotherHasCountedStartsAfresh`, `tests/e2e/test_fresh_starts.py`.
+
+**Cost.** A new field in `Rejected`. The agent's programs attach again.
+
+**What is left.** An agent of 0.3.0 would exit at that message, so it does not get it, and counts as before.

@@ -170,6 +170,31 @@ TEST_F(Feeds, AnAgentWhoseNodeAnotherGoesOnServingIsNotBelievedAndIsRejected) {
   EXPECT_THAT(second_agents, ElementsAre("sw from here"));
 }
 
+TEST_F(Feeds, AnAgentWhoseSinksAnotherHasCountedStartsAfresh) {
+  counts.merge({.boot = 0, .nodes = {kSwitch}, .from_us = 1});
+  counts.merge({.boot = 7, .nodes = {kEdgeA}, .from_us = 2});
+  propose({ledger::Register{{kSwitch}, "never had a table"}}, {});
+  say(Subscribe{1, true});
+  EXPECT_EQ(told<Table>(), 1);
+
+  counts.merge({.boot = 8, .nodes = {kSwitch}, .from_us = 2});
+  propose({ledger::Register{{kSwitch}, "spare"}}, {});
+  say(Subscribe{2, true});
+  EXPECT_EQ(told<Rejected>(), 1);
+  EXPECT_EQ(ledger.tables().addresses[kSwitch], "spare");
+}
+
+TEST_F(Feeds, AnAgentOfAnotherClusterIsNotBelievedAndGetsNoTable) {
+  feed.set_cluster(1);
+  say(Heartbeat{.links = {{kSwitch}}, .cluster = 1});
+  EXPECT_THAT(heard, ElementsAre(kSwitch));
+  say(Heartbeat{.links = {{kSwitch}}, .cluster = 2});
+  EXPECT_THAT(heard, ElementsAre());
+  EXPECT_EQ(told<Rejected>(), 0) << "a controller that has no majority may be the stranger";
+  say(Subscribe{1, true});
+  EXPECT_EQ(told<Rejected>(), 1);
+}
+
 TEST_F(Feeds, ANewAgentWaitsForItsPredecessorOnlyWhileThatIsConnectedAndHeard) {
   rival_word = plant_now;
   propose({ledger::Register{{kSwitch}, "has hung up"}}, {});

@@ -3,7 +3,6 @@ import json
 import os
 import signal
 import struct
-import subprocess
 import time
 from pathlib import Path
 from unittest import mock
@@ -112,23 +111,3 @@ class OpenHealth(harness.TestCase):
         time.sleep(0.2)
         status = cluster.status("c")
         demand(status["state"] == "revoked", f"the chain is {status['state']}")
-
-    @expected_failure("N175", by_chance=True)
-    def test_an_agent_that_takes_its_node_back_from_a_spare_counts_no_cycle_again(self):
-        cluster = self.start(controllers=1, agents=6)
-        began = time.monotonic()
-        cluster.put(harness.chain("c", readmit=True), wait="running")
-        argv = list(cluster.agent("cell")["argv"])
-        for option in ("--fault-socket", "--program-socket", "--listen"):
-            del argv[argv.index(option):argv.index(option) + 2]
-        self.tell(cluster, "cell", "cut")
-        with subprocess.Popen(argv, stderr=subprocess.DEVNULL) as spare:
-            try:
-                time.sleep(3)
-                cluster.delivery()
-            finally:
-                spare.kill()
-        self.tell(cluster, "cell", "restore")
-        time.sleep(1.5)
-        cycles, due = cluster.delivery()["c"]["cycles"], (time.monotonic() - began) * 100
-        demand(cycles <= due + 1, f"{cycles} cycles are counted, of {due:.0f} that were due")

@@ -228,6 +228,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(protocol::Rejected message) {
     output_.rejected = std::move(message.message);
+    output_.starts_afresh = message.starts_afresh;
     session.failed(speaker_, host_time(now_.local));
   }
 

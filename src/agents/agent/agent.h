@@ -32,6 +32,7 @@ struct Output {
   std::vector<carrier::Order> for_carrier;
   std::vector<std::string> remarks;     // rare events, as sentences for the operator's log
   std::optional<std::string> rejected;  // a controller says that the settings are wrong: stop the process
+  bool starts_afresh = false;           // and then begin again with nothing but the settings
 };
 
 // Since the process started.

@@ -84,6 +84,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
     const auto* welcome = std::get_if<protocol::Welcome>(&message);
     if (welcome == nullptr || welcome->number != subscriptions_) return false;
     stage_ = Stage::welcomed;
+    if (welcome->cluster != 0) cluster_ = welcome->cluster;
   } else if (std::holds_alternative<protocol::Table>(message)) {
     stage_ = Stage::current;
     had_table_ = true;
@@ -146,7 +147,8 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
   asks_now_ = false;
   next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
   protocol::ToController message = protocol::Heartbeat{
-      micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_};
+      micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_, false,
+      cluster_};
   bool preferred = true;
   for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];

@@ -90,6 +90,7 @@ class Session {
   std::optional<std::uint32_t> own_;       // the controller that it subscribes to
   Stage stage_ = Stage::subscribed;
   std::uint64_t subscriptions_ = 0;
+  std::uint64_t cluster_ = 0;
   bool has_newcomer_ = false;
   bool had_table_ = false;
   bool cut_ = false;

@@ -62,7 +62,8 @@ class AgentProcess {
     }
   }
 
-  void run() {
+  // Returns whether another is to take its place.
+  bool run() {
     loop_.stop_on_signals();
     log(Level::info, "agent_started", {{"address", socket_.address()}, {"nodes", options_.settings.nodes.size()}});
     while (!loop_.stopped()) {
@@ -74,11 +75,17 @@ class AgentProcess {
           });
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
-      carry_out(agent_.poll(now, !is_read));
+      agent::Output output = agent_.poll(now, !is_read);
+      if (output.starts_afresh) {
+        log(Level::warning, "agent_starts_afresh", {{"cause", output.rejected.value_or("")}});
+        return true;
+      }
+      carry_out(std::move(output));
       socket_.wake_on_datagram(agent_.listens());
       loop_.turn(is_read ? agent_.next_poll() : now);
     }
     log(Level::info, "agent_stopped", counters());
+    return false;
   }
 
  private:
@@ -210,7 +217,8 @@ void run_agent(const AgentOptions& options) {
   if (credentials.tls()) watcher.emplace([credentials] { return credentials.reload(); });
   ask_for_short_slices(300);  // on a busy machine that keeps keep-alives on time
   allow_late_timers();
-  AgentProcess(options, std::move(credentials)).run();
+  while (AgentProcess(options, credentials).run()) {
+  }
 }
 
 }  // namespace hollowmere::agent_host

@@ -39,7 +39,8 @@ struct Heartbeat {
   LinkReports links;                        // empty until it has had a Table
   std::optional<std::uint32_t> controller;  // the one that it subscribes to
   bool wants_ack = false;
-  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5);
+  std::uint64_t cluster = 0;  // whose time and table it has, if it has been told
+  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5, cluster = 30);
 };
 
 // The answer is Rejected, or a Welcome, a Slice and a Table that is at least as new as anything committed before this
@@ -87,7 +88,8 @@ using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Star
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
   std::string message;
-  TAGS(message = 1);
+  bool starts_afresh = false;  // it is only what the agent remembers that is wrong, so it comes back as a new process
+  TAGS(message = 1, starts_afresh = 30);
 };
 
 // Whether a controller should be subscribed to. The better offer is the greater.
@@ -108,7 +110,8 @@ struct Ack {
 struct Welcome {
   std::uint64_t number = 0;  // of the Subscribe
   Clock clock;
-  TAGS(number = 1, clock = 2);
+  std::uint64_t cluster = 0;  // release 0.3.0 does not say
+  TAGS(number = 1, clock = 2, cluster = 30);
 };
 
 // The agent's share of the plant. Sent again when that, or a neighbour's address, changes.

@@ -33,6 +33,7 @@ class Controller::Parts final : private admission::Context {
  public:
   Parts(const Settings& given, delivery::Checkpoint notes)
       : settings(given),
+        cluster_id(notes.cluster),
         monitor(settings.self, settings.members, proposer, standing.clock,
                 {notes.alarm_delay_us, notes.alarm_raised_us}, notes.wall_lead_us),
         deliveries(settings.self, settings.members,
@@ -46,6 +47,15 @@ class Controller::Parts final : private admission::Context {
   void on_role(const replica::Role& role) {
     if (role.leader && role.term != std::exchange(led_term_, role.term)) ++counters.leader_changes;
     standing.role = role;
+  }
+
+  // A restore also takes over the controllers of a cluster that was set up in place of the backup's.
+  void on_cluster(std::uint64_t id) {
+    feed.set_cluster(id);
+    if (const std::uint64_t former = std::exchange(cluster_id, id); former == 0 || former == id) return;
+    monitor.forget_time();
+    deliveries.forget();
+    has_retimed_ = false;
   }
 
   void on_snapshot(const replica::Snapshot& snapshot) {
@@ -174,10 +184,12 @@ class Controller::Parts final : private admission::Context {
     counts->alarm_delay_us = monitor.learned().extra_us;
     counts->alarm_raised_us = monitor.learned().raised_us;
     counts->wall_lead_us = monitor.wall_lead_us();
+    counts->cluster = cluster_id;
     return counts;
   }
 
   const Settings settings;
+  std::uint64_t cluster_id;  // 0 until it is known
   Standing standing{settings.self};
   Counters counters;
   job_pool::Pool pool{settings.workers};
@@ -414,6 +426,8 @@ Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
     : parts_(std::make_unique<Parts>(settings, std::move(notes))) {}
 
 Controller::~Controller() = default;
+
+void Controller::on_cluster(std::uint64_t id) { parts_->on_cluster(id); }
 
 void Controller::on_notice(const replica::Notice& notice, Micros now) {
   parts_->standing.now = now;

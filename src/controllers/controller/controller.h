@@ -30,6 +30,8 @@ class Controller {
   explicit Controller(const Settings& settings, delivery::Checkpoint notes = {});
   ~Controller();
 
+  // The next snapshot is of this cluster, as in replica::Lineage.
+  void on_cluster(std::uint64_t id);
   void on_notice(const replica::Notice& notice, Micros now);
   void on_peer(replica::Member from, Envelope envelope, Micros now);
   // Every request gets exactly one reply.

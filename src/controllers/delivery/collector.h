@@ -44,6 +44,11 @@ class Collector {
 
   void on_tallies(std::uint64_t boot, std::vector<NodeIndex> nodes, protocol::Tallies tallies, Micros plant_us);
   void on_message(std::uint32_t from, const Message& message, const ledger::Tables& tables);
+  // The counts so far were another cluster's.
+  void forget() {
+    saved_ = {};
+    store_ = {};
+  }
   // The ledger has been loaded, or has new verdicts on these parts.
   void on_snapshot(const ledger::Tables& tables);
   void on_verdicts(const ledger::Tables& tables, std::span<const PartIndex> parts);

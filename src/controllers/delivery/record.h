@@ -35,7 +35,8 @@ struct Checkpoint {
   Micros alarm_delay_us = 0;
   Micros alarm_raised_us = 0;
   std::optional<Micros> wall_lead_us;  // and this, from health::WallClocks
-  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4, wall_lead_us = 20);
+  std::uint64_t cluster = 0;
+  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4, wall_lead_us = 20, cluster = 30);
 };
 
 // The rows of each process.

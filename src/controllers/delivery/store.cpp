@@ -130,6 +130,15 @@ void Store::note_silences(const ledger::Tables& tables, std::span<const PartInde
   }
 }
 
+bool Store::has_successor(std::uint64_t boot) const {
+  const auto found = entries_.find(boot);
+  return found != entries_.end() && std::ranges::any_of(entries_, [&own = found->second.record](const auto& each) {
+           const SinkRecord& other = each.second.record;
+           return other.from_us > own.from_us &&
+                  std::ranges::find_first_of(other.nodes, own.nodes) != other.nodes.end();
+         });
+}
+
 bool Store::has_row(std::uint64_t boot, const Delivery& row) const {
   const auto found = entries_.find(boot);
   const Delivery* known = found != entries_.end() ? find_row(found->second.record, row.id) : nullptr;

@@ -29,6 +29,8 @@ class Store {
   // both missed. The cycles between its last tally and its silence are left out, since nobody can tell what became of
   // them. Returns the records that have changed.
   std::vector<SinkRecord> presume_lost(const ledger::Tables& tables, const AbsentAt& absent_at);
+  // A later process has counted at one of its nodes.
+  [[nodiscard]] bool has_successor(std::uint64_t boot) const;
   // With that id and sink.
   [[nodiscard]] bool has_row(std::uint64_t boot, const Delivery& row) const;
   // What to record for a process that has counted these.

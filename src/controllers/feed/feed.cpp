@@ -101,6 +101,8 @@ void Feed::look_up_nodes(Session& session) const {
 }
 
 void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
+  session.cluster = std::exchange(heartbeat.cluster, 0);
+  if (is_foreign(session)) heartbeat = {.local_us = heartbeat.local_us, .wants_ack = heartbeat.wants_ack};
   if (heartbeat.links.nodes != session.hosted) {
     std::erase_if(heartbeat.links.nodes,
                   [&](NodeIndex node) { return !std::ranges::binary_search(session.hosted, node); });
@@ -147,6 +149,7 @@ Feed::Session* Feed::find_subscriber(SessionId id, std::uint64_t number) {
 
 // Only after the barrier is this controller's plant surely the present one.
 void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) {
+  if (is_foreign(session)) return reject(session.id, "its time and its table are another cluster's", true);
   // An agent goes on without a node that a plant change has removed, or that a restored backup lacks.
   if (!session.subscription->had_table) {
     const std::vector<std::string>& names = session.hello.nodes;
@@ -164,6 +167,7 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
     return joining_.push_back(session.id);
   }
   if (yields(session, tables, now)) return;
+  if (was_replaced(session, tables)) return reject(session.id, "another agent has served its nodes meanwhile", true);
   log_.propose({ledger::Register{session.named, session.hello.address}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
                  admitting_.emplace_back(id, number);
@@ -190,6 +194,17 @@ bool Feed::yields(Session& session, const ledger::Tables& tables, PlantTime now)
     return true;
   }
   return false;
+}
+
+bool Feed::is_foreign(const Session& session) const {
+  return session.cluster != 0 && cluster_ != 0 && session.cluster != cluster_;
+}
+
+bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) const {
+  const auto is_anothers = [&](NodeIndex node) { return tables.addresses[node] != session.hello.address; };
+  // An older agent would stop for good.
+  return session.hello.feature_version >= kRelease040 && has_devices(session) &&
+         std::ranges::any_of(session.named, is_anothers) && counts_.has_successor(session.hello.boot);
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
@@ -312,7 +327,7 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     Session& session = sessions_.at(id);
     const bool has_counted = std::exchange(session.subscription->had_table, true) && has_devices(session);
     joiners.push_back({id, session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
-    tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}});
+    tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}, cluster_});
     tell(session, slice_for(ledger.tables(), session.hosted));
   }
   if (!joiners.empty()) orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
@@ -359,8 +374,8 @@ bool Feed::has_devices(const Session& session) const {
                              [&](NodeIndex node) { return plant_->nodes()[node].kind == NodeKind::device; });
 }
 
-void Feed::reject(SessionId id, std::string why) {
-  orders_.emplace_back(order::Tell{id, encode(protocol::ToAgent(protocol::Rejected{std::move(why)}))});
+void Feed::reject(SessionId id, std::string why, bool starts_afresh) {
+  orders_.emplace_back(order::Tell{id, encode(protocol::ToAgent(protocol::Rejected{std::move(why), starts_afresh}))});
   close(id);
 }
 

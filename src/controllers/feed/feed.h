@@ -37,6 +37,7 @@ class Feed {
   void on_frame(SessionId id, std::string_view bytes);
   void on_closed(SessionId id) { close(id); }
 
+  void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
   void on_change(ledger::Change change);
   void on_registered(const std::vector<NodeIndex>& nodes);
   // The plant has changed, or a snapshot has skipped revisions: every subscriber gets a new table.
@@ -70,6 +71,7 @@ class Feed {
     bool slice_is_old = false;
     std::optional<PlantTime> waits_since;  // for a rival to fall silent
     protocol::TimingsPtr timings;
+    std::uint64_t cluster = 0;  // of its last heartbeat
 
     [[nodiscard]] bool is_registered(const ledger::Tables& tables) const;
   };
@@ -95,6 +97,10 @@ class Feed {
   void admit(Session& session, const ledger::Tables& tables, PlantTime now);
   // Whether the session must wait for another agent of one of its nodes, or has been rejected for it.
   bool yields(Session& session, const ledger::Tables& tables, PlantTime now);
+  // Its clock, its grants and its counts are another cluster's.
+  [[nodiscard]] bool is_foreign(const Session& session) const;
+  // Another process has counted its sinks' cycles, which it has itself taken for lost.
+  [[nodiscard]] bool was_replaced(const Session& session, const ledger::Tables& tables) const;
   void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
   void propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report);
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
@@ -102,7 +108,7 @@ class Feed {
   void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] bool has_devices(const Session& session) const;
   void stop_feeding(Session& session);
-  void reject(SessionId id, std::string why);
+  void reject(SessionId id, std::string why, bool starts_afresh = false);
   void close(SessionId id);
 
   void tell(const Session& session, const protocol::ToAgent& message);
@@ -111,6 +117,7 @@ class Feed {
   const delivery::Store& counts_;
   Listeners listeners_;
   PlantPtr plant_;
+  std::uint64_t cluster_ = 0;
   std::uint32_t feature_version_ = 0;  // the cluster's
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node

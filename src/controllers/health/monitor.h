@@ -64,6 +64,11 @@ class Monitor {
     marks_.clear();
     overdue_ = 0;
   }
+  // The time so far was another cluster's.
+  void forget_time() {
+    clock_ = {};
+    wall_clocks_ = WallClocks(self_, peers_.size(), std::nullopt);
+  }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
 
   [[nodiscard]] Micros heard_us(NodeIndex node) const { return evidence_.of(node).sent_us; }

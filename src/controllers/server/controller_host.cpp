@@ -61,8 +61,9 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   sessions_.start(on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
   const auto on_notices = [this](std::vector<replica::Notice> notices) {
-    thread_.post(
-        [this, notices = std::move(notices)] { unapplied_.insert(unapplied_.end(), notices.begin(), notices.end()); });
+    thread_.post([this, notices = std::move(notices), cluster = status().lineage.cluster] {
+      for (const replica::Notice& notice : notices) unapplied_.emplace_back(cluster, notice);
+    });
   };
   replica_.start(on_notices, on_fatal);
 }
@@ -133,7 +134,9 @@ void ControllerHost::apply_some() {
   Micros now = monotonic_now();
   replica_.applier().set_applying(true);
   for (const Micros until = now + std::max(kSlice, now - paused_at_); !unapplied_.empty() && now < until;) {
-    core_.on_notice(unapplied_.front(), now);
+    const auto& [cluster, notice] = unapplied_.front();
+    if (std::holds_alternative<replica::Snapshot>(notice)) core_.on_cluster(cluster);
+    core_.on_notice(notice, now);
     unapplied_.pop_front();
     now = monotonic_now();
   }

@@ -72,8 +72,8 @@ class ControllerHost final : public Service {
 
   // For the controller's thread alone.
   controller::Controller core_;
-  std::deque<replica::Notice> unapplied_;
-  Micros paused_at_ = kNever;  // when applying last left some for later
+  std::deque<std::pair<std::uint64_t, replica::Notice>> unapplied_;  // each with its cluster
+  Micros paused_at_ = kNever;                                        // when applying last left some for later
   replica::Source::weak_type saving_;
   ledger::AccessPtr saved_access_;  // of the last snapshot that was begun
   std::optional<controller::Outbox::Compact> next_snapshot_;
