@@ -13,7 +13,7 @@ written the arguments that some cannot be mended has read them again.
 | K14 | It holds while the source alone picks the cycle of its change of phase. The ledger could name that cycle, and then it would be wrong only for a source that hears late. Not tried. | Yes |
 | K15 | It holds, if a sink is to hear once in a period and no period is to go without a frame. | Yes |
 | K16 | As K15. | Yes |
-| K17 | It does not hold. The sink could report a trial's cycles as they come, if a trial had a duty. See [N165](bug-n165-quiet-sink.md). | Yes |
+| K17 | It did not hold, and is mended unless the trial changes the period or the sink. See [N165](bug-n165-quiet-sink.md). | Yes |
 | K19 | Two sick nodes look like bad frames until a third is tried, which could be done at once. Not tried. | Not marked: `SickPrograms.FramesThatWereBlamedForTwoSickNodesGetAnotherTry` shows it. |
 | K38 | It needs a mark on partial results, which the fix of N84 has brought, and a sink that waits for a whole one. Not built. | Yes |
 | K39 | It holds in full, as K8. Telling the instant along the grant's own links would leave only broken paths. | Yes |

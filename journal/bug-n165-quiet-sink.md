@@ -10,6 +10,9 @@ grant too. That was too wide: see [N194](bug-n194-one-old-skip.md).
 
 **Test.** `QuietStages` in `agent_test`.
 
-**What is left.** While a camera, or a stage before the last, skips every period, the trial stays open and its cycles are counted only at its end. If the sink's
-agent restarts before that, they are in no count. `StandingLine.ItsCyclesAreCountedDuringATrial` is expected to fail. Counting them at once needs a duty for a trial,
-since a count is never taken back and the two specs may differ in period and rows. An agent of 0.3.0 on the way drops the mark.
+**The counts (K17).** While a camera, or a stage before the last, skips every period, the trial stays open, and its cycles were counted only at its end. A restart of the sink's agent
+then lost them. Whether a trial passes or is taken back, they end in the same row with the same fates, so the sink's agent now counts them as they come, in a log that it drops at the
+trial's end. An agent that restarts in a trial also finds the old spec's count again, which it had not. `Skips.ATrialsCyclesAreCountedAsTheyComeAndOnlyOnce` and the three tests after it show that.
+
+**What is left.** A trial that changes the period or the sink is still counted at its end, since a count is never taken back, and its number of cycles or its row depends on the outcome.
+`OpenFrames.ATrialOfAnotherPeriodIsCountedWhileItLasts` is expected to fail.

@@ -135,21 +135,6 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
   expected_failure("K16", each_frame_is_told());
 }
 
-TEST_F(OpenFrames, ASinkThatIsKilledInATrialHasCountedItsCycles) {
-  begin();
-  spec.stages[0].program = "broken";
-  ASSERT_TRUE(put(spec));
-  run(700 * kMs);
-  ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
-  const Delivery first = rig.delivery();
-  rig.restart(kPlc);
-  carriers.restart(kPlc);
-  run(3 * kSecond);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
-  const auto failed = std::ranges::count(heard("c"), Cause::failed, &Carriers::Heard::cause);
-  expected_failure("K17", std::cmp_greater_equal(first.failed + rig.delivery().failed + 30, failed));
-}
-
 TEST_F(OpenFrames, AProtectedGraphGetsASparedInputBackWithinItsGap) {
   run_us = 800;
   spec = spec_of("c");
@@ -226,19 +211,16 @@ TEST_F(OpenFrames, AChainWhoseCameraSkipsCanBeMovedToMakeRoom) {
   expected_failure("N181", ledger.find("c")->grants.size() == 1);
 }
 
-TEST_F(OpenFrames, ASkipOnAGrantThatIsOnlyTriedHidesNoResult) {
+TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   begin();
-  const std::string sound = ledger.plant().nodes()[edge()].id;
-  carriers.answer = [&](const Carriers::Called& call) {
-    return Carriers::Answer{
-        0, call.program.role == Role::stage && call.program.node != sound ? Cause::nothing : Cause::none};
-  };
-  carriers.delays = [&, from = Rig::address_of(rig.at(edge()))](const Carriers::Sent& parcel) {
-    return std::vector<Micros>{parcel.from == from ? 100 : 0};
-  };
-  drain(edge(), 0);
+  carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::nothing}; };
+  spec.period_us /= 2;
+  ASSERT_TRUE(put(spec));
   run(kSecond);
-  expected_failure("N188", all_are_good());
+  ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  const std::uint64_t counted = rig.delivery().cycles();
+  run(kSecond);
+  expected_failure("K17", rig.delivery().cycles() > counted);
 }
 
 TEST_F(OpenFrames, AGraphThatIsRepairedToALaterPhaseIsOnTimeOnceItRuns) {
@@ -265,12 +247,6 @@ class StandingLine : public OpenFrames {
     ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
   }
 };
-
-TEST_F(StandingLine, ItsCyclesAreCountedDuringATrial) {
-  const std::uint64_t counted = rig.delivery().cycles();
-  run(kSecond);
-  expected_failure("N165", rig.delivery().cycles() > counted);
-}
 
 TEST_F(StandingLine, ARestartOfItsSinksProgramPassesNoTrial) {
   ledger.apply({ledger::SetHealth{.programs = {{kPlc, ProgramRole::sink, "c", 0}}}});

@@ -123,6 +123,11 @@ void GrantTable::index(const Entry& entry, bool is_present) {
   const Holding& holding = entry.holding;
   const Spec& spec = *holding.spec;
   if (!spec.attached && !protocol::carries_frames(spec.id, traffic_)) return;
+  if (spec.attached) {
+    Entries& entries = attached_[holding.grant->chain];
+    is_present ? void(entries.emplace(holding.id, &entry)) : void(entries.erase(holding.id));
+    if (entries.empty()) attached_.erase(holding.grant->chain);
+  }
   if (holding.grant->is_fallback()) {
     changed_twins_.push_back(holding.twin);
     std::vector<const Entry*>& fallbacks = fallbacks_[holding.twin];

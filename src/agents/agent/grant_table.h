@@ -69,6 +69,8 @@ class GrantTable {
   // Those of them that have changed since the last call, or whose fallbacks have.
   [[nodiscard]] std::vector<GrantId> take_changed_twins() { return std::exchange(changed_twins_, {}); }
   [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
+  // Those of an attached chain.
+  [[nodiscard]] const Entries& of_chain(ChainKey chain) const { return attached_.at(chain); }
   // Ascending.
   [[nodiscard]] std::vector<GrantId> ids() const;
 
@@ -89,6 +91,7 @@ class GrantTable {
   absl::flat_hash_set<NodeIndex> nodes_;
   absl::node_hash_map<GrantId, Entry> entries_;
   absl::flat_hash_map<ResourceIndex, Entries> protected_;
+  absl::flat_hash_map<ChainKey, Entries> attached_;
   std::vector<GrantId> changed_twins_;
   absl::flat_hash_map<GrantId, std::vector<const Entry*>> fallbacks_;
   absl::flat_hash_map<ProgramOnNode, Program> programs_;

@@ -17,6 +17,21 @@ bool is_on_trial(const GrantTable::Entry* entry) {
   return entry != nullptr && entry->holding.tenure == Tenure::on_trial;
 }
 
+// The old spec would do no better, so the frame says nothing against the new one.
+bool lacks_a_common_end(const carrier::Outcome& outcome, const Holding& tried, const GrantTable& grants) {
+  if (outcome.fate != Fate::absent || outcome.culprit > 0) return false;
+  const NodeIndex sink = sinks_of(*tried.spec)[outcome.sink].node;
+  return std::ranges::any_of(grants.of_chain(tried.grant->chain), [&](const auto& entry) {
+    const Holding& old = entry.second->holding;
+    const auto was_source = [&](const Source& source) {
+      return std::ranges::count(sources_of(*old.spec), source.node, &Source::node) > 0;
+    };
+    return old.generation != tried.generation && old.phase == Phase::active &&
+           (outcome.culprit ? std::ranges::all_of(sources_of(*tried.spec), was_source)
+                            : std::ranges::count(sinks_of(*old.spec), sink, &Sink::node) > 0);
+  });
+}
+
 std::string describe(const Spec& spec, Fate fate, std::optional<std::uint8_t> culprit) {
   if (fate < Fate::absent) return fate == Fate::lost ? "its frames were lost on the way" : "its frames came too late";
   const std::string who = !culprit || *culprit > spec.stages.size() ? "its sink"
@@ -35,12 +50,13 @@ std::string describe(const Spec& spec, Fate fate, std::optional<std::uint8_t> cu
 void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants) {
   for (const carrier::Outcome& outcome : outcomes) {
     const GrantTable::Entry* entry = grants.find(outcome.grant);
-    if (!is_on_trial(entry)) continue;
+    if (!is_on_trial(entry) || !entry->holding.spec->attached) continue;
     const Sinks sinks = sinks_of(*entry->holding.spec);
     if (outcome.sink >= sinks.size()) continue;
     Trial& trial = trials_[{outcome.grant, sinks[outcome.sink].node}];
-    if (outcome.is_nothing) trial.skipped_us = std::max(trial.skipped_us, outcome.release_us);
-    if (outcome.is_nothing || outcome.fate == Fate::on_time) continue;
+    const bool is_idle = outcome.is_nothing || lacks_a_common_end(outcome, entry->holding, grants);
+    if (is_idle) trial.skipped_us = std::max(trial.skipped_us, outcome.release_us);
+    if (is_idle || outcome.fate == Fate::on_time) continue;
     ++trial.failures;
     trial.fate = outcome.fate;
     trial.culprit = outcome.culprit;

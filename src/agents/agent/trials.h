@@ -12,6 +12,7 @@ namespace hollowmere::agent {
 
 // Judges, at its sink, a new spec that is on trial and has given no good result yet. Its source probes only once it has
 // switched, so the time runs while probes keep coming. While its programs skip periods, only failed frames end it.
+// A source or a sink that is away from the old spec too is like one that skips.
 class Trials {
  public:
   void note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants);

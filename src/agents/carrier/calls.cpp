@@ -105,7 +105,7 @@ void explain_lack(const Flow& flow, Message& message, std::span<const Message> i
   // With none at all, they have been let go.
   if (inputs.size() < carried) return message.drop(inputs.empty() ? Fate::host_lag : Fate::lost);
   message.label.culprit = kNothing;
-  message.spared = 0;
+  message.spared = kIsKnown;
   for (const Message& input : inputs) message.spared |= stages_passed(flow, input);
   message.payload = {};
 }
@@ -289,7 +289,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
-  if (call.is_nothing) call.spared = call.passed;
+  if (call.is_nothing) call.spared = call.passed | kIsKnown;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;

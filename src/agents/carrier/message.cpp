@@ -41,7 +41,7 @@ StageSet stages_behind(const Spec& spec, hollowmere::Message message) {
 
 StageSet stages_passed(const Flow& flow, const Message& message) {
   if (!message.is_alive()) return 0;
-  if (message.is_nothing()) return message.spared;
+  if (message.is_nothing() && (message.spared & kIsKnown) != 0) return message.spared & ~kIsKnown;
   return stages_behind(*flow.holding.spec, flow.places[message.label.frame.hop].message) & ~message.spared;
 }
 

@@ -33,6 +33,8 @@ struct Label {
 // A bit for each of a spec's stages.
 using StageSet = std::uint32_t;
 static_assert(kMaxGraphStages < 32);
+// With the stages of a skipped period, unless an agent of release 0.3.0 has made it or passed it on.
+inline constexpr StageSet kIsKnown = StageSet{1} << 31;
 
 // Once it is dropped, only the news goes on.
 struct Message {
@@ -86,7 +88,7 @@ inline std::size_t most_bytes(const Flow& flow, std::size_t place) {
 // The stage that makes it, and all that lead to that.
 StageSet stages_behind(const Spec& spec, hollowmere::Message message);
 
-// Those that have answered for the frame of a message that is alive.
+// Those that have answered for the frame of a message that is alive. Where that is not known, all are taken to have.
 StageSet stages_passed(const Flow& flow, const Message& message);
 
 inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }

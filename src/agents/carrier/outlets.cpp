@@ -1,6 +1,7 @@
 #include "carrier/outlets.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "simulator/physics.h"
 
@@ -86,6 +87,7 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
     const auto found = outlets_.find({flow.holding.spec->id, sink.node});
     if (found == outlets_.end()) continue;
     found->second.forecast.remove(flow.holding, now.plant);
+    found->second.givers.erase(flow.holding.id);
     wake(found->second, now.plant);
   }
 }
@@ -112,6 +114,20 @@ bool Outlets::is_news(const Outlet& outlet, const Word& word, const Moment& now)
     return false;
   // A former camera that has heard late does not bring the old spec back.
   return frame.follows(outlet.last) && !outlet.forecast.is_superseded(frame, outlet.serving);
+}
+
+// The other grant may have stopped, so half of the time that it has had to spare is left to tell the skip.
+Micros Outlets::held_until(const Outlet& outlet, const Forecast::Frame& skipped, const Moment& now) {
+  Micros until_us = -kNever;
+  if (outlet.givers.contains(skipped.grant)) return until_us;
+  for (const auto& [grant, giver] : outlet.givers) {
+    const Micros age_us = giver.came_us - giver.frame.name_us;
+    if (giver.frame.generation != skipped.generation || giver.came_us < now.plant - 2 * Micros{skipped.period_us})
+      continue;
+    if (!skipped.follows(giver.frame)) return -kNever;
+    until_us = std::max(until_us, std::midpoint(skipped.name_us + age_us, skipped.deadline_us));
+  }
+  return std::min({until_us, skipped.deadline_us - 1, outlet.forecast.chances_of(skipped).until_us});
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
@@ -152,6 +168,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
   if (is_stale) word.receipt->fate = Fate::no_grant;
+  if (passed != 0) word.held_until_us = held_until(outlet, frame, now);
+  if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant)))
+    outlet.givers[frame.grant] = {frame, now.plant};
   const ReceiptPtr receipt = take(outlet, std::move(word), now);
   if (is_alive) receipt->copies.push_back(outcome);
   count(*receipt);
@@ -170,7 +189,14 @@ Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) 
     return entry.first == word.frame.name_us || entry.second.frame.has_cycle_of(word.frame);
   });
   if (known != outlet.waiting.end()) {
-    if (word.message.label.frame.fate <= known->second.message.label.frame.fate) return known->second.receipt;
+    Word& other = known->second;
+    if (outlet.givers.contains(word.frame.grant) && word.message.is_alive()) other.held_until_us = -kNever;
+    if (other.message.is_nothing() && word.message.cause() == Cause::none &&
+        word.frame.generation == other.frame.generation) {
+      word.receipt = other.receipt;
+    } else if (word.message.label.frame.fate <= other.message.label.frame.fate) {
+      return other.receipt;
+    }
     outlet.waiting.erase(known);
   }
   const Micros name_us = word.frame.name_us;
@@ -207,7 +233,7 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   };
   if (first != nullptr && (!fits(due) || (unchanged && first->frame.has_cycle_of(*unchanged)))) {
     const Forecast::Chances chances = forecast.chances_of(first->frame);
-    if (first->message.is_alive()) return {-kNever};
+    if (first->message.is_alive()) return {first->held_until_us};
     // Another grant may do better than bad news.
     if (chances.has_other_grant) return {chances.until_us + 1};
     // It needs no slots, so it overtakes results, and this agent may not have heard when they were to begin.
@@ -286,6 +312,7 @@ void Outlets::restart(const Moment& now) {
     outlet.forecast.restart(now.plant);
     outlet.last = {};
     outlet.waiting.clear();
+    outlet.givers.clear();
     outlet.receipts.clear();
     wake(outlet, now.plant);
   }

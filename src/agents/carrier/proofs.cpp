@@ -5,6 +5,7 @@
 
 #include "model/remnant.h"
 #include "model/timers.h"
+#include "model/walk.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -51,6 +52,8 @@ void Proofs::install(const protocol::Install& install) {
   held.holding = holding;
   held.is_rescue |= install.rescue && holding.tenure == Tenure::own;
   if (!held.ends.empty()) return;
+  held.stages.resize(holding.spec->stages.size());
+  for (const WalkedHop& job : jobs_of(*holding.grant)) held.stages[job.stage()] = job.resource;
   for (const Sink& sink : sinks_of(*holding.spec)) held.ends.push_back({sink.node});
 }
 
@@ -65,14 +68,18 @@ bool Proofs::is_flowing(GrantId grant, NodeIndex sink) const {
                              [&](const End& end) { return end.node == sink && end.is_flowing; });
 }
 
-Proofs::Before Proofs::before(const Holding& holding, NodeIndex sink) const {
+Proofs::Before Proofs::before(const Held& held, NodeIndex sink) const {
   Before before;
+  const Holding& holding = held.holding;
   const ChainKey chain = holding.grant->chain;
   for (auto older = grants_.lower_bound({chain, 0}); older->first.second < holding.id; ++older) {
     const Holding& other = older->second.holding;
     const auto end = std::ranges::find(older->second.ends, sink, &End::node);
     if (end == older->second.ends.end()) continue;
-    before.has_grant |= other.id != holding.twin && !other.grant->is_fallback();
+    const bool is_replaced = other.id != holding.twin && !other.grant->is_fallback();
+    before.has_grant |= is_replaced;
+    before.has_same_stages |= is_replaced && (end->is_flowing || other.phase == Phase::active) &&
+                              other.generation == holding.generation && older->second.stages == held.stages;
     before.gets_results |= end->last_good_us != -kNever && end->last_failed_us < end->last_good_us + kFailAfter;
     before.quiet_us = std::max(before.quiet_us, end->quiet_us);
     Micros& skip_us = other.grant->is_fallback() ? before.carried_us : before.brought_us;
@@ -87,20 +94,22 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   const Spec& spec = *held.holding.spec;
   const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
   if (has_come && !outcome.is_nothing) return true;
-  const Before old = before(held.holding, end.node);
+  const Before old = before(held, end.node);
   if (has_come) {
     const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && end.failed_stages == 0;
     const Micros lately_us = outcome.release_us - trial_us(spec) / 2;
     const bool has_old_failed = held.holding.tenure == Tenure::own &&
                                 (old.carried_us > lately_us || std::max(old.brought_us, old.last_good_us) < lately_us);
     const bool was_quiet = old.quiet_us != -kNever && old.last_good_us < old.quiet_us + trial_us(spec);
-    return held.is_rescue || (outcome.is_quiet && was_quiet) || (is_idle && (!old.has_grant || has_old_failed));
+    const bool is_known = (old.has_same_stages && end.failed_stages == 0) || (outcome.is_quiet && was_quiet);
+    return held.is_rescue || is_known || (is_idle && (!old.has_grant || has_old_failed));
   }
   if (!is_programs_doing(outcome.fate)) return false;
   // One camera's or display's program must not keep the other sinks from a grant that works.
   if (outcome.fate == Fate::absent || held.is_rescue || !old.gets_results) {
     if (outcome.culprit == 0 && can_starve_alone(spec, outcome.sink)) return true;
-    const bool is_moot = outcome.is_nothing && old.gets_results && !held.is_rescue;
+    const bool is_untried = held.holding.tenure == Tenure::on_trial && old.has_grant && !outcome.is_quiet;
+    const bool is_moot = outcome.is_nothing && (old.gets_results || is_untried) && !held.is_rescue;
     if (!outcome.culprit && held.ends.size() > 1 && !is_moot) return true;
   }
   // A chain whose frames fail on every node must still be able to leave one. By this time the controllers have taken

@@ -3,7 +3,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "carrier/orders.h"
 
@@ -11,7 +13,8 @@ namespace hollowmere::carrier {
 
 // Whether an attached chain's grant has shown, to each of its sinks in this process, that it may carry the chain. That
 // takes a good result, unless the sink loses nothing by the grant: it has no older one, or gets nothing from that
-// either. A skipped period shows nothing of the stages, so it lets a grant take only the place of one that has failed.
+// either. A skipped period shows nothing of the stages, so it lets a grant take only the place of one that has failed,
+// or that has its stages on the same nodes.
 // But a last stage that skips has had a frame, and that is enough for a sink whose stage was quiet until then.
 class Proofs {
  public:
@@ -39,11 +42,13 @@ class Proofs {
   struct Held {
     Holding holding;
     bool is_rescue = false;
-    absl::InlinedVector<End, 1> ends;  // in the spec's order
+    std::vector<std::optional<ResourceIndex>> stages;  // where each runs
+    absl::InlinedVector<End, 1> ends;                  // in the spec's order
   };
   // How a sink fares on the grants that one is to replace.
   struct Before {
     bool has_grant = false;
+    bool has_same_stages = false;  // one of the same spec has each stage on the same node
     bool gets_results = false;
     Micros quiet_us = -kNever;
     Micros brought_us = -kNever;  // the last skipped period that a grant has brought
@@ -51,7 +56,7 @@ class Proofs {
     Micros last_good_us = -kNever;
   };
 
-  [[nodiscard]] Before before(const Holding& holding, NodeIndex sink) const;
+  [[nodiscard]] Before before(const Held& held, NodeIndex sink) const;
   [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
 
   absl::flat_hash_map<GrantId, ChainKey> chains_;

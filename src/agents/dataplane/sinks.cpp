@@ -72,6 +72,8 @@ void Sinks::note_terms(const Holding& holding) {
       if (duty.sink != node || account.row != row_of(holding.spec->id, duty)) continue;
       found->second.tried_for = key;
       account.has_trial = true;
+      if (duty.period_us != holding.spec->period_us || duty.rate != holding.spec->rate) continue;
+      found->second.trial.emplace(duty).deadline_us = sinks_of(*holding.spec)[sink].deadline_us;
     }
   }
 }
@@ -96,6 +98,11 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
     if (CycleLog* old = log_before(account)) old->record(release_us, fate, now);
   }
   if (account.log) return account.log->record(release_us, fate, now);
+  if (account.trial && !account.trial_log) {
+    account.trial->from_us = release_us;
+    account.trial_log.emplace(*account.trial, account.watched_from_us);
+  }
+  if (account.trial_log) account.trial_log->record(release_us, fate, now);
   if (!account.early.empty()) {
     auto& [first_us, last_us, their_fate] = account.early.back();
     if (fate == their_fate && first_us <= release_us && release_us <= account.cycles.after(last_us, 1))
@@ -147,6 +154,8 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
   if (CycleLog* old = log_before(account)) record_early(account, *old, now, duty.from_us);
   record_early(account, *account.log, now);
   account.early = {};
+  account.trial.reset();
+  account.trial_log.reset();
 }
 
 void Sinks::end(const protocol::EndDuty& message) {
@@ -195,12 +204,14 @@ void Sinks::step(Micros from_us, Micros to_us) {
     Account& account = accounts_.at(key);
     if (account.watched_from_us <= to_us && to_us < from_us) {
       if (account.log) account.log->rewind(to_us);
+      if (account.trial_log) account.trial_log->rewind(to_us);
       std::erase_if(account.early, [&](const auto& run) { return run.first_release_us > to_us; });
       continue;
     }
     const auto duty = account.log && !account.log->ended() ? std::optional(account.log->duty()) : std::nullopt;
     if (account.log) close(account, from_us);
     account.early.clear();
+    account.trial_log.reset();
     account.watched_from_us = to_us;
     if (duty) account.log.emplace(*duty, to_us);
   }
@@ -235,7 +246,11 @@ std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   absl::btree_map<std::string_view, Delivery> by_chain;
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
   for (const auto& [key, account] : accounts_) {
-    if (account.log) by_chain[account.row].add(account.log->tally(now, std::min(known_us, account.until_us)));
+    const Micros until_us = std::min(known_us, account.until_us);
+    if (account.log) by_chain[account.row].add(account.log->tally(now, until_us));
+    const auto old = account.trial_log && !account.is_taken_back ? accounts_.find(account.tried_for) : accounts_.end();
+    if (old != accounts_.end() && old->second.log && !old->second.log->ended())
+      by_chain[old->second.row].add(account.trial_log->tally(now, until_us));
   }
   std::vector<Delivery> all;
   all.reserve(by_chain.size());

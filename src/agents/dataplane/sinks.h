@@ -61,10 +61,12 @@ class Sinks {
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
     std::optional<Duty> tentative;  // it begins with the first frame
     Micros tentative_until_us = kNever;
-    Key tried_for;               // while it is on trial: the account that has the duty
-    bool is_taken_back = false;  // so its cycles are that generation's
-    bool has_trial = false;      // another generation is tried for this one
-    bool came_running = false;   // one of its grants had started when this sink heard of it
+    Key tried_for;                      // while it is on trial: the account that has the duty
+    std::optional<Duty> trial;          // and what its own would be, if that has the same cycles
+    std::optional<CycleLog> trial_log;  // from its first frame; either account takes these cycles when the trial ends
+    bool is_taken_back = false;         // so its cycles are that generation's
+    bool has_trial = false;             // another generation is tried for this one
+    bool came_running = false;          // one of its grants had started when this sink heard of it
   };
 
   struct Past {
