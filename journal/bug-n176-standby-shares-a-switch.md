@@ -1,6 +1,6 @@
 # N176: a standby shared a switch that had a way around
 
-**Found by** an independent tester that is a model, while it tried the fix of [N27](bug-n27-standby-shares-a-cable.md). **Partly fixed.**
+**Found by** an independent tester that is a model, while it tried the fix of [N27](bug-n27-standby-shares-a-cable.md).
 
 **How it showed.** A put added `standby` to a running chain. Both grants crossed one switch, the status lacked nothing, and the switch's death cost 7 cycles. The same spec under a new id got two
 grants that were apart. So too after a put that widened `on`, and after the plant gained a cable.
@@ -13,5 +13,9 @@ grants that were apart. So too after a put that widened `on`, and after the plan
 
 **Cost.** That edit needs room for a move.
 
-**What is left.** After a change of the plant, the repair plans only the standby again, and the new one has no mark. It would have to plan both, and then not do so for ever where
-the parts cannot all be avoided at once. That was not tried. `PlantChange.IsExpectedToFailToMoveAGrantThatIsInTheWayOfItsStandby` shows it.
+**After a change of the plant** the repair planned only the standby again, on the same path, and the new one had no mark. It now plans both if the standby alone would be too close,
+and moves the chain only to a pair that is apart, so it cannot go on for ever. While that is refused, or a part is closed, the old standby keeps its mark.
+The tests are `PlantChange.MovesAGrantThatIsInTheWayOfItsStandby` and `PlantChange.SaysThatAStandbyIsMissingUntilTheWayAroundCanBeTaken`.
+
+**What is left.** Not all ways around can always be taken at once, so the planner settles for the pair that shares least. It does not tell that case from a way
+that is only full, or for a new chain closed, where the first grant would have to take it. Such a pair has no mark.

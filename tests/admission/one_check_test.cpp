@@ -1,7 +1,5 @@
 // Grants serve their spec however they came about, and go on doing so when the plant changes.
 
-#include <gtest/gtest-spi.h>
-
 #include "analysis/service.h"
 #include "analysis/suggested.h"
 #include "bench.h"
@@ -318,8 +316,7 @@ TEST(PlantChange, MovesAStandbyOffACableThatItNeedNoLongerShare) {
   EXPECT_NE(chain->grants[0].grant->hops.back().resource, chain->grants[1].grant->hops.back().resource);
 }
 
-// An open bug: N176.
-TEST(PlantChange, IsExpectedToFailToMoveAGrantThatIsInTheWayOfItsStandby) {
+TEST(PlantChange, MovesAGrantThatIsInTheWayOfItsStandby) {
   Layout layout = forked_layout();
   layout.links.pop_back();
   Bench bench(layout);
@@ -329,7 +326,43 @@ TEST(PlantChange, IsExpectedToFailToMoveAGrantThatIsInTheWayOfItsStandby) {
   bench.settle();
   ASSERT_FALSE(bench.leader.apply({bench.checked(forked_layout())}).again);
   bench.settle();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(grants_through_near(bench) == 1 || bench.ledger.find("c")->standby_missing), "");
+  EXPECT_EQ(grants_through_near(bench), 1);
+  EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
+  EXPECT_THAT(bench.faults(), IsEmpty());
+}
+
+TEST(PlantChange, SaysThatAStandbyIsMissingUntilTheWayAroundCanBeTaken) {
+  Layout layout = forked_layout();
+  layout.links.pop_back();
+  Bench bench(layout);
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA}, false)));
+  bench.settle();
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+  bench.settle();
+  const PartIndex far = node_part(*bench.ledger.plant().find_node("far"));
+  bench.judge(far, Condition::failed);
+  ASSERT_FALSE(bench.leader.apply({bench.checked(forked_layout())}).again);
+  bench.settle();
+  EXPECT_EQ(grants_through_near(bench), 2);
+  EXPECT_TRUE(bench.ledger.find("c")->standby_missing);
+  bench.judge(far, Condition::healthy);
+  EXPECT_EQ(grants_through_near(bench), 1);
+  EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
+}
+
+TEST(Copies, OfAStandbyThatGainsAWayAroundArePlannedAfresh) {
+  Layout layout = forked_layout();
+  layout.links.pop_back();
+  for (const bool is_timed : {false, true}) {
+    Bench bench(layout);
+    ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+    bench.settle();
+    ledger::Put put{share(spec_on({}, true))};
+    if (!is_timed) put.suggested.value = grants_of(*bench.ledger.find("c"));
+    ASSERT_FALSE(bench.put(put, is_timed ? std::optional(bench.ledger.tables().time_us + 2 * kSecond) : std::nullopt));
+    bench.settle();
+    EXPECT_EQ(grants_through_near(bench), 1);
+  }
 }
 
 TEST(PlantChange, KeepsASurvivalTimeAndStatesTheNewGap) {

@@ -498,6 +498,20 @@ TEST_F(Verdicts, ANodeThatDiesJustBeforeTheWholePlantIsUnheardLikeTheRest) {
   EXPECT_EQ(count(Condition::unheard), plant.nodes().size());
 }
 
+TEST_F(Verdicts, TheLinkBetweenTwoNeighboursThatDieInTurnFailsWithThem) {
+  for (const Duration apart : {100ms, 200ms, 500ms, 800ms}) {
+    const PlantTime began = dead[sw(0)] = now;
+    pass(apart);
+    dead[sw(1)] = now;
+    pass(1s);
+    EXPECT_EQ(link(ring_link(0)), Condition::failed);
+    EXPECT_EQ(health[link_part(ring_link(0))].since_us, micros(began));
+    dead.clear();
+    pass(2s);
+    EXPECT_TRUE(all_is_well());
+  }
+}
+
 TEST_F(Verdicts, ARestartDoesNotEndTheSilenceTowardsANeighbourThatIsOutOfTouch) {
   out_of_touch = {sw(0)};
   pass(2s);

@@ -100,6 +100,18 @@ bool changes_real_sizes(const Spec& before, const Spec& spec) {
           !std::ranges::equal(before.stages, spec.stages, {}, &Stage::out_bytes, &Stage::out_bytes));
 }
 
+bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present, std::span<const GrantPtr> copies) {
+  if (!spec.standby || copies.empty()) return false;
+  // Not every way around can be taken at once, and its own pair has been planned for the same ones.
+  const auto has_way_of = [&](const GrantPtr& copy) {
+    return std::ranges::any_of(present->grants, [&](const Holding& own) {
+      return own.flaw == Flaw::none && own.spec->standby && may_use_same_nodes(*own.spec, spec) &&
+             std::ranges::equal(own.grant->hops, copy->hops, {}, &Hop::resource, &Hop::resource);
+    });
+  };
+  return !(present != nullptr && std::ranges::all_of(copies, has_way_of)) && has_close_standby(plant, spec, copies);
+}
+
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {
   // Real bytes take another way through the agents, and need their programs.
   if (put.spec->attached != present.spec->attached || changes_real_sizes(*present.spec, *put.spec)) return false;

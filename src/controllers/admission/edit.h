@@ -8,6 +8,9 @@ namespace hollowmere::admission {
 // Real frames of the old size may be on their way, so such a change has to switch at one instance.
 bool changes_real_sizes(const Spec& before, const Spec& spec);
 
+// Whether grants that were supplied or copied share a part with their standby that a plan of both might avoid.
+bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present, std::span<const GrantPtr> copies);
+
 // Plans a put as an edit: the chain keeps its grants, since they prove the new spec as well. That costs no capacity,
 // no start-up and no cycle. Only a standby that it newly asks for is planned, and not booked. False, with the put
 // unchanged, if the chain has to move.

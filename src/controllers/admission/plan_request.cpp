@@ -245,11 +245,14 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     if (request.unchanged[index] || (!request.decide.at && attempt.edit(*put, present))) continue;
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
     const Grants suggested = std::exchange(put->suggested.value, {});
-    if (put->grants.empty()) put->grants = analysis::accept_suggested(*request.plant, *put->spec, suggested);
+    const auto take = [&](Grants copies) {
+      if (!needs_a_new_pair(*request.plant, *put->spec, present.get(), copies)) put->grants = std::move(copies);
+    };
+    if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));
     if (put->grants.empty() && present &&
         (request.decide.at || present->timed || loads_anew(*present->spec, *put->spec) ||
          changes_real_sizes(*present->spec, *put->spec)))
-      put->grants = analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed);
+      take(analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed));
     puts.push_back(put);
   }
   const bool placed =

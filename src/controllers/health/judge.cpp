@@ -105,7 +105,16 @@ class Evaluation {
       const std::optional<Verdict> word = word_of(end, link, was);
       if (word && (!worst || word->condition > worst->condition)) worst = word;
     }
-    return worst ? *worst : judge_unkeyed(link, was);
+    if (worst) return *worst;
+    return has_died_with_an_end(link, was) ? Verdict{Condition::failed, was.since} : judge_unkeyed(link, was);
+  }
+
+  // Its witnesses have fallen silent before their word was final, and chains would wait for that word for ever.
+  [[nodiscard]] bool has_died_with_an_end(LinkIndex link, const Verdict& was) const {
+    const Link& ends = plant_.links()[link];
+    const auto has_failed = [&](NodeIndex end) { return present_[node_part(end)].condition == Condition::failed; };
+    return is_silent(was.condition) && is_informed() && !has_lease(ends.a) && !has_lease(ends.b) &&
+           (has_failed(ends.a) || has_failed(ends.b));
   }
 
   // An agent that has restarted has a new key, and a neighbour that is out of touch cannot learn it. So their link has

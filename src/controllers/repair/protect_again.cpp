@@ -7,6 +7,7 @@
 #include "analysis/suggested.h"
 #include "ledger/home.h"
 #include "ledger/roster.h"
+#include "ledger/ways_around.h"
 #include "model/protection.h"
 #include "repair/trial.h"
 
@@ -103,6 +104,30 @@ planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& plan
   return former.empty() ? std::move(plan) : std::move(former);
 }
 
+// The first grant may be in the way of any standby, so the two are planned together. Nothing if that would not part
+// them either, or if the standby beside it is better than what the chain has.
+std::optional<planner::Plan> pair_apart(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                                        const Grant& first, const Grant& standby, bool explain) {
+  ledger::Ways ways(*tables.plant);
+  if (!ways.are_too_close(*chain.spec, standby, first)) return std::nullopt;
+  planner::Plan plan =
+      planner.plan(*chain.spec, {.release_us = first.release_us, .may_lack = first.without, .explain = explain});
+  if (const auto* pair = std::get_if<Grants>(&plan)) {
+    const auto is_close = [&](const GrantPtr& grant) {
+      return !grant->is_fallback() && ways.are_too_close(*chain.spec, *grant, *pair->front());
+    };
+    if (std::none_of(pair->begin() + 1, pair->end(), is_close)) return plan;
+    if (tables.closed_parts == 0) return std::nullopt;
+    plan = Refusal{.reason = Reason::path_unhealthy, .message = "no way that is open keeps it apart from its standby"};
+  }
+  // A standby that has no other fault keeps its mark, so the status says what it lacks until there is room.
+  const ledger::Roster roster(tables, chain);
+  if (roster.kept < 2 || roster.grants[1].grade != ledger::Grade::outdated ||
+      roster.grants[1].holding->flaw != Flaw::too_close)
+    return std::nullopt;
+  return plan;
+}
+
 // A spec that a move is going to replace gets twins beside its grant, and is not moved for them.
 planner::Plan beside_earlier(const ledger::Tables& tables, planner::Planner& planner, const Chain& earlier,
                              const ledger::Need& need, bool explain) {
@@ -150,7 +175,8 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
   }
   if (need.lacks_standby) {
     planner::Plan standby = standby_again(tables, planner, chain, need.best->grant, explain);
-    if (std::holds_alternative<Grants>(standby)) {
+    if (const auto* beside = std::get_if<Grants>(&standby)) {
+      if (auto pair = pair_apart(tables, planner, chain, *need.best->grant, *beside->front(), explain)) return *pair;
       twin = need.best->id;
       return standby;
     }
