@@ -1,9 +1,13 @@
-# N183: after a restore a new sink inherits another's counts (open)
+# N183: after a restore a new sink inherited another's counts
 
-An independent tester that is a model found it, also in 0.3.0. The plant gains a sink after a backup, is restored, and gains another. That one shows the first one's cycles in the same graph.
+**Found by** an independent tester that is a model. Release 0.3.0 has it too.
 
-**Cause.** Rows name a sink by its node's index. They outlive a restore, which gives that index out again.
+**How it showed.** The plant gained a sink after a backup, was restored, and gained another. That one showed the first one's cycles in the same graph: 618 after one second.
 
-**Not fixed.** Rows would have to hold the node's id.
+**Cause.** Rows named a sink by its node's index. They outlive a restore, which gives that index out again.
 
-**Test.** None yet.
+**Fix.** A row also holds a hash of the node's id. One whose index now has another id is read as a former sink's.
+
+**Test.** `test_new_epochs.test_a_new_sink_has_no_counts_of_one_that_the_backup_lacked`.
+
+**Cost.** A new field in each row, and a longer name for a graph's rows.

@@ -134,7 +134,7 @@ TEST_P(Graphs, ASinkThatNoGrantReachesCountsWhatWasDueBeforeItHeardOfItsDutyButO
     rig.send(late);
     rig.send(end);
     rig.run(3 * kSecond);
-    EXPECT_EQ(rig.delivery(row_id("c", 1, kPlc)).lost, 50);
+    EXPECT_EQ(rig.delivery(row_id("c", 1, kPlc, sink_key_of(rig.plant().nodes()[kPlc]))).lost, 50);
   }
 }
 

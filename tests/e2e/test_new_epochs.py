@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import hashlib
+import time
 from pathlib import Path
 
 import harness
@@ -46,6 +47,29 @@ class NewEpochs(harness.TestCase):
         self.restore(backup, 0)
         cluster.call("PUT", "/v1/plant", harness.plant(lanes=4))
         self.assertEqual(cluster.request("PUT", "/v1/plant", harness.plant(), 0, {"If-Match": str(old)}).status, 412)
+
+    def test_a_new_sink_has_no_counts_of_one_that_the_backup_lacked(self) -> None:
+        cluster, backup = self.cluster, self.back_up()
+
+        def cycles_of_added_sink(name: str, least: int) -> int:
+            layout = harness.plant()
+            layout["nodes"].append({"id": name, "kind": "device"})
+            layout["links"].append({"id": f"{name}:cell", "a": name, "b": "cell", "mbps": 1000})
+            cluster.call("PUT", "/v1/plant", layout)
+            spec = chain("g", sinks=[{"node": "plc-1"}, {"node": name}], readmit=True)
+            del spec["sink"]
+            wait_for(lambda: cluster.request("PUT", "/v1/chains/g", spec).status == 200, "the sink's cable")
+
+            def cycles() -> int:
+                sinks = cluster.delivery().get("g", {}).get("sinks", [])
+                return sinks[1]["cycles"] if len(sinks) == 2 and sinks[1]["cycles"] >= least else 0
+            return wait_for(cycles, "its cycles")
+
+        cycles_of_added_sink("hmi", 200)
+        self.restore(backup, 0)
+        cluster.wait_ready()
+        began = time.monotonic()
+        self.assertLessEqual(cycles_of_added_sink("marker", 10), (time.monotonic() - began) * 100)
 
     def test_revocations_outlive_any_number_of_restores(self) -> None:
         cluster, early = self.cluster, self.back_up("early")

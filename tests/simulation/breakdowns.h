@@ -130,7 +130,7 @@ class Breakdowns {
   std::list<Breakdown> breakdowns_;
   std::vector<Breakdown*> present_;
   std::map<NodeIndex, std::vector<Span>> out_of_touch_;  // by agent
-  Dues dues_;
+  Dues dues_{record_.tables().plant};
   Micros no_majority_at_ = 0;  // the last time
   Micros straight_until_ = 0;
   Micros took_ = 0;

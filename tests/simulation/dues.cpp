@@ -43,7 +43,7 @@ void Dues::note(const ledger::Change& change, Micros now) {
                               ? std::ranges::max(duties, {}, &Duty::deadline_us).deadline_us
                               : 0;
   for (const Duty& duty : duties) {
-    Due& due = account.rows[row_id(after.id(), duty.index, duty.sink)];
+    Due& due = account.rows[row_of(after, duty.index, duty.sink)];
     due.sinks.insert(duty.sink);
     due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
     // The cycles of a trial are not the old spec's.
@@ -58,11 +58,11 @@ void Dues::note(const ledger::Change& change, Micros now) {
   allow(account, before, Cycles(*before.spec).between(*before.handover_us, until_us) + 1);
 }
 
-void Dues::allow(Account& account, const Chain& chain, std::int64_t cycles) {
+void Dues::allow(Account& account, const Chain& chain, std::int64_t cycles) const {
   const Sinks sinks = sinks_of(*chain.spec);
   for (std::size_t sink = 0; sink < sinks.size(); ++sink) {
     const auto index = has_graph_form(*chain.spec) ? std::optional(static_cast<std::uint8_t>(sink)) : std::nullopt;
-    account.rows[row_id(chain.id(), index, sinks[sink].node)].most += std::max<std::int64_t>(0, cycles);
+    account.rows[row_of(chain, index, sinks[sink].node)].most += std::max<std::int64_t>(0, cycles);
   }
 }
 

@@ -21,6 +21,8 @@ class Dues {
     Micros until = 0;
   };
 
+  explicit Dues(PlantPtr plant) : plant_(std::move(plant)) {}
+
   void note(const ledger::Change& change, Micros now);
   // A process that is killed takes its counts with it.
   void keep_counts(const std::vector<Delivery>& deliveries);
@@ -48,8 +50,12 @@ class Dues {
     bool over = false;
   };
 
-  static void allow(Account& account, const Chain& chain, std::int64_t cycles);
+  void allow(Account& account, const Chain& chain, std::int64_t cycles) const;
+  [[nodiscard]] std::string row_of(const Chain& chain, std::optional<std::uint8_t> index, NodeIndex sink) const {
+    return row_id(chain.id(), index, sink, sink_key_of(plant_->nodes()[sink]));
+  }
 
+  PlantPtr plant_;
   std::map<std::string, Account> accounts_;
   std::map<std::string, std::int64_t> kept_;  // by row
 };

@@ -22,6 +22,7 @@ void SimulatedDataplane::configure(const protocol::Slice& slice, const Moment& n
   take_in();
   for (const auto& hosted : slice.nodes) {
     if (fabric_.node(hosted.index) == nullptr) sinks_.adopt(hosted.index, now.plant);
+    sinks_.set_key(hosted.index, sink_key_of(hosted.node));
   }
   fabric_.configure(slice, now);
   flows_.resolve(now);

@@ -30,10 +30,16 @@ Sinks::Account& Sinks::account_of(Key key, Micros now) {
   return entry->second;
 }
 
+std::uint32_t Sinks::key_of(NodeIndex sink) const {
+  const auto found = sink_keys_.find(sink);
+  return found != sink_keys_.end() ? found->second : 0;
+}
+
 std::string Sinks::row_of(const std::string& chain, const Duty& duty) const {
   const auto first = sinks_of_lines_.find(chain);
-  const bool is_later_sink = !duty.index && first != sinks_of_lines_.end() && first->second != duty.sink;
-  return row_id(chain, is_later_sink ? 0 : duty.index, duty.sink);
+  const bool is_later_sink =
+      !duty.index && first != sinks_of_lines_.end() && first->second != std::pair(duty.sink, key_of(duty.sink));
+  return row_id(chain, is_later_sink ? 0 : duty.index, duty.sink, key_of(duty.sink));
 }
 
 CycleLog* Sinks::log_before(const Account& account) {
@@ -122,6 +128,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
     close(account, now);
   if (account.log) return account.log->follow(message.duty);
   account.row = row_of(message.chain, message.duty);
+  account.sink_key = key_of(message.duty.sink);
   if (message.is_tentative) {
     Duty duty = message.duty;
     if (account.early.empty()) return void(account.tentative = duty);
@@ -149,7 +156,7 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
     account.watched_from_us = std::max(account.watched_from_us, adopted->second);
   account.log.emplace(duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) account.log->join(watching_since_);
-  if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink);
+  if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink, account.sink_key);
   // The ledger dates a switch by the last source, and a spec that can spare that one has given results before.
   if (CycleLog* old = log_before(account)) record_early(account, *old, now, duty.from_us);
   record_early(account, *account.log, now);
@@ -220,6 +227,7 @@ void Sinks::step(Micros from_us, Micros to_us) {
 void Sinks::close(Account& account, Micros now) {
   Past& past = past_[account.row];
   past.delivery.add(account.log->tally(now));
+  past.delivery.sink_key = account.sink_key;
   past.generation = std::max(past.generation, account.log->duty().generation);
   past_order_.erase(std::exchange(past.stamp, ++stamp_));
   past_order_.emplace(stamp_, account.row);
@@ -247,7 +255,11 @@ std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
   for (const auto& [key, account] : accounts_) {
     const Micros until_us = std::min(known_us, account.until_us);
-    if (account.log) by_chain[account.row].add(account.log->tally(now, until_us));
+    if (account.log) {
+      Delivery& row = by_chain[account.row];
+      row.add(account.log->tally(now, until_us));
+      row.sink_key = account.sink_key;
+    }
     const auto old = account.trial_log && !account.is_taken_back ? accounts_.find(account.tried_for) : accounts_.end();
     if (old != accounts_.end() && old->second.log && !old->second.log->ended())
       by_chain[old->second.row].add(account.trial_log->tally(now, until_us));

@@ -19,6 +19,7 @@ class Sinks {
 
   // A change of the plant has brought the node here from another process, which has counted its cycles until now.
   void adopt(NodeIndex node, Micros now);
+  void set_key(NodeIndex node, std::uint32_t sink_key) { sink_keys_[node] = sink_key; }
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
   void expect(const Holding& holding, std::size_t sink, Micros now);
   void unexpect(Key key);
@@ -56,6 +57,7 @@ class Sinks {
     Cycles cycles;
     std::vector<Arrivals> early;  // while there is no log
     std::string row;
+    std::uint32_t sink_key = 0;
     bool is_inherited = false;  // its log is from an earlier epoch, and this one has not spoken of it
     std::optional<CycleLog> log;
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
@@ -76,6 +78,7 @@ class Sinks {
   };
 
   Account& account_of(Key key, Micros now);
+  [[nodiscard]] std::uint32_t key_of(NodeIndex sink) const;
   [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
   // The log of the generation that this one was tried for, or null.
   CycleLog* log_before(const Account& account);
@@ -86,7 +89,8 @@ class Sinks {
 
   absl::flat_hash_map<Key, Account> accounts_;
   absl::flat_hash_map<std::string, Past> past_;
-  absl::flat_hash_map<std::string, NodeIndex> sinks_of_lines_;  // by row
+  absl::flat_hash_map<std::string, std::pair<NodeIndex, std::uint32_t>> sinks_of_lines_;  // by row, with their keys
+  absl::flat_hash_map<NodeIndex, std::uint32_t> sink_keys_;
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;

@@ -48,8 +48,16 @@ void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr&
 
 }  // namespace
 
-std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, NodeIndex sink) {
-  return index ? fmt::format("{}{}{}:{}", chain, kBeforeSink, sink, int{*index}) : std::string(chain);
+std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, NodeIndex sink, std::uint32_t sink_key) {
+  return index ? fmt::format("{}{}{}:{:x}:{}", chain, kBeforeSink, sink, sink_key, int{*index}) : std::string(chain);
+}
+
+std::uint32_t sink_key_of(const Node& node) { return static_cast<std::uint32_t>(key_of_name(node.id)) | 1; }
+
+void disown_if_stale(Delivery& row, const Plant& plant) {
+  if (row.sink_key != 0 && row.sink && *row.sink < plant.nodes().size() &&
+      row.sink_key != sink_key_of(plant.nodes()[*row.sink]))
+    row.sink = NodeIndex(UINT32_MAX);
 }
 
 std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> index) {

@@ -33,6 +33,7 @@ struct Delivery {
   std::uint64_t too_large = 0;
   // Where they were counted; for a line, last. The rows of release 0.3.0 lack it.
   std::optional<NodeIndex> sink = std::nullopt;
+  std::uint32_t sink_key = 0;  // tells that node from one that has its index in another epoch; 0 if it is not known
   // Of a graph, as users see it: in the spec's order. The counts above are of whichever was the first at the time.
   Unstored<std::vector<Delivery>> sinks = {};
   Unstored<std::vector<Delivery>> former_sinks = {};
@@ -43,12 +44,16 @@ struct Delivery {
   void add(const Delivery& other);
 
   TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
-       overran = 9, failed = 10, too_large = 11, sink = 12);
+       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30);
 };
 
 // Agents and controllers count a line in a row with its id, and a graph in one for each sink and place in the spec.
 // In one process that row of a line keeps its first sink, and a later one is counted as a graph's first is.
-std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, NodeIndex sink);
+std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, NodeIndex sink,
+                   std::uint32_t sink_key = 0);
+std::uint32_t sink_key_of(const Node& node);
+// Rows outlive a restore, which may give a later node's index out again. This takes such a row from its new owner.
+void disown_if_stale(Delivery& row, const Plant& plant);
 // As release 0.3.0 names it. That may also be another chain's id.
 std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> index);
 
@@ -88,6 +93,7 @@ inline void Delivery::add(const Delivery& other) {
   for (const MissCause& cause : kMissCauses) this->*cause.count += other.*cause.count;
   longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
   if (other.sink) sink = other.sink;
+  if (other.sink_key != 0) sink_key = other.sink_key;
 }
 
 }  // namespace hollowmere

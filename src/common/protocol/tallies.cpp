@@ -13,12 +13,14 @@ Delivery greater_of(const Delivery& one, const Delivery& other) {
   for (const MissCause& cause : kMissCauses) row.*cause.count = std::max(one.*cause.count, other.*cause.count);
   row.longest_gap_cycles = std::max(one.longest_gap_cycles, other.longest_gap_cycles);
   row.sink = other.sink ? other.sink : one.sink;
+  row.sink_key = other.sink_key != 0 ? other.sink_key : one.sink_key;
   return row;
 }
 
 Delivery followed_by(const Delivery& told, const Delivery& fresh) {
   Delivery row = told;
   if (fresh.sink) row.sink = fresh.sink;
+  if (fresh.sink_key != 0) row.sink_key = fresh.sink_key;
   std::uint64_t untold = fresh.cycles() - std::min(fresh.cycles(), told.cycles());
   const auto raise = [&](std::uint64_t Delivery::*count) {
     const std::uint64_t step = std::min(untold, fresh.*count - std::min(fresh.*count, told.*count));

@@ -65,6 +65,9 @@ std::vector<Delivery> deliveries_in(const controller::Reply& reply) {
   absl::flat_hash_map<std::string_view, std::size_t> retired;
   std::vector<Delivery> rows;
   for (const auto& of_process : reply.tallies) rows.insert(rows.end(), of_process->begin(), of_process->end());
+  if (reply.view) {
+    for (Delivery& row : rows) disown_if_stale(row, *reply.view->plant);
+  }
   return by_chain(rows, [&](std::string_view id) -> SpecPtr {
     if (!reply.view) return nullptr;
     if (live.empty()) for_each_chain(*reply.view, [&](const Chain& chain) { live.emplace(chain.id(), chain.spec); });

@@ -62,7 +62,7 @@ Micros surely_lost_until(const SinkRecord& record, const Store::AbsentAt& absent
 
 // A time in which one process's sinks counted nothing, and what was due in it.
 struct Unobserved {
-  void add(const std::string& chain, const Duty& duty, Micros until_us) {
+  void add(const std::string& chain, const Duty& duty, std::uint32_t sink_key, Micros until_us) {
     const auto periods_since = [&](Micros from_us) {
       const auto ended_by = [&](Micros time) { return cycles_ended_by(duty, time); };
       return static_cast<std::uint64_t>(std::max<Micros>(0, ended_by(std::min(until_us, to_us)) - ended_by(from_us)));
@@ -74,9 +74,11 @@ struct Unobserved {
     // A process of release 0.3.0 may come back, and go on with its own rows.
     const Delivery* own = find_row(record, row.id);
     if (own != nullptr && !own->sink) return;
-    const bool is_later_sink = !duty.index && own != nullptr && own->sink != duty.sink;
-    row.id = row_id(chain, is_later_sink ? 0 : duty.index, duty.sink);
+    const bool is_later_sink =
+        !duty.index && own != nullptr && (own->sink != duty.sink || (own->sink_key != 0 && own->sink_key != sink_key));
+    row.id = row_id(chain, is_later_sink ? 0 : duty.index, duty.sink, sink_key);
     row.sink = duty.sink;
+    row.sink_key = sink_key;
   }
 
   SinkRecord record;
@@ -179,7 +181,8 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
       if (!tables.plant->has_part(node_part(duty.sink))) continue;
       const auto found = by_node.find(tables.plant->home(duty.sink));
       if (found == by_node.end() || !is_counted(chain)) continue;
-      for (Unobserved* time : found->second) time->add(chain, duty, until_us);
+      for (Unobserved* time : found->second)
+        time->add(chain, duty, sink_key_of(tables.plant->nodes()[duty.sink]), until_us);
     }
   };
   tables.chains.for_each([&](const ChainPtr& chain) {
