@@ -402,6 +402,36 @@ TEST_F(Programs, ADrainDoesNotWaitForAChainThatHasNoSource) {
   EXPECT_EQ(state("a"), State::running);
 }
 
+TEST_F(Programs, AnIdleChainThatWasMovedOutlastsAnAgentsAbsence) {
+  attach(kEdgeA);
+  run(attached("a"));
+  attach(kEdgeB);
+  lose(kCamera, Condition::failed, "a", ProgramRole::source);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  leader.pass(kSecond);
+  leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, ledger.tables().time_us}}}});
+  for (int second = 0; second < 10; ++second) {
+    leader.pass(kSecond);
+    leader.mend();
+  }
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing)));
+}
+
+TEST_F(Programs, ASpecThatIsPutDuringARepairTakesOverAtOneInstant) {
+  Spec spec = chain_spec("a", 4'000);
+  spec.stages[0].startup_us = 8 * kSecond;
+  leader.apply({decide(spec)});
+  start("a");
+  judge_and_mend(grants("a").front().first, Condition::failed);
+  ASSERT_EQ(state("a"), State::displaced);
+  const ChainPtr waiting = ledger.find("a");
+  ASSERT_EQ(std::ranges::count(waiting->grants, Phase::active, &Holding::phase), 0);
+  spec.bytes *= 2;
+  ASSERT_FALSE(leader.apply({decide(spec)}).again);
+  EXPECT_EQ(ledger.find("a")->handover_us, 0);
+}
+
 TEST_F(Programs, AWhatIfAndASnapshotKnowWhereTheyAre) {
   attach(kEdgeA);
   run(attached("a"));

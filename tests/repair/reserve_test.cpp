@@ -14,6 +14,11 @@ class SharedSpare : public RepairTest {
   using RepairTest::RepairTest;
 
   void admit(const std::string& id, NodeIndex edge, std::uint8_t priority = 5, std::optional<Instant> at = {}) {
+    put(id, edge, priority, at);
+    start(id);
+  }
+
+  void put(const std::string& id, NodeIndex edge, std::uint8_t priority, std::optional<Instant> at = {}) {
     Spec spec = chain_spec(id);
     spec.priority = priority;
     spec.stages[0].on = {edge};
@@ -25,7 +30,6 @@ class SharedSpare : public RepairTest {
     std::ranges::copy(std::get<job_pool::Grants>(planner.plan(spec, {.protects = grants})), std::back_inserter(grants));
     const Put put{.spec = share(spec), .grants = grants};
     ASSERT_FALSE(leader.apply({Decide{.steps = {put}, .plant_version = 1, .at = at}}).refusal);
-    start(id);
   }
 
   void report(NodeIndex edge, Condition condition, Micros age_us = 0) {
@@ -54,6 +58,20 @@ TEST_F(SharedSpare, ATimedChangeThatHasLostItsNodeDoesNotKeepItFromAChainThatRun
   ASSERT_FALSE(ledger.find("a")->protection_missing);
   fail(kEdgeA);
   EXPECT_TRUE(is_promoted("a"));
+}
+
+TEST_F(SharedSpare, NorDoesAMoveThatHasYetToTakeOver) {
+  admit("a", kEdgeA);
+  ASSERT_FALSE(put_on(kEdgeC, "moves", 9, 1'000).again);
+  start("moves");
+  put("moves", kEdgeB, 9);
+  leader.pass(kLong);
+  report(kEdgeA, Condition::suspect);
+  fail(kEdgeB);
+  fail(kEdgeA);
+  mend_after(2 * kSecond);
+  EXPECT_TRUE(is_promoted("a"));
+  EXPECT_EQ(state("moves"), State::running);
 }
 
 // Its deadline is the old one, so it expires before the grant that it drains with.

@@ -28,6 +28,17 @@ class WaitingMove : public RepairTest {
     ASSERT_EQ(leader.apply({Decide{.steps = {planned(spec, edge)}, .plant_version = 1, .at = at}}).statuses.size(), 1U);
   }
 
+  void put_anywhere(const Spec& spec, std::optional<Instant> at = {}) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    const Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
+    ASSERT_EQ(leader.apply({Decide{.steps = {put}, .plant_version = 1, .at = at}}).statuses.size(), 1U);
+  }
+
+  void edit(const Spec& spec) {
+    const Put put{.spec = share(spec), .keeps = present_grants(*chain())};
+    ASSERT_EQ(leader.apply({Decide{.steps = {put}, .plant_version = 1}}).statuses.size(), 1U);
+  }
+
   void run(const Spec& spec, NodeIndex edge) {
     put(spec, edge);
     start("c");
@@ -71,8 +82,9 @@ TEST_F(WaitingMove, TheSpecThatHasTheFramesIsRepairedAndTheMoveGoesOn) {
 }
 
 TEST_F(WaitingMove, TheSpecThatHasTheFramesIsProtectedAgain) {
-  for (const bool standby : {false, true}) {
-    Spec old = spec_on({});
+  for (const auto& [standby, startup_us] : {std::pair(false, 0), {true, 0}, {false, 30 * kSecond}}) {
+    Spec old = spec_on({}, startup_us);
+    old.stages[0].program = "old";
     old.stages[0].wcet_us = 2'000;
     old.protection = standby ? Protection::none : Protection::edge;
     old.standby = standby;
@@ -183,13 +195,43 @@ TEST_F(WaitingMove, OneThatIsStrandedDoesNotKeepItsChainFromBeingRevoked) {
   EXPECT_EQ(state("c"), State::revoked);
 }
 
-TEST_F(WaitingMove, ATimedChangeThatIsStrandedAtItsInstantIsRevoked) {
+TEST_F(WaitingMove, ATimedChangeWhoseCameraIsOutOfTouchKeepsItsGrantAndItsFallback) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  Spec next = spec_on({kEdgeB, kEdgeC}, 2 * kSecond);
+  next.protection = Protection::edge;
+  put_anywhere(next, kTomorrow);
+  set(kCamera, Condition::unreachable);
+  wait(kTomorrow.plant_us);
+  for (int second = 0; second < 10; ++second) wait(kSecond);
+  ASSERT_NE(state("c"), State::revoked);
+  EXPECT_EQ(grants("c", true).size(), 1U);
+  set(kCamera, Condition::healthy);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_FALSE(chain()->protection_missing);
+}
+
+TEST_F(WaitingMove, ATimedChangeThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed) {
   run(spec_on({kEdgeA}), kEdgeA);
   put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
   set(kEdgeB, Condition::unreachable);
   wait(kTomorrow.plant_us);
+  wait(10 * kSecond);
+  EXPECT_EQ(state("c"), State::displaced);
+  fail(kEdgeB);
   wait(kSecond);
   EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, AnAlarmThatIsOverDoesNotGetAStrandedChainRevoked) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
+  set(kCamera, Condition::unreachable);
+  wait(kTomorrow.plant_us);
+  judge_and_mend(kEdgeB, Condition::down, ledger.tables().time_us);
+  judge_and_mend(kEdgeB, Condition::healthy);
+  for (int second = 0; second < 10; ++second) wait(kSecond);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
 }
 
 TEST_F(WaitingMove, ARepairThatLoadsOutlastsAnAgentsAbsenceButNotForEver) {
@@ -233,6 +275,69 @@ TEST_F(WaitingMove, APutOfTheTimedSpecEndsTheTimedChangeOnlyOnceItRuns) {
   start_on(kEdgeC);
   EXPECT_FALSE(chain()->timed);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}, {kEdgeA, Phase::draining}}));
+}
+
+TEST_F(WaitingMove, SoDoesOneThatKeepsTheGrantsOfTheMove) {
+  const Spec next = spec_on({kEdgeB, kEdgeC});
+  Spec nearly = next;
+  ++nearly.priority;
+  run(spec_on({kEdgeA}), kEdgeA);
+  put(next, kEdgeB, kTomorrow);
+  put(nearly, kEdgeC);
+  edit(next);
+  leader.apply({SetMode{{node_part(kEdgeB)}, Mode::cordoned}});
+  fail(kEdgeC);
+  ASSERT_TRUE(chain()->failed_change);
+  EXPECT_TRUE(chain()->timed);
+
+  judge_and_mend(kEdgeC, Condition::healthy);
+  put(nearly, kEdgeC);
+  edit(next);
+  start_on(kEdgeC);
+  EXPECT_FALSE(chain()->timed);
+}
+
+TEST_F(WaitingMove, AnEditOfTheSpecThatRunsEndsATimedChangeToTheSameAtOnce) {
+  Spec next = spec_on({kEdgeA, kEdgeB});
+  run(next, kEdgeA);
+  ++next.priority;
+  put(next, kEdgeB, kTomorrow);
+  edit(next);
+  EXPECT_FALSE(chain()->timed);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+}
+
+TEST_F(WaitingMove, TheLastRoomGoesByThePriorityOfTheSpecThatHasTheFrames) {
+  Spec old = spec_on({});
+  old.priority = 9;
+  run(old, kEdgeA);
+  run_on(kEdgeB, "rival", 5);
+  Spec next = spec_on({kEdgeA}, 30 * kSecond);
+  next.stages[0].wcet_us = 1'000;
+  next.priority = 0;
+  put(next, kEdgeA);
+  judge_and_mend(kEdgeB, Condition::down);
+  judge(kEdgeB, Condition::failed);
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(state("rival"), State::revoked);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(WaitingMove, ProtectingTheNewSpecDoesNotMoveTheOneThatHasTheFrames) {
+  Spec old = spec_on({kEdgeA});
+  Spec next = spec_on({kEdgeB, kEdgeC}, 30 * kSecond);
+  next.stages[0].wcet_us = 2'000;
+  run(old, kEdgeA);
+  put(next, kEdgeB);
+  next.protection = Protection::edge;
+  edit(next);
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  const Repair::Item whole{
+      .id = "c", .spec_revision = chain()->spec_revision, .grants = std::get<job_pool::Grants>(planner.plan(next))};
+  leader.apply({Repair{{whole}, 1, ledger.tables().reliefs}});
+  ASSERT_EQ(grants("c", true).size(), 1U);
+  EXPECT_FALSE(std::ranges::find(chain()->grants, kEdgeA, edge_of)->superseded);
 }
 
 }  // namespace

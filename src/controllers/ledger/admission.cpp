@@ -179,7 +179,7 @@ std::optional<Ledger::Resources> Ledger::make_room(const Decide& decide, const s
 ChainPtr Ledger::edit(const Put& put) {
   const ChainPtr before = find(put.spec->id);
   Chain chain = *before;
-  drop_if_overtaken(chain, *put.spec);
+  if (!tables_.has_rules_of(kRelease040)) drop_if_overtaken(chain, *put.spec);
   chain.spec = put.spec;
   chain.spec_revision = tables_.revision + 1;
   chain.failed_change.reset();

@@ -30,7 +30,7 @@ bool has_lost_an_end(const Tables& tables, const Spec& spec) {
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
-  const SpecPtr& spec = waits_behind(chain) ? *chain.earlier : chain.spec;
+  const SpecPtr& spec = leading_spec(chain);
   const Stake stake = stake_of(tables, chain, *spec);
   const auto needs_memory = [](const Stage& stage) { return stage.memory_mb > 0; };
   if (stake == Stake::placeless || (stake == Stake::suspected && std::ranges::any_of(spec->stages, needs_memory))) {

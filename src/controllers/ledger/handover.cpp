@@ -69,6 +69,8 @@ Micros believed(const Tables& tables, Micros named_us, Micros switched_us) {
 
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
   if (!tables.has_rules_of(kRelease030) || tables.programs->assumed) return false;
+  // The earlier spec may be out now, and have a repair that runs by then.
+  if (before.earlier && hands_over(**before.earlier, spec)) return true;
   return spec.attached || std::ranges::any_of(before.grants, [&](const Holding& old) {
            return is_releasing(before, old) && hands_over(*old.spec, spec);
          });

@@ -155,7 +155,7 @@ class Ledger {
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
   [[nodiscard]] bool preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding);
   void promote(const ChainPtr& before, const Need& need);
-  [[nodiscard]] bool book_from_reserve(std::pair<bool, int> claim, const GrantPtr& grant);
+  [[nodiscard]] bool book_from_reserve(const Standing& claim, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);
   ChainPtr publish(const ChainPtr& before, Chain after);
   Chronicle chronicle() { return {tables_, stamp_, remembered_}; }

@@ -144,7 +144,11 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
       continue;
     const auto twin = std::ranges::find(grants, holding.twin, &Holding::id);
     const Ranked ranked = rank(tables, chain, holding);
-    if (twin == grants.end() || ranked.grade >= Grade::stranded) continue;
+    if (twin == grants.end()) continue;
+    // It waits for an agent as long as its grant does.
+    const bool waits = ranked.grade == Grade::stranded && tables.has_rules_of(kRelease040) &&
+                       rank(tables, chain, *twin).grade == Grade::stranded;
+    if (ranked.grade >= Grade::stranded && !waits) continue;
     // A newer spec supersedes what has not started, and may have taken its room.
     if (holding.phase == Phase::installing && holding.generation != chain.generation &&
         !chain.is_earlier(holding.generation))
@@ -392,7 +396,8 @@ void settle_present(const Tables& tables, Chain& chain) {
 
 // A put of the very spec has done what the timed change was going to do, once it can no longer be taken back.
 bool is_forestalled(const Tables& tables, const Chain& chain) {
-  return chain.timed && chain.next().spec && chain.generation > chain.next().generation && !chain.earlier &&
+  const Revision put = std::max(chain.generation, chain.failed_change ? 0 : chain.spec_revision);
+  return chain.timed && chain.next().spec && put > chain.next().generation && !chain.earlier && !chain.is_waiting() &&
          !chain.over() && tables.has_rules_of(kRelease040) && **chain.next().spec == *chain.spec;
 }
 

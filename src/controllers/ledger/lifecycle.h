@@ -67,10 +67,21 @@ struct Need {
   }
 };
 
+// A fallback's claim to the reserve. The greater gets it.
+struct Standing {
+  bool has_reserve = false;  // it was kept for this failure
+  bool is_needed = true;     // frames depend on it
+  int priority = 0;
+  auto operator<=>(const Standing&) const = default;
+};
+
 // Its earlier spec still has the frames.
 inline bool waits_behind(const Chain& chain) {
   return chain.earlier && (chain.handover_us.value_or(0) == 0 || chain.awaits_source);
 }
+
+// The spec that has the frames, or is about to.
+inline const SpecPtr& leading_spec(const Chain& chain) { return waits_behind(chain) ? *chain.earlier : chain.spec; }
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 // A chain that runs may need something for its present spec and for its timed change. This is the one that comes
@@ -110,7 +121,10 @@ bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding
 // Whether the grant is a repair that is still within its own two seconds.
 bool is_provisional(const Tables& tables, const Holding& holding);
 // The one order for scarce room, lowest first: by priority, and then by the tighter deadline.
-inline std::pair<int, std::int32_t> turn_of(const Spec& spec) { return {-spec.priority, spec.deadline_us}; }
+inline std::pair<int, std::int32_t> turn_of(const Chain& chain) {
+  return {-leading_spec(chain)->priority, leading_spec(chain)->deadline_us};
+}
+inline int priority_of(const Chain& chain) { return leading_spec(chain)->priority; }
 // Whether `chain`, rather than be revoked, may take the room of that grant of `other`.
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding);
 

@@ -32,18 +32,20 @@ bool awaits_verdict(const Health& health) {
 // The verdict is final once no part that could bring the chain a path back is still in doubt.
 Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& roster) {
   if (!chain.trouble || (*chain.trouble)->reason != Reason::path_failed) {
-    if (std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0) return Condition::suspect;
-    // No verdict comes on a stranded grant. Only a chain whose cycles are not due yet can wait for the agent.
-    const bool is_due = chain.duty || chain.due_us != 0;
-    return is_due && tables.has_rules_of(kRelease040) ? Condition::failed : Condition::healthy;
+    // No verdict comes on a stranded grant. Its agents may well be running it, so it waits for them.
+    return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
+                                                                                 : Condition::healthy;
   }
+  const bool is_over = chain.displacement && !lasts(tables, *chain.displacement);
+  if (is_over && roster.kept > 0 && roster.grants[0].grade == Grade::stranded && !roster.grants[0].holding->repairs &&
+      tables.has_rules_of(kRelease040))
+    return Condition::healthy;
   // The failure that displaced it may be over, and its repair held up by another that has only just begun.
   const auto is_doubted = [&](const Ranked& ranked) {
     return any_part(*tables.plant, *ranked.holding->grant,
                     [&](PartIndex part) { return awaits_verdict(tables.health[part]); });
   };
-  if (chain.displacement && !lasts(tables, *chain.displacement) && tables.has_rules_of(kRelease030) &&
-      std::ranges::any_of(roster.grants, is_doubted))
+  if (is_over && tables.has_rules_of(kRelease030) && std::ranges::any_of(roster.grants, is_doubted))
     return Condition::down;
   const bool in_doubt = (chain.displacement && awaits_verdict(tables.health_of(*chain.displacement))) ||
                         std::ranges::any_of(roster.grants, &Ranked::awaits_verdict);
@@ -111,7 +113,7 @@ std::optional<Need> need_of_path(const Tables& tables, const Chain& chain, const
 
 // A move that is about to be made is the quickest way off a part that still works, and to new protection.
 bool is_slow_move(const Chain& chain) {
-  return chain.source_missing || chain.sink_missing || startup_of(*chain.spec) > startup_of(**chain.earlier);
+  return chain.source_missing || chain.sink_missing || startup_of(*chain.spec) > 0;
 }
 
 // The spec that has the frames comes first, and then a path for the one that waits behind it.
@@ -279,8 +281,8 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
-  const bool comes_first = tables.has_rules_of(kRelease040) ? turn_of(*chain.spec) < turn_of(*other.spec)
-                                                            : other.spec->priority < chain.spec->priority;
+  const bool comes_first =
+      tables.has_rules_of(kRelease040) ? turn_of(chain) < turn_of(other) : other.spec->priority < chain.spec->priority;
   return chain.displacement && comes_first && is_provisional(tables, holding) &&
          came_no_later(tables, *chain.displacement, *holding.repairs);
 }

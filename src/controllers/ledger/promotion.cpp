@@ -33,22 +33,18 @@ bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallb
          (trigger == Trigger::link && !any_part(*tables.plant, *twin.grant, is_silent_node));
 }
 
-// Whether the chain's frames would stop without a fallback of that grant. Those of a timed change have yet to begin.
+bool has_yet_to_take_over(const Chain& chain, const Holding& holding) {
+  return chain.is_upcoming(holding) || (waits_behind(chain) && holding.generation == chain.generation);
+}
+
+// Whether the chain's frames would stop without a fallback of that grant.
 bool depends_on(const Tables& tables, const Chain& chain, const Holding& twin) {
   if (!tables.has_rules_of(kRelease040)) return true;
-  if (chain.is_upcoming(twin) || twin.phase == Phase::draining) return false;
+  if (has_yet_to_take_over(chain, twin) || twin.phase == Phase::draining) return false;
   const Roster roster(tables, chain, twin.generation);
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
   return (carrier != roster.grants.end() ? *carrier : roster.grants.front()).holding == &twin;
 }
-
-// The greater gets the reserve.
-struct Standing {
-  bool has_reserve = false;
-  bool is_needed = true;
-  int priority = 0;
-  auto operator<=>(const Standing&) const = default;
-};
 
 // A fallback that is in the way of a promotion.
 struct Rival {
@@ -87,8 +83,7 @@ std::vector<Rival> rivals_on(const Ledger& ledger, const Occupancy& occupancy, c
       const Holding& twin = *std::ranges::find(other->grants, holding.twin, &Holding::id);
       if (rank(tables, *other, twin).fallback != &holding) continue;
       rivals.back().twin = &twin;
-      rivals.back().claim = {has_reserve(tables, twin, holding), depends_on(tables, *other, twin),
-                             other->spec->priority};
+      rivals.back().claim = {has_reserve(tables, twin, holding), depends_on(tables, *other, twin), priority_of(*other)};
     }
   }
   return rivals;
@@ -111,8 +106,9 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
   // A chain that only leaves a degraded link takes nothing that another's frames depend on.
   const Standing claim{.has_reserve = has_reserve(tables_, *need.best, *need.fallback),
-                       .priority = need.kind == Need::carried ? before->spec->priority : -1};
-  const bool booked = book_from_reserve({claim.has_reserve, claim.priority}, grant);
+                       .is_needed = !has_yet_to_take_over(*before, *need.best),
+                       .priority = need.kind == Need::carried ? priority_of(*before) : -1};
+  const bool booked = book_from_reserve(claim, grant);
   if (!booked && tables_.has_rules_of(kRelease040)) {
     occupancy_.book(grant);
     const std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
@@ -133,17 +129,14 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
 }
 
 // Books the grant, and drops the fallbacks that no longer fit beside it: idle ones first, and then by their claims. One
-// with a better claim stays; if that is too much, nothing is booked or dropped. `claim` is whether the reserve was kept
-// for the grant, and its priority.
-bool Ledger::book_from_reserve(std::pair<bool, int> claim, const GrantPtr& grant) {
+// with a better claim stays; if that is too much, nothing is booked or dropped.
+bool Ledger::book_from_reserve(const Standing& claim, const GrantPtr& grant) {
   if (occupancy_.book(grant)) return true;
   std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
-  std::erase_if(rivals, [&](const Rival& rival) {
-    return rival.stays(tables_, {.has_reserve = claim.first, .priority = claim.second});
-  });
+  std::erase_if(rivals, [&](const Rival& rival) { return rival.stays(tables_, claim); });
   std::ranges::stable_sort(rivals, std::greater(), [&](const Rival& rival) {
     return std::tuple(rival.claim.has_value(), tables_.has_rules_of(kRelease040) ? rival.claim : std::nullopt,
-                      rival.carries, rival.chain->spec->priority);
+                      rival.carries, priority_of(*rival.chain));
   });
 
   for (const Rival& rival : rivals) occupancy_.release(*rival.fallback->grant);

@@ -19,7 +19,7 @@ Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain
   Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
   trouble.message = fmt::format(
       "{} on its path has failed, and {}, {}, needed its new place", describe(plant, *chain.spec, *holding->repairs),
-      winner.id(), winner.spec->priority > chain.spec->priority ? "of a higher priority" : "with a tighter deadline");
+      winner.id(), priority_of(winner) > priority_of(chain) ? "of a higher priority" : "with a tighter deadline");
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
   chain.displacement = holding->repairs;
   chain.grants.erase(holding);
@@ -176,10 +176,11 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     return true;
   const bool is_pruned = need.mends_a_graph() && is_what_is_left(*before, spec_for(*before, need), item.grants);
   const bool comes_first = (need.kind == Need::path && !need.is_move) || is_pruned ||
-                           (need.has_lost_a_sink && !contention_.has_priority_above(before->spec->priority));
+                           (need.has_lost_a_sink && !contention_.has_priority_above(priority_of(*before)));
   if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : chain.grants)
-    holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding);
+    holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding) &&
+                          !chain.is_earlier(holding.generation);
   // With no duty and no grant, nothing would tell its sinks when to expect frames.
   if (!chain.duty && !chain.handover_us && need.best == nullptr && needs_handover(tables_, chain, *chain.spec))
     chain.handover_us = 0;

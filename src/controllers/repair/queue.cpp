@@ -67,7 +67,7 @@ auto key_of(const Chain& chain, const Need& need) {
 }  // namespace
 
 Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
-  const auto [priority, deadline_us] = ledger::turn_of(*chain.spec);
+  const auto [priority, deadline_us] = ledger::turn_of(chain);
   return {rank, priority, deadline_us, chain.id()};
 }
 
@@ -252,14 +252,14 @@ std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, cons
     for (const Holding& holding : chain->grants) {
       if (!is_provisional(ledger.tables(), holding)) continue;
       is_over = false;
-      if (has_time ? ledger::turn_of(*first.spec) < ledger::turn_of(*chain->spec)
-                   : chain->spec->priority < first.spec->priority)
+      if (has_time ? ledger::turn_of(first) < ledger::turn_of(*chain)
+                   : ledger::priority_of(*chain) < ledger::priority_of(first))
         found.push_back({chain, holding.id, holding.grant});
     }
     return is_over;
   });
   std::ranges::sort(found, {},
-                    [](const Victim& victim) { return std::pair(ledger::turn_of(*victim.chain->spec), victim.id); });
+                    [](const Victim& victim) { return std::pair(ledger::turn_of(*victim.chain), victim.id); });
   return found;
 }
 
@@ -286,7 +286,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   const auto is_alike = [&](const Chain& chain) {
     if (candidates.empty() || &chain == first.get()) return true;
     const Displacement cause = chain.displacement.value_or(Displacement{});
-    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, chain.spec->deadline_us});
+    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, ledger::turn_of(chain).second});
     if (is_new) known->second = std::ranges::count_if(candidates, spares(chain)) == spared;
     return known->second;
   };
@@ -304,7 +304,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   std::size_t stages = 0;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
-    if (one_priority && chain->spec->priority != first->spec->priority) break;
+    if (one_priority && ledger::priority_of(*chain) != ledger::priority_of(*first)) break;
     stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
     const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
     if (!options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages) break;
