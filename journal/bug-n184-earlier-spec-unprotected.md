@@ -10,4 +10,4 @@
 
 **Test.** `WaitingMove.TheSpecThatHasTheFramesIsProtectedAgain`.
 
-**What is left.** The earlier spec is not moved for its protection, and waits while the new spec or a timed change lacks something.
+**What is left.** The earlier spec is not moved for its protection, and waits while the new spec lacks something.

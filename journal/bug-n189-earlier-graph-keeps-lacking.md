@@ -9,5 +9,3 @@
 **Fix.** During a slow move the earlier spec gets its ends back, before the new spec gets its own. `without`, `degraded` and `unheard` tell of the spec that has the frames.
 
 **Test.** `GraphTest.SaysWhichSinkItLacksAndTakesItBackWhileAMoveWaits`.
-
-**What is left.** The earlier spec waits while the chain's timed change has no place.

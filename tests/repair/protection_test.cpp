@@ -310,6 +310,25 @@ TEST_F(Protected, ADrainHandsOverOnlyOnceTheNewFallbackIsReady) {
   EXPECT_FALSE(lacks("a"));
 }
 
+TEST_F(RepairTest, TheGapCountsTheLastFramesOfASpecThatHadNoProtection) {
+  run_on(kEdgeA, "c", 5);
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  spec.survival_us = 35'000;
+  spec.stages[0].on = {kEdgeB, kEdgeC};
+  const auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+  start("c");
+  ASSERT_EQ(grants("c").back(), std::pair(kEdgeA, Phase::draining));
+  EXPECT_GE(ledger.find("c")->gap_us, spec.deadline_us);
+  EXPECT_TRUE(ledger.find("c")->protection_missing);
+  EXPECT_EQ(std::ranges::count(ledger.find("c")->exposed, link_part(link_to(kEdgeA))), 1);
+  leader.pass(kSecond);
+  EXPECT_LE(ledger.find("c")->gap_us, spec.survival_us);
+  EXPECT_FALSE(ledger.find("c")->protection_missing);
+  EXPECT_EQ(std::ranges::count(ledger.find("c")->exposed, link_part(link_to(kEdgeA))), 0);
+}
+
 TEST_F(Protected, AFallbackLeavesANodeThatIsDrained) {
   retire("b");
   leader.apply({SetMode{{node_part(kEdgeC)}, Mode::draining}});

@@ -129,6 +129,20 @@ TEST_F(TimedTest, SoIsOneWhoseTimedChangeHasNoPlaceWhicheverItLostFirst) {
   }
 }
 
+TEST_F(TimedTest, AChainThatCannotComeBackStillGetsAPlaceForItsTimedChange) {
+  for (const bool waits : {false, true}) {
+    put(spec_of("c", {kEdgeA}, 5, true), kEdgeA);
+    put(spec_of("c", {kEdgeB, kEdgeC}), kEdgeB, kSix);
+    judge(kEdgeA, Condition::failed);
+    if (waits) leader.mend();
+    fail(kEdgeB);
+    EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}})) << waits;
+    EXPECT_EQ(*chain()->grants.at(0).spec, spec_of("c", {kEdgeB, kEdgeC}));
+    retire("c");
+    for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge_and_mend(edge, Condition::healthy);
+  }
+}
+
 TEST_F(TimedTest, ACancelLeavesARevokedChainRevokedAndReadyToComeBack) {
   put(spec_of("c", {kEdgeA}, 5, true), kEdgeA);
   put(spec_of("c", {kEdgeB}), kEdgeB, kSix);

@@ -117,6 +117,27 @@ TEST_F(WaitingMove, TheSpecThatHasTheFramesIsProtectedAgain) {
   }
 }
 
+TEST_F(WaitingMove, ItsChainsTimedChangeAndProtectionDoNotWaitForEachOther) {
+  Spec old = spec_on({kEdgeA, kEdgeB});
+  Spec next = spec_on({kEdgeA}, 30 * kSecond);
+  Spec timed = spec_on({kEdgeC});
+  old.stages[0].wcet_us = next.stages[0].wcet_us = 2'000;
+  old.standby = true;
+  put_anywhere(old);
+  start("c");
+  put(timed, kEdgeC, kTomorrow);
+  put(next, kEdgeA);
+  fail(kEdgeC);
+  fail(kEdgeB);
+  judge_and_mend(kEdgeB, Condition::healthy);
+  EXPECT_EQ(std::ranges::count(chain()->grants, kEdgeB, edge_of), 1);
+
+  // The other way round, with an earlier spec that cannot leave a drained node.
+  leader.apply({SetMode{{node_part(kEdgeA), node_part(kEdgeB)}, Mode::draining}});
+  judge_and_mend(kEdgeC, Condition::healthy);
+  EXPECT_FALSE(chain()->hindrance);
+}
+
 TEST_F(WaitingMove, NoPutEndsTheRepairThatTheFramesWaitFor) {
   const Spec old = spec_on({kEdgeA, kEdgeB}, 8 * kSecond);
   run(old, kEdgeA);

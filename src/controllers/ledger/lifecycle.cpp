@@ -215,15 +215,51 @@ bool is_still_the_cause(const Tables& tables, const Chain& chain, const Ranked& 
          uses(*tables.plant, *best.holding->grant, chain.displacement->cause);
 }
 
-// The frames that left before a move are on the old grants, which may have a longer gap.
-void note_gap_of_draining(const Tables& tables, Chain& chain) {
-  if (chain.protection_missing || !is_protected(chain) || !tables.has_rules_of(kRelease030)) return;
+// The draining grants of one spec, and their fallbacks.
+std::vector<const Holding*> draining_family(const Chain& chain, Revision generation) {
   std::vector<const Holding*> family;
   for (const Holding& holding : chain.grants) {
-    if (holding.phase == Phase::draining && holding.generation == chain.generation &&
+    if (holding.phase == Phase::draining && holding.generation == generation &&
         (!family.empty() || !holding.grant->is_fallback()))
       family.push_back(&holding);
   }
+  return family;
+}
+
+// The loss of a part that they are not protected against costs all the frames that they have left.
+void add_exposure_of_draining(const Tables& tables, const std::vector<const Holding*>& family, Chain& chain) {
+  const Holding& old = *family.front();
+  const Exposure exposure = exposure_of(tables, chain, family);
+  chain.gap_us = std::max(chain.gap_us, exposure.gap_us);
+  bool loses_the_rest = false;
+  for (const PartIndex part : exposure.exposed) {
+    if (std::ranges::binary_search(chain.exposed, part)) continue;
+    if (std::ranges::count(exposure.missing, part) > 0) {
+      loses_the_rest = true;
+    } else {
+      chain.exposed.insert(std::ranges::lower_bound(chain.exposed, part), part);
+    }
+  }
+  const Micros period_us = Cycles(*old.spec).length_us();
+  const Micros rest_us = std::max<Micros>(0, old.stop_us - tables.time_us) + latest_deadline_us(*old.spec);
+  if (loses_the_rest) chain.gap_us += ceil_div(rest_us, period_us) * period_us;
+  chain.protection_missing |= chain.gap_us > chain.spec->survival_us.value_or(INT32_MAX);
+}
+
+// The frames that left before a move are on the old grants, which may have a longer gap.
+void note_gap_of_draining(const Tables& tables, Chain& chain) {
+  if (!is_protected(chain) || !tables.has_rules_of(kRelease030)) return;
+  if (tables.has_rules_of(kRelease040)) {
+    for (const Holding& holding : chain.grants) {
+      if (holding.phase != Phase::draining || chain.over() || chain.is_waiting()) continue;
+      const std::vector<const Holding*> family = draining_family(chain, holding.generation);
+      if (!family.empty() && family.front() == &holding && rank(tables, chain, holding).works())
+        add_exposure_of_draining(tables, family, chain);
+    }
+    return;
+  }
+  if (chain.protection_missing) return;
+  const std::vector<const Holding*> family = draining_family(chain, chain.generation);
   if (!family.empty() && !chain.over())
     chain.gap_us = std::max(chain.gap_us, exposure_of(tables, chain, family).gap_us);
   chain.protection_missing = !family.empty() && chain.gap_us > chain.spec->survival_us.value_or(INT32_MAX);

@@ -84,7 +84,7 @@ inline bool waits_behind(const Chain& chain) {
 inline const SpecPtr& leading_spec(const Chain& chain) { return waits_behind(chain) ? *chain.earlier : chain.spec; }
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
-// A chain that runs may need something for its present spec and for its timed change. This is the one that comes
+// A chain may need something for its present spec and for its timed change. This is the one that comes
 // second, and has its turn if the first finds no place.
 std::optional<Need> second_need_of(const Tables& tables, const Chain& chain);
 // The spec that its new grants are to prove.

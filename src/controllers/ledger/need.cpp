@@ -179,17 +179,24 @@ Need upcoming_need(const Chain& chain) {
   return {.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
 }
 
+// Apart from what its timed change needs.
+std::optional<Need> need_for_now(const Tables& tables, const Chain& chain) {
+  if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit) {
+    // A waiting chain has the generation of its timed change, whose grants prove another spec.
+    const bool is_ambiguous = chain.is_waiting() && tables.has_rules_of(kRelease040);
+    return Need{.kind = Need::readmission, .generation = is_ambiguous ? UINT64_MAX : chain.generation};
+  }
+  const std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
+  if (present && present->kind != Need::protection && present->kind != Need::regrowth) return present;
+  // A sink that gets nothing now comes before what a spec lacks that has no frames yet.
+  const std::optional<Need> earlier = lack_of_earlier(tables, chain);
+  return earlier && (!present || earlier->kind == Need::regrowth) ? earlier : present;
+}
+
 }  // namespace
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
-  if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit)
-    return Need{.kind = Need::readmission, .generation = chain.generation};
-  std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
-  if (!present || present->kind == Need::protection || present->kind == Need::regrowth) {
-    // A sink that gets nothing now comes before what a spec lacks that has no frames yet.
-    const std::optional<Need> earlier = lack_of_earlier(tables, chain);
-    if (earlier && !chain.hindrance && (!present || earlier->kind == Need::regrowth)) present = earlier;
-  }
+  const std::optional<Need> present = need_for_now(tables, chain);
   if (!chain.hindrance) return present;
   // An end can be away for long, and must not keep a timed change from the repair that it needs.
   if (present && (present->kind != Need::regrowth || is_hindered_by_an_end(chain))) return present;
@@ -197,8 +204,9 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
 }
 
 std::optional<Need> second_need_of(const Tables& tables, const Chain& chain) {
-  if (!chain.hindrance || chain.state != State::running || !tables.has_rules_of(kRelease030)) return std::nullopt;
-  const std::optional<Need> present = present_need(tables, chain);
+  if (!chain.hindrance || !tables.has_rules_of(chain.state == State::running ? kRelease030 : kRelease040))
+    return std::nullopt;
+  const std::optional<Need> present = need_for_now(tables, chain);
   if (!present || present->kind <= Need::branch) return std::nullopt;
   return need_of(tables, chain)->kind == Need::upcoming ? present : upcoming_need(chain);
 }

@@ -61,7 +61,8 @@ bool can_wait_for_verdict(const Need& need) {
 }
 
 auto key_of(const Chain& chain, const Need& need) {
-  return std::tuple(chain.spec_revision, need.generation, need.kind, need.verdict);
+  return std::tuple(chain.spec_revision, need.generation, need.kind, need.verdict,
+                    chain.hindrance && need.kind > Need::branch);
 }
 
 }  // namespace
@@ -124,6 +125,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   constexpr std::array kClassOfKind{Class::move,    Class::carried, Class::carried,  Class::escape, Class::protection,
                                     Class::retreat, Class::retreat, Class::upcoming, Class::retry};
   Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
+  const bool is_hindered = second_need_of(tables, chain).has_value();
+  if (is_hindered) rank = std::min(rank, Class::upcoming);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
   } else if (need->is_outage() && refused && need->verdict == Condition::down) {
@@ -131,7 +134,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   }
   Entry& entry = entries_[chain.id()] = {
       .urgency = urgency_of(rank, chain), .need = key_of(chain, *need), .distant_cause = cause, .refused = refused};
-  if (need->kind != Need::readmission) return void(due_.insert(entry.urgency));
+  if (need->kind != Need::readmission || is_hindered) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
   entry.stage = Entry::Stage::parked;
   parked_[1].ids.insert(chain.id());

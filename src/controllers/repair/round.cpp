@@ -81,6 +81,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
 bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
   const Need::Kind kind = task.need.kind;
   if (tables.closed_parts == 0 || (kind != Need::protection && kind != Need::readmission)) return false;
+  if (second_need_of(tables, *task.chain)) return false;
   // It may keep a grant that no new chain could get, do without some ends, or make do with less than it asks for.
   Spec least = spec_for(*task.chain, task.need);
   const auto is_open = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
