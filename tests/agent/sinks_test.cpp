@@ -45,6 +45,33 @@ TEST(ALinesSinks, EachHasARowOfItsOwn) {
   EXPECT_EQ(std::tuple(rows[1].id, rows[1].sink, rows[1].lost), std::tuple(row_id("c", 0, kCamera), kCamera, 100U));
 }
 
+// Each table is another backup's, and has one duty, whose frames then come for two seconds.
+Delivery after_restores(std::initializer_list<Duty> duties) {
+  Sinks sinks;
+  Micros now = 10 * kSecond;
+  std::uint64_t epoch = 0;
+  for (const Duty& duty : duties) {
+    sinks.set_epoch(++epoch, now);
+    sinks.keep_only({{"c", duty}}, now, now);
+    sinks.begin({"c", duty}, now);
+    for (const Micros until_us = now + 2 * kSecond; now < until_us; now += duty.period_us)
+      sinks.arrive({duty.generation, 0}, now, protocol::Fate::on_time, now);
+  }
+  return sinks.tallies(now + 10 * kMillisecond, kNever).at(0);
+}
+
+TEST(RestoredDuty, NeitherCountsCyclesAgainNorTakesAnyBack) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  for (const std::optional<std::uint8_t> index : {std::optional<std::uint8_t>(), {0}}) {
+    const Duty earlier{1, kPlc, kPeriod, kPeriod, kSecond, {}, {}, index};
+    const Duty later{2, kPlc, kPeriod, kPeriod, 2 * kSecond, {}, {}, index};
+    for (const Delivery& counted : {after_restores({later, earlier}), after_restores({earlier, later})}) {
+      EXPECT_NEAR(counted.on_time, 400, 2);
+      EXPECT_EQ(counted.lost, 0);
+    }
+  }
+}
+
 // The ledger dates a switch by the last camera, and a join that can spare that one has given results long before.
 TEST(TrialThatPasses, ItsResultsFromBeforeItsDutyCountAsTheyCame) {
   constexpr Micros kPeriod = 10 * kMillisecond;

@@ -69,6 +69,18 @@ TEST(WallClocks, ALeaderLogsNoTimeUntilAFollowerHasLoadedTheLedgerAndReadItsOwn)
   EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
+TEST(WallClocks, TwoThatDisagreeWaitForASlowThird) {
+  WallClocks wall(0, 3, std::nullopt);
+  wall.read(logged(), kLead + micros(kTrue), kStart);
+  wall.hear(1, kTrue + 1h, kStart);
+  PlantClock clock;
+  for (Duration after{}; !clock.read(kStart); after += 50ms) {
+    if (after >= 3s) wall.hear(2, kTrue + after, kStart + after);
+    clock.lead(kLogged, kStart + after, wall.reckon(kStart + after));
+  }
+  EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
 TEST(WallClocks, NeedNotAgreeWithTheLastLeaders) {
   const Micros own_lead_us = kLead + micros(24h);
   WallClocks before(0, 1, std::nullopt);
@@ -80,6 +92,31 @@ TEST(WallClocks, NeedNotAgreeWithTheLastLeaders) {
 
 TEST(WallClocks, ASnapshotHasTheLeaders) {
   EXPECT_EQ(ledger::decode_tables(ledger::encode_tables(logged())).wall_us, logged().wall_us);
+}
+
+TEST(WallClocks, ABackupHasTheMedianOfThemThoughTheLeadersIsWrong) {
+  for (const Duration error : {Duration(-1h), Duration(1h)}) {
+    ledger::Tables tables = logged();
+    tables.wall_us += micros(error);
+    const std::vector<MemberStatus> members{
+        {.wall_lead_us = kLead + micros(error)}, {.wall_lead_us = kLead}, {.wall_lead_us = kLead}};
+    tables.wall_us = median_wall_us(tables, members);
+    WallClocks restored(0, 1, std::nullopt);
+    restored.read(tables, kLead + micros(kTrue), kStart);
+    EXPECT_EQ(restored.reckon(kStart).time, kTrue);
+  }
+}
+
+TEST(WallClocks, OfAnEarlierReleasesLeaderMakeNoTimedChangeEarly) {
+  ledger::Tables tables = logged();
+  tables.feature_version = kRelease030;
+  tables.wall_us -= micros(1h);
+  Chain chain{testing::share(testing::chain_spec("c"))};
+  chain.timed = std::make_shared<const Timed>(Timed{.at = {micros(30min), kLead + micros(30min)}});
+  tables.chains.push_back(std::make_shared<const Chain>(chain));
+  WallClocks wall(0, 1, std::nullopt);
+  wall.read(tables, kLead + micros(kTrue), kStart);
+  EXPECT_EQ(wall.reckon(kStart).time, kTrue);
 }
 
 TEST(WallClocks, TheOnlyOneWaitsForAgentsThatMayStillKnowTheTime) {

@@ -123,7 +123,7 @@ void SimulatedDataplane::end_duty(const protocol::EndDuty& end) { sinks_.end(end
 
 void SimulatedDataplane::set_duties(const protocol::Table& table, const Moment& now) {
   take_in();
-  sinks_.set_epoch(table.epoch);
+  sinks_.set_epoch(table.epoch, now.plant);
   for (const protocol::EndDuty& end : table.ended) end_duty(end);
   sinks_.keep_only(table.duties, table.at_us, now.plant);
   for (const protocol::BeginDuty& begin : table.duties) begin_duty(begin, now);

@@ -154,6 +154,8 @@ void Sinks::record_early(const Account& account, CycleLog& log, Micros now, Micr
 void Sinks::open(Account& account, const Duty& duty, Micros now) {
   if (const auto adopted = adopted_us_.find(duty.sink); adopted != adopted_us_.end())
     account.watched_from_us = std::max(account.watched_from_us, adopted->second);
+  const Micros first_frame_us = account.early.empty() ? kNever : account.early.front().first_release_us;
+  account.watched_from_us = std::max(account.watched_from_us, std::min(restored_us_, first_frame_us));
   account.log.emplace(duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) account.log->join(watching_since_);
   if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink, account.sink_key);
@@ -175,8 +177,9 @@ void Sinks::end(const protocol::EndDuty& message) {
   }
 }
 
-void Sinks::set_epoch(std::uint64_t epoch) {
+void Sinks::set_epoch(std::uint64_t epoch, Micros now) {
   if (std::exchange(epoch_, epoch) == epoch) return;
+  if (watching_since_ != kNever) restored_us_ = now;
   for (auto& [key, account] : accounts_) account.is_inherited = account.log.has_value();
 }
 
@@ -199,13 +202,15 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     if (!account.log || account.log->ended()) continue;
     const auto found = kept.find(account.row);
     if (found != kept.end() && found->second->generation == key.first) continue;
-    const bool succeeded = found != kept.end() && found->second->generation > key.first;
+    // A later generation from a backup may date from before this one was taken up again.
+    const bool succeeded = found != kept.end() && found->second->generation > key.first && !account.is_inherited;
     account.log->end_unknown(succeeded ? found->second->from_us : at_us);
   }
 }
 
 void Sinks::step(Micros from_us, Micros to_us) {
   watching_since_ = to_us;
+  restored_us_ = std::min(restored_us_, to_us);
   for (auto& [node, since_us] : adopted_us_) since_us = std::min(since_us, to_us);
   for (const Key& key : keys_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(key);

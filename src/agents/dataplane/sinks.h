@@ -30,7 +30,7 @@ class Sinks {
 
   void begin(const protocol::BeginDuty& message, Micros now);
   // Before a table's duties.
-  void set_epoch(std::uint64_t epoch);
+  void set_epoch(std::uint64_t epoch, Micros now);
   void end(const protocol::EndDuty& message);
   // Ends every duty but these, which are in force.
   void keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now);
@@ -94,6 +94,7 @@ class Sinks {
   absl::btree_map<std::uint64_t, std::string> past_order_;
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;
+  Micros restored_us_ = -kNever;  // the cycles before then were counted by the duties of an earlier epoch
   absl::flat_hash_map<NodeIndex, Micros> adopted_us_;
   Micros watching_since_ = kNever;  // the first table, or the last step of the clock
 };

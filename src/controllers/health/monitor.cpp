@@ -248,6 +248,7 @@ MemberStatus Monitor::own_status(const Situation& at) const {
       true,     at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers,
       lags(at), at.role.ailment};
   for (const auto& [name, rejected_at] : second_agents_) status.second_agents.push_back(name);
+  status.wall_lead_us = wall_lead_us();
   return status;
 }
 

@@ -22,7 +22,9 @@ struct MemberStatus {
   bool lags = false;
   replica::Ailment ailment = replica::Ailment::none;
   std::vector<std::string> second_agents;  // that it has rejected of late, each as a node and an address
-  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7, second_agents = 8);
+  std::optional<Micros> wall_lead_us;      // as in WallClocks
+  TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7, second_agents = 8,
+       wall_lead_us = 30);
 };
 
 struct AgentStatus {

@@ -12,16 +12,18 @@ constexpr Micros kMostDisagreement = 60 * kSecond;
 // A majority is up, but a follower reads its clock only once it has loaded the ledger. One of 0.3.0 never tells it.
 constexpr Duration kToLoad = std::chrono::seconds(10);
 
-// Snapshots and backups before release 0.4.0 lack the wall time. A timed change has both times. Failing that, the last
-// change of a chain was no later than the snapshot, so it errs towards the future.
+// Before release 0.4.0 the log's wall time is one clock's, and a snapshot or a backup has none. A timed change has both
+// times, and by those it is not made early. Failing all that, the last change of a chain was no later than the
+// snapshot, so it errs towards the future.
 std::optional<Micros> lead_in(const ledger::Tables& tables) {
-  if (tables.wall_us != 0) return tables.wall_us - tables.time_us;
+  if (tables.wall_us != 0 && tables.has_rules_of(kRelease040)) return tables.wall_us - tables.time_us;
   Micros changed_us = 0;
   for (const ChainPtr& chain : tables.sorted_chains()) {
     if (chain->timed) return chain->next().at.wall_us - chain->next().at.plant_us;
     changed_us = std::max(changed_us, chain->changed.wall_us);
   }
-  return changed_us != 0 ? std::optional(changed_us - tables.time_us) : std::nullopt;
+  const Micros wall_us = tables.wall_us != 0 ? tables.wall_us : changed_us;
+  return wall_us != 0 ? std::optional(wall_us - tables.time_us) : std::nullopt;
 }
 
 }  // namespace
@@ -51,13 +53,23 @@ Reckoning WallClocks::reckon(HostTime now) const {
     if (offset_us) known.push_back(*offset_us);
   }
   std::ranges::sort(known, std::greater());
-  const Duration patience = known.size() == 1 ? kToLoad : timers::kOverdueAfter;
-  Reckoning reckoning{.is_awaited = read_at_ && known.size() < offsets_.size() && now - *read_at_ < patience};
   const auto pair = std::ranges::adjacent_find(known, [](Micros a, Micros b) { return a - b <= kMostDisagreement; });
+  const Duration patience = !known.empty() && pair == known.end() ? kToLoad : timers::kOverdueAfter;
+  Reckoning reckoning{.is_awaited = read_at_ && known.size() < offsets_.size() && now - *read_at_ < patience};
   if (pair != known.end()) reckoning.time = plant_time(micros(now) + pair[1]);
   reckoning.is_alone = offsets_.size() == 1;
   if (reckoning.is_alone) reckoning.time = own(now);
   return reckoning;
+}
+
+Micros median_wall_us(const ledger::Tables& tables, std::span<const MemberStatus> members) {
+  std::vector<Micros> leads;
+  for (const MemberStatus& member : members) {
+    if (member.wall_lead_us) leads.push_back(*member.wall_lead_us);
+  }
+  std::ranges::sort(leads);
+  // Of two, the one by which no timed change is made early.
+  return leads.size() >= 2 ? tables.time_us + leads[leads.size() / 2] : tables.wall_us;
 }
 
 }  // namespace hollowmere::health

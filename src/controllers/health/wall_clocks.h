@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/clocks.h"
 #include "health/plant_clock.h"
+#include "health/status.h"
 #include "ledger/tables.h"
 
 namespace hollowmere::health {
@@ -14,7 +16,7 @@ namespace hollowmere::health {
 // that the agents named, so if they have restarted too, nothing else tells how far they got.
 //
 // Each controller remembers by how much its own wall clock was ahead of plant time, so the clocks need not agree with
-// each other. One that has no such memory, as after a restore, goes by the last leader's.
+// each other. One that has no such memory, as after a restore, goes by the ledger's.
 class WallClocks {
  public:
   WallClocks(std::uint32_t self, std::uint32_t members, std::optional<Micros> saved_lead_us)
@@ -38,5 +40,8 @@ class WallClocks {
   std::vector<std::optional<Micros>> offsets_;  // from the host's clock, by member
   std::optional<HostTime> read_at_;
 };
+
+// For a backup. The ledger's wall time is its leader's alone, and every controller that is restored will go by it.
+[[nodiscard]] Micros median_wall_us(const ledger::Tables& tables, std::span<const MemberStatus> members);
 
 }  // namespace hollowmere::health
