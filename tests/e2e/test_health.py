@@ -97,6 +97,9 @@ class AlertTest(harness.TestCase):
         self.check({**repair, ("node", "failed"): 60}, [], leaderless_s=10)
         self.check({**repair, ("node", "failed"): 900}, ["PartUnhealthy"])
 
+    def test_an_unfinished_upgrade_and_a_rejected_agent_call_no_node_unhealthy(self):
+        self.check({("node", "not_upgraded"): 900, ("node", "second_agent"): 900}, [])
+
     def test_what_lasts_raises_its_alert(self):
         for problem, alert in {
                 ("chain", "revoked"): "ChainRevoked", ("chain", "displaced"): "ChainStopped",
