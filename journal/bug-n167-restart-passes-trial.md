@@ -1,11 +1,23 @@
-# N167: a restart of an end's program passes a broken model (open)
+# N167 and N219: a source's or a sink's absence ended the way back from a new spec
 
-An independent tester that is a model found it, also in 0.3.0. While the camera skips, a broken model is put, and the sink's or the source's program is restarted.
-The model is then `running`, though no frame has tried it.
+Independent testers that are models found both, also in 0.3.0.
 
-**Cause.** The old spec's grants drain as soon as one of its ends is missing. With no older grant, skips prove the new one.
+**N167.** While the camera skipped, a broken model was put, and the sink's or the source's program was restarted. The model was then `running`, though no frame had tried it.
+A timed change that came during an open trial did the same.
 
-**Not fixed.** The old grants would have to stay through a trial while the ends are away. Then a missing sink's `absent` would fail every trial that it meets, so the
-rule for trials must change with it. That was not tried.
+**N219.** A new spec made the camera's or the PLC's program raise an exception. It was never taken back, and the program died 40 times in 10 s.
 
-**Test.** `StandingLine.ARestartOfItsSinksProgramPassesNoTrial` in `agent_test`, expected to fail.
+**Cause.** The old spec's grants drained as soon as one of its ends was missing, or at a timed change of a chain that was not `running`. With no older grant, skips prove the new one, and
+nothing is left to go back to.
+
+**Fix.** From feature version 3 the old spec stays while the new one lacks an end too, and through a timed change's trial. So an end's absence must not fail a trial, or each restart
+would undo a sound upgrade: the sink's agent takes it for a skip if the old spec has that end too. That was the first version, and it would have made N219 last for ever. A program that dies
+while it has a frame is now told apart from one that is not there, and counts against the trial.
+
+The first version also held an old grant whose stage had gone for good. `ProgramChurn` caught that.
+
+**Tests.** `RestartOfAnEnd`, `WayBack.ASpecThatKillsItsSourcesProgramIsTakenBack` and `SoIsOneThatKillsItsSinksProgram` in `agent_test`.
+
+**Cost.** A chain that has run and is changed while its programs are away holds the room of both specs until they are back.
+
+**Limit.** An old spec whose own path fails while the ends are away is let go, and so is one that has to move before the trial has begun. The new spec then starts as a first one does.

@@ -9,4 +9,4 @@ once, and the broken model ended up `running`.
 
 **Test.** `Proofs.APutWhileTheSinkIsBehindIsTriedOnceItHasCaughtUp` in `agent_test`. Without the fix its sink hears `no_grant`.
 
-**Cost.** Both specs hold their room until then. A sink that is restarted instead is [N167](bug-n167-restart-passes-trial.md).
+**Cost.** Both specs hold their room until then. A sink that is restarted instead was [N167](bug-n167-restart-passes-trial.md).

@@ -70,6 +70,7 @@ class Carriers::Machine final : public carrier::Host {
     const Answer answer = all_.answer(all_.calls.back());
     const Micros at = all_.rig_.now() + answer.after_us;
     attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
+    done.has_died = answer.dies;
     if (at > micros(turn.finish_by)) {
       done = {.tag = turn.tag, .cause = Cause::overran, .is_at_work = true};
       overruns_.emplace(at, attachment::Overrun{turn.tag, Duration(answer.after_us)});
@@ -85,6 +86,7 @@ class Carriers::Machine final : public carrier::Host {
 
   void deliver(const attachment::Program& /*sink*/, attachment::Result result) override {
     taken_.push_back({result.tag, !all_.has_sink ? Cause::absent : all_.sink_is_late ? Cause::overran : Cause::none});
+    taken_.back().has_died = all_.sink_dies;
     if (!all_.has_sink) return;
     const Micros instance_us = micros(result.instance.name);
     all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,

@@ -19,6 +19,7 @@ class Carriers {
   struct Answer {
     Micros after_us = 0;
     attachment::Cause cause = attachment::Cause::none;
+    bool dies = false;
   };
   struct Called {
     attachment::Program program;
@@ -61,6 +62,7 @@ class Carriers {
   std::function<bool(NodeIndex)> is_stalled = [](NodeIndex) { return false; };
   bool has_sink = true;
   bool sink_is_late = false;
+  bool sink_dies = false;  // of each result, if it is not there
 
   std::vector<Called> calls;
   std::vector<Sent> sent;

@@ -127,8 +127,10 @@ TEST_F(OpenFrames, TheFramesOfAFormerCameraThatHearsLateAreToldToo) {
 TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
   add_camera(1);
   begin();
-  rig.fault(kPlc, {Fault::Kind::cut});
   drain(edge(), 5'000);
+  before_news = [this] {
+    if (ledger.find("c")->grants.back().phase == Phase::draining) rig.fault(kPlc, {Fault::Kind::cut});
+  };
   run(2 * kSecond);
   ASSERT_EQ(ledger.find("c")->grants.size(), 1);
   ASSERT_EQ(ledger.find("c")->grants[0].grant->release_us, 5'000);
@@ -234,29 +236,6 @@ TEST_F(OpenFrames, AGraphThatIsRepairedToALaterPhaseIsOnTimeOnceItRuns) {
   run(400 * kMs);
   ASSERT_EQ(ledger.find("c")->state, State::running);
   expected_failure("N170", heard("c").back().is_intact);
-}
-
-class StandingLine : public OpenFrames {
- protected:
-  void SetUp() override {
-    begin();
-    carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::nothing}; };
-    spec.stages[0].program = "broken";
-    ASSERT_TRUE(put(spec));
-    run(kSecond);
-    ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
-  }
-};
-
-TEST_F(StandingLine, ARestartOfItsSinksProgramPassesNoTrial) {
-  ledger.apply({ledger::SetHealth{.programs = {{kPlc, ProgramRole::sink, "c", 0}}}});
-  run(300 * kMs);
-  attach(kPlc, ProgramRole::sink, "c");
-  // The news that a grant has drained waits for other news.
-  ASSERT_TRUE(put(spec_of("d")));
-  run(2 * kSecond);
-  const ChainPtr chain = ledger.find("c");
-  expected_failure("N167", chain->state != State::running || chain->spec->stages[0].program == "v1");
 }
 
 class OpenInOneAgent : public OpenFrames {

@@ -354,7 +354,7 @@ TEST_F(Attached, AResultSaysWhoMadeItAndCountsOnceItIsTaken) {
   EXPECT_STREQ(result.node, "edge-2");
   EXPECT_STREQ(hm_origin_at(&result, 0).name, "surface");
   // It may work on it for longer than the deadline.
-  EXPECT_THAT(poll(2ms).taken, ElementsAre(FieldsAre(1, Cause::none)));
+  EXPECT_THAT(poll(2ms).taken, ElementsAre(FieldsAre(1, Cause::none, false)));
   EXPECT_THAT(poll(5s).presence, IsEmpty());
 }
 
@@ -366,7 +366,17 @@ TEST_F(Attached, AResultThatIsTakenAfterItsDeadlineIsLateAndAMiss) {
   EXPECT_EQ(result.cause, HM_LATE);
   EXPECT_EQ(result.input_length, 0);
   hm_done(&sink, 0);
-  EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::overran)));
+  EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::overran, false)));
+}
+
+TEST_F(Attached, ASinkThatGoesWithAResultInHandHasDiedOfIt) {
+  hm_program& sink = attach(kSink);
+  deliver(1);
+  take(sink);
+  hm_close(&sink);
+  EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::absent, true)));
+  deliver(2);
+  EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(2, Cause::absent, false)));
 }
 
 TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
@@ -374,7 +384,7 @@ TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
   hm_program& sink = attach(kSink);
   for (std::uint64_t tag = 0; tag < 500; ++tag) deliver(tag);
   EXPECT_THAT(poll(2ms).taken,
-              testing::AllOf(testing::SizeIs(500), testing::Each(FieldsAre(testing::_, Cause::overran))));
+              testing::AllOf(testing::SizeIs(500), testing::Each(FieldsAre(testing::_, Cause::overran, false))));
   EXPECT_THAT(poll(1s).presence, ElementsAre(FieldsAre(kSink, 0, true)));
   EXPECT_EQ(agent->next_poll(), host_time(kNever));
   take(sink);

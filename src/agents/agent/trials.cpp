@@ -33,6 +33,7 @@ bool lacks_a_common_end(const carrier::Outcome& outcome, const Holding& tried, c
 }
 
 std::string describe(const Spec& spec, Fate fate, std::optional<std::uint8_t> culprit) {
+  if (fate == Fate::on_time) return "a stage had to do without one of its inputs";
   if (fate < Fate::absent) return fate == Fate::lost ? "its frames were lost on the way" : "its frames came too late";
   const std::string who = !culprit || *culprit > spec.stages.size() ? "its sink"
                           : *culprit == 0
@@ -54,9 +55,13 @@ void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& 
     const Sinks sinks = sinks_of(*entry->holding.spec);
     if (outcome.sink >= sinks.size()) continue;
     Trial& trial = trials_[{outcome.grant, sinks[outcome.sink].node}];
-    const bool is_idle = outcome.is_nothing || lacks_a_common_end(outcome, entry->holding, grants);
+    const bool is_skipped =
+        outcome.is_nothing || (outcome.fate == Fate::on_time && outcome.lack == carrier::Lack::skipped);
+    trial.has_skipped |= is_skipped;
+    const bool is_idle = is_skipped || (!outcome.has_died && (trial.failures == 0 || trial.has_skipped) &&
+                                        lacks_a_common_end(outcome, entry->holding, grants));
     if (is_idle) trial.skipped_us = std::max(trial.skipped_us, outcome.release_us);
-    if (is_idle || outcome.fate == Fate::on_time) continue;
+    if (is_idle || (outcome.fate == Fate::on_time && outcome.lack == carrier::Lack::none)) continue;
     ++trial.failures;
     trial.fate = outcome.fate;
     trial.culprit = outcome.culprit;

@@ -12,7 +12,7 @@ namespace hollowmere::agent {
 
 // Judges, at its sink, a new spec that is on trial and has given no good result yet. Its source probes only once it has
 // switched, so the time runs while probes keep coming. While its programs skip periods, only failed frames end it.
-// A source or a sink that is away from the old spec too is like one that skips.
+// A source or a sink that is away from the old spec too is like one that skips, unless this spec may have killed it.
 class Trials {
  public:
   void note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants);
@@ -28,6 +28,7 @@ class Trials {
     protocol::Fate fate = protocol::Fate::lost;  // of its last frame
     std::optional<std::uint8_t> culprit;
     std::int64_t failures = 0;
+    bool has_skipped = false;
     Micros skipped_us = -kNever;  // the last release with nothing to send
   };
 

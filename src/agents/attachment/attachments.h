@@ -73,6 +73,7 @@ struct Done {
   Buffer output;                     // as long as the program made it
   std::optional<Duration> run_time;  // from the hand-over to the answer, if one came in time
   bool is_at_work = false;           // it overran in a process, and not while it waited for one
+  bool has_died = false;             // it is `absent`, and its process had the turn
 };
 
 // An answer that came after its turn had ended as `overran`. Only its run time is of use.
@@ -96,6 +97,7 @@ struct Result {
 struct Taken {
   std::uint64_t tag = 0;
   Cause cause = Cause::none;  // or `absent`, or `overran`
+  bool has_died = false;      // it is `absent`, and its process had the result
 };
 
 // A program now has this many processes that are ready. 0 follows a death, or a hang.

@@ -37,7 +37,7 @@ void Reader::leave(int socket) {
   const auto gone = processes_.extract(socket);
   if (!gone) return;
   for (const Process::Loan& loan : gone.mapped().loans()) {
-    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent});
+    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent, true});
   }
   for (const Waiting& one : std::exchange(waiting_, {})) {
     if (!one.missed) events_.taken.push_back({one.result.tag, Cause::absent});

@@ -72,7 +72,7 @@ void Workers::leave(int socket) {
   const auto gone = processes_.extract(socket);
   if (!gone) return;
   for (const Process::Loan& loan : gone.mapped().loans()) {
-    if (!loan.is_over) end(loan.tag, Cause::absent);
+    if (!loan.is_over) events_.done.push_back({.tag = loan.tag, .cause = Cause::absent, .has_died = true});
   }
   if (ready() > 0) return;
   for (const auto& [finish_by, batch] : std::exchange(waiting_, {})) {

@@ -85,10 +85,12 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
 StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
   const Spec& spec = *flow.holding.spec;
   StageSet passed = StageSet{1} << stage;
+  bool is_maimed = inputs.size() < inputs_of(spec, stage).size();
   for (const Message& input : inputs) {
     if (input.cause() == Cause::none) passed |= stages_passed(flow, input);
+    is_maimed |= input.is_alive() ? (input.spared & kIsMaimed) != 0 : input.culprit() != 0;
   }
-  return stages_behind(spec, made_by(stage)) & ~passed;
+  return (stages_behind(spec, made_by(stage)) & ~passed) | (is_maimed ? kIsMaimed : 0);
 }
 
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
@@ -289,6 +291,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
+  if (done.has_died && call.key.stage == 0) call.spared = kHasDied;
   if (call.is_nothing) call.spared = call.passed | kIsKnown;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =

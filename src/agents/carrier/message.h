@@ -32,7 +32,11 @@ struct Label {
 
 // A bit for each of a spec's stages.
 using StageSet = std::uint32_t;
-static_assert(kMaxGraphStages < 32);
+static_assert(kMaxGraphStages < 29);
+// With the stages of a result: a join has done without an input, and neither a skip nor a source is the cause.
+inline constexpr StageSet kIsMaimed = StageSet{1} << 29;
+// With those of a source that is absent: it died in this turn.
+inline constexpr StageSet kHasDied = StageSet{1} << 30;
 // With the stages of a skipped period, unless an agent of release 0.3.0 has made it or passed it on.
 inline constexpr StageSet kIsKnown = StageSet{1} << 31;
 

@@ -42,6 +42,9 @@ struct SwitchOver {
 using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, SwitchOver,
                            protocol::Remove, protocol::BeginDuty, protocol::EndDuty>;
 
+// What the joins on a result's way have done without. The less the better.
+enum class Lack : std::uint8_t { none, skipped, failed };
+
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {
   GrantId grant = 0;
@@ -55,6 +58,8 @@ struct Outcome {
   bool is_borrowed = false;
   bool is_quiet = false;  // the sink's last stage has skipped the period, so the frame has passed all that lead to it
   std::uint32_t passed = 0;  // of a skipped period: a bit for each stage that has had its frame
+  Lack lack = Lack::none;
+  bool has_died = false;  // the source or the sink is absent, and went while it had this frame
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far

@@ -31,6 +31,11 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   return origins;
 }
 
+Lack lack_of(const Message& message) {
+  if (message.cause() != Cause::none || message.spared == 0) return Lack::none;
+  return (message.spared & kIsMaimed) != 0 ? Lack::failed : Lack::skipped;
+}
+
 }  // namespace
 
 // A deadline may lie many periods after the last slot. To wait for it would leave the sink without a word for so long.
@@ -154,7 +159,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
                         .is_nothing = message.is_nothing(),
                         .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
                         .is_quiet = !is_from_source(last) && (passed >> stage_of(last) & 1) != 0,
-                        .passed = passed};
+                        .passed = passed,
+                        .lack = lack_of(message),
+                        .has_died = message.cause() == Cause::absent && (message.spared & kHasDied) != 0};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
@@ -210,13 +217,17 @@ void Outlets::on_taken(const attachment::Taken& taken) {
   receipt.fate = taken.cause == Cause::none     ? Fate::on_time
                  : taken.cause == Cause::absent ? Fate::absent
                                                 : Fate::overran;
+  receipt.has_died = taken.has_died;
   count(receipt);
 }
 
 void Outlets::count(Receipt& receipt) {
   if (!receipt.fate) return;
-  for (const Outcome& copy : std::exchange(receipt.copies, {}))
-    report_.outcomes.emplace_back(copy).fate = *receipt.fate;
+  for (Outcome& copy : std::exchange(receipt.copies, {})) {
+    copy.fate = *receipt.fate;
+    copy.has_died = receipt.has_died;
+    report_.outcomes.push_back(copy);
+  }
 }
 
 Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {

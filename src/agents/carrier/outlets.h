@@ -45,6 +45,7 @@ class Outlets {
   // What the good copies of one cycle's result count as.
   struct Receipt {
     std::optional<Fate> fate;
+    bool has_died = false;
     std::vector<Outcome> copies;  // that wait for it
   };
   using ReceiptPtr = std::shared_ptr<Receipt>;

@@ -84,17 +84,31 @@ Proofs::Before Proofs::before(const Held& held, NodeIndex sink) const {
     before.quiet_us = std::max(before.quiet_us, end->quiet_us);
     Micros& skip_us = other.grant->is_fallback() ? before.carried_us : before.brought_us;
     skip_us = std::max(skip_us, end->last_skip_us);
+    before.last_whole_us = std::max(before.last_whole_us, end->last_whole_us);
+    before.last_sound_us = std::max(before.last_sound_us, end->last_sound_us);
     before.last_good_us = std::max(before.last_good_us, end->last_good_us);
+    before.last_failed_us = std::max(before.last_failed_us, end->last_failed_us);
   }
   return before;
+}
+
+// Only while the older grants still answer, or have stopped for this one's trial.
+bool Proofs::has_lacked_less(const Before& old, const Holding& holding, const Outcome& outcome) {
+  const Micros lately_us = trial_us(*holding.spec);
+  const bool answers = std::max(old.last_good_us, old.brought_us) > outcome.release_us - lately_us && !holding.repairs;
+  if (old.last_good_us == -kNever || (!answers && holding.tenure != Tenure::on_trial)) return false;
+  return old.last_sound_us == old.last_good_us &&
+         (outcome.lack == Lack::failed || old.last_whole_us > old.last_good_us - lately_us);
 }
 
 // `end` is without the outcome.
 bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const {
   const Spec& spec = *held.holding.spec;
   const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
-  if (has_come && !outcome.is_nothing) return true;
   const Before old = before(held, end.node);
+  const bool is_worse = outcome.lack != Lack::none && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
+  if (is_worse) return false;
+  if (has_come && !outcome.is_nothing) return true;
   if (has_come) {
     const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && end.failed_stages == 0;
     const Micros lately_us = outcome.release_us - trial_us(spec) / 2;
@@ -107,9 +121,12 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   if (!is_programs_doing(outcome.fate)) return false;
   // One camera's or display's program must not keep the other sinks from a grant that works.
   if (outcome.fate == Fate::absent || held.is_rescue || !old.gets_results) {
-    if (outcome.culprit == 0 && can_starve_alone(spec, outcome.sink)) return true;
-    const bool is_untried = held.holding.tenure == Tenure::on_trial && old.has_grant && !outcome.is_quiet;
-    const bool is_moot = outcome.is_nothing && (old.gets_results || is_untried) && !held.is_rescue;
+    // A trial's old spec has stopped, so it goes by how that ended.
+    const bool was_served = held.holding.tenure == Tenure::on_trial && old.has_grant && !held.is_rescue &&
+                            old.last_failed_us <= std::max(old.last_good_us, old.brought_us);
+    if (outcome.culprit == 0 && !was_served && can_starve_alone(spec, outcome.sink)) return true;
+    const bool is_moot = outcome.is_nothing ? (old.gets_results && !held.is_rescue) || (was_served && !outcome.is_quiet)
+                                            : was_served && (end.has_died || outcome.has_died);
     if (!outcome.culprit && held.ends.size() > 1 && !is_moot) return true;
   }
   // A chain whose frames fail on every node must still be able to leave one. By this time the controllers have taken
@@ -139,12 +156,15 @@ void Proofs::note(const Outcome& outcome, bool is_due) {
     end.last_good_us = std::max(end.last_good_us, outcome.release_us);
     end.failing_since_us = kNever;
     end.quiet_frames = 0;
+    if (outcome.lack == Lack::none) end.last_whole_us = std::max(end.last_whole_us, outcome.release_us);
+    if (outcome.lack != Lack::failed) end.last_sound_us = std::max(end.last_sound_us, outcome.release_us);
   } else if (is_programs_doing(outcome.fate)) {
     end.last_failed_us = std::max(end.last_failed_us, outcome.release_us);
     if (outcome.fate != Fate::absent) end.failing_since_us = std::min(end.failing_since_us, outcome.release_us);
     if (outcome.fate != Fate::absent && outcome.culprit > 0 && *outcome.culprit <= kMaxGraphStages)
       end.failed_stages |= 1U << (*outcome.culprit - 1);
     end.skipping_since_us = kNever;
+    end.has_died |= outcome.has_died && !outcome.culprit;
   }
 }
 

@@ -16,6 +16,7 @@ namespace hollowmere::carrier {
 // either. A skipped period shows nothing of the stages, so it lets a grant take only the place of one that has failed,
 // or that has its stages on the same nodes.
 // But a last stage that skips has had a frame, and that is enough for a sink whose stage was quiet until then.
+// A result for which a join has done without an input is enough only if the older grants' results are no better.
 class Proofs {
  public:
   void install(const protocol::Install& install);
@@ -34,6 +35,9 @@ class Proofs {
     std::int64_t quiet_frames = 0;    // since the last good one
     Micros quiet_us = -kNever;        // the last that came after a trial's length of no others
     Micros last_skip_us = -kNever;
+    bool has_died = false;           // the sink's program, on a result
+    Micros last_whole_us = -kNever;  // the last good one with no lack
+    Micros last_sound_us = -kNever;  // and with none by a failure
     Micros last_good_us = -kNever;
     Micros last_failed_us = -kNever;    // by a program's doing, as the next
     Micros failing_since_us = kNever;   // since the last good one
@@ -53,10 +57,14 @@ class Proofs {
     Micros quiet_us = -kNever;
     Micros brought_us = -kNever;  // the last skipped period that a grant has brought
     Micros carried_us = -kNever;  // and a fallback
+    Micros last_whole_us = -kNever;
+    Micros last_sound_us = -kNever;
     Micros last_good_us = -kNever;
+    Micros last_failed_us = -kNever;
   };
 
   [[nodiscard]] Before before(const Held& held, NodeIndex sink) const;
+  static bool has_lacked_less(const Before& old, const Holding& holding, const Outcome& outcome);
   [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
 
   absl::flat_hash_map<GrantId, ChainKey> chains_;

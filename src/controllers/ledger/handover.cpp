@@ -127,6 +127,32 @@ RefusalPtr no_result(std::string_view cause) {
                       fmt::format("the new spec gave no good result, so the old one keeps the chain: {}", cause));
 }
 
+bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain) {
+  if (!(chain.source_missing || chain.sink_missing) || !chain.duty || chain.duty->generation == chain.generation ||
+      !tables.has_rules_of(kRelease040))
+    return false;
+  const Roster old(tables, chain, chain.duty->generation);
+  if (old.kept == 0) return false;
+  return is_on_trial(chain) ? old.grants.front().grade != Grade::failed
+                            : old.delivers() && old.grants.front().is_sound();
+}
+
+std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, const Holding& tried) {
+  if (!chain.spec->attached || !chain.duty || chain.duty->generation == chain.generation ||
+      !tables.has_rules_of(kRelease040))
+    return std::nullopt;
+  const Roster old(tables, chain, chain.duty->generation);
+  if (!old.works()) return std::nullopt;
+  const Ranked& best = old.grants.front();
+  const Ends ends = ends_of(*best.holding->spec);
+  const std::vector<NodeIndex> lacks =
+      best.grade == Grade::torn ? remnant_of(tables, *best.holding).without : best.holding->grant->without;
+  for (const NodeIndex end : tried.grant->without) {
+    if (std::ranges::count(ends, end) > 0 && std::ranges::count(lacks, end) == 0) return end;
+  }
+  return std::nullopt;
+}
+
 bool has_stalled_trial(const Tables& tables, const Chain& chain) {
   if (!is_on_trial(chain) || !chain.duty || !chain.spec->attached || !tables.has_rules_of(kRelease040) ||
       tables.time_us <= *chain.handover_us + trial_us(*chain.spec) + kSecond)

@@ -83,7 +83,8 @@ bool lacks_an_end(const Tables& tables, const Spec& spec) {
 }
 
 bool is_left_idle(const Tables& tables, const Chain& chain, const Holding& holding) {
-  return holding.generation != chain.generation && lacks_an_end(tables, *holding.spec);
+  return holding.generation != chain.generation && lacks_an_end(tables, *holding.spec) &&
+         !awaits_ends_beside_old_spec(tables, chain);
 }
 
 // The spec outlasts its grants, so that it can get new ones.
@@ -92,7 +93,8 @@ void note_earlier(const Tables& tables, Chain& chain) {
   for (const Holding& holding : chain.grants) {
     if (holding.generation == chain.duty->generation && holding.phase == Phase::active) chain.earlier = holding.spec;
   }
-  if (chain.earlier && lacks_an_end(tables, **chain.earlier)) chain.earlier.reset();
+  if (chain.earlier && lacks_an_end(tables, **chain.earlier) && !awaits_ends_beside_old_spec(tables, chain))
+    chain.earlier.reset();
 }
 
 void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {

@@ -301,13 +301,15 @@ void Ledger::switch_over(const ChainPtr& before) {
   // Real programs have a trial as in any other change. A spec that runs is held until then, also if a put is in line.
   const bool is_tried = next.spec && (*next.spec)->attached && upcoming_works(tables_, *before) &&
                         needs_handover(tables_, *before, **next.spec);
-  const bool waits = before->handover_us == 0 && before->duty;
+  // So it is if that put's own trial is still open, or if the chain only lacks a source's or a sink's program.
+  const bool waits = before->duty && (before->handover_us == 0 || tables_.has_rules_of(kRelease040));
   const bool holds_old = is_tried && (before->state == State::running ||
                                       (waits && Roster(tables_, *before, before->duty->generation).delivers()));
   chain.handover_us = is_tried ? std::optional(at_us) : std::nullopt;
   chain.awaits_source = false;
   for (Holding& holding : chain.grants) {
-    if (holds_old || before->is_upcoming(holding) || holding.grant->is_fallback() || holding.phase == Phase::installing)
+    if ((holds_old && holding.tenure != Tenure::on_trial) || before->is_upcoming(holding) ||
+        holding.grant->is_fallback() || holding.phase == Phase::installing)
       continue;
     holding.stop_us = std::min(at_us, holding.phase == Phase::draining ? holding.stop_us : kNever);
     holding.phase = Phase::draining;

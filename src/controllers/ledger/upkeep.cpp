@@ -25,7 +25,11 @@ Outcome Ledger::run(const Started& started) {
   }
   holding->phase = Phase::active;
   holding->start_us = started.first_release_us;
-  if (started.switched_us && holding->tenure == Tenure::on_trial) pass_trial(chain, *holding, *started.switched_us);
+  if (started.switched_us && holding->tenure == Tenure::on_trial) {
+    const std::optional<NodeIndex> lost = end_lost_by(tables_, *before, *holding);
+    if (lost && take_back(before, no_result("it has lost its way for " + plant().nodes()[*lost].id))) return {};
+    pass_trial(chain, *holding, *started.switched_us);
+  }
   publish(before, std::move(chain));
   return {};
 }

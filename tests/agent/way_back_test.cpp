@@ -1,0 +1,236 @@
+// A change of an attached chain stands only if it serves each sink as well as the old grants did.
+
+#include <gmock/gmock.h>
+
+#include "changes.h"
+#include "ledger/handover.h"
+
+namespace hollowmere::agent {
+namespace {
+
+class WayBack : public Changes {
+ protected:
+  WayBack() : Changes(kSupportedFeatureVersion, true) {
+    run_us = 800;
+    spec = spec_of("c");
+    carriers.answer = [this](const Carriers::Called& call) {
+      if (call.program.role == Role::source) return cameras[call.program.node];
+      const bool is_broken = call.program.name == "broken" || call.program == sick;
+      return Carriers::Answer{0, is_broken ? Cause::failed : Cause::none};
+    };
+  }
+
+  void begin() {
+    ASSERT_TRUE(put(spec));
+    run(2 * kSecond);
+    ASSERT_EQ(chain().state, State::running);
+  }
+  void put_model(const char* program, Micros wait_us = 3 * kSecond) {
+    spec.stages[0].program = program;
+    ASSERT_TRUE(put(spec));
+    run(wait_us);
+  }
+  // The PLC is the second camera. A join takes what a model makes of each, and can do with one.
+  void add_join() {
+    spec.other_sources = {{kPlc, 500}};
+    spec.stages.resize(3, spec.stages[0]);
+    spec.stages[0].from = {sent_by(kCam)};
+    spec.stages[1].program = "v2";
+    spec.stages[1].from = {sent_by(kPlc)};
+    spec.stages[2].program = "v3";
+    spec.stages[2].from = {made_by(0), made_by(1)};
+    spec.stages[2].min_inputs = 1;
+  }
+  // Its agent and the ledger both notice.
+  void set_end(ProgramRole role, bool is_there) {
+    if (role == ProgramRole::sink) carriers.has_sink = is_there;
+    if (role == ProgramRole::source) cameras["cam"].cause = is_there ? Cause::nothing : Cause::absent;
+    run(2 * kPeriod);
+    ledger.apply({ledger::SetHealth{.programs = {{role == ProgramRole::sink ? kPlc : kCam, role, "c", is_there}}}});
+  }
+  void add_display(Message from) {
+    spec.other_sinks = {{.node = kCam, .from = from}};
+    attach(kCam, ProgramRole::sink, "c");
+  }
+  [[nodiscard]] const Chain& chain() const { return *ledger.find("c"); }
+  void expect_to_run(const char* program) {
+    EXPECT_EQ(chain().state, State::running);
+    EXPECT_EQ(chain().spec->stages[0].program, program);
+  }
+
+  Spec spec;
+  std::map<std::string, Carriers::Answer> cameras;
+  attachment::Program sick;
+};
+
+// The end whose program is restarted, and the new model.
+class RestartOfAnEnd : public WayBack, public testing::WithParamInterface<std::tuple<ProgramRole, const char*>> {
+ protected:
+  void SetUp() override {
+    begin();
+    cameras["cam"].cause = Cause::nothing;
+  }
+  void expect_a_frame_to_decide() {
+    // The news that a grant has drained waits for other news.
+    ASSERT_TRUE(put(spec_of("d")));
+    run(2 * kSecond);
+    EXPECT_TRUE(ledger::is_on_trial(chain()));
+    cameras.clear();
+    run(2 * kSecond);
+    expect_to_run(model == std::string("broken") ? "v1" : model);
+    EXPECT_TRUE(heard("c").back().is_intact);
+    EXPECT_EQ(chain().grants.size(), 1);
+    EXPECT_EQ(rig.delivery().lost + rig.delivery().no_grant, 0);
+  }
+
+  const ProgramRole role = std::get<0>(GetParam());
+  const char* const model = std::get<1>(GetParam());
+};
+INSTANTIATE_TEST_SUITE_P(WhileTheCameraSkips, RestartOfAnEnd,
+                         testing::Combine(testing::Values(ProgramRole::source, ProgramRole::sink),
+                                          testing::Values("v2", "broken")));
+
+TEST_P(RestartOfAnEnd, DecidesNoTrial) {
+  put_model(model, kSecond);
+  set_end(role, false);
+  run(2 * kSecond);
+  set_end(role, true);
+  expect_a_frame_to_decide();
+}
+
+TEST_P(RestartOfAnEnd, NorThatOfAPutMeanwhile) {
+  set_end(role, false);
+  put_model(model, 2 * kSecond);
+  set_end(role, true);
+  expect_a_frame_to_decide();
+}
+
+TEST_P(RestartOfAnEnd, NorThatOfATimedChangeMeanwhile) {
+  spec.stages[0].program = model;
+  put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond);
+  set_end(role, false);
+  run(4 * kSecond);
+  set_end(role, true);
+  expect_a_frame_to_decide();
+}
+
+TEST_P(RestartOfAnEnd, NorThatOfATimedChangeOverAnOpenTrial) {
+  spec.stages[0].program = model;
+  put_at(spec, (rig.plant_time() / kSecond + 4) * kSecond);
+  put_model("v3", 2 * kSecond);
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  run(3 * kSecond);
+  ASSERT_EQ(chain().spec->stages[0].program, model);
+  set_end(role, false);
+  run(kSecond);
+  set_end(role, true);
+  expect_a_frame_to_decide();
+}
+
+TEST_F(WayBack, ASpecThatKillsItsSourcesProgramIsTakenBack) {
+  begin();
+  put_model("v2", 0);
+  while (!ledger::is_on_trial(chain())) run(kMs);
+  run(*chain().handover_us - kPeriod - rig.plant_time() - kMs);
+  cameras["cam"] = {0, Cause::absent, true};
+  run(2 * kPeriod);
+  cameras["cam"].dies = false;
+  set_end(ProgramRole::source, false);
+  run(kSecond);
+  set_end(ProgramRole::source, true);
+  run(kSecond);
+  expect_to_run("v1");
+}
+
+TEST_F(WayBack, SoIsOneThatKillsItsSinksProgram) {
+  begin();
+  put_model("v2", 0);
+  while (!ledger::is_on_trial(chain())) run(kMs);
+  carriers.sink_dies = true;
+  carriers.has_sink = false;
+  run(*chain().handover_us + 2 * kPeriod - rig.plant_time());
+  carriers.sink_dies = false;
+  set_end(ProgramRole::sink, false);
+  run(kSecond);
+  set_end(ProgramRole::sink, true);
+  run(kSecond);
+  expect_to_run("v1");
+}
+
+TEST_F(WayBack, AJoinThatCanSpareABrokenModelDoesNotPassItsTrial) {
+  add_join();
+  begin();
+  put_model("broken");
+  expect_to_run("v1");
+  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
+}
+
+TEST_F(WayBack, NorDoesItByThePeriodsThatTheModelsCameraSkips) {
+  add_join();
+  begin();
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(900 * kMs);
+  cameras["cam"].cause = Cause::nothing;
+  run(2 * kSecond);
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  cameras.clear();
+  run(kSecond);
+  expect_to_run("v1");
+}
+
+TEST_F(WayBack, ADrainDoesNotHandAJoinToABrokenModel) {
+  add_join();
+  begin();
+  const NodeIndex first = edge();
+  sick = {Role::stage, first == kEdge1 ? "edge2" : "edge1", "v1"};
+  drain(first);
+  run(3 * kSecond);
+  ASSERT_EQ(chain().grants.size(), 2);
+  sick = {};
+  run(2 * kSecond);
+  EXPECT_EQ(chain().grants.size(), 1);
+  EXPECT_NE(edge(), first);
+}
+
+TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {
+  add_join();
+  begin();
+  for (const Cause cause : {Cause::nothing, Cause::absent, Cause::failed}) {
+    cameras["plc"].cause = cause;
+    put_model("v2");
+    expect_to_run("v2");
+    put_model("v1");
+    expect_to_run("v1");
+  }
+}
+
+TEST_F(WayBack, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {
+  add_display(sent_by(kCam));
+  begin();
+  cameras["plc"].cause = Cause::absent;
+  spec.other_sources = {{kPlc, 500}};
+  spec.stages[0].from = {sent_by(kPlc)};
+  put_model("v2");
+  expect_to_run("v1");
+}
+
+TEST_F(WayBack, AGrantThatIsWithoutASinkPassesNoTrial) {
+  add_display(sent_by(kCam));
+  begin();
+  put_model("broken", 200 * kMs);
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ledger.apply({ledger::SetHealth{.programs = {{kEdge1, ProgramRole::stage, "broken", 0, 0, Condition::failed},
+                                               {kEdge2, ProgramRole::stage, "broken", 0, 0, Condition::failed}}}});
+  const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kPlc}});
+  const ledger::Repair::Item item{
+      .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  ASSERT_THAT(std::ranges::max(chain().grants, {}, &Holding::id).grant->without, testing::ElementsAre(kPlc));
+  run(2 * kSecond);
+  expect_to_run("v1");
+  EXPECT_THAT(chain().without, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
