@@ -15,8 +15,17 @@ A camera has one turn in a cycle, so while a chain has grants of two phases only
 `ADrainingGrantDoesNotGetTheTurnBackWhenItsSuccessorIsToldToStop` and `AGrantThatRunsHasTheTurnsThoughTheOldPathFellSilentDuringTheMove`.
 `AResultIsJudgedFromTheReleaseOfItsPicture…` had used the third case to get stale results. It now gets them while the new grant installs, and asserts the same.
 
-**What is left.** In a protected chain's move the old grant is also held for a good reason, and the agent cannot tell the two apart. If its path is silent and no fallback carries it,
-it keeps the turn until the verdict. Seed 50001410 lost a cycle so. `AProtectedChainsGrantThatRunsHasTheTurns…` is expected to fail.
+## Protected chains
+
+In a protected chain's move the old grant is also held for a good reason: its fallbacks and its standby work only in the old phase. The agent could not tell that from a grant that is
+held only for its verdict. So a silent or torn grant kept the turn, and a healthy new one brought stale pictures (seeds 50004212, 60008185 and 60010169).
+
+The ledger knows the paths, so from feature version 3 it says so. A phase whose grants run, and deliver less than those of another, gets `yields_turn` (`ledger/turns.h`). That holds
+for the old phase and for the new. The three seeds pass.
+
+**Tests.** `TurnsInAMove` in `repair_test`, and `AProtectedChainsTurnsGoToTheGrantThatDoesNotYieldThem` in `agent_test`, which replaces the test that was expected to fail.
+
+**Cost.** One more field in a holding. The turn passes only once the failure is in the ledger, so results are late for those 50 ms or so.
 
 ## The simulation's check took each grant to stand in for the other
 
@@ -35,7 +44,7 @@ A chain whose two paths are healthy may still lose nothing. A second reader acce
 | 5fa21cb1, before these fixes | 3,000 from 50000001 | 11 |
 | 872c4ab1, after them | 3,000 from 50003001 | 1 |
 
-The one is seed 50004212, in which a chain with a standby loses cycles by what is left above. So few runs cannot tell the last rate from the first.
+The one is seed 50004212, of a chain with a standby. [Later campaigns](campaigns-of-the-last-round.md) have their own page.
 
 Four seeds of the middle build were of other kinds, and are not mended. Later changes have shifted them, so they no longer fail.
 

@@ -384,19 +384,39 @@ TEST(RealMoves, AGrantThatRunsHasTheTurnsThoughTheOldPathFellSilentDuringTheMove
   }
 }
 
-// Expected to fail at its last line: nothing tells the agent that the old grant is held only for the verdict.
-TEST(RealMoves, AProtectedChainsGrantThatRunsHasTheTurnsThoughTheOldPathFellSilent) {
+// The old grant also stays for a good reason, until the new one's fallbacks run. So the ledger has to say so.
+TEST(RealMoves, AProtectedChainsTurnsGoToTheGrantThatDoesNotYieldThem) {
   const auto protect = [](Grant&, Spec& spec) { spec.protection = Protection::edge; };
-  Works works;
-  works.admit(attached(), changed(attached().install(0), protect));
-  works.start(changed(attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0), protect));
-  works.rig.run(5 * kPeriod);
-  ASSERT_THAT(works.misses(), IsEmpty());
-  works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
-  works.rig.run(5 * kPeriod);
-  works.carriers.heard.clear();
-  works.rig.run(300 * kMs);
-  EXPECT_FALSE(works.misses().empty()) << "the rest of N164 no longer shows, so take its mark off";
+  for (const std::int32_t from_us : {0, 8'000}) {
+    for (const bool old_fails : {true, false}) {
+      SCOPED_TRACE(fmt::format("from {}, and the {} path fails", from_us, old_fails ? "old" : "new"));
+      Works works;
+      Install old = changed(attached({.release_us = from_us}).install(0), protect);
+      Install next = changed(attached({.id = 2, .edge = kEdge2, .release_us = 8'000 - from_us}).install(0), protect);
+      works.admit(attached({.release_us = from_us}), old);
+      works.start(next);
+      const auto tell = [&](Install& install, bool yields) {
+        install.holding.phase = Phase::active;
+        install.holding.yields_turn = yields;
+        works.rig.send(install);
+        works.rig.run(5 * kPeriod);
+      };
+      if (!old_fails) {
+        // A false alarm has passed the turns to it.
+        tell(old, true);
+        tell(old, false);
+      }
+      works.rig.run(5 * kPeriod);
+      ASSERT_THAT(works.misses(), IsEmpty());
+      works.rig.fault(old_fails ? kEdge1 : kEdge2, {Fault::Kind::silence, {old_fails ? "edge1" : "edge2"}});
+      tell(old_fails ? old : next, true);
+      works.carriers.heard.clear();
+      works.rig.run(300 * kMs);
+      EXPECT_THAT(works.misses(), IsEmpty());
+      EXPECT_GE(works.carriers.heard.size(), 300 * kMs / kPeriod - 1);
+      EXPECT_FALSE(works.was_called_twice(Role::source));
+    }
+  }
 }
 
 // As when a trial is set while a move's old grant still drains.

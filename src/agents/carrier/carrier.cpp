@@ -38,10 +38,12 @@ bool has_taken_over(const Flow& flow) {
 }
 
 // A move to another phase has one picture in each cycle, which would be stale on the later grant. So the turn stays
-// with the old grant while the new one may yet fail or be withdrawn, and passes when the old one is told to stop.
+// with the old grant while the new one may yet fail or be withdrawn, and passes when the old one is told to stop
+// or to yield.
 bool has_turn_before(const Flow& one, const Flow& other) {
   const bool other_drains = other.holding.phase == Phase::draining;
   if ((one.holding.phase == Phase::draining) != other_drains) return other_drains;
+  if (one.holding.yields_turn != other.holding.yields_turn) return other.holding.yields_turn;
   if (one.stop_us != other.stop_us) return one.stop_us > other.stop_us;
   return one.holding.id < other.holding.id ? !has_taken_over(other) : has_taken_over(one);
 }
@@ -124,7 +126,7 @@ void Carrier::take(const protocol::Install& install) {
     for (Flow* other : flows_.all())
       other->has_own_turns &= other->holding.generation != flow.holding.generation || other->holding.id > grant;
   }
-  flow.has_own_turns |= install.rescue;
+  flow.has_own_turns = (flow.has_own_turns || install.rescue) && !flow.holding.yields_turn;
   if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, now_);
 }

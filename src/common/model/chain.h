@@ -90,9 +90,10 @@ struct Holding {
   bool overbooks = false;           // it is to be replaced, see ledger/overlaps.h
   Purpose purpose = Purpose::none;  // of the move that made it
   Flaw flaw = Flaw::none;
+  bool yields_turn = false;  // see ledger/turns.h
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
        superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61,
-       flaw = 70);
+       flaw = 70, yields_turn = 79);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.

@@ -130,7 +130,9 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   for (const Holding& holding : after.grants) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end()) continue;
-    const auto terms = [](const Holding& one) { return std::tie(one.spec, one.from_us, one.until_us, one.tenure); };
+    const auto terms = [](const Holding& one) {
+      return std::tie(one.spec, one.from_us, one.until_us, one.tenure, one.yields_turn);
+    };
     if (terms(*was) != terms(holding)) install(holding);
     if (was->phase == holding.phase) continue;
     const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };

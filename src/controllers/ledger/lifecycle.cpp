@@ -6,6 +6,7 @@
 #include "ledger/handover.h"
 #include "ledger/roster.h"
 #include "ledger/timed.h"
+#include "ledger/turns.h"
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "model/timers.h"
@@ -537,6 +538,7 @@ void settle(const Tables& tables, Chain& chain) {
     upcoming.clear();
   }
   mark_instants(tables, chain);
+  mark_yielding_grants(tables, chain);
   for (Holding& holding : upcoming) holding.from_us = timed_instant(chain);
   chain.grants.insert(std::ranges::partition_point(chain.grants, stays), upcoming.begin(), upcoming.end());
   if (chain.is_waiting()) {
@@ -596,7 +598,8 @@ bool is_consistent(const Chain& chain) {
 
 bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) {
-    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks, holding.flaw);
+    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks, holding.flaw,
+                    holding.yields_turn);
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&
