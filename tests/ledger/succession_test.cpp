@@ -94,6 +94,20 @@ TEST_F(Succession, APeriodWhoseFrameAHandoverWithholdsIsNotDue) {
   EXPECT_EQ(cycles_ended_by(duty, ended[ended.begin_position()].until_us), cycles_ended_by(duty, kSecond + 10'000));
 }
 
+// After a restart of all controllers, the followers may have the agents' time before the leader does.
+TEST_F(Succession, ATrialDoesNotPassWhileTheLedgersTimeIsBehind) {
+  apply(request(put_on("c", kEdgeB, 5)));
+  const GrantId next = chain()->grants.front().id;
+  apply({Started{"c", next, ledger.tables().time_us}});
+  const Micros switched_us = chain()->handover_us.value() + 3 * kSecond;
+  for (const Micros passed_us : {Micros{0}, 3 * kSecond + 100 * kMillisecond}) {
+    pass(passed_us);
+    apply({Started{"c", next, switched_us, switched_us}});
+  }
+  EXPECT_EQ(chain()->duty->generation, chain()->generation);
+  EXPECT_EQ(chain()->duty->from_us, switched_us);
+}
+
 TEST_F(Succession, ASecondCopyDoesNotTakeOverWhileItsTwinsFallbackLoads) {
   Put put = from_the_other_camera(kEdgeB, 3);
   Spec spec = *put.spec;

@@ -23,6 +23,10 @@ Outcome Ledger::run(const Started& started) {
     publish(before, std::move(chain));
     return {};
   }
+  // The controller that passed this on knows the time, and a leader that has just restarted may not. The source repeats
+  // it.
+  if (started.switched_us && started.first_release_us > tables_.time_us + kSecond && tables_.has_rules_of(kRelease040))
+    return {};
   holding->phase = Phase::active;
   holding->start_us = started.first_release_us;
   if (started.switched_us && holding->tenure == Tenure::on_trial) {
