@@ -10,6 +10,6 @@
 
 With the mends in a copy of 0.3.0, the first two seeds pass. I did not trace 11003128, which is of an earlier build.
 
-**Tests.** The first two of `FormerPlace` in `repair_test`.
+**Tests.** The first two of `FormerPlace` in `repair_test`. `IsExpectedToFailToProtectAChainWhoseOwnGrantIsInTheWay` shows the third case.
 
 **Cost.** On its way back a chain gives up the partial protection that it had, until its new fallbacks start: about 0.2 s in that seed. Its status says so.

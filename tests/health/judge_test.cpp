@@ -1,6 +1,7 @@
 #include "health/judge.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <boost/json/value.hpp>
 #include <map>
@@ -284,6 +285,20 @@ TEST_F(Verdicts, NorIsItsFirstVerdictFinal) {
   EXPECT_EQ(link(edge_link(0)), Condition::down);
   pass(10ms);
   EXPECT_EQ(link(edge_link(0)), Condition::failed);
+}
+
+// K69. They have lost their controller, and the others have just restarted. A chain that has yet to start on such a
+// node is displaced.
+TEST_F(Verdicts, IsExpectedToFailToAwaitAgentsThatStandInLineForSlowHandshakes) {
+  out_of_touch = {edge(0), edge(1), edge(2)};
+  std::size_t blamed = 0;
+  for (; !out_of_touch.empty(); out_of_touch.erase(out_of_touch.begin())) {
+    pass(450ms);
+    blamed += count(Condition::unreachable);
+  }
+  pass(10ms);
+  ASSERT_TRUE(all_is_well());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blamed, 0U), "blamed");
 }
 
 TEST_F(Verdicts, NobodyIsBlamedAndNothingIsFinalWhileAgentsComeBackOneByOne) {

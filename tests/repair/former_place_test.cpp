@@ -1,6 +1,7 @@
 // What a chain once held shows it a way that the search misses.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "fixture.h"
 #include "repair/protect_again.h"
@@ -73,6 +74,33 @@ TEST_F(FormerPlace, AHomeHasOneStandbyThoughAnotherWasAboutToReplaceIt) {
   chain.spec = share(spec);
   chain.home = {grant_on(kEdgeA), grant_on(kEdgeB), grant_on(kEdgeC)};
   EXPECT_EQ(edges_of(proven_home(ledger.tables(), chain)), (std::vector{kEdgeA, kEdgeB}));
+}
+
+// The rest of K37. Its grant is as late as a promoted fallback's, so no fallback of its own could be on time.
+TEST_F(RepairTest, IsExpectedToFailToProtectAChainWhoseOwnGrantIsInTheWay) {
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  spec.survival_us = 10'000;
+  spec.deadline_us = 60'000;
+  const auto has_a_place = [&] {
+    return std::holds_alternative<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  };
+  ASSERT_TRUE(has_a_place());
+  while (has_a_place()) spec.deadline_us -= 1'000;
+  spec.deadline_us += 1'000;
+  Grant late = *grant_on(kEdgeA);
+  for (Hop& hop : late.hops) hop.runs.front().first += spec.deadline_us / 1'000 - 12;
+  const Put put{.spec = share(spec), .grants = {std::make_shared<const Grant>(std::move(late))}};
+  leader.apply({Decide{.steps = {put}, .plant_version = 1}});
+  leader.grooms = true;
+  for (int second = 0; second < 30; ++second) {
+    start("c");
+    leader.pass(kSecond);
+    leader.mend();
+  }
+  ASSERT_EQ(state("c"), State::running);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ledger.find("c")->protection_missing), "protection_missing");
 }
 
 }  // namespace
