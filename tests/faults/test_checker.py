@@ -4,7 +4,7 @@ import tempfile
 import arena
 from checker import fault_times
 from checker.history import History
-from checker.rules import bystanders, repairs
+from checker.rules import bystanders, delivery, repairs
 from script import ScriptedTest, grant, spec
 
 A, B, C, MOVED_A = spec("a", 1), spec("b", 2), spec("c", 3), {**spec("a", 4), "bytes": 999}
@@ -402,6 +402,19 @@ class DoctoredHistories(ScriptedTest):
             self.script.delivery(100, 0, 0)
             self.script.delivery(cycles, 0, lost)
             self.assert_breaks("on time", *["healthy chains"] * lost)
+
+    def test_a_bad_spec_may_run_only_if_a_fault_hit_the_old_one(self):
+        doomed = {**MOVED_A, "labels": {"doomed": "yes"}}
+        new = {"release_us": 0, "hops": [{"link": "busy.east", "from": "east", "runs": [[4, 1, 1042]]}]}
+        for node, violations in [("west", 0), ("busy", 1)]:
+            self.setUp()
+            self.script.tell(doomed, "admitted", [], grants=[new, {**grant(0), "spec": A}])
+            self.script.fault("silence", 1, nodes=[node])
+            self.script.tell(doomed, "running", [], grants=[new])
+            self.script.time += 20
+            self.script.delivery(100, 0, 0)
+            self.script.delivery(200, 0, 100)
+            self.assertEqual(len(list(delivery.running_chains_deliver(History(self.script.entries)))), violations)
 
     def test_counts_that_fall(self):
         self.script.delivery(100, 0, 0)

@@ -1,6 +1,8 @@
 """The checker books the seats of batches and the messages of graphs, and walks a graph's grant."""
 import copy
 
+from checker.history import History
+from checker.rules import bystanders, repairs
 from script import ScriptedTest
 
 
@@ -56,3 +58,31 @@ class GraphsAndBatches(ScriptedTest):
             for index, seat in enumerate([(4, 2), *others]):
                 self.seat(f"c{index}", *seat)
             self.assert_breaks(*broken)
+
+    def test_a_chain_with_a_seat_moves_only_if_the_history_says_why(self):
+        for purpose, violations in [("merge", 0), (None, 1)]:
+            self.setUp()
+            self.seat("c", 4)
+            status = self.script.latest["c"]
+            self.script.tell(status["spec"], "running", [], grants=status["grants"])
+            moved = copy.deepcopy(status["grants"])
+            moved[0]["hops"][2]["runs"] = [[10, 4, 1]]
+            self.script.tell(status["spec"], "running", [], grants=moved)
+            entries = [{"kind": "moved", "chain": "c", "revision": self.script.revision, "purpose": purpose}]
+            self.script.call("GET", "/v1/history", 200, {"revision": 3, "omitted": 0, "entries": entries})
+            found = bystanders.healthy_chains_keep_their_grants(History(self.script.entries))
+            self.assertEqual(len(list(found)), violations)
+
+    def test_a_torn_graph_lists_what_its_old_grant_needs_while_a_clear_one_installs(self):
+        links = ["sensor.east", "busy.east", "plc-0.east", "valve.east"]
+        nodes = ["sensor", "east", "plc-0", "plc-1", "busy", "valve"]
+        clear = {"release_us": 0, "hops": [*HOPS[:2], *HOPS[3:5]], "phase": "installing"}
+        for exposed, violations in [(links, 0), (links[:-1], 1)]:
+            self.setUp()
+            self.script.fault("silence", 10)
+            self.script.entries[-1]["links"] = ["plc-1.east"]
+            self.script.time += 3
+            self.script.tell(GRAPH, "running", [], grants=[clear, {"release_us": 0, "hops": HOPS}], without=["plc-1"],
+                             exposed={"nodes": nodes, "links": exposed})
+            found = repairs.no_status_counts_on_a_failed_part(History(self.script.entries))
+            self.assertEqual(len(list(found)), violations)

@@ -4,6 +4,7 @@ import time
 from contextlib import ExitStack
 
 from clients import Ballast
+from test_faults import SANITIZED
 from test_interrupted_moves import OUTAGE_S, STARTUP_S, CountingTest, steady
 
 CYCLES_IN_A_SECOND = 100
@@ -56,12 +57,14 @@ class LateNews(CountingTest):
             self.restart_from_snapshots()
 
     def test_the_new_path_dies_while_both_grants_run(self):
-        """The move is taken back, or revoked if it had run. Whether its cycles are good or lost, they were due."""
+        """The move is taken back, or revoked if it had run. Whether its cycles are good or lost, they were due.
+
+        One that is taken back may cost the three cycles of K42's rest."""
         def has_ended():
             status = self.get(self.names["in-phase"])
             return status["state"] == ("running" if "failed_change" in status else "revoked")
 
-        before = self.settled_counts("in-phase")["cycles"]
+        before, first = self.settled_counts("in-phase"), self.get(self.names["in-phase"])
         agent = self.cluster.agent_of("spare-3")
         try:
             with self.no_quorum(just_before=self.move("spare-3")):
@@ -71,5 +74,10 @@ class LateNews(CountingTest):
             self.until(has_ended)
         finally:
             agent.send(signal.SIGCONT)
-        self.assertGreater(self.settled_counts("in-phase")["cycles"] - before,
-                           (STARTUP_S + OUTAGE_S) * CYCLES_IN_A_SECOND)
+        after, last = self.settled_counts("in-phase"), self.get(self.names["in-phase"])
+        self.assertGreater(after["cycles"] - before["cycles"], (STARTUP_S + OUTAGE_S) * CYCLES_IN_A_SECOND)
+        if "failed_change" not in last:
+            self.assertIn("running", [status["state"] for status in self.events(first["revision"], last["revision"])
+                                      if status["id"] == last["id"] and status["spec"] != first["spec"]])
+        elif not SANITIZED:
+            self.assertLessEqual(after["missed"]["lost"] - before["missed"]["lost"], 3)

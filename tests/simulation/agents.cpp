@@ -7,6 +7,7 @@
 namespace hollowmere::simulation {
 namespace {
 
+constexpr Micros kLeastStep = kMillisecond / 2;
 constexpr std::size_t kSocketDatagrams = 200;
 
 void trace_frames(const World& world, const std::string& sender, const std::string& datagram) {
@@ -117,6 +118,12 @@ void Agents::turn(std::size_t number) {
   if (host.machine) host.core->on_carrier(host.machine->take_report(), now);
   agent::Output output = host.core->poll(now);
   if (host.machine) host.machine->obey(output.for_carrier);
+  for (const carrier::Order& order : output.for_carrier) {
+    const auto* clock = std::get_if<carrier::SetClock>(&order);
+    if (clock != nullptr &&
+        std::abs(clock->offset_us - std::exchange(host.clock_offset_us, clock->offset_us)) >= kLeastStep)
+      host.clock_set_at = world_.now();
+  }
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", plant_->nodes()[host.node].id, remark);
   world_.require(!output.rejected, "an agent is rejected: {}", output.rejected.value_or(""));
   for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());

@@ -25,6 +25,8 @@ class Agents {
     std::map<Member, std::shared_ptr<Controllers::Session>> sessions;
     bool deaf = false;                                                 // it sends, and no datagram reaches it
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
+    Micros clock_offset_us = 0;
+    Micros clock_set_at = -kNever;  // when a controller last moved its plant time by more than the network explains
   };
 
   // What the network does to the datagrams from one agent to another.

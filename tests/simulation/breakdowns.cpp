@@ -299,6 +299,10 @@ bool Breakdowns::is_cleared(const Breakdown& breakdown) const {
   if (!breakdown.mended || !breakdown.host->core || !breakdown.host->core->serving() ||
       world_.now() - no_majority_at_ <= kAftermath)
     return false;
+  // Once the clock has been put right and its links have seen so, doubt of them needs another cause.
+  if (const Micros set_at = breakdown.host->clock_set_at;
+      breakdown.kind == Kind::clock_step && set_at >= breakdown.struck_at && set_at + kSecond < world_.now())
+    return true;
   const auto is_well = [&](PartIndex part) {
     const bool of_a_stage = breakdown.program && breakdown.program->role == Role::stage;
     const auto program = of_a_stage ? std::optional(key_of_name(breakdown.program->name)) : std::nullopt;
@@ -403,6 +407,11 @@ Micros Breakdowns::stepped_at(NodeIndex node) const {
   return step == breakdowns_.end() ? kNever : step->struck_at;
 }
 
+bool Breakdowns::has_stepped_a_clock(Micros since) const {
+  return std::ranges::any_of(
+      breakdowns_, [&](const Breakdown& each) { return each.kind == Kind::clock_step && each.over_at >= since; });
+}
+
 Micros Breakdowns::last_in_touch(NodeIndex node, Micros at) const {
   for (const Span& span : out_of_touch_.at(plant_->home(node))) {
     if (span.from <= at && at <= span.until) return span.from;
@@ -495,7 +504,10 @@ void Breakdowns::require_each_cycle_counted_once() {
     for (const PartIndex part : each.kind == Kind::kill ? each.parts : std::vector<PartIndex>())
       unwatched[index_of_part(part)] += std::min(each.over_at, world_.now()) - each.struck_at + kAftermath;
   }
-  if (!time_was_bent()) dues_.require_counted(world_, agents_.deliveries(), unwatched, lapses);
+  // Nothing can be said of cycles that a sink may still have been counting when plant time was bent.
+  dues_.require_counted(world_, agents_.deliveries(), unwatched, lapses, [this](NodeIndex sink) {
+    return time_was_bent() ? last_in_touch(sink, straight_until_) - kSecond : kNever;
+  });
 }
 
 }  // namespace hollowmere::simulation

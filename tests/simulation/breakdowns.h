@@ -88,7 +88,7 @@ class Breakdowns {
   [[nodiscard]] Micros first_struck_at() const { return breakdowns_.empty() ? 0 : breakdowns_.front().struck_at; }
   // When the clock of the node's agent first stepped, or never.
   [[nodiscard]] Micros stepped_at(NodeIndex node) const;
-  [[nodiscard]] bool has_stepped_a_clock() const { return stepped_ != nullptr; }
+  [[nodiscard]] bool has_stepped_a_clock(Micros since) const;
   [[nodiscard]] bool time_was_bent() const { return record_.time_was_bent(); }
   // The last time at which plant time surely had not been bent, or never if it has not been.
   [[nodiscard]] Micros straight_until() const { return time_was_bent() ? straight_until_ : kNever; }

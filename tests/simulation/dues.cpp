@@ -8,7 +8,7 @@ namespace hollowmere::simulation {
 void Dues::note(const ledger::Change& change, Micros now) {
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
-  account.over = after.over();
+  account.over_at = after.over() ? now : kNever;
   if (!change.before) return;
   const Chain& before = *change.before;
   const bool switches = before.timed && before.next().at.plant_us <= after.changed_us;
@@ -71,12 +71,14 @@ void Dues::keep_counts(const std::vector<Delivery>& deliveries) {
 }
 
 void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries,
-                           const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses) const {
+                           const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses,
+                           absl::FunctionRef<Micros(NodeIndex)> until) const {
   std::map<std::string, std::int64_t> counted;
   for (const Delivery& delivery : deliveries) counted[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
   for (const auto& [chain, account] : accounts_) {
     for (const auto& [id, due] : account.rows) {
-      if (!account.over) continue;
+      const auto is_open_at = [&, over_at = account.over_at](NodeIndex sink) { return over_at >= until(sink); };
+      if (account.over_at == kNever || std::ranges::any_of(due.sinks, is_open_at)) continue;
       // A sink counts from when it has a grant. If it is killed or its clock steps, it forgets the frames that it has
       // no duty for yet.
       std::int64_t uncounted = 0;

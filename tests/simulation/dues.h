@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <map>
 #include <set>
 #include <string>
@@ -26,9 +27,11 @@ class Dues {
   void note(const ledger::Change& change, Micros now);
   // A process that is killed takes its counts with it.
   void keep_counts(const std::vector<Delivery>& deliveries);
-  // For chains that are over. `unwatched` says for how long each node had no agent that could count.
+  // For chains that were over by the time that `until` gives for each of their sinks. `unwatched` says for how long
+  // each node had no agent that could count.
   void require_counted(World& world, const std::vector<Delivery>& deliveries,
-                       const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses) const;
+                       const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses,
+                       absl::FunctionRef<Micros(NodeIndex)> until) const;
 
  private:
   struct Due {
@@ -47,7 +50,7 @@ class Dues {
     std::map<std::string, Due> rows;  // a graph has one for each sink
     std::vector<Backdated> backdated;
     bool switched_unready = false;
-    bool over = false;
+    Micros over_at = kNever;
   };
 
   void allow(Account& account, const Chain& chain, std::int64_t cycles) const;

@@ -120,15 +120,22 @@ void Outages::watch() {
 }
 
 // A follower passes a step of its monotonic clock on to its agents, until the leader answers or it stops serving them.
-// Real frames miss their slots meanwhile.
+// Real frames that pass those agents miss their slots meanwhile.
 void Outages::allow_for_clock_steps() {
   const auto steps = world_.counts().find("fault: clock step");
-  if (steps == world_.counts().end() || std::exchange(clock_steps_, steps->second) == steps->second) return;
+  if (steps != world_.counts().end() && std::exchange(clock_steps_, steps->second) != steps->second)
+    clock_stepped_at_ = world_.now() - kWatchEvery;
+  if (clock_stepped_at_ + kCatchUp < world_.now()) return;
+  const auto is_misled = [&](PartIndex part) {
+    return !is_link_part(part) && agents_.host_of(index_of_part(part)).clock_set_at >= clock_stepped_at_;
+  };
+  const auto is_hit = [&](const Holding& holding) {
+    return holding.spec->attached && any_part(*record_.tables().plant, *holding.grant, is_misled);
+  };
   for (auto& [id, account] : accounts_) {
-    if (std::ranges::none_of(account.status->grants, [](const Holding& holding) { return holding.spec->attached; }))
-      continue;
+    if (std::ranges::none_of(account.status->grants, is_hit)) continue;
     for (auto& [sink, outlet] : account.outlets)
-      outlet.allowed.push_back({world_.now() - kLongestFlight, world_.now() + kCatchUp, kAnyNumber});
+      outlet.allowed.push_back({clock_stepped_at_ - kLongestFlight, clock_stepped_at_ + kCatchUp, kAnyNumber});
   }
 }
 
@@ -379,8 +386,9 @@ void Outages::require_reason(const Account& account, const ledger::Change& chang
                  after.id(), is_line(*after.spec) ? "its path" : "the way to a sink");
   world_.require(!account.cover, "{} is revoked by a failure that it was protected against", after.id());
   // A witness takes a step of its clock for a stall, through which the silence may have lasted.
-  const Micros soonest =
-      breakdowns_.has_stepped_a_clock() ? micros(timers::kFailAfter - timers::kMostPatience) : kSoonestRevocation;
+  const Micros soonest = breakdowns_.has_stepped_a_clock(world_.now() - kProvisional)
+                             ? micros(timers::kFailAfter - timers::kMostPatience)
+                             : kSoonestRevocation;
   world_.require(!is_in_service(*change.before) || breakdowns_.first_struck_at() + soonest < world_.now(),
                  "{} is revoked before its path has had time to come back", after.id());
   require_no_doubted_place(*change.before);

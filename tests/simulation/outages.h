@@ -94,6 +94,7 @@ class Outages {
   std::vector<Reader> readers_;  // by agent
   std::set<std::uint32_t> interrupting_;
   std::uint64_t clock_steps_ = 0;  // of controllers
+  Micros clock_stepped_at_ = -kNever;
   bool ended_ = false;
 };
 

@@ -67,7 +67,7 @@ def _is_hit(history, status, faults):
     return any(history.faults.hits(fault, status, grant) for fault in faults for grant in status["grants"])
 
 
-def _may_be_merged(status):
+def _has_a_seat(status):
     return any(hop.get("seats", 1) > 1 for grant in status["grants"] for hop in grant["hops"])
 
 
@@ -94,10 +94,10 @@ class _Wear:
         self.faults, self.hurt, self.lacking, self.lacked_at = history.faults.in_plant, {}, set(), -inf
         self.history, self.diaries = history, whole_histories(history)
 
-    def is_told(self, status, at):
+    def is_told(self, status, at, purposes=("heal", "yield")):
         """The history gives the reason for each move."""
         since = self.history.revision_at(at - AFTERMATH_S)
-        return all(any(entry.get("purpose") in ("heal", "yield") and entry["chain"] == status["id"]
+        return all(any(entry.get("purpose") in purposes and entry["chain"] == status["id"]
                        and since <= entry["revision"] <= status["revision"] for entry in entries)
                    for entries in self.diaries)
 
@@ -141,7 +141,8 @@ def healthy_chains_keep_their_grants(history):
             continue
         if before.get("protection_missing") or any("without" in grant for grant in before["grants"]):
             lacked_at[status["id"]] = at
-        is_improved = at < lacked_at[status["id"]] + AFTERMATH_S or _may_be_merged(before)
+        is_improved = at < lacked_at[status["id"]] + AFTERMATH_S or (
+            _has_a_seat(before) and wear.is_told(status, at, ("merge", "heal", "yield")))
         if status["state"] in ("running", "admitted") and (is_improved or any(
                 since < at < until and (moved is None or status["id"] in moved) for since, until, moved in requests)):
             continue

@@ -7,7 +7,7 @@ from checker import specs
 from checker.faults import DEAF, DROPPED_S, SETTLING_S
 from checker.rules import Violation
 from checker.specs import mark, period_us
-from checker.statuses import is_live, is_switch, is_waiting, lost_cycles, spec_of
+from checker.statuses import is_live, is_switch, is_waiting, lost_cycles, present, spec_of
 
 # From a put until its trial has ended, on the slowest plant.
 TRIED_S = 2.7
@@ -137,8 +137,13 @@ def _kept_a_bad_spec(history, chain_id):
     spec = history.chains[chain_id][-1]["spec"]
     first = next(one for one in history.chains[chain_id] if one["spec"] == spec and not is_waiting(one))
     put_at = history.told_at.get(first["revision"], -inf)
-    return (specs.is_doomed(spec) and first["state"] == "admitted"
-            and history.faults.touching(chain_id, put_at, put_at + TRIED_S))
+    if not (specs.is_doomed(spec) and first["state"] == "admitted"):
+        return False
+    old = [grant for grant in present(first) if spec_of(first, grant) != spec]
+    story = history.story(chain_id, put_at, put_at + TRIED_S)
+    return any(not old or any(history.faults.hits(fault, status, grant) for status in story
+                              for grant in present(status) if spec_of(status, grant) != spec)
+               for fault in history.faults.touching(chain_id, put_at, put_at + TRIED_S))
 
 
 def running_chains_deliver(history):

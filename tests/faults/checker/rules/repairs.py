@@ -154,9 +154,11 @@ def no_status_counts_on_a_failed_part(history):
                                      for some in (status["grants"], fallbacks(status)))
             is_on_a_fallback = all(grant.get("phase") in ("installing", "draining") for grant in grants)
             if is_on_a_fallback and not its_fallbacks and "without" in status:
-                continue  # what is left of the old grant still carries the graph
+                # What is left of the old grant still carries the graph.
+                grants = [one for one in in_force(status["grants"]) if one.get("phase", "active") == "active"]
+                its_fallbacks = in_force(fallbacks(status))
             if "exposed" in status and (working := grants + its_fallbacks * is_on_a_fallback):
-                if hidden := paths.vital(working, its_fallbacks) - set(parts_of(status["exposed"])):
+                if hidden := paths.vital(working, its_fallbacks) - {*parts_of(status["exposed"]), *parts_of(fault)}:
                     yield Violation("protected", f"{status['id']} at revision {status['revision']} does not list "
                                     f"{sorted(hidden)} as exposed, long after {describe(fault)}",
                                     _was_put_off(history, status, fault))
