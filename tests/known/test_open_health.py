@@ -51,17 +51,6 @@ class OpenHealth(harness.TestCase):
         counts = cluster.delivery()["c"]
         demand(counts["on_time"] == counts["cycles"], f"the chain missed {counts['missed']}")
 
-    @expected_failure("N57", by_chance=True)
-    def test_a_doubt_ends_though_both_witnesses_lose_the_controllers(self):
-        cluster = self.cluster_with_a_chain_through_sw_1()
-        self.tell(cluster, "sw-1", "silence", links=["edge-1:sw-1"])
-        wait_for(lambda: cluster.status("c")["state"] != "running", "the doubt")
-        for node in ("sw-1", "edge-1"):
-            self.tell(cluster, node, "cut")
-        time.sleep(2.5)
-        status = cluster.status("c")
-        demand(status["state"] != "displaced" or status.get("unheard"), "the chain stays displaced")
-
     @expected_failure("K36", by_chance=True)
     def test_a_node_that_runs_its_chain_is_not_failed_for_losing_the_controllers_and_another_link(self):
         cluster = self.cluster_with_a_chain_through_sw_1()

@@ -255,6 +255,17 @@ TEST_F(Repairs, AChainOfWhichNothingIsHeardKeepsItsGrantAndSaysSo) {
   EXPECT_FALSE(ledger.find("c")->unheard);
 }
 
+TEST_F(Repairs, AChainWhoseSuspectLinkHasLostItsWitnessesSaysThatItIsUnheard) {
+  run_on(kEdgeA, "c", 5);
+  leader.apply({SetHealth{{{link_part(link_to(kPlc)), Condition::suspect}, {node_part(kPlc), Condition::suspect}}}});
+  EXPECT_FALSE(ledger.find("c")->unheard);
+  leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable}}}});
+  EXPECT_EQ(ledger.find("c")->state, State::displaced);
+  EXPECT_TRUE(ledger.find("c")->unheard);
+  leader.apply({SetHealth{{{node_part(kSwitch), Condition::healthy}}}});
+  EXPECT_FALSE(ledger.find("c")->unheard);
+}
+
 TEST_F(Repairs, AStuckDrainIdlesUntilRoomOpensAndRestsUnderChurn) {
   run_on(kEdgeA, "c", 5);
   run_on(kEdgeB, "leaving", 5);

@@ -301,6 +301,16 @@ State state_of(const Tables& tables, const Chain& chain, const Roster& roster) {
   return chain.spec->attached && chain.state == State::admitted ? State::admitted : State::displaced;
 }
 
+// A link is in doubt, and the controllers have lost the witnesses who would say how that ends.
+bool is_doubt_unheard(const Tables& tables, PartIndex part) {
+  const Condition condition = tables.health[part].condition;
+  if (!is_link_part(part) || !is_silent(condition) || condition == Condition::failed) return false;
+  const Link& link = tables.plant->links()[index_of_part(part)];
+  const Condition a = tables.health[node_part(link.a)].condition;
+  const Condition b = tables.health[node_part(link.b)].condition;
+  return is_out_of_touch(std::min(a, b)) && (is_out_of_touch(std::max(a, b)) || is_silent(std::max(a, b)));
+}
+
 void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   if (roster.grants.empty()) return;
   // It suffers from the link, or lacks its ends, for as long as no better grant runs.
@@ -313,6 +323,9 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   chain.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
     return !is_link_part(part) && tables.health[part].condition != Condition::unheard;
   });
+  if (chain.state == State::displaced && tables.has_rules_of(kRelease040))
+    chain.unheard |=
+        any_part(*tables.plant, *in_use.grant, [&](PartIndex part) { return is_doubt_unheard(tables, part); });
 }
 
 // A graph that runs on remembers the failure that has cost it a sink.
