@@ -42,7 +42,7 @@ class ScriptedService : public server::Service {
   [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
   void on_events(std::function<void()> wake) override { wake_ = std::move(wake); }
-  [[nodiscard]] std::string backup(const ledger::Tables& /*tables*/) const override { return {}; }
+  [[nodiscard]] std::string backup(const ledger::Tables& /*tables*/, Micros /*wall_us*/) const override { return {}; }
   [[nodiscard]] replica::Status status() const override { return {}; }
 
   // Waits for at least that many, and takes all that there are.

@@ -13,6 +13,10 @@ ledger::Tables small_ledger() {
   return ledger::genesis(std::make_shared<const Plant>(layout), 1);
 }
 
+TEST(Backup, HoldsTheWallTimeThatItIsGiven) {
+  EXPECT_EQ(decode_backup(encode_backup(77, small_ledger(), 1'234)).tables.wall_us, 1'234);
+}
+
 TEST(Backup, ComesBackWhole) {
   const Backup backup = decode_backup(encode_backup(77, small_ledger()));
   EXPECT_EQ(backup.cluster, 77);

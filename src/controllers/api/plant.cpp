@@ -11,6 +11,7 @@
 #include "format/node_labels.h"
 #include "format/read.h"
 #include "format/write.h"
+#include "health/wall_clocks.h"
 #include "model/plant_change.h"
 
 namespace hollowmere::api {
@@ -206,10 +207,12 @@ void put_plant(Call& call) { std::make_shared<PlantChange>(call)->attempt(call);
 
 void get_backup(Call& call) {
   call.with_ledger([](Call& call, const ledger::View& view) {
-    call.answer({200,
-                 call.context.service.backup(*view),
-                 "application/octet-stream",
-                 {{"ETag", fmt::format("\"{}\"", view->revision)}}});
+    call.ask(controller::ReadCluster{.with_view = false}, [view](Call& call, controller::Reply& reply) {
+      call.answer({200,
+                   call.context.service.backup(*view, health::median_wall_us(*view, reply.cluster->members)),
+                   "application/octet-stream",
+                   {{"ETag", fmt::format("\"{}\"", view->revision)}}});
+    });
   });
 }
 

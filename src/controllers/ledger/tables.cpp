@@ -80,9 +80,10 @@ void do_chores(Tables& tables) {
   for (const Chore& chore : tables.take_chores()) chore();
 }
 
-void put_front(Encoder& out, const Tables& tables, bool in_pages) {
+void put_front(Encoder& out, const Tables& tables, bool in_pages, std::optional<Micros> wall_us = std::nullopt) {
   Head head{.history_count = tables.history.count, .in_pages = in_pages};
   head_of(head) = head_of(tables);
+  head.wall_us = wall_us.value_or(tables.wall_us);
   out.put(kVersion);
   out.put(head);
   out.put(tables.plant->layout());
@@ -322,7 +323,8 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
   take_piece(piece);
 }
 
-void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece, Form form) {
+void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece, Form form,
+                 std::optional<Micros> wall_us) {
   if (!tables.has_rules_of(kRelease040)) return encode_tables(tables, take_piece, form);
   std::string piece;
   Encoder out(piece);
@@ -331,7 +333,7 @@ void save_tables(const Tables& tables, const std::function<void(std::string_view
     take_piece(piece);
     piece.clear();
   };
-  put_front(out, tables, true);
+  put_front(out, tables, true, wall_us);
   Archive<std::monostate, ChainPtr> chains;
   for (ChainPtr& chain : tables.sorted_chains()) chains.push_back({}, std::move(chain));
   chains.save(out, between);

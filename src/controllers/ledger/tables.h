@@ -114,9 +114,10 @@ std::string encode_tables(const Tables& tables, Form form = Form::snapshot);
 void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
                    Form form = Form::snapshot);
 // For a disk or a peer. Its size, and the memory and time that reading it takes, are in proportion to the ledger's size
-// in memory. Until every controller has release 0.4.0 it is what encode_tables gives.
+// in memory. Until every controller has release 0.4.0 it is what encode_tables gives. From then on, it can give another
+// `wall_us`.
 void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
-                 Form form = Form::snapshot);
+                 Form form = Form::snapshot, std::optional<Micros> wall_us = std::nullopt);
 std::string save_tables(const Tables& tables);
 // Reads both. Throws DecodeError.
 Tables decode_tables(std::string_view bytes);

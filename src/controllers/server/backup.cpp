@@ -27,11 +27,11 @@ std::uint64_t word_at(std::string_view bytes, std::size_t offset) {
 
 }  // namespace
 
-std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables) {
+std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables, std::optional<Micros> wall_us) {
   std::string bytes(kFirstLine);
   append_word(bytes, cluster);
   ledger::save_tables(
-      tables, [&](std::string_view piece) { bytes += piece; }, ledger::Form::backup);
+      tables, [&](std::string_view piece) { bytes += piece; }, ledger::Form::backup, wall_us);
   append_word(bytes, XXH3_64bits(bytes.data(), bytes.size()));
   return bytes;
 }

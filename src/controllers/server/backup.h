@@ -15,7 +15,8 @@ struct Backup {
   ledger::Tables tables;
 };
 
-std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables);
+std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables,
+                          std::optional<Micros> wall_us = std::nullopt);
 // Throws InputError.
 Backup decode_backup(std::string_view bytes);
 

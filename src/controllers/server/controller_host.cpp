@@ -100,8 +100,8 @@ std::optional<std::vector<ChainPtr>> ControllerHost::events(Revision after, std:
   return history_.read(after, most);
 }
 
-std::string ControllerHost::backup(const ledger::Tables& tables) const {
-  return encode_backup(status().lineage.cluster, tables);
+std::string ControllerHost::backup(const ledger::Tables& tables, Micros wall_us) const {
+  return encode_backup(status().lineage.cluster, tables, wall_us);
 }
 
 Micros ControllerHost::round() {

@@ -40,7 +40,7 @@ class ControllerHost final : public Service {
   [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
   void on_events(std::function<void()> wake) override { wake_watchers_ = std::move(wake); }
-  [[nodiscard]] std::string backup(const ledger::Tables& tables) const override;
+  [[nodiscard]] std::string backup(const ledger::Tables& tables, Micros wall_us) const override;
   [[nodiscard]] replica::Status status() const override { return replica_.status(); }
 
  private:

@@ -33,7 +33,7 @@ class Service {
   virtual void on_events(std::function<void()> wake) = 0;
 
   // What `init --backup` reads. It takes a while on a large plant.
-  [[nodiscard]] virtual std::string backup(const ledger::Tables& tables) const = 0;
+  [[nodiscard]] virtual std::string backup(const ledger::Tables& tables, Micros wall_us) const = 0;
 
   // The state of this member's log, with the reason for a quarantine. It is answered however busy the controller is.
   [[nodiscard]] virtual replica::Status status() const = 0;
