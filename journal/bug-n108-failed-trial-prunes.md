@@ -11,19 +11,24 @@ all that went together, with the old grants.
 
 **Test.** `tests/e2e/test_failed_trials.py`, with real programs. Both tests fail on 0.3.0.
 
-**What cannot be had.** A chain whose room the new specs took has stopped, and has a gap until it is back: both cannot hold one slot. If a third party
-takes that room or changes one of the chains during the trial, the undo is refused whole, and the command lists what stands.
-
-**What is left.** The command does this, and not the ledger. So an atomic changeover that is sent straight to the API, one whose command is killed
-during the trial, and a timed one still keep their other changes after a failed trial. The ledger would have to keep each changeover's old specs and
-room until its last trial ends.
-
-**A design for the ledger, which was not built.** From a new feature version, an atomic changeover with a trial leaves a record: its chains' earlier specs, and their old
-grants, which stay booked where the puts did not reuse them. When the last trial passes, the record ends and that room is freed. When one fails, the same entry puts every
-chain back that still has the changeover's spec. A chain whose room was reused is displaced, and repaired as usual. A timed changeover makes its record at its instant.
-This needs a new stored table, a new tenure in the life cycle, and checkers that know both. There was no time to prove those in the simulation, and no code was tried.
-
-**Cost.** With a trial, an atomic changeover's prune is a second decision. `--no-wait` can take as long as a trial.
-
 **The retest** by a second independent tester, a model, found that one unchanged chain whose camera was off held back every prune. A chain that was
 waiting before the command is no trial of it now.
+
+**The second fix.** The first was the command's alone, so a changeover that was timed, came straight to the API, or lost its command stayed half made. From feature
+version 3 the ledger keeps a record of the specs and grants that such a changeover replaced, until its last trial ends. A failed trial makes the record due, and the leader
+sends the undo as a request of its own. It tries the old grants first, waits for its own chains to drain, and interrupts a chain only if there is no room otherwise.
+The command waits for that, and then does only what the ledger does not know of. Timed changes carry their changeover's name, since two clients may choose one time.
+
+**A design that was dropped** had the ledger put everything back in the entry of the failure. The ledger cannot plan, so a chain whose old place had gone would have
+been displaced, and perhaps revoked, though it ran well on its new spec. It also needed a new tenure in the life cycle. A request needs none.
+
+**Tests.** `WithNoCommandToWatch` in `tests/e2e/test_failed_trials.py`, and `tests/agent/changeovers_test.cpp`. The simulation holds each undone chain against its status before the changeover.
+
+**What cannot be had.** A chain whose room the new specs took has stopped, and has a gap until it is back: both cannot hold one slot.
+
+**What is left.** The old room is not kept during the trial. If a third party takes it, or a part fails, and a chain then has no place for 3 s, the undo is given up whole,
+and `history` says so. A read between the failure and the undo sees the changeover half taken back. Only the command brings back a timed change that the changeover ended, or a
+chain that was waiting to be readmitted. A changeover of simulated chains has no trial, so one of its moves that loses its place is taken back alone.
+
+**Cost.** With a trial, an atomic changeover's prune is a second decision, and `--no-wait` can take as long as a trial. A trial that fails for a fault takes its whole changeover
+back too. The ledger has a new table, statuses have the new reason `undone`, and `GET /v1/cluster` has `undoing`.

@@ -12,3 +12,4 @@ is an atomic dry run that carries what the earlier ones admitted, with their gra
 
 **What is left.** A dry run has at most 10,000 atomic steps, and `plan` tries at most 64 late interruptions. Past those it may refuse what `apply` admits. With both
 `--interrupt` and `--make-room` a dry run still takes all the old room as free.
+`tests/known/test_open_commands.py` shows the last.

@@ -10,3 +10,6 @@ chain in a list is left out if it has lost its nodes for good. Dropping the name
 **Test.** `test_the_own_list_and_an_undo_are_good_after_a_spare_node_is_removed` in `tests/e2e/test_foresight.py`.
 
 **What is left.** A new cluster, or `schedule`, never had the node, and cannot tell its name from a slip. There the list gets an error that names the field.
+`tests/known/test_open_commands.py` shows it.
+
+**The retest** found that `capacity -f` did not ask for the removed names. It does now.

@@ -14,5 +14,6 @@ makes room, and from feature version 3 its profiles are sorted for the key. A re
 
 **Cost.** A keyed request that names a removed part now uses up its key, and is in `history`. So is a `not_upgraded`, under the reason `impossible`.
 
-**What is left.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. The retry of a maintenance call for a zone
-gets `key_reused` if the zone's parts have changed.
+**Zones.** The retry of a maintenance call got `key_reused` if its zone's parts had changed. From feature version 3 its key goes with the zone's name.
+
+**What is left.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. `tests/known/test_open_commands.py` shows it.

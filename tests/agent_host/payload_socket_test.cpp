@@ -16,6 +16,7 @@
 
 #include "carrier/message.h"
 #include "carrier/segments.h"
+#include "support/known.h"
 
 namespace hollowmere::agent_host {
 namespace {
@@ -67,10 +68,10 @@ class Payloads : public testing::Test {
     sendto(from.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
   }
   // Returns how many of so many stray datagrams would have woken the reader.
-  int flood(int datagrams) {
+  int flood(int datagrams, const std::string& mark = "") {
     int wakes = 0;
     for (int count = 0; count < datagrams; ++count) {
-      send_raw(std::string(count % 3 * 100, 'x'));
+      send_raw(mark + std::string(count % 3 * 100, 'x'));
       pollfd watched{far->socket.descriptor(), POLLIN};
       wakes += poll(&watched, 1, 0);
       far->socket.read([](auto...) { ADD_FAILURE(); });
@@ -117,6 +118,11 @@ TEST_F(Payloads, PassAFloodThatTheReaderDoesNotSee) {
   EXPECT_LT(flood(5'000), 1'000);
   send(1);
   EXPECT_EQ(receive(1), 1);
+}
+
+TEST_F(Payloads, PassAFloodWhoseSenderHasCopiedTheMark) {
+  const std::string mark(reinterpret_cast<const char*>(far->keys.public_key().data()), 4);
+  expected_failure("K5", flood(5'000, mark) < 1'000);
 }
 
 TEST_F(Payloads, OfANeighbourThatSendsNoMarkPassAFloodToo) {

@@ -2,6 +2,7 @@
 
 #include "ledger/fixture.h"
 #include "rig.h"
+#include "support/known.h"
 
 namespace hollowmere::api {
 namespace {
@@ -96,6 +97,20 @@ TEST_F(Joined, ACutLinkIsNotBlamedOnAnEndThatWasSuspectForAMoment) {
     apply(request(ledger::Retire{id}));
     at(10 * kSecond);
   }
+}
+
+TEST(MissesOfAGraph, AreMeasuredAfterAGapOfTenMinutes) {
+  const Spec graph{.id = "g", .sink = 1, .other_sinks = {{.node = 2}}};
+  RecentMisses misses;
+  std::vector<Delivery> last;
+  for (std::uint64_t second = 1; second <= 610; ++second) {
+    const std::uint64_t lost = 100 * (std::min<std::uint64_t>(second, 601) - 1);
+    std::vector<Delivery> reading{{.id = "g", .on_time = 100 * second}};
+    reading[0].sinks.value = {{.on_time = 100 * second - lost, .lost = lost}};
+    reading[0].sinks.value[0].sink = 2;
+    misses.add(std::exchange(last, reading), reading, static_cast<Micros>(second) * kSecond);
+  }
+  expected_failure("N123", misses.missed_around(graph, 2, 1'500'000, 1'900'000).has_value());
 }
 
 TEST(MissesOfAGraph, CountForAsLongAsASinkGetsNothing) {

@@ -30,6 +30,8 @@ for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
               flush=True)
     elif mood() in ("fails", f"fails {item.chain}") or bytes(item.input).startswith(b"bad"):
         item.fail()
+    elif mood() == "crashes":
+        sys.exit(1)
     elif mood() == "skips":
         item.skip()
     else:

@@ -1,6 +1,7 @@
 """What becomes of the rest of a changeover when one of its new programs gives no result."""
 import subprocess
 import sys
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import harness
@@ -28,14 +29,18 @@ class Line(harness.TestCase):
         self.large_us = layout["cycle_us"] * 3 // 5
         self.cluster = self.start(layout, controllers=1, agents=6)
         (self.cluster.folder / "edge-2").write_text("fails")
-        for arguments in (("stage", "edge-1", "good"), ("stage", "edge-1", "better"), ("stage", "edge-2", "bad"),
-                          ("source", "cam-1", "weld"), ("sink", "plc-1", "weld")):
+        self.attach(("stage", "edge-1", "good"), ("stage", "edge-1", "better"), ("stage", "edge-2", "bad"),
+                    ("source", "cam-1", "weld"), ("sink", "plc-1", "weld"))
+        self.apply([weld("good"), simulated("old", self.large_us), simulated("edited")], expect=0)
+
+    def attach(self, *programs):
+        count = len(self.cluster.get("/v1/cluster")["programs"]) + len(programs)
+        for arguments in programs:
             child = subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("moody_program.py"),
                                       self.cluster.folder, *arguments], stdout=subprocess.DEVNULL)
             self.addCleanup(child.wait)
             self.addCleanup(child.kill)
-        wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == 5, "the programs")
-        self.apply([weld("good"), simulated("old", self.large_us), simulated("edited")], expect=0)
+        wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == count, "the programs")
 
     def apply(self, specs, *options, expect=3):
         done = self.cluster.cli_json("apply", "-f", self.write("chains.json", specs), *options, expect=expect)
@@ -67,11 +72,53 @@ class FailedTrials(Line):
             self.assertIn("weld", self.specs())
             self.cluster.cli("retire", name)
 
+    def test_nothing_is_pruned_for_a_successor_with_other_ends_that_lacks_its_programs(self):
+        successor = {**weld("good"), "id": "next", "source": "cam-2", "sink": "cam-1"}
+        for _ in range(2):
+            changes = self.apply([successor, simulated("edited")], *PRUNE, "--timeout", "1s", expect=5)
+            self.assertEqual((changes["weld"], changes["old"]), ("kept", "kept"))
+        self.attach(("source", "cam-2", "next"), ("sink", "cam-1", "next"))
+        self.assertEqual(self.apply([successor, simulated("edited")], *PRUNE, expect=0)["weld"], "retired")
+        self.assertNotIn("successor", self.cluster.status("next"))
+
+    def start_fragile_successor(self):
+        (self.cluster.folder / "edge-3").write_text("crashes")
+        self.attach(("stage", "edge-3", "fragile"), ("source", "cam-1", "next"), ("sink", "plc-1", "next"))
+        return {**weld("fragile"), "id": "next"}
+
+    def test_nothing_is_pruned_for_a_successor_whose_model_crashes(self):
+        specs = [self.start_fragile_successor(), simulated("old", self.large_us), simulated("edited")]
+        self.assertEqual(self.apply(specs, *PRUNE, expect=5)["weld"], "kept")
+        self.assertEqual(self.cluster.status("next")["state"], "revoked")
+
+    def test_a_retire_is_taken_back_for_a_successor_whose_model_crashes(self):
+        changes = [{"op": "retire", "id": "weld"}, {"op": "put", "chain": self.start_fragile_successor()}]
+        self.assertEqual(self.apply({"atomic": True, "changes": changes}), {"weld": "undone", "next": "refused"})
+        self.assertEqual(self.cluster.status("weld")["state"], "running")
+
+    def test_a_chain_that_was_pruned_for_its_successors_room_comes_back(self):
+        (self.cluster.folder / "edge-3").write_text("fails")
+        self.attach(("stage", "edge-3", "large"), ("source", "cam-1", "next"), ("sink", "plc-1", "next"))
+        stages = [{"program": "large", "wcet_us": self.large_us, "out_bytes": 16}]
+        successor = {**weld("large"), "id": "next", "stages": stages}
+        changes = self.apply([weld("good"), successor, simulated("edited")], *PRUNE, "--no-wait")
+        self.assertEqual((changes["next"], changes["old"]), ("refused", "undone"))
+        self.assertEqual(self.cluster.status("old")["state"], "running")
+
+    def test_a_saved_plan_prunes_only_after_the_trial(self):
+        grants = [grant["id"] for grant in self.cluster.status("old")["grants"]]
+        plan = self.folder / "saved.plan"
+        self.cluster.cli("plan", "-f", self.write("new.json", [weld("bad"), simulated("edited")]), *PRUNE,
+                         "--save", plan, expect=1)
+        self.assertEqual(self.apply(plan.read_text())["old"], "kept")
+        self.assertEqual([grant["id"] for grant in self.cluster.status("old")["grants"]], grants)
+
     def test_an_unchanged_chain_that_lacks_its_camera_holds_no_prune_back(self):
         idle = {**weld("good"), "id": "idle", "source": "cam-2"}
         self.cluster.put(idle)
         changes = self.apply([weld("good"), idle, simulated("edited")], *PRUNE, "--timeout", "1s", expect=5)
         self.assertEqual(changes["old"], "retired")
+        self.assertEqual(self.apply([idle, simulated("edited")], *PRUNE, "--no-wait", expect=0)["weld"], "retired")
 
     def test_an_atomic_changeover_is_taken_back_whole(self):
         before = self.specs()
@@ -80,3 +127,57 @@ class FailedTrials(Line):
                          {"weld": "refused", "edited": "undone", "new": "undone", "old": "undone"})
         self.assertEqual(self.specs(), before)
         self.assertEqual(self.cluster.status("old")["state"], "running")
+
+    def test_a_broken_model_that_has_interrupted_its_chain_is_taken_back(self):
+        before = self.specs()
+        changes = [{"op": "retire", "id": "weld"}, {"op": "put", "chain": weld("bad"), "interrupt": True},
+                   {"op": "put", "chain": simulated("edited", priority=7)}]
+        self.assertEqual(self.apply({"atomic": True, "changes": changes}), {"weld": "refused", "edited": "undone"})
+        self.assertEqual(self.specs(), before)
+        self.assertEqual(self.cluster.status("weld")["state"], "running")
+
+
+class WithNoCommandToWatch(Line):
+    def send(self, *puts, **more):
+        changes = [{"op": "retire", "id": "old"}] + [{"op": "put", "chain": spec} for spec in puts]
+        self.cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": changes, **more})
+
+    def await_specs(self, specs):
+        wait_for(lambda: "failed_change" in self.cluster.status("old"), "the undo")
+        self.assertEqual(self.specs(), specs)
+        for name in specs:
+            self.cluster.wait_state(name, "running")
+        self.cluster.verify()
+
+    def test_an_atomic_changeover_is_taken_back_whole(self):
+        before = self.specs()
+        self.send(weld("bad"), simulated("edited", priority=7), simulated("new", self.large_us))
+        self.await_specs(before)
+        reasons = {name: self.cluster.status(name)["failed_change"]["reason"] for name in [*before, "new"]}
+        self.assertEqual(reasons, {"weld": "no_result", "old": "undone", "edited": "undone", "new": "undone"})
+        self.assertNotIn("refused", self.cluster.cli("history").stdout)
+
+    def test_a_chain_that_took_the_retired_room_is_interrupted_to_give_it_back(self):
+        before = self.specs()
+        self.send(weld("bad"), simulated("edited", self.large_us))
+        self.await_specs(before)
+
+    def test_a_timed_changeover_is_taken_back_but_not_another_at_its_time(self):
+        before = self.specs()
+        at = (datetime.now(timezone.utc) + timedelta(seconds=15 if harness.SANITIZED else 5)).isoformat()
+        self.send(weld("bad"), at=at)
+        other = simulated("edited", priority=7)
+        self.cluster.call("POST", "/v1/changeovers", {"at": at, "changes": [{"op": "put", "chain": other}]})
+        self.await_specs({**before, "edited": self.cluster.status("edited")["next"]["spec"]})
+
+    def test_the_history_says_so_if_somebody_has_taken_the_room(self):
+        (self.cluster.folder / "cam-1").write_text("skips")
+        before = self.specs()
+        self.send(weld("bad"), simulated("edited", priority=7))
+        wait_for(lambda: self.cluster.request("PUT", "/v1/chains/thief", simulated("thief", self.large_us)).status
+                 == 200, "the room")
+        (self.cluster.folder / "cam-1").unlink()
+        wait_for(lambda: "the rest of its changeover stands, since old" in self.cluster.cli("history").stdout,
+                 "the undo to be given up")
+        self.assertEqual((self.specs()["weld"], self.specs()["edited"]["priority"]), (before["weld"], 7))
+        self.assertNotIn("undoing", self.cluster.get("/v1/cluster"))

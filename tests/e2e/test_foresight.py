@@ -31,6 +31,10 @@ class Plans(OneLane):
         self.check([filling("a", "edge-2"), filling("b", "edge-3"), filling("c", "edge-1")],
                    "--prune", "-l", "line=4", a="moved", b="moved", c="added", old="retired")
 
+    def test_a_shorter_job_that_stays_in_its_slots_frees_no_room(self):
+        self.changes("apply", [filling("a", "edge-1")])
+        self.check([chain("a", 1000, ["edge-1"], deadline_us=100_000), filling("b", "edge-1")], a="moved", b="refused")
+
     def test_two_chains_swap_only_in_an_atomic_changeover(self):
         self.changes("apply", [filling("a", "edge-1"), filling("b", "edge-2"), filling("c", "edge-3")])
         swap = [filling("a", "edge-2"), filling("b", "edge-1"), filling("c", "edge-3", source="cam-2")]
@@ -57,6 +61,7 @@ class Records(OneLane):
         self.cluster.cli("plant", "-f", self.write("plant.json", harness.plant(edges=2, lanes=1)), "--make-room")
         own = self.cluster.cli_json("get")
         self.assertEqual(self.changes("apply", own), {"a": "unchanged"})
+        self.assertGreater(self.cluster.cli_json("capacity", "-f", self.write("own.json", own))["copies"], 0)
         self.assertEqual(self.changes("apply", [chain("a")], "--undo", self.folder / "back.json"), {"a": "moved"})
         self.cluster.cli("apply", "-f", self.folder / "back.json")
         self.assertEqual(self.cluster.status("a")["spec"]["stages"], spec["stages"])
@@ -64,6 +69,22 @@ class Records(OneLane):
         self.assertEqual(self.changes("apply", own), {"a": "added"})
         for nodes in (["edge-3"], ["edge-1", "edge-4"]):
             self.cluster.put(chain("b", on=nodes), expect=400)
+
+    def test_an_undo_finds_the_room_of_a_timed_change_again(self):
+        self.changes("apply", [filling("timed", "edge-1")], "--at", "+1h")
+        self.changes("apply", [chain("a", 6000, deadline_us=100_000)])
+        self.changes("apply", [{"op": "retire", "id": "timed"}, chain("a", 6000, ["edge-1"], deadline_us=100_000)],
+                     "--undo", self.folder / "back.json")
+        self.cluster.cli("apply", "-f", self.folder / "back.json")
+        self.assertEqual(self.cluster.status("timed")["next"]["change"], "add")
+
+    def test_a_link_to_nothing_in_a_folder_prunes_no_chain(self):
+        self.changes("apply", [filling("a", "edge-1"), filling("b", "edge-2")])
+        (folder := self.folder / "chains").mkdir()
+        self.write("chains/a.json", filling("a", "edge-1"))
+        (folder / "shared").symlink_to("renamed")
+        self.assertIn("shared", self.cluster.cli("apply", "-f", folder, "--prune", "-l", "line=4", expect=2).stderr)
+        self.assertEqual(self.cluster.status("b")["state"], "running")
 
     def test_a_resumed_watch_picks_by_the_labels_of_that_time(self):
         self.cluster.put(chain("joins", labels={"line": "5"}), wait="running")
@@ -75,6 +96,25 @@ class Records(OneLane):
         lines = self.cluster.cli("watch", "-l", "line=4", "--after", after, "--count", 2, "-o", "json").stdout
         self.assertEqual([(one["id"], one["spec"]["labels"]["line"]) for one in map(json.loads, lines.splitlines())],
                          [("leaves", "5"), ("joins", "4")])
+
+
+class Undos(harness.TestCase):
+    def test_a_chain_that_waited_to_be_readmitted_is_put_back_once_it_has_a_place(self):
+        cluster = self.start(controllers=1, agents=6, traffic=0)
+        for name in ("pruned", "moved"):
+            cluster.put(chain(name, on=["edge-3"], readmit=True, labels=LINE), wait="running")
+        cluster.put(chain("edited", on=["edge-1"], labels=LINE))
+        cluster.kill(agent := cluster.agent("edge-3"))
+        before = {name: cluster.wait_state(name, "revoked")["spec"] for name in ("pruned", "moved")}
+        specs = [chain(name, on=["edge-1"], priority=7, labels=LINE) for name in ("moved", "edited")]
+        back = self.folder / "back.json"
+        cluster.cli("apply", "-f", self.write("new.json", specs), "--prune", "-l", "line=4", "--undo", back)
+        results = cluster.cli_json("apply", "-f", back, expect=3)["results"]
+        self.assertEqual({result["id"]: result["change"] for result in results},
+                         {"pruned": "refused", "moved": "refused", "edited": "moved"})
+        cluster.restart(agent)
+        harness.wait_for(lambda: cluster.cli("apply", "-f", back, expect=None).returncode == 0, "the node's return")
+        self.assertEqual({name: cluster.status(name)["spec"] for name in before}, before)
 
 
 class Schedules(harness.TestCase):

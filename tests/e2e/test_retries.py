@@ -54,6 +54,22 @@ class Retries(harness.TestCase):
         self.assertTrue(put({"a": a, "b": b})[1].get("repeated"))
         self.assertEqual(put({"a": a, "b": b}, "b")[1]["reason"], "key_reused")
 
+    def test_a_refusal_on_the_empty_ledger_keeps_its_revision(self):
+        cluster = self.start_alone()
+        first = self.send("k", "DELETE", "/v1/chains/a", None)
+        cluster.put(chain("a"))
+        self.assertEqual(self.send("k", "DELETE", "/v1/chains/a", None), first)
+
+    def test_a_zone_is_the_same_with_other_nodes_in_it(self):
+        cluster = self.start_alone()
+        cordon = ("k", "POST", "/v1/maintenance", {"action": "cordon", "zones": ["hall"]})
+        self.assertEqual(self.send(*cordon)[0], 200)
+        cluster.call("PUT", "/v1/plant", harness.plant(edges=4))
+        status, answer = self.send(*cordon)
+        self.assertEqual(status, 200, answer)
+        self.assertEqual([part["mode"] for part in answer["parts"]], ["cordoned"] * 3 + ["open"])
+        self.assertEqual(self.send(*cordon[:3], {**cordon[3], "nodes": ["sw-1"]})[1]["reason"], "key_reused")
+
     def test_the_retry_of_a_plant_moves_no_chain(self):
         cluster = self.start_alone()
         remove = ("k", "PUT", "/v1/plant?make_room=true", without(harness.plant(), "edge-3"))

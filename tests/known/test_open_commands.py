@@ -1,19 +1,68 @@
-"""Open bugs of the commands."""
-import test_failed_trials as trials
-from harness import wait_for
+"""Open bugs of the commands, the API and its guards."""
+import time
+
+import harness
+import test_foresight as foresight
+from harness import chain, run, wait_for
 from known import demand, expected_failure
+from machines import NODES, Machines
 
 
-class Trials(trials.Line):
-    @expected_failure("N108")
-    def test_the_api_takes_an_atomic_changeover_back_whole(self):
-        changes = [{"op": "put", "chain": trials.weld("bad")}, {"op": "retire", "id": "old"}]
-        self.cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": changes})
-        wait_for(lambda: "failed_change" in self.cluster.status("weld"), "the trial to fail")
-        demand("old" in self.specs(), "the retire stands, though the put beside it was taken back")
+class Foresight(foresight.OneLane):
+    @expected_failure("N117")
+    def test_plan_promises_no_swap_that_apply_cannot_make(self):
+        self.changes("apply", [foresight.filling("a", "edge-1"), foresight.filling("b", "edge-2")])
+        swap = [foresight.filling("a", "edge-2"), foresight.filling("b", "edge-1")]
+        planned, made = (self.changes(command, swap, "--interrupt", "--make-room") for command in ("plan", "apply"))
+        demand(planned == made, f"it planned {planned}, and made {made}")
 
-    @expected_failure("N179")
-    def test_a_broken_model_that_has_interrupted_its_chain_is_taken_back(self):
-        changes = [{"op": "retire", "id": "weld"}, {"op": "put", "chain": trials.weld("bad"), "interrupt": True}]
-        self.apply({"atomic": True, "changes": changes}, "--timeout", "4s", expect=None)
-        demand(self.specs()["weld"]["stages"][0]["program"] == "good", "the broken model stays")
+    @expected_failure("N120")
+    def test_the_own_list_fits_the_own_plant_offline_after_a_spare_node_is_removed(self):
+        self.changes("apply", [chain("a", on=["edge-1", "edge-3"])])
+        self.cluster.cli("drain", "edge-3")
+        plant = self.write("plant.json", harness.plant(edges=2, lanes=1))
+        self.cluster.cli("plant", "-f", plant, "--make-room")
+        done = run("schedule", plant, self.write("own.json", self.cluster.cli_json("get")["chains"][0]["spec"]),
+                   expect=None)
+        self.assertTrue(done.returncode == 0 or "edge-3" in done.stderr, done.stderr)
+        demand(done.returncode == 0, done.stderr)
+
+
+class Retries(harness.TestCase):
+    @expected_failure("N99")
+    def test_a_retry_that_waits_is_told_that_its_spec_ran_also_after_a_restart(self):
+        cluster = self.start(controllers=1, agents=1, traffic=0)
+
+        def put():
+            return cluster.request("PUT", "/v1/chains/a?wait=running", chain("a"), 0, {"Idempotency-Key": "k"}).body
+        self.assertEqual(put()["state"], "running")
+        cluster.put(chain("a", priority=7))
+        cluster.cli("token", "create", "makes-a-snapshot", "--role", "read")
+        cluster.down()
+        cluster.up()
+        state = put()["state"]
+        demand(state == "running", f"the retry says {state}")
+
+
+class Certificates(Machines):
+    @expected_failure("K6")
+    def test_no_neighbour_takes_the_frames_of_a_revoked_agent(self):
+        groups = {"near": NODES[:-1], "far": NODES[-1:]}
+        self.certs = self.folder / "other-certs"
+        run("certs", "--dir", self.certs, "--controllers", ",".join(self.hosts),
+            *(f"--agent={name}={','.join(nodes)}" for name, nodes in groups.items()))
+        run("init", "--data-dir", self.data(0), "--plant", self.plant)
+        self.boot(0, 1, 2)
+        for name, nodes in groups.items():
+            self.spawn(name, "agent", "--credentials", self.certs / f"agent-{name}", "--controllers",
+                       ",".join(self.hosts), "--listen", "127.0.0.1:0", "--nodes", *nodes)
+        self.call(0, "PUT", "/v1/chains/a?wait=running", chain("a", on=groups["far"]))
+        run("certificate", "revoke", "agent-edge-3", "--credentials", self.certs / "client",
+            "--endpoints", f"https://{self.hosts[0]}:7401")
+        wait_for(lambda: self.call(0, "GET", "/v1/nodes/edge-3")["condition"] != "healthy", "its session to end")
+
+        def on_time_a_second_later():
+            time.sleep(1)
+            return sum(row["on_time"] for row in self.call(0, "GET", "/v1/delivery")["chains"])
+        first = on_time_a_second_later()
+        demand(on_time_a_second_later() == first, "its results still reach the sink")

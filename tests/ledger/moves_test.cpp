@@ -32,6 +32,19 @@ TEST_F(Moves, TheOldGrantRunsUntilTheNewOneDoesAndTheRequestWaitsForIt) {
   EXPECT_TRUE(ledger.tables().nominations.empty());
 }
 
+TEST_F(Moves, ARetryThatWasPlannedBeforeThemIsNotStaleForThem) {
+  const Decide asked{
+      .steps = {put_on("new", kHere)}, .if_ledger = ledger.tables().revision, .plant_version = 1, .moves = {move()}};
+  const Command attempt{asked, make_claim("key", "request")};
+  ASSERT_TRUE(apply(attempt).nominated.value);
+  Ledger restored(decode_tables(save_tables(ledger.tables())));
+  for (Ledger* replica : {&ledger, &restored}) {
+    EXPECT_TRUE(replica->apply(attempt).again);
+    EXPECT_EQ(replica->apply({asked, make_claim("other key", "request")}).refusal.value()->reason,
+              Reason::stale_revision);
+  }
+}
+
 TEST_F(Moves, NobodyElseTakesTheRoomUntilTheNominationEnds) {
   make_room();
   finish_move();

@@ -91,6 +91,12 @@ bool knows_of_a_failure(const ledger::Tables& tables) {
   return std::ranges::any_of(tables.programs->all, is_silent, &AttachedProgram::condition);
 }
 
+// A chain that goes back only with the rest of its changeover makes a move like any other.
+bool has_failed_its_trial(const ledger::Change& change) {
+  const auto& failed = change.after->failed_change;
+  return failed && failed != change.before->failed_change && (*failed)->why->reason != Reason::undone;
+}
+
 }  // namespace
 
 Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdowns& breakdowns)
@@ -342,7 +348,7 @@ void Outages::on_change(const ledger::Change& change) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }
-  if (change.before && after.failed_change && after.failed_change != change.before->failed_change) {
+  if (change.before && has_failed_its_trial(change)) {
     // Until the old spec's sources have heard.
     if (trial_from(*change.before) != 0) account.taken_back_at = world_.now();
     for (auto& [sink, outlet] : account.outlets)
@@ -371,7 +377,7 @@ void Outages::allow_for_order(Account& account, const Duty& before, const Spec& 
 void Outages::require_reason(const Account& account, const ledger::Change& change) const {
   const Chain& after = *change.after;
   const bool was_touched = account.touched_at + kProvisional >= world_.now();
-  world_.require(was_touched || !after.failed_change || after.failed_change == change.before->failed_change,
+  world_.require(was_touched || !has_failed_its_trial(change),
                  "a change of {} is taken back, though its path is healthy", after.id());
   // A cancel leaves a chain that had been revoked as it was.
   if (after.state == change.before->state || change.before->is_waiting()) return;

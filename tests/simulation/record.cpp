@@ -19,6 +19,11 @@ bool retires(const ledger::Command* command, const std::string& id) {
          });
 }
 
+Revision undone_by(const ledger::Command* command) {
+  const auto* decide = command != nullptr ? std::get_if<ledger::Decide>(&command->action) : nullptr;
+  return decide != nullptr ? decide->undoes : 0;
+}
+
 // Such as " s0(cam0 cam1)/1@edge2 plc0(s0)", for a stage that needs one input and is bound to a node.
 std::string shape_of(const Plant& plant, const Spec& spec) {
   const auto name = [&](Message message) {
@@ -100,6 +105,7 @@ void Record::restore(const ledger::Tables& tables) {
   applied_ = replica::kGenesisIndex;
   last_ = revision();
   boundaries_ = {last_};
+  last_failed_trial_ = last_;
   statuses_.clear();
   bookings_.clear();
   const auto keep = [this](const ChainPtr& status) {
@@ -184,6 +190,10 @@ void Record::take_changes(const ledger::Command* cause) {
     if (change.before) bookings_.release(ledger_.plant(), *change.before);
     bookings_.book(ledger_.plant(), after);
     check_transition(change, cause);
+    if (cause != nullptr && change.before && change.before->handover_us && !after.handover_us &&
+        (after.failed_change || after.state == State::revoked ||
+         std::holds_alternative<ledger::FailTrial>(cause->action)))
+      last_failed_trial_ = after.revision;
     note(change.after);
     note_features(change, cause);
     for (const auto& observer : on_change) observer(change);
@@ -232,6 +242,20 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
   return is_cancelled && change.before->is_waiting();
 }
 
+// It goes back to what it was before that changeover, and only since a trial has failed.
+void Record::check_undo(const ledger::Change& change, Revision undone, const ledger::Command& cause) {
+  const Chain& after = *change.after;
+  const auto& steps = std::get<ledger::Decide>(cause.action).steps;
+  const ChainPtr then = status_at(after.id(), undone - 1);
+  const bool is_interrupted = std::ranges::count(steps, after.id(), ledger::id_of) > 1;
+  const bool was_in_force = then && !then->over() && !then->is_waiting();
+  world_.require(after.state == State::retired ? is_interrupted || !was_in_force
+                                               : was_in_force && *after.spec == *then->earlier.value_or(then->spec),
+                 "{} is not put back as it was before revision {}", after.id(), undone);
+  world_.require(last_failed_trial_ > undone, "the changeover of {} is undone, though no trial has failed", after.id());
+  world_.count("chains that an undo put back");
+}
+
 void Record::check_transition(const ledger::Change& change, const ledger::Command* cause) {
   const Chain& after = *change.after;
   const ChainPtr& before = change.before;
@@ -240,6 +264,8 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
   const bool comes_back = !is_new && before->state == State::revoked && after.state == State::admitted;
   if (check_timed(change, cause)) {
     world_.count("revisions of timed changes");
+  } else if (const Revision undone = undone_by(cause); undone != 0) {
+    check_undo(change, undone, *cause);
   } else if (comes_back && after.spec->readmit) {
     world_.count("chains admitted again by themselves");
   } else if (before && before->is_waiting() && before->next().revoked == after.spec) {

@@ -211,6 +211,7 @@ class Run {
       if (changing || switches_soon || (!chain->over() && !chain->is_waiting() && chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
+    if (!tables.ways_back.empty()) return "a changeover may yet be taken back";
     if (const std::string request = clients_.unanswered(); !request.empty()) return request + " has no answer";
     if (!controllers_.all_answered()) return "an attempt has no answer";
     return agents_.mismatch(tables);

@@ -103,7 +103,8 @@ int apply(const Arguments& arguments) {
   if (late > 0)
     complain(fmt::format("{} admitted, but not {}; `hollowmere explain CHAIN` says why", counted(late, "chain"),
                          changeover.is_timed() ? "ready" : "running"));
-  return changeover.count(Effect::refused) > 0 ? kRefused : late + changeover.count(Effect::kept) > 0 ? kFailed : kOk;
+  if (changeover.count(Effect::refused) + changeover.count(Effect::undone) > 0) return kRefused;
+  return late + changeover.count(Effect::kept) > 0 ? kFailed : kOk;
 }
 
 int plan(const Arguments& arguments) {

@@ -22,7 +22,7 @@ json::array specs_of(const Arguments& arguments, client::Client& client, const P
     specs.push_back(field_of(statuses[index], "spec"));
   }
   if (!arguments.has("--file")) return specs;
-  const PlantPtr plant = other ? other : client::fetch_plant(client);
+  const PlantPtr plant = other ? other : client::fetch_plant_with_removed(client);
   const client::Changes changes = client::load_changes(arguments.list("--file"), *plant);
   for (const client::Change& change : changes.list) {
     if (!change.spec) throw InputError(fmt::format("the file retires {}; give only chains", format::quote(change.id)));

@@ -14,6 +14,7 @@
 #include "cli/wording.h"
 #include "controller/request.h"
 #include "format/text.h"
+#include "model/feature_version.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -39,6 +40,8 @@ bool is_getting_ready(const json::value& result) {
   return next.is_null() ? is_starting(result) : !client::flag_of(next, "ready");
 }
 
+bool is_revoked(const json::value& result) { return text_of(result, "state") == "revoked"; }
+
 bool lacks_advice(const json::value& result) { return lacked_room(result) && field_of(result, "chains").is_null(); }
 
 bool holds_an_old_grant(const json::value& result) {
@@ -59,12 +62,12 @@ bool holds_the_same(const json::value& before, const json::value& result) {
 
 bool is_attached(const json::value& status) { return client::flag_of(field_of(status, "spec"), "attached"); }
 
-std::vector<std::string> all_ends_of(const json::value& status) {
-  std::vector<std::string> ends;
-  for (const char* kind : {"source", "sink"}) {
-    for (const json::value& end : ends_of(field_of(status, "spec"), kind)) ends.emplace_back(end.as_string());
-  }
-  return ends;
+// Its first source and its first sink.
+std::pair<std::string, std::string> route_of(const json::value& status) {
+  const auto first = [&](const char* kind) {
+    return std::string(ends_of(field_of(status, "spec"), kind).at(0).as_string());
+  };
+  return {first("source"), first("sink")};
 }
 
 // A call for each id takes several times as long as one for a list.
@@ -196,6 +199,14 @@ std::vector<Changeover::Item*> Changeover::to_send() {
   return items;
 }
 
+std::vector<Changeover::Item*> Changeover::take_apart(std::vector<Item*>& items) const {
+  const auto is_apart = [&](const Item* item) { return item->change.is_apart && atomic_ && !is_timed(); };
+  std::vector<Item*> apart;
+  std::ranges::copy_if(items, std::back_inserter(apart), is_apart);
+  std::erase_if(items, is_apart);
+  return apart;
+}
+
 // In an atomic changeover a chain is interrupted by a retire before its put.
 client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt) const {
   client::Changes changes{.atomic = atomic, .make_room = make_room_, .at = at_};
@@ -203,6 +214,7 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
     client::Change change = item->change;
     if (item->is_later) changes.at = change.next->at;
     change.next.reset();
+    change.pruned = change.is_apart = false;
     change.interrupt &= atomic ? item->interrupts : may_interrupt;
     if (atomic && item->interrupts)
       changes.list.push_back(
@@ -269,10 +281,12 @@ void Changeover::find_interruptions(std::span<Item* const> items, bool atomic) {
 void Changeover::apply(Patience patience) {
   patience_ = patience;
   std::vector<Item*> items = to_send();
+  const std::vector<Item*> apart = take_apart(items);
   const bool prunes_later = !atomic_ || can_prune_later(items);
-  if (prunes_later) std::erase_if(items, [](const Item* item) { return item->change.pruned; });
+  if (prunes_later && std::erase_if(items, [](const Item* item) { return item->change.pruned; }) > 0) mark_successors();
   atomic_ ? send_whole(std::move(items)) : send_in_parts(items);
   end_us_ = monotonic_now() + patience.timeout_us;
+  send_in_parts(apart);
   if (patience.waits) retry_in_freed_room();
   if (has_times_to_set()) set_times();
   if (prunes_later) prune();
@@ -281,13 +295,24 @@ void Changeover::apply(Patience patience) {
   } else if (whole_.size() > 1) {
     await_trials();
   }
+  if (std::ranges::any_of(whole_, is_revoked, &Item::result) && await_undo()) follow(whole_);
   if (is_broken()) take_back(whole_);
   if (!atomic_) add_advice();
 }
 
+// No file says which chain succeeds which, so the ledger remembers for a later run that these may.
+void Changeover::mark_successors() {
+  const auto may_succeed = [](const Item& item) { return item.change.spec && item.change.spec->attached; };
+  if (std::ranges::none_of(items_, may_succeed) ||
+      integer_of(client::get(client_, "/v1/cluster"), "feature_version") < kRelease040)
+    return;
+  for (Item& item : items_) item.change.is_successor = may_succeed(item);
+}
+
 bool Changeover::is_broken() const {
-  return !takes_back_ &&
-         std::ranges::any_of(whole_, [](const Item* item) { return has_no_effect(*item) && is_refused(*item); });
+  return !takes_back_ && std::ranges::any_of(whole_, [](const Item* item) {
+    return item->undone || (has_no_effect(*item) && is_refused(*item));
+  });
 }
 
 // A timed spec may be the successor of a pruned chain too, so this comes before the prune.
@@ -325,14 +350,16 @@ void Changeover::send_whole(std::vector<Item*> items) {
   whole_ = std::move(items);
 }
 
+bool Changeover::may_have_a_trial(const Item& item) {
+  return item.change.spec && (item.change.spec->attached || (item.was_live && is_attached(item.before)));
+}
+
 // A pruned chain that had to be brought back after a failed trial would have lost its cycles meanwhile. So an atomic
 // changeover prunes after its trials, unless its puts need that room.
 bool Changeover::can_prune_later(std::span<Item* const> items) {
   std::vector<Item*> others;
   std::ranges::copy_if(items, std::back_inserter(others), [](const Item* item) { return !item->change.pruned; });
-  const auto has_trial = [](const Item* item) {
-    return item->change.spec && (item->change.spec->attached || (item->was_live && is_attached(item->before)));
-  };
+  const auto has_trial = [](const Item* item) { return may_have_a_trial(*item); };
   if (is_timed() || others.size() == items.size() || (std::ranges::none_of(others, has_trial) && !has_times_to_set()))
     return false;
   client::Changes changes = changes_for(others, true);
@@ -351,25 +378,29 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
 }
 
 // New specs that may yet fail. Without waiting, only those count whose programs are tried against an old spec's,
-// or against a pruned chain.
+// or against a chain that is pruned, retired or interrupted for them.
 std::vector<Changeover::Item*> Changeover::on_trial() {
-  // An earlier run may have admitted a successor, so being unchanged is not enough.
-  absl::flat_hash_set<std::string> pruned_ends;
+  // An earlier run may have admitted a successor, so being unchanged is not enough. One that it has not marked is known
+  // by its ends.
+  absl::flat_hash_set<std::pair<std::string, std::string>> pruned_routes;
   for (const Item& item : items_) {
-    if (!item.change.pruned || !is_attached(item.before)) continue;
-    for (std::string& end : all_ends_of(item.before)) pruned_ends.insert(std::move(end));
+    if (item.change.pruned && is_attached(item.before) && is_in_force(item.before))
+      pruned_routes.insert(route_of(item.before));
   }
   const auto is_bystander = [&](const json::value& status) {
-    const auto is_shared = [&](const std::string& end) { return pruned_ends.contains(end); };
-    return !is_attached(status) || (lacks_an_end(status) && std::ranges::none_of(all_ends_of(status), is_shared));
+    return !is_attached(status) ||
+           (lacks_an_end(status) && !client::flag_of(status, "successor") && !pruned_routes.contains(route_of(status)));
   };
+  const bool has_stopped_some =
+      std::ranges::any_of(whole_, [](const Item* item) { return !item->change.spec || item->interrupts; });
   std::vector<Item*> items = select(is_starting);
   std::erase_if(items, [&](const Item* item) {
     const bool has_programs = is_attached(item->result) || is_attached(item->before);
     const bool may_go_back = holds_an_old_grant(item->result);
     const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back && is_bystander(item->result);
+    const bool is_awaited = may_go_back || is_pruning_ || (has_stopped_some && !lacks_an_end(item->result));
     return dry_run_ || is_timed() || !item->change.spec || was_waiting_before ||
-           !(patience_.waits ? has_programs || may_go_back : has_programs && (may_go_back || is_pruning_));
+           !(patience_.waits ? has_programs || may_go_back : has_programs && is_awaited);
   });
   return items;
 }
@@ -420,10 +451,13 @@ void Changeover::prune() {
   std::vector<Item*> items = to_send();
   std::erase_if(items, [](const Item* item) { return !item->change.pruned; });
   if (items.empty()) return;
+  const auto has_been_revoked = [](const Item& item) {
+    return item.last && item.change.spec && is_revoked(item.result);
+  };
   mention_missing_ends();
   is_pruning_ = true;
   await_trials();
-  const bool is_untried = !on_trial().empty();
+  const bool is_untried = !on_trial().empty() || std::ranges::any_of(items_, has_been_revoked);
   is_pruning_ = false;
   if (is_untried) {
     for (Item* item : items) item->kept = true;
@@ -479,6 +513,9 @@ void Changeover::follow(Item& item, const json::value& status) const {
   const bool is_own = spec_in(status) == spec_in(item.result) && text_of(status, "state") != "retired";
   if (is_own || !item.change.spec) {
     item.result = status;
+  } else if (text_of(field_of(status, "failed_change"), "reason") == "undone" && !is_timed()) {
+    item.result = status;
+    for (Item* each = &item; each != nullptr; each = each->earlier) each->undone = true;
   } else if (text_of(item.result, "state") == "running" && !is_timed()) {
     item.result.at("grants") = json::array();
   } else if (const json::value& failure = field_of(status, "failed_change"); !failure.is_null() && !is_timed()) {
@@ -486,6 +523,15 @@ void Changeover::follow(Item& item, const json::value& status) const {
   } else {
     item.result = {{"reason", "superseded"},
                    {"message", "somebody else changed the chain while this spec was starting"}};
+  }
+}
+
+void Changeover::follow(std::span<Item* const> items) {
+  std::vector<std::string> ids(items.size());
+  std::ranges::transform(items, ids.begin(), [](const Item* item) { return item->change.id; });
+  const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
+  for (std::size_t i = 0; i < items.size(); ++i) {
+    if (!statuses[i].is_null() && items[i]->last && !is_refused(*items[i])) follow(*items[i], statuses[i]);
   }
 }
 
@@ -499,10 +545,7 @@ bool Changeover::await_none(absl::FunctionRef<std::vector<Item*>()> awaited, con
     std::ranges::transform(waiting, ids.begin(), [](const Item* item) { return item->change.id; });
     meter.show(fmt::format("Waiting for {} to {}: {}", counted(ids.size(), "chain"), aim,
                            some_of(json::array(ids.begin(), ids.end()), 3)));
-    const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
-    for (std::size_t i = 0; i < waiting.size(); ++i) {
-      if (!statuses[i].is_null()) follow(*waiting[i], statuses[i]);
-    }
+    follow(waiting);
   }
   return true;
 }
@@ -524,6 +567,7 @@ void Changeover::settle() {
 
 std::string Changeover::pinned() const {
   client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_};
+  const bool may_have_trials = std::ranges::any_of(items_, may_have_a_trial);
   for (Item item : items_) {
     if (item.is_later && item.earlier != nullptr && !field_of(item.before, "next").is_null())
       throw InputError(
@@ -532,6 +576,8 @@ std::string Changeover::pinned() const {
     if (item.earlier == nullptr) pin(item.change, item.before, *plant_);
     std::ranges::move(changes_for(std::array{&item}, atomic_).list, std::back_inserter(changes.list));
     changes.list.back().next = item.change.next;
+    changes.list.back().is_apart = item.change.is_apart;
+    changes.list.back().pruned = item.change.pruned && may_have_trials;
   }
   return client::write_changeover(changes, *plant_);
 }

@@ -87,21 +87,26 @@ class Changeover {
   void add_later_item(const client::Change& change, const boost::json::value& status, Item* now);
   void require_times_ahead() const;
   void send_whole(std::vector<Item*> items);
+  [[nodiscard]] static bool may_have_a_trial(const Item& item);
   [[nodiscard]] bool can_prune_later(std::span<Item* const> items);
   [[nodiscard]] bool has_times_to_set() const;
   void set_times();
   void send_later_items();
   // A part of what went all or nothing has failed since.
   [[nodiscard]] bool is_broken() const;
+  void mark_successors();
   void await_trials();
   [[nodiscard]] std::vector<Item*> on_trial();
   void mention_missing_ends();
   void settle();
   void take_back(std::span<Item* const> items);
+  // False if the controllers are still taking back a changeover for one of its chains when the time is up.
+  [[nodiscard]] bool await_undo();
   [[nodiscard]] std::optional<client::Change> undo_of(const Item& item) const;
   [[nodiscard]] static bool is_refused(const Item& item);
   [[nodiscard]] static bool has_no_effect(const Item& item);
   void follow(Item& item, const boost::json::value& status) const;
+  void follow(std::span<Item* const> items);
   void send_in_parts(std::span<Item* const> items);
   [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt = true) const;
   void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
@@ -118,6 +123,8 @@ class Changeover {
   void prune();
   void keep_if_refused();
   [[nodiscard]] std::vector<Item*> to_send();
+  // Takes out those that go after an atomic changeover, and gives them.
+  [[nodiscard]] std::vector<Item*> take_apart(std::vector<Item*>& items) const;
   [[nodiscard]] static const boost::json::value& status_before(const Item& item);
   [[nodiscard]] const boost::json::value& spec_in(const boost::json::value& status) const;
   [[nodiscard]] Effect effect_of(const Item& item) const;

@@ -13,14 +13,23 @@ namespace {
 // Each takes a dry run of its own.
 constexpr std::size_t kMostLateInterruptions = 64;
 
+// Such a move frees nothing, however little its new spec needs.
+bool keeps_a_grant(const boost::json::value& before, const boost::json::value& planned) {
+  const auto id_of = [](const boost::json::value& grant) { return client::integer_of(grant, "id"); };
+  const boost::json::array& had = client::list_of(before, "grants");
+  return std::ranges::find_first_of(had, client::list_of(planned, "grants"), {}, id_of, id_of) != had.end();
+}
+
 }  // namespace
 
 void Changeover::plan() {
   dry_run_ = true;
   std::vector<Item*> items = to_send();
+  const std::vector<Item*> apart = take_apart(items);
   if (!atomic_) std::erase_if(items, [](const Item* item) { return item->change.pruned; });
   find_interruptions(items, atomic_);
   send(items, atomic_);
+  send_in_parts(apart);
   if (!atomic_) rehearse_retries();
   send_later_items();
   if (!atomic_) prune();
@@ -31,7 +40,8 @@ bool Changeover::assume_planned(std::size_t more) {
   assumed_.clear();
   for (const Item& item : items_) {
     const Effect effect = effect_of(item);
-    if (effect == Effect::retired || effect == Effect::moved) assumed_.push_back({item.change.id});
+    if (effect == Effect::retired || (effect == Effect::moved && !keeps_a_grant(item.before, item.result)))
+      assumed_.push_back({item.change.id});
     if (effect == Effect::added || effect == Effect::moved) assumed_.push_back(client::change_to(item.result, *plant_));
   }
   return assumed_.size() + more <= controller::kMaxAtomicSteps;

@@ -190,7 +190,7 @@ void Changeover::print(bool as_json) const {
   dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
            : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
   if (count(Effect::kept) > 0)
-    remark("Nothing is pruned while a spec is refused or on trial, since it may be the successor.");
+    remark("Nothing is pruned while a spec is refused, revoked or on trial, since it may be the successor.");
   if (count(Effect::undone) > 0) remark("These changes are all or nothing, so those that were made have been undone.");
   print_gaps();
   const std::size_t pending = std::ranges::count_if(

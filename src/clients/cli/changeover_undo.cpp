@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cli/changeover.h"
+#include "cli/selection.h"
 #include "cli/statuses.h"
 #include "cli/terminal.h"
 #include "controller/request.h"
@@ -12,7 +13,33 @@
 namespace hollowmere::cli {
 namespace {
 
+constexpr Micros kLeastWaitForUndo = 10 * kSecond;
+
 bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? *a == *b : a == b; }
+
+// No request can revoke a chain. So one that was waiting to be readmitted is put, which may well be refused for now.
+client::Change back_to_waiting(const std::string& id, const boost::json::value& before, const Plant& plant) {
+  client::Change present;
+  if (client::text_of(before, "state") == "revoked") pin(present, before, plant);
+  if (!present.if_spec || !present.if_spec->readmit) return {id};
+  return {.id = id, .spec = present.if_spec, .is_apart = true};
+}
+
+// A change that has been made already is then no change, and not stale.
+void allow_made(client::Client& client, const Plant& plant, client::Changes& changes) {
+  std::vector<std::string> ids(changes.list.size());
+  std::ranges::transform(changes.list, ids.begin(), &client::Change::id);
+  const std::vector<boost::json::value> statuses = client::fetch_statuses(client, ids);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    client::Change present;
+    pin(present, statuses[index], plant);
+    client::Change& change = changes.list[index];
+    if (change.spec ? are_same(present.if_spec, change.spec) : present.if_match == 0) {
+      pin(change, statuses[index], plant);
+      change.interrupt = false;
+    }
+  }
+}
 
 }  // namespace
 
@@ -29,8 +56,8 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
   while (done != nullptr && is_refused(*done) && has_no_effect(*done)) done = done->earlier;
   if (done == nullptr || has_no_effect(*done)) return std::nullopt;
   const SpecPtr& spec = done->change.spec;
-  client::Change back =
-      is_in_force(item.before) ? client::change_to(item.before, *plant_) : client::Change{item.change.id};
+  client::Change back = is_in_force(item.before) ? client::change_to(item.before, *plant_)
+                                                 : back_to_waiting(item.change.id, item.before, *plant_);
   // A retire ends a timed change, and so does a put of that very spec.
   back.next = is_timed() ? std::nullopt : client::next_of(item.before, *plant_);
   if (back.next && spec && back.spec && !are_same(spec, back.next->spec)) back.next.reset();
@@ -55,11 +82,25 @@ client::Changes Changeover::undo(const client::Changes& unfinished) const {
     if (!known.contains(back.id)) changes.list.push_back(back);
   }
   changes.atomic = changes.list.size() <= controller::kMaxAtomicSteps;
+  // A chain whose present grant serves its old spec keeps that grant, which may be where a timed change had its room.
+  changes.make_room = std::ranges::any_of(changes.list, [](const auto& back) { return back.next && back.next->spec; });
   return changes;
 }
 
-// The ledger takes back only the chain whose trial has failed.
+bool Changeover::await_undo() {
+  const auto is_own = [&](const boost::json::value& id) {
+    return std::ranges::any_of(items_, [&](const Item& item) { return item.change.id == id.as_string(); });
+  };
+  const Micros end_us = std::max(end_us_, monotonic_now() + kLeastWaitForUndo);
+  for (; monotonic_now() < end_us; client_.loop().run_for(50 * kMillisecond)) {
+    if (std::ranges::none_of(client::list_of(client::get(client_, "/v1/cluster"), "undoing"), is_own)) return true;
+  }
+  return false;
+}
+
+// The controllers take back what went in one call, apart from the timed changes that it ended. This does the rest.
 void Changeover::take_back(std::span<Item* const> items) {
+  if (!await_undo()) return remark("The controllers are still taking the changeover back; see `hollowmere history`.");
   absl::flat_hash_map<std::string, Item*> by_id;
   try {
     client::Changes changes{.atomic = true};
@@ -70,6 +111,7 @@ void Changeover::take_back(std::span<Item* const> items) {
       }
     }
     if (changes.list.empty()) return;
+    allow_made(client_, *plant_, changes);
     Changeover back(client_, plant_, std::move(changes));
     back.takes_back_ = true;
     back.apply(patience_);
@@ -78,8 +120,11 @@ void Changeover::take_back(std::span<Item* const> items) {
     for (const Item& done : back.items_) {
       if (done.is_later || is_refused(done)) continue;
       Item* item = by_id.at(done.change.id);
-      item->result = done.result;
-      for (; item != nullptr; item = item->earlier) item->undone = true;
+      for (; item != nullptr; item = item->earlier) {
+        if (is_refused(*item) && has_no_effect(*item)) continue;
+        item->result = done.result.is_null() ? done.before : done.result;
+        item->undone = true;
+      }
     }
     for (Item* item : items)
       item->undone |= item->is_later && !is_refused(*item) && item->earlier != nullptr && item->earlier->undone;

@@ -106,6 +106,8 @@ std::string detail_of(const json::value& entry) {
   const json::value& spec = field_of(entry, "spec");
   if (field_of(entry, "ailment").is_string()) return interruption_text(entry);
   if (field_of(entry, "state").is_string()) return outage_text(entry);
+  if (field_of(entry, "error").is_object() && field_of(entry, "previous").is_object())
+    return fmt::format("{}; {}", differences(field_of(entry, "previous"), spec), error_text(entry));
   if (field_of(entry, "error").is_object()) return error_text(entry);
   if (field_of(entry, "due").is_string())
     return fmt::format("{} at {}", spec.is_object() ? "a put" : "its retirement",

@@ -92,12 +92,13 @@ Change put_of(const Fields& status, const Plant& plant) {
 
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
-  const Fields fields =
-      puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks", "at_ms", "next"})
-           : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms", "next"});
+  const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks",
+                                              "at_ms", "next", "apart"})
+                             : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms", "next", "pruned"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
-  Change change{.interrupt = fields.flag("interrupt")};
+  Change change{
+      .interrupt = fields.flag("interrupt"), .pruned = fields.flag("pruned"), .is_apart = fields.flag("apart")};
   if (const auto revision = fields.find("if_match")) change.if_match = revision->integer<Revision>(0, INT64_MAX);
   if (puts) {
     set_spec(change, fields.get("chain"), plant);
@@ -139,6 +140,7 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "standby_missing",
                               "degraded",
                               "unheard",
+                              "successor",
                               "source_missing",
                               "sink_missing",
                               "moved",
@@ -235,6 +237,8 @@ std::vector<std::string> files_under(const std::string& directory) try {
     const auto has_ending = [&](std::string_view ending) { return name.ends_with(ending); };
     if (name.starts_with('.')) {
       entry.disable_recursion_pending();
+    } else if (!entry->exists()) {
+      throw InputError(fmt::format("{}: is a link to nothing", entry->path().string()));
     } else if (!entry->is_directory() && std::ranges::any_of(kEndings, has_ending)) {
       paths.push_back(entry->path().string());
     }
@@ -317,10 +321,13 @@ std::string write_changeover(const Changes& changes, const Plant& plant) {
       text += "\n{\"op\":\"put\",\"chain\":";
       format::write_spec(text, *change.spec, plant);
       if (change.interrupt) text += R"(,"interrupt":true)";
+      if (change.is_successor) text += R"(,"successor":true)";
+      if (change.is_apart) text += R"(,"apart":true)";
       text += change.grants;
     } else {
       text += "\n{\"op\":\"retire\",\"id\":";
       format::write_string(text, change.id);
+      if (change.pruned) text += R"(,"pruned":true)";
     }
     if (change.if_match) text += fmt::format(R"(,"if_match":{})", *change.if_match);
     if (change.if_spec) format::write_spec(text += R"(,"if_spec":)", *change.if_spec, plant);

@@ -29,8 +29,10 @@ struct Change {
   bool interrupt = false;
   std::string grants;   // the JSON members "grants" and "fallbacks" that it had where the file was made; may be empty
   bool pruned = false;  // no file asks for this retire
-  bool is_declared = false;  // a file says what the chain is, with no `op`, and so may name it only once
-  std::optional<Next> next;  // it is to have this afterwards
+  bool is_declared = false;   // a file says what the chain is, with no `op`, and so may name it only once
+  std::optional<Next> next;   // it is to have this afterwards
+  bool is_successor = false;  // chains are to be pruned once it runs
+  bool is_apart = false;      // in an atomic changeover: it comes after the others, which stand if it is refused
 
   // Nothing is put before its time.
   [[nodiscard]] bool waits() const { return spec && next && next->adds; }
@@ -60,7 +62,7 @@ Change change_to(const boost::json::value& status, const Plant& plant);
 // Throws InputError likewise.
 std::optional<Next> next_of(const boost::json::value& status, const Plant& plant);
 
-// With a line for each change. If none has a `next`, it is a body for POST /v1/changeovers.
+// With a line for each change. If none has a `next`, or is pruned or apart, it is a body for POST /v1/changeovers.
 std::string write_changeover(const Changes& changes, const Plant& plant);
 
 }  // namespace hollowmere::client

@@ -194,6 +194,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
   if (chain.standby_missing) out += R"(,"standby_missing":true)";
   if (chain.degraded) put(out, R"(,"degraded":)", plant.links()[*chain.degraded].id);
   if (chain.unheard) out += R"(,"unheard":true)";
+  if (chain.is_successor) out += R"(,"successor":true)";
   if (chain.source_missing) out += R"(,"source_missing":true)";
   if (chain.sink_missing) out += R"(,"sink_missing":true)";
   out += '}';

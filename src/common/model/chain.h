@@ -136,7 +136,8 @@ struct Timed {
   std::optional<AuthorPtr> author;
   std::optional<SpecPtr> revoked;  // of a chain that is waiting: the spec that it lost, and is left with by a cancel
   bool is_aligned = false;         // to the present spec's cycles, as from kRelease030
-  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5, is_aligned = 6);
+  Revision changeover = 0;         // the same for all the changes of one request, as from kRelease040
+  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5, is_aligned = 6, changeover = 110);
 };
 
 // A put that was admitted and gave no good result, so that its chain has gone back to the spec before it.
@@ -186,6 +187,7 @@ struct Chain {
   std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
   // Until its spec has taken over: the one of its duty, which is repaired like any other and can have the chain back.
   std::optional<SpecPtr> earlier;
+  bool is_successor = false;  // its client is going to retire other chains once it runs, and it has not run since
 
   [[nodiscard]] const Timed& next() const { return **timed; }
   [[nodiscard]] bool is_upcoming(const Holding& holding) const {
@@ -201,7 +203,7 @@ struct Chain {
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
        sink_missing = 26, changed = 30, applied = 31, former_grants = 40, home = 41, handover_us = 50,
-       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81);
+       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81, is_successor = 110);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

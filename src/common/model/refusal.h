@@ -36,6 +36,7 @@ enum class Reason : std::uint8_t {
   too_late,        // 409: a timed change cannot be prepared, or cancelled, in the time that is left
   no_result,       // 409: the new spec gave no good result, so the chain has gone back to the old one
   not_upgraded,    // 409: it needs a release that some controller or agent does not run yet
+  undone,          // 409: it was made, and taken back since another chain of its changeover failed its trial
 };
 
 std::string_view name_of(Reason reason);

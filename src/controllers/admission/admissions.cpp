@@ -28,7 +28,6 @@ constexpr int kRacesBeforeScatter = 3;
 constexpr int kMostRaces = 32;
 // A repair, or a failure, can spoil the room that was made.
 constexpr std::size_t kMostNominations = 3 * std::size_t{kMostWaves};
-constexpr std::size_t kMostPastTheirCondition = 1'024;
 constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
@@ -199,7 +198,7 @@ void Admissions::plan(Iterator entry) {
   if (const PlantPtr& read = pending.write.read_against; read && read != ledger.tables().plant && pending.moved.empty())
     return finish(entry,
                   {std::make_shared<const Refusal>(Refusal{.reason = Reason::stale_revision, .field = kReadAgain})});
-  if (request.decide.if_ledger && std::ranges::count(past_their_condition_, pending.write.command.claim) > 0)
+  if (request.decide.if_ledger && ledger.tables().is_past_its_condition(pending.write.command.claim))
     hold_to_present_specs(request.decide, ledger);
   ++counters_.plans;
   read_ledger(ledger, request);
@@ -384,17 +383,14 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
 void Admissions::finish(Iterator entry, Answer answer) {
   if (entry->second.job) entry->second.job->abandoned = true;
   plant_changes_.forget(entry->first);
-  context_.answer(entry->first, std::move(answer));
+  entry->first >= Undoer::kFirstId ? undoer_.on_answer(entry->first, answer, context_.now())
+                                   : context_.answer(entry->first, std::move(answer));
   forget(entry);
 }
 
 void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
   nominated_.follow(context_.ledger().tables());
   const Decide* decide = std::get_if<Decide>(&command.action);
-  if (decide != nullptr && decide->if_ledger && command.claim && outcome.nominated.value) {
-    past_their_condition_.push_back(*command.claim);
-    if (past_their_condition_.size() > kMostPastTheirCondition) past_their_condition_.pop_front();
-  }
   if (decide != nullptr && count_puts(*decide) > kFewPuts) right_of_way_.on_applied(*decide, outcome, context_.now());
 }
 
@@ -430,6 +426,9 @@ void Admissions::tend() {
     }
   }
   starts_.expire();
+  if (context_.leading()) {
+    for (auto& [id, write] : undoer_.tend(context_.ledger(), context_.now())) add(id, std::move(write));
+  }
   if (!context_.serving()) ready_.erase_if([&](RequestId id) { return !by_id_.contains(id); });
 }
 

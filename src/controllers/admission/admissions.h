@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <map>
 #include <vector>
 
@@ -14,6 +13,7 @@
 #include "admission/queue.h"
 #include "admission/right_of_way.h"
 #include "admission/starts.h"
+#include "admission/undoer.h"
 #include "job_pool/pool.h"
 #include "ledger/command_log.h"
 
@@ -46,7 +46,8 @@ class Admissions {
   [[nodiscard]] bool has_work() const;
   // When work() next has an answer to give, though nothing happens.
   [[nodiscard]] Micros next_due() const { return advisor_.next_expiry(); }
-  // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
+  // Some tens of times a second: wakes deferred requests, refuses overdue ones, passes progress on, and asks
+  // for the undos that are due.
   void tend();
 
   [[nodiscard]] std::int64_t room_for_puts() const { return ready_.room(Queue::with_puts); }
@@ -90,14 +91,14 @@ class Admissions {
   Queue ready_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;
   std::size_t proposed_ = 0;
-  std::deque<ledger::Claim> past_their_condition_;  // the last requests, at any controller, whose moves have begun
-  Micros alarmed_at_ = -kNever;                     // until then, the report of a trial's end may have been held up
+  Micros alarmed_at_ = -kNever;  // until then, the report of a trial's end may have been held up
   Deferrals deferrals_{context_};
   RightOfWay right_of_way_;
   NominatedRoom nominated_{pool_};
   Advisor advisor_{context_, pool_};
   PlantChanges plant_changes_;
   Starts starts_{context_};
+  Undoer undoer_;
   Counters counters_;
 };
 

@@ -43,10 +43,11 @@ ledger::Step read_step(const Field& field, const Plant& plant) {
     const std::string_view id = retire.get("id").name();
     return ledger::Retire{std::string(id), read_if_match(retire), read_if_spec(retire, plant, id)};
   }
-  const Fields put(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks"});
+  const Fields put(field, {"op", "chain", "if_match", "if_spec", "interrupt", "successor", "grants", "fallbacks"});
   auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
   require_reachable(spec->id, "chain.id");
   ledger::Put step{std::move(spec), read_if_match(put), put.flag("interrupt")};
+  step.is_successor = put.flag("successor");
   step.if_spec = read_if_spec(put, plant, step.spec->id);
   step.suggested.value = format::read_grants(put, plant, step.spec);
   return step;

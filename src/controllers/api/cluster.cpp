@@ -62,6 +62,11 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
     entry.add("at_fault", is_at_fault(tables, part));
   });
   add_programs(out, tables, tables.programs->all);
+  std::vector<std::string> culprits;
+  for (const ledger::WayBackPtr& way : tables.ways_back) {
+    if (way->is_due()) culprits.push_back(way->culprit);
+  }
+  if (!culprits.empty()) out.list("undoing", culprits);
 }
 
 void add_ledger(Object& out, const ledger::Tables& tables, const Census& census) {

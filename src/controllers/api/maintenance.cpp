@@ -80,6 +80,38 @@ void answer_progress(Call& call, const ledger::Tables& tables, const std::vector
   }));
 }
 
+// Each zone by its name, since its parts may be others by the time of a retry.
+std::string as_named(const Fields& body) {
+  std::string text;
+  for (const char* list : {"nodes", "links", "zones"}) {
+    std::vector<std::string_view> names;
+    if (const auto items = body.find(list)) {
+      for (const Field item : items->items()) names.push_back(item.text());
+    }
+    sort_and_drop_repeats(names);
+    format::write_list(text, names, [&](std::string_view name) { format::write_string(text, name); });
+  }
+  return text;
+}
+
+// Controllers before 0.4.0 know a key's request by its parts.
+void set_mode(Call& call, const WriteOptions& options, bool goes_by_names) {
+  call.json();
+  call.with_plant([=](Call& call, const PlantPtr& plant) {
+    const Fields body(Field(call.json()), {"action", "nodes", "links", "zones"});
+    constexpr std::array kModes{Mode::cordoned, Mode::draining, Mode::open};
+    const ledger::SetMode set{.parts = read_parts(body, *plant),
+                              .mode = kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})]};
+    const auto canonical = [&] {
+      return fmt::format("mode {} {}", name_of(set.mode),
+                         goes_by_names ? as_named(body) : fmt::to_string(fmt::join(set.parts, ",")));
+    };
+    call.ask(options.write(set, canonical), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
+      call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
+    });
+  });
+}
+
 }  // namespace
 
 std::vector<PartIndex> read_parts(const Fields& body, const Plant& plant) {
@@ -131,17 +163,9 @@ void get_maintenance(Call& call) {
 
 void post_maintenance(Call& call) {
   const WriteOptions options = unconditional_options(call);
-  call.json();
-  call.with_plant([options](Call& call, const PlantPtr& plant) {
-    const Fields body(Field(call.json()), {"action", "nodes", "links", "zones"});
-    constexpr std::array kModes{Mode::cordoned, Mode::draining, Mode::open};
-    const ledger::SetMode set{.parts = read_parts(body, *plant),
-                              .mode = kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})]};
-    const auto canonical = [&] { return fmt::format("mode {} {}", name_of(set.mode), fmt::join(set.parts, ",")); };
-    call.ask(options.write(set, canonical), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
-      call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
-    });
-  });
+  if (!options.key || !Fields(Field(call.json())).find("zones")) return set_mode(call, options, false);
+  call.with_ledger(
+      [options](Call& call, const ledger::View& view) { set_mode(call, options, view->has_rules_of(kRelease040)); });
 }
 
 }  // namespace hollowmere::api

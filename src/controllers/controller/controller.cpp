@@ -230,6 +230,7 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] bool is_alarmed() const override { return monitor.is_alarmed(host_time(standing.now)); }
   [[nodiscard]] std::int64_t plans_for_advice() const override { return settings.plans_for_advice; }
   [[nodiscard]] bool serving() const override { return standing.serving(); }
+  [[nodiscard]] bool leading() const override { return standing.leading(); }
   [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
   void answer(RequestId id, admission::Answer answer) override {
     reply(id, {.refusal = std::move(answer.refusal),
@@ -256,7 +257,7 @@ class Controller::Parts final : private admission::Context {
     if (reply.refusal && reply.refusal->reason == Reason::busy) ++counters.turned_away;
     if (standing.ledger && !standing.role.quarantined) {
       reply.plant = standing.tables().plant;
-      if (reply.revision == 0) reply.revision = standing.tables().revision;
+      if (reply.revision == 0 && !reply.repeated) reply.revision = standing.tables().revision;
     }
     out_.replies.emplace_back(id, std::move(reply));
   }

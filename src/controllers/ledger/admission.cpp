@@ -12,6 +12,8 @@
 namespace hollowmere::ledger {
 namespace {
 
+constexpr std::string_view kGaveWay = "a newer put came before it had a frame to work on";
+
 // The planner has proven the new spec on just the grants that the chain has now.
 bool can_keep(const ChainPtr& chain, const Put& put) { return chain && present_grants(*chain) == put.keeps; }
 
@@ -41,6 +43,27 @@ bool is_superseded(const Tables& tables, const Chain& chain, const Holding& hold
 void supersede(const Tables& tables, const Chain& before, Chain& chain) {
   std::erase_if(chain.grants, [&](const Holding& holding) { return is_superseded(tables, before, holding); });
   for (Holding& holding : chain.grants) holding.superseded = false;
+}
+
+std::optional<std::shared_ptr<const FailedChange>> failed_change_of(const auto& step, const ChainPtr& before) {
+  if (!step.why_undone) return std::nullopt;
+  return std::make_shared<const FailedChange>(FailedChange{before ? before->spec_revision : 0, *step.why_undone});
+}
+
+// The chains whose stalled trials give way to a changeover's new specs. For a put of the old spec, that is all it does.
+std::vector<ChainPtr> stalled_in(const Ledger& ledger, const Decide& decide, const std::vector<bool>& same) {
+  std::vector<ChainPtr> chains;
+  absl::flat_hash_set<std::string_view> retired;
+  for (std::size_t index = 0; decide.changeover && index < decide.steps.size(); ++index) {
+    const Put* put = std::get_if<Put>(&decide.steps[index]);
+    if (put == nullptr) retired.insert(id_of(decide.steps[index]));
+    if (put == nullptr || same[index] || !put->keeps.empty() || retired.contains(put->spec->id)) continue;
+    const ChainPtr chain = ledger.find(put->spec->id);
+    if (!chain || !has_stalled_trial(ledger.tables(), *chain)) continue;
+    const Roster old(ledger.tables(), *chain, chain->duty->generation);
+    if (*chain->earlier.value_or(old.grants.front().holding->spec) != *put->spec) chains.push_back(chain);
+  }
+  return chains;
 }
 
 // The chains that a changeover retires only to make way for their own next specs.
@@ -182,7 +205,8 @@ ChainPtr Ledger::edit(const Put& put) {
   if (!tables_.has_rules_of(kRelease040)) drop_if_overtaken(chain, *put.spec);
   chain.spec = put.spec;
   chain.spec_revision = tables_.revision + 1;
-  chain.failed_change.reset();
+  chain.failed_change = failed_change_of(put, before);
+  chain.is_successor |= put.is_successor && tables_.has_rules_of(kRelease040);
   for (Holding& holding : chain.grants) {
     if (std::ranges::count(put.keeps, holding.id) > 0) holding.spec = put.spec;
   }
@@ -195,7 +219,7 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
   if (!put.keeps.empty()) return edit(put);
   ChainPtr before = find(put.spec->id);
   if (before && has_stalled_trial(tables_, *before)) {
-    take_back(before, no_result("a newer put came before it had a frame to work on"));
+    take_back(before, no_result(kGaveWay));
     before = find(put.spec->id);
     if (*before->spec == *put.spec) {
       for (const GrantPtr& grant : put.grants) occupancy_.release(*grant);
@@ -220,6 +244,8 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
   if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
   chain.spec = put.spec;
   chain.generation = chain.spec_revision = tables_.revision + 1;
+  chain.failed_change = failed_change_of(put, before);
+  chain.is_successor = (put.is_successor || (before && before->is_successor)) && tables_.has_rules_of(kRelease040);
   add_grants(chain, put.grants);
   return publish(before, std::move(chain));
 }
@@ -247,6 +273,8 @@ Outcome Ledger::run(const Decide& decide) {
   end_nominations_of(decide);
   if (decide.at) return set_time(decide, same);
 
+  // Before the first step, so that the steps have consecutive revisions.
+  for (const ChainPtr& chain : stalled_in(*this, decide, same)) take_back(chain, no_result(kGaveWay));
   // A chain that is retired only to make way for its own next spec stays due, so that its gap is counted.
   const auto interrupted = interrupted_by(decide);
   // Those that free come first, so that no revision is overbooked.
@@ -261,6 +289,8 @@ Outcome Ledger::run(const Decide& decide) {
     Chain chain = *before;
     const bool comes_back = interrupted.contains(chain.id()) && tables_.has_rules_of(kRelease030);
     undergo(chain, comes_back && tables_.has_rules_of(kRelease040) ? LifeEvent::interrupt : LifeEvent::retire);
+    if (const auto& retire = std::get<Retire>(decide.steps[index]); retire.why_undone)
+      chain.failed_change = failed_change_of(retire, before);
     if (chain.duty && comes_back) chain.due_us = tables_.time_us;
     std::erase_if(chain.grants,
                   [&](const Holding& holding) { return !chain.is_upcoming(holding) && in_the_way(holding); });

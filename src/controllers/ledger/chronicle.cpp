@@ -128,8 +128,9 @@ void Chronicle::record_revision(const Chain* before, Chain& after) const {
     } else if (request != HistoryEntry::retired) {
       entry.spec = after.spec;
       if (request == HistoryEntry::changed) entry.previous = before->spec;
-      if (after.failed_change && after.failed_change != before->failed_change) entry.why = (*after.failed_change)->why;
     }
+    if (after.failed_change && (before == nullptr || after.failed_change != before->failed_change))
+      entry.why = (*after.failed_change)->why;
     if (!entry.spec) entry.name = after.id();
     return record(std::move(entry));
   }
@@ -168,6 +169,7 @@ void Chronicle::record_refusal(const Command& command, const Outcome& outcome) c
   if ((*outcome.refusal)->reason == Reason::not_found) return;
   HistoryEntry entry{.kind = HistoryEntry::refused, .why = outcome.refusal};
   const auto* decide = std::get_if<Decide>(&command.action);
+  if (decide != nullptr && decide->undoes != 0) return;  // it is tried again, or given up by a refusal of its own
   if (decide != nullptr && outcome.refused_step < decide->steps.size() &&
       (!decide->if_ledger || decide->if_ledger == tables_.revision)) {
     entry.name = id_of(decide->steps[outcome.refused_step]);

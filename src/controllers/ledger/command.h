@@ -32,15 +32,19 @@ struct Put {
   std::optional<SpecPtr> if_spec;  // the spec that the chain must have, whatever has become of its grants
   // It was planned before the chain's timed change. After that it may be only an edit, which keeps the grants.
   bool saw_timed = false;
+  std::optional<RefusalPtr> why_undone;  // in an undo: it becomes the chain's failed change
+  bool is_successor = false;             // see Chain::is_successor
 
-  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, saw_timed = 8);
+  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, saw_timed = 8,
+       why_undone = 110, is_successor = 111);
 };
 
 struct Retire {
   std::string id;
   std::optional<Revision> if_match;
   std::optional<SpecPtr> if_spec;
-  TAGS(id = 1, if_match = 2, if_spec = 3);
+  std::optional<RefusalPtr> why_undone;
+  TAGS(id = 1, if_match = 2, if_spec = 3, why_undone = 110);
 };
 
 using Step = std::variant<Put, Retire>;
@@ -70,7 +74,9 @@ struct Decide {
   // Without steps, each is made if it still can be, and the outcome has the status of each one that was.
   std::vector<Move> moves;
   std::optional<Instant> at;  // the steps are reserved now, and take effect then
-  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18);
+  Revision undoes = 0;        // the changeover that it takes back (ledger/way_back.h)
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18,
+       undoes = 110);
 };
 
 // Null if the planner has refused none of its puts.
@@ -194,7 +200,8 @@ struct Register {
 // A refusal that was worked out on a view of the ledger. It is logged so that it becomes its key's first decision.
 struct Refuse {
   RefusalPtr refusal;
-  TAGS(refusal = 1);
+  Revision undoes = 0;  // the changeover that cannot be taken back, and so stands
+  TAGS(refusal = 1, undoes = 110);
 };
 
 // Every controller has said that it supports this feature version.

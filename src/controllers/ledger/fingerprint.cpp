@@ -58,6 +58,7 @@ std::uint64_t fingerprint(const Tables& tables) {
   for (const Token& token : tables.access->tokens) hash.add(token.sha256, token.role);
   for (const RevokedKey& key : tables.access->revoked) hash.add(key.sha256);
   for (const AttachedProgram& one : tables.programs->all) hash.add(one.node, one.name, one.processes, one.condition);
+  for (const WayBackPtr& way : tables.ways_back) hash.add(way->revision, way->members.size(), way->culprit);
   return hash.take();
 }
 

@@ -85,6 +85,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
   tables_.time_us = std::max(tables_.time_us, now);
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
+  const std::size_t known = changes_.size();
   switch_due();
   for (std::size_t fetched = 0; next_expiry() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
@@ -97,6 +98,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
     });
     publish(before, std::move(chain));
   }
+  if (tables_.has_rules_of(kRelease040)) note_switches(tables_.ways_back, *this, std::span(changes_).subspan(known));
 }
 
 void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std::span<const PartIndex> parts) {
@@ -106,6 +108,7 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
   tables_.time_us = earlier.time_us;
   tables_.next_grant = earlier.next_grant;
   tables_.ended = {};
+  tables_.ways_back = earlier.ways_back;
   for (std::size_t left = changes.size(); left > 0; --left) {
     const auto& [before, after] = changes[left - 1];
     CHECK(before != nullptr);
@@ -179,6 +182,14 @@ Outcome Ledger::apply(const Command& command) {
               .refusal = make_refusal(Reason::key_reused, "this Idempotency-Key was first used for another request")};
     }
   }
+  if (is_outdated_undo(*this, command))
+    return {.revision = tables_.revision, .refusal = make_refusal(Reason::stale_revision, "its chains have changed")};
+  const auto* decide = std::get_if<Decide>(&command.action);
+  const bool names_a_revision = decide != nullptr && decide->if_ledger && command.claim;
+  // A retry was planned before its first attempt's moves.
+  if (names_a_revision && tables_.is_past_its_condition(command.claim))
+    return {.again = true, .revision = tables_.revision};
+  const std::size_t known = changes_.size();
   if (command.author) {
     if (!last_author_ || *last_author_ != **command.author) last_author_ = to_share(*command.author);
     stamp_.author = last_author_;
@@ -186,6 +197,10 @@ Outcome Ledger::apply(const Command& command) {
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
   outcome.revision = tables_.revision;
   if (outcome.refusal && !outcome.again) chronicle().record_refusal(command, outcome);
+  if (tables_.has_rules_of(kRelease040)) {
+    note_command(tables_.ways_back, *this, command, outcome, std::span(changes_).subspan(known));
+    if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
+  }
   stamp_.author.reset();
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
@@ -244,7 +259,9 @@ View Ledger::view() {
                                                tables_.history.freeze(),
                                                tables_.programs,
                                                tables_.below_promise,
-                                               tables_.wall_us});
+                                               tables_.wall_us,
+                                               tables_.ways_back,
+                                               tables_.past_their_condition});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -308,6 +325,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     if (tables_.has_rules_of(kRelease040) && lacks_headers(plant(), holding)) holding.flaw = Flaw::unfit;
   }
   settle(tables_, after);
+  after.is_successor &= after.state != State::running && !after.over();
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const auto& [id, grant] : added) {
     if (!holds(after, id)) occupancy_.release(*grant);

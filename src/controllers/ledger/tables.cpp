@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kPieceBytes = 1 << 20;
 
+constexpr std::size_t kMostPastTheirCondition = 1'024;
+
 constexpr std::uint32_t kVersion = 3;
 
 // The part of the tables that comes before the long lists. A new counter or a new small table goes here.
@@ -32,9 +34,11 @@ struct Head {
   std::vector<NodeIndex> inherited;
   bool in_pages = false;  // the long lists follow as save_tables writes them
   Micros wall_us = 0;
+  WaysBack ways_back;
+  std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
-       inherited = 100, in_pages = 101);
+       inherited = 100, in_pages = 101, ways_back = 110, past_their_condition = 111);
 };
 
 // Of a Head or of Tables.
@@ -42,7 +46,7 @@ template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
                   self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
-                  self.wall_us, self.inherited);
+                  self.wall_us, self.inherited, self.ways_back, self.past_their_condition);
 }
 
 template <class T>
@@ -144,6 +148,13 @@ void read_pages(Decoder& in, Tables& tables) {
 }
 
 }  // namespace
+
+void Tables::note_past_its_condition(const Claim& claim) {
+  std::vector<Claim> claims = past_their_condition ? **past_their_condition : std::vector<Claim>();
+  if (claims.size() == kMostPastTheirCondition) claims.erase(claims.begin());
+  claims.push_back(claim);
+  past_their_condition = std::make_shared<const std::vector<Claim>>(std::move(claims));
+}
 
 void Tables::add_decision(const Claim& claim, Outcome outcome) {
   if (outcome.statuses.size() < 2) return decisions.push_back(claim, std::move(outcome));
@@ -251,6 +262,7 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   tables.epoch = epoch;
   tables.ended = {};
   tables.nominations.clear();
+  tables.past_their_condition.reset();
   tables.revision = std::max(tables.revision, floor);
   tables.next_grant = std::max(tables.next_grant, floor);
   tables.plant_version = std::max(tables.plant_version, floor);

@@ -16,6 +16,7 @@
 #include "ledger/command.h"
 #include "ledger/features.h"
 #include "ledger/history.h"
+#include "ledger/way_back.h"
 
 namespace hollowmere::ledger {
 
@@ -66,8 +67,16 @@ struct Tables {
   AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
   std::optional<BelowPromisePtr> below_promise;
   Micros wall_us = 0;  // the leader's wall clock at `time_us`; 0 in a snapshot from before 0.4.0
+  WaysBack ways_back;
+  // The last requests whose own moves have taken the ledger past the revision that they name; oldest first.
+  std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
 
   [[nodiscard]] bool has_rules_of(std::uint32_t release) const { return feature_version >= release; }
+
+  [[nodiscard]] bool is_past_its_condition(const std::optional<Claim>& claim) const {
+    return past_their_condition && std::ranges::count(**past_their_condition, claim) > 0;
+  }
+  void note_past_its_condition(const Claim& claim);
 
   void add_decision(const Claim& claim, Outcome outcome);
   [[nodiscard]] Outcome outcome_at(std::size_t position) const;

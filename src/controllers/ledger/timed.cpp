@@ -49,6 +49,15 @@ RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
   return nullptr;
 }
 
+// One that is sent again with more in it stays the same changeover.
+Revision changeover_of(const Ledger& ledger, const Decide& decide, const std::vector<bool>& same) {
+  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
+    const ChainPtr chain = same[index] ? ledger.find(id_of(decide.steps[index])) : nullptr;
+    if (chain && chain->timed && chain->next().changeover != 0) return chain->next().changeover;
+  }
+  return ledger.tables().revision + 1;
+}
+
 void erase_upcoming(Chain& chain) {
   std::erase_if(chain.grants, [&](const Holding& holding) { return chain.is_upcoming(holding); });
 }
@@ -179,7 +188,8 @@ ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
 
 // Nothing is freed before the instant, so the new grants must fit beside all that is there.
 Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
-  const Timed timed{.at = instant_of(decide), .author = stamp_.author, .is_aligned = tables_.has_rules_of(kRelease030)};
+  Timed timed{.at = instant_of(decide), .author = stamp_.author, .is_aligned = tables_.has_rules_of(kRelease030)};
+  if (tables_.has_rules_of(kRelease040)) timed.changeover = changeover_of(*this, decide, same);
   Outcome outcome;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     ChainPtr status = find(id_of(decide.steps[index]));

@@ -1,0 +1,64 @@
+#pragma once
+
+// All or none includes the trials. A changeover whose new specs are on trial leaves a record of what it has replaced.
+//
+//   open ──its last trial ends otherwise──► forgotten
+//     └──a trial fails──► due ──the leader's undo is admitted, or given up──► forgotten
+//
+// The undo is planned like any changeover (admission/undoer.h). A chain that somebody has changed since stays as it is.
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/tags.h"
+#include "ledger/command.h"
+
+namespace hollowmere::ledger {
+
+class Ledger;
+struct Change;
+
+struct WayBack {
+  struct Member {
+    std::string id;
+    std::optional<SpecPtr> spec;   // that it had; nothing if the changeover added it
+    std::vector<GrantPtr> grants;  // of that spec
+    Revision spec_revision = 0;    // that the changeover left it with
+    bool was_retired = false;
+    Revision tried = 0;  // the generation that is on trial, if any
+    TAGS(id = 1, spec = 2, grants = 3, spec_revision = 4, was_retired = 5, tried = 6);
+  };
+
+  Revision revision = 0;            // the changeover's first, which names it
+  std::uint64_t plant_version = 0;  // of the grants
+  std::vector<Member> members;      // by id
+  std::string culprit;              // whose trial has failed; empty while it is open
+  std::optional<RefusalPtr> why;    // it failed
+  TAGS(revision = 1, plant_version = 2, members = 3, culprit = 4, why = 5);
+
+  [[nodiscard]] bool is_due() const { return why.has_value(); }
+  // Null if the changeover left that chain alone.
+  [[nodiscard]] const Member* find(std::string_view id) const;
+};
+
+using WayBackPtr = std::shared_ptr<const WayBack>;
+using WaysBack = std::vector<WayBackPtr>;  // oldest first
+
+// Null if there is no such record, or it is still open.
+WayBackPtr due_way_back(const WaysBack& ways, Revision revision);
+// The members that are as the changeover left them.
+std::vector<const WayBack::Member*> left_to_undo(const Ledger& ledger, const WayBack& way);
+// Whether it is an undo, or gives one up, and the record has ended or has other chains left by now.
+bool is_outdated_undo(const Ledger& ledger, const Command& command);
+// What the status of a chain says that the undo has put back.
+RefusalPtr why_undone(const WayBack& way, std::string_view id);
+
+// Keep the records in step with the revisions that a command, or the passing of time, has made.
+void note_command(WaysBack& ways, const Ledger& ledger, const Command& command, const Outcome& outcome,
+                  std::span<const Change> changes);
+void note_switches(WaysBack& ways, const Ledger& ledger, std::span<const Change> changes);
+
+}  // namespace hollowmere::ledger

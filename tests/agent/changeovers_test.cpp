@@ -1,0 +1,158 @@
+// Atomic changeovers whose specs are on trial.
+
+#include <gmock/gmock.h>
+
+#include "admission/undoer.h"
+#include "changes.h"
+#include "ledger/handover.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using ledger::Put;
+using ledger::Retire;
+
+// "c" is attached, and "other" is simulated.
+class Changeovers : public Changes {
+ protected:
+  Changeovers() : Changes(kSupportedFeatureVersion, true) {
+    carriers.answer = [this](const Carriers::Called& call) {
+      if (call.program.role != Role::stage) return Carriers::Answer{0, camera};
+      return Carriers::Answer{0, call.program.name == "broken" ? Cause::failed : Cause::none};
+    };
+    EXPECT_TRUE(put(spec_of("c")));
+    EXPECT_FALSE(decide({{other(1)}}).refusal);
+    run(2 * kSecond);
+  }
+
+  [[nodiscard]] Put with(const char* program, bool interrupt = false, const std::string& id = "c") const {
+    Spec spec = spec_of(id);
+    spec.stages[0].program = program;
+    return {.spec = std::make_shared<const Spec>(std::move(spec)), .interrupt = interrupt};
+  }
+  [[nodiscard]] Put other(int priority) const {
+    Spec spec = spec_of("other");
+    spec.attached = false;
+    spec.priority = priority;
+    return {std::make_shared<const Spec>(std::move(spec))};
+  }
+
+  ledger::Outcome decide(ledger::Decide asked) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    admission::Request request{std::move(asked)};
+    read_ledger(ledger, request);
+    job_pool::Progress progress;
+    plan_request(planner, request, progress);
+    ledger::Outcome outcome = ledger.apply({std::move(request.decide)});
+    EXPECT_FALSE(outcome.again);
+    return outcome;
+  }
+  std::vector<ChainPtr> change(std::vector<ledger::Step> steps) {
+    const ledger::Outcome outcome = decide({.steps = std::move(steps), .changeover = true});
+    EXPECT_FALSE(outcome.refusal);
+    return outcome.statuses;
+  }
+
+  // As a new leader would, which has only the snapshot.
+  std::vector<ledger::Decide> undos() {
+    std::vector<ledger::Decide> all;
+    const ledger::Ledger restored(ledger::decode_tables(save_tables(ledger.tables())));
+    for (auto& [id, write] : admission::Undoer().tend(restored, 0))
+      all.push_back(std::get<ledger::Decide>(write.command.action));
+    return all;
+  }
+  void run_and_undo() {
+    run(2 * kSecond);
+    for (const ledger::Decide& undo : undos()) EXPECT_FALSE(decide(undo).refusal);
+    run(2 * kSecond);
+    EXPECT_THAT(ledger.tables().ways_back, testing::IsEmpty());
+  }
+  void stall_a_trial() {
+    camera = Cause::nothing;
+    change({with("v2"), other(2)});
+    run(2 * kSecond);
+    ASSERT_TRUE(ledger::has_stalled_trial(ledger.tables(), *ledger.find("c")));
+  }
+
+  std::string program() { return ledger.find("c")->spec->stages[0].program; }
+  int priority() { return ledger.find("other")->spec->priority; }
+
+  Cause camera = Cause::none;
+};
+
+TEST_F(Changeovers, OverAStalledTrialHaveConsecutiveRevisions) {
+  for (const char* next : {"v3", "v1"}) {
+    stall_a_trial();
+    const std::vector<ChainPtr> statuses = change({other(3), with(next)});
+    EXPECT_EQ(statuses.at(1)->revision, statuses.at(0)->revision + 1) << next;
+    camera = Cause::none;
+    run_and_undo();
+    EXPECT_EQ(program(), next);
+    EXPECT_EQ(priority(), 3);
+    change({with("v1")});
+    run(2 * kSecond);
+  }
+}
+
+TEST_F(Changeovers, StandOnceTheirTrialsHavePassed) {
+  change({with("v2"), other(2)});
+  run_and_undo();
+  change({with("broken")});
+  run_and_undo();
+  EXPECT_EQ(program(), "v2");
+  EXPECT_EQ(priority(), 2);
+}
+
+TEST_F(Changeovers, AreTakenBackWhole) {
+  change({Retire{"other"}, with("broken")});
+  run_and_undo();
+  EXPECT_EQ(program(), "v1");
+  EXPECT_EQ(ledger.find("other")->state, State::running);
+  expect_every_frame("c");
+}
+
+TEST_F(Changeovers, LeaveAChainThatSomebodyHasChangedSince) {
+  change({with("broken"), other(2)});
+  change({other(3)});
+  run_and_undo();
+  EXPECT_EQ(priority(), 3);
+}
+
+TEST_F(Changeovers, LeaveAChainThatSomebodyAsksForWhileTheUndoIsOnItsWay) {
+  change({with("broken"), other(2)});
+  run(2 * kSecond);
+  const ledger::Decide undo = undos().at(0);
+  change({other(2)});
+  EXPECT_TRUE(decide(undo).refusal);
+  run_and_undo();
+  EXPECT_EQ(priority(), 2);
+}
+
+TEST_F(Changeovers, GiveAnInterruptedChainItsOldModelBack) {
+  change({Retire{"c"}, with("broken", true)});
+  run_and_undo();
+  EXPECT_EQ(program(), "v1");
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
+TEST_F(Changeovers, BringBackWhatABrokenSuccessorHasReplaced) {
+  attach(kCam, ProgramRole::source, "next");
+  attach(kPlc, ProgramRole::sink, "next");
+  change({Retire{"c"}, with("broken", false, "next")});
+  run_and_undo();
+  EXPECT_EQ(ledger.find("next")->state, State::retired);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
+TEST_F(Changeovers, WaitForASuccessorsPrograms) {
+  attach(kCam, ProgramRole::source, "next");
+  change({Retire{"c"}, with("v2", false, "next")});
+  run(4 * kSecond);
+  EXPECT_THAT(undos(), testing::IsEmpty());
+  attach(kPlc, ProgramRole::sink, "next");
+  run_and_undo();
+  EXPECT_EQ(ledger.find("next")->state, State::running);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
