@@ -113,3 +113,20 @@ class Frames(ScriptedTest):
             if is_taken_back:
                 self.script.tell(NEW, "running", [2], failed_change={})
             self.assert_finds(*["failed_trials_are_taken_back"] * (not is_taken_back))
+
+
+class Undos(ScriptedTest):
+    def test_a_chain_is_retired_unasked_only_if_its_changeover_has_failed(self):
+        added = spec("b", 2)
+        for has_failed in (True, False):
+            self.setUp()
+            script = self.script
+            script.put(OLD, 0)
+            tried, since = {**spec("a", 3), "attached": True}, script.time + 0.5
+            script.tell(tried, "admitted", [2])
+            script.tell(added, "admitted", [4])
+            script.changeover([tried, added], 200, since)
+            if has_failed:
+                script.tell(OLD, "running", [0], failed_change={"reason": "no_result"})
+            script.tell(added, "retired", [], changed={"by": "cluster"})
+            self.assert_breaks(*["admitted is saved"] * (not has_failed))

@@ -1,7 +1,7 @@
 """A record, indexed for the checks: the ledger's revisions as the streams told them, and the clients' operations."""
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import inf
 
 from checker.faults import Faults
@@ -68,7 +68,8 @@ class History:
         self.retired_at = defaultdict(list)  # id -> the revisions at which it became retired, other than at a set time
         for before, status in self.transitions():
             if status["state"] == "retired" and (before is None or before["state"] != "retired"):
-                if not (is_switch(before, status) or before and is_waiting(before) and self.may_cancel(before, status)):
+                if not (is_switch(before, status) or self._is_undone(before, status)
+                        or before and is_waiting(before) and self.may_cancel(before, status)):
                     self.retired_at[status["id"]].append(status["revision"])
             for spec in _specs_put(before, status):
                 self.put_at[mark(spec)].append(status["revision"])
@@ -84,6 +85,22 @@ class History:
                 earliest = min(earliest, shown.pop()[1])
             self.told_at[revision] = min(self.told_at[revision], earliest)
         self.told_at = dict(sorted(self.told_at.items(), key=lambda told: told[1]))
+
+    def _is_undone(self, before, retired):
+        """Its spec came in an atomic changeover of which one failed its trial. The undo retires a chain that this had
+        added, or interrupts one to put its old spec back."""
+        if not before or retired.get("changed", {}).get("by") != "cluster":
+            return False
+        last = max(retired["revision"], (self.next_status(retired["id"], retired["revision"]) or retired)["revision"])
+
+        def has_failed(change):
+            return change.spec and any(
+                mark(tried["spec"]) == mark(change.spec) and status["revision"] <= last
+                and status.get("failed_change", {}).get("reason") == "no_result"
+                for tried, status in pairwise(self.chains.get(change.id, [])))
+
+        return any(change.spec and mark(change.spec) == mark(before["spec"]) and change.operation.body.get("atomic")
+                   and any(map(has_failed, change.operation.changes)) for change in self.changes)
 
     def may_cancel(self, before, status):
         """Whether a request to cancel the timed change of one status can have led to the next."""

@@ -1,0 +1,12 @@
+# N226: a chain that was pruned for its successor's room did not come back
+
+**Found by** an independent tester that is a model. The successor had a new id and failed every frame, and the old chain stayed retired. 0.3.0 has it too.
+
+**Cause.** A first spec has nothing to go back to, so its failed trial had no consequence.
+
+**Fix.** Beside a retire, a new attached chain is on trial for [its whole changeover](bug-n108-failed-trial-prunes.md). A trial in which its camera's or PLC's program
+is away gives no verdict, since those may be started afterwards. `apply --no-wait` stays for such a trial.
+
+**Test.** `test_a_chain_that_was_pruned_for_its_successors_room_comes_back` in `tests/e2e/test_failed_trials.py`.
+
+**What is left.** After a trial with no verdict the changeover stands, whatever the model does once those programs are there.
