@@ -73,11 +73,11 @@ class FailedTrials(Line):
             self.cluster.cli("retire", name)
 
     def test_nothing_is_pruned_for_a_successor_with_other_ends_that_lacks_its_programs(self):
-        successor = {**weld("good"), "id": "next", "source": "cam-2", "sink": "cam-1"}
+        successor = {**weld("good"), "id": "next", "source": "cam-2", "sink": "cam-2"}
         for _ in range(2):
             changes = self.apply([successor, simulated("edited")], *PRUNE, "--timeout", "1s", expect=5)
             self.assertEqual((changes["weld"], changes["old"]), ("kept", "kept"))
-        self.attach(("source", "cam-2", "next"), ("sink", "cam-1", "next"))
+        self.attach(("source", "cam-2", "next"), ("sink", "cam-2", "next"))
         self.assertEqual(self.apply([successor, simulated("edited")], *PRUNE, expect=0)["weld"], "retired")
         self.assertNotIn("successor", self.cluster.status("next"))
 
