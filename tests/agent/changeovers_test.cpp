@@ -128,6 +128,18 @@ TEST_F(Changeovers, LeaveAChainThatSomebodyAsksForWhileTheUndoIsOnItsWay) {
   EXPECT_EQ(priority(), 2);
 }
 
+TEST_F(Changeovers, GoBackToAConfirmedSpecThatHadYetToRun) {
+  attach(kCam, ProgramRole::source, "next");
+  attach(kPlc, ProgramRole::sink, "next");
+  change({with("v2")});
+  Spec edited = *with("v2").spec;
+  ++edited.priority;
+  change({Retire{"other"}, Put{std::make_shared<const Spec>(edited)}, with("broken", false, "next")});
+  run_and_undo();
+  EXPECT_EQ(ledger.find("other")->state, State::running);
+  EXPECT_EQ(*ledger.find("c")->spec, *with("v2").spec);
+}
+
 TEST_F(Changeovers, GiveAnInterruptedChainItsOldModelBack) {
   change({Retire{"c"}, with("broken", true)});
   run_and_undo();

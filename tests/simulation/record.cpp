@@ -249,9 +249,9 @@ void Record::check_undo(const ledger::Change& change, Revision undone, const led
   const ChainPtr then = status_at(after.id(), undone - 1);
   const bool is_interrupted = std::ranges::count(steps, after.id(), ledger::id_of) > 1;
   const bool was_in_force = then && !then->over() && !then->is_waiting();
-  world_.require(after.state == State::retired ? is_interrupted || !was_in_force
-                                               : was_in_force && *after.spec == *then->earlier.value_or(then->spec),
-                 "{} is not put back as it was before revision {}", after.id(), undone);
+  world_.require(
+      after.state == State::retired ? is_interrupted || !was_in_force : was_in_force && *after.spec == *then->spec,
+      "{} is not put back as it was before revision {}", after.id(), undone);
   world_.require(last_failed_trial_ > undone, "the changeover of {} is undone, though no trial has failed", after.id());
   world_.count("chains that an undo put back");
 }

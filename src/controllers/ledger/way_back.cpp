@@ -23,15 +23,14 @@ bool can_be_undone(const Change& change) {
   return is_in_force(change.before) || (!change.after->over() && !(lost && lost->readmit));
 }
 
-// A spec that had yet to take over has been superseded, so it goes back to the one before, as after its own trial.
 Member member_for(const Change& change) {
   const auto& [before, after] = change;
   Member member{.id = after->id(), .spec_revision = after->spec_revision, .was_retired = after->over()};
   if (!is_in_force(before)) return member;
-  member.spec = before->earlier.value_or(before->spec);
-  const Revision generation = before->earlier ? before->duty->generation : before->generation;
+  member.spec = before->spec;
   for (const Holding& holding : before->grants) {
-    if (holding.generation == generation && holding.phase != Phase::draining) member.grants.push_back(holding.grant);
+    if (holding.generation == before->generation && holding.phase != Phase::draining)
+      member.grants.push_back(holding.grant);
   }
   return member;
 }
