@@ -6,7 +6,7 @@
 
 **Cause.** Only an edit asked whether the two share a part with a way around. A copy needed only edge nodes of its own.
 
-**Fix.** Such a copy is dropped, and the pair is planned afresh. A chain's own unmarked pair still passes for a spec with the same nodes, since a plan would find no better.
+**Fix.** Such a copy for a live chain is dropped if the empty plant has a pair that is apart ([N235](bug-n235-saved-standbys-dropped.md)), and the pair is planned afresh. A chain's own unmarked pair still passes for a spec with the same nodes, since a plan would find no better.
 
 **Test.** `Copies.OfAStandbyThatGainsAWayAroundArePlannedAfresh`.
 

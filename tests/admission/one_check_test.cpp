@@ -4,6 +4,7 @@
 #include "analysis/suggested.h"
 #include "bench.h"
 #include "model/protection.h"
+#include "support/known.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -347,6 +348,39 @@ TEST(PlantChange, SaysThatAStandbyIsMissingUntilTheWayAroundCanBeTaken) {
   EXPECT_TRUE(bench.ledger.find("c")->standby_missing);
   bench.judge(far, Condition::healthy);
   EXPECT_EQ(grants_through_near(bench), 1);
+  EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
+}
+
+TEST(Planning, SaysThatANewStandbySharesASwitchWhoseWayAroundIsClosed) {
+  Bench bench(forked_layout());
+  bench.judge(node_part(*bench.ledger.plant().find_node("far")), Condition::failed);
+  const bool is_refused = bench.put(spec_on({kEdgeA, kEdgeB}, true)) != nullptr;
+  expected_failure("N176", is_refused || bench.ledger.find("c")->standby_missing);
+}
+
+// Each link of a ring has a way around, but two grants that visit two of its switches cannot take them all.
+TEST(Copies, OfAPairThatNoPlanWouldPartAreKeptAndLackNothing) {
+  Layout layout = small_layout();
+  constexpr NodeIndex kEast = 6, kSouth = 7, kWest = 8;
+  for (const char* id : {"east", "south", "west"}) layout.nodes.push_back({id, NodeKind::network_switch});
+  layout.links[link_to(kEdgeA)].b = kEast;
+  layout.links[link_to(kEdgeB)].b = kSouth;
+  layout.links[link_to(kPlc)].b = kWest;
+  for (const auto& [a, b] : {std::pair{kSwitch, kEast}, {kEast, kSouth}, {kSouth, kWest}, {kWest, kSwitch}})
+    layout.links.push_back({layout.nodes[a].id + "-" + layout.nodes[b].id, a, b, 1'000, 1, 125'000});
+  Bench bench(layout);
+  const SpecPtr spec = share(spec_on({kEdgeA, kEdgeB}, true));
+  ledger::Put put{spec};
+  for (const GrantPtr& grant : bench.grants_for(*spec))
+    put.suggested.value.push_back(altered(grant, [](Grant& one) { one.hops.back().runs.front().amount += 7; }));
+  const auto last_runs = put.suggested.value.front()->hops.back().runs;
+  ASSERT_FALSE(bench.put(put));
+  EXPECT_EQ(bench.ledger.find("c")->grants.front().grant->hops.back().runs, last_runs);
+
+  bench.judge(node_part(kEdgeC), Condition::failed);
+  layout.nodes.push_back({"idle", NodeKind::network_switch});
+  ASSERT_FALSE(bench.leader.apply({bench.checked(layout)}).again);
+  bench.settle();
   EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
 }
 

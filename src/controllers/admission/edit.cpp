@@ -101,7 +101,8 @@ bool changes_real_sizes(const Spec& before, const Spec& spec) {
 }
 
 bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present, std::span<const GrantPtr> copies) {
-  if (!spec.standby || copies.empty()) return false;
+  // A saved list must fit as it was.
+  if (!spec.standby || copies.empty() || present == nullptr || present->over()) return false;
   // Not every way around can be taken at once, and its own pair has been planned for the same ones.
   const auto has_way_of = [&](const GrantPtr& copy) {
     return std::ranges::any_of(present->grants, [&](const Holding& own) {
@@ -109,7 +110,7 @@ bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present
              std::ranges::equal(own.grant->hops, copy->hops, {}, &Hop::resource, &Hop::resource);
     });
   };
-  return !(present != nullptr && std::ranges::all_of(copies, has_way_of)) && has_close_standby(plant, spec, copies);
+  return !std::ranges::all_of(copies, has_way_of) && has_close_standby(plant, spec, copies);
 }
 
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {

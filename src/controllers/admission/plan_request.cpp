@@ -12,6 +12,7 @@
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "planner/grant_search.h"
+#include "repair/protect_again.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -237,6 +238,7 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
   progress.total = steps.size();
   Attempt attempt(planner, request, progress);
   std::vector<ledger::Put*> puts;
+  std::optional<planner::Planner> empty;
   for (std::size_t index = 0; index < steps.size(); ++index) {
     ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
     if (put == nullptr) continue;
@@ -246,7 +248,10 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
     const Grants suggested = std::exchange(put->suggested.value, {});
     const auto take = [&](Grants copies) {
-      if (!needs_a_new_pair(*request.plant, *put->spec, present.get(), copies)) put->grants = std::move(copies);
+      if (needs_a_new_pair(*request.plant, *put->spec, present.get(), copies) &&
+          repair::can_be_apart(empty ? *empty : empty.emplace(request.plant), *request.plant, *put->spec))
+        return;
+      put->grants = std::move(copies);
     };
     if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));
     if (put->grants.empty() && present &&

@@ -104,28 +104,33 @@ planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& plan
   return former.empty() ? std::move(plan) : std::move(former);
 }
 
-// The first grant may be in the way of any standby, so the two are planned together. Nothing if that would not part
-// them either, or if the standby beside it is better than what the chain has.
+bool is_pair_apart(const Plant& plant, const Spec& spec, const planner::Plan& plan) {
+  const auto* pair = std::get_if<Grants>(&plan);
+  ledger::Ways ways(plant);
+  return pair != nullptr && std::none_of(pair->begin() + 1, pair->end(), [&](const GrantPtr& grant) {
+           return !grant->is_fallback() && ways.are_too_close(spec, *grant, *pair->front());
+         });
+}
+
+// The first grant may be in the way of any standby, so after a change of the plant the two are planned together.
+// Nothing if the standby beside it will do.
 std::optional<planner::Plan> pair_apart(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                                         const Grant& first, const Grant& standby, bool explain) {
-  ledger::Ways ways(*tables.plant);
-  if (!ways.are_too_close(*chain.spec, standby, first)) return std::nullopt;
-  planner::Plan plan =
-      planner.plan(*chain.spec, {.release_us = first.release_us, .may_lack = first.without, .explain = explain});
-  if (const auto* pair = std::get_if<Grants>(&plan)) {
-    const auto is_close = [&](const GrantPtr& grant) {
-      return !grant->is_fallback() && ways.are_too_close(*chain.spec, *grant, *pair->front());
-    };
-    if (std::none_of(pair->begin() + 1, pair->end(), is_close)) return plan;
-    if (tables.closed_parts == 0) return std::nullopt;
-    plan = Refusal{.reason = Reason::path_unhealthy, .message = "no way that is open keeps it apart from its standby"};
-  }
-  // A standby that has no other fault keeps its mark, so the status says what it lacks until there is room.
   const ledger::Roster roster(tables, chain);
   if (roster.kept < 2 || roster.grants[1].grade != ledger::Grade::outdated ||
-      roster.grants[1].holding->flaw != Flaw::too_close)
+      roster.grants[1].holding->flaw != Flaw::too_close ||
+      !ledger::Ways(*tables.plant).are_too_close(*chain.spec, standby, first))
     return std::nullopt;
-  return plan;
+  planner::Plan plan =
+      planner.plan(*chain.spec, {.release_us = first.release_us, .may_lack = first.without, .explain = explain});
+  if (is_pair_apart(*tables.plant, *chain.spec, plan)) return plan;
+  const bool is_refused = std::holds_alternative<Refusal>(plan);
+  if (!is_refused && tables.closed_parts == 0) return std::nullopt;
+  planner::Planner empty(tables.plant);
+  if (!can_be_apart(empty, *tables.plant, *chain.spec)) return std::nullopt;
+  // The old standby keeps its mark, so the status says what it lacks until the way can be taken.
+  if (is_refused) return plan;
+  return Refusal{.reason = Reason::path_unhealthy, .message = "no way that is open keeps it apart from its standby"};
 }
 
 // A spec that a move is going to replace gets twins beside its grant, and is not moved for them.
@@ -144,6 +149,10 @@ planner::Plan beside_earlier(const ledger::Tables& tables, planner::Planner& pla
 }
 
 }  // namespace
+
+bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec) {
+  return is_pair_apart(plant, spec, empty.plan(spec, {.explain = false}));
+}
 
 Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
   if (chain.home.empty() || chain.home.front()->without.size() > chain.without.size()) return {};

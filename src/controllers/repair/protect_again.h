@@ -16,4 +16,8 @@ std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Chain& cha
 // The same, if all of that room is free.
 std::vector<GrantPtr> free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain);
 
+// Whether a planner with nothing booked or closed finds a grant and a standby that share no part with a way around.
+// On a ring, say, not all of those ways can be taken at once.
+bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec);
+
 }  // namespace hollowmere::repair
