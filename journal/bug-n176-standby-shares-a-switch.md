@@ -17,6 +17,8 @@ grants that were apart. So too after a put that widened `on`, and after the plan
 and moves the chain only to a pair that is apart, so it cannot go on for ever. While that is refused, or its way is closed, the old standby keeps its mark ([N236](bug-n236-false-standby-missing.md)).
 The tests are `PlantChange.MovesAGrantThatIsInTheWayOfItsStandby` and `PlantChange.SaysThatAStandbyIsMissingUntilTheWayAroundCanBeTaken`.
 
+**What failed.** With that alone the unit test passed and the real cluster did not: healing took the chain back to its former place. A pair that is apart no longer goes home to one that is not.
+
 **What is left.** Not all ways around can always be taken at once, so the planner settles for the pair that shares least. It does not tell that case from a way
 that is only full, or for a new chain closed, where the first grant would have to take it. Such a pair has no mark, and nor has one that is supplied for a new chain.
 `Planning.SaysThatANewStandbySharesASwitchWhoseWayAroundIsClosed` shows it, and is expected to fail.

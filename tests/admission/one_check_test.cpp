@@ -4,6 +4,7 @@
 #include "analysis/suggested.h"
 #include "bench.h"
 #include "model/protection.h"
+#include "repair/protect_again.h"
 #include "support/known.h"
 
 namespace hollowmere::admission {
@@ -330,6 +331,7 @@ TEST(PlantChange, MovesAGrantThatIsInTheWayOfItsStandby) {
   EXPECT_EQ(grants_through_near(bench), 1);
   EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
   EXPECT_THAT(bench.faults(), IsEmpty());
+  EXPECT_THAT(repair::proven_home(bench.ledger.tables(), *bench.ledger.find("c")), IsEmpty());
 }
 
 TEST(PlantChange, SaysThatAStandbyIsMissingUntilTheWayAroundCanBeTaken) {

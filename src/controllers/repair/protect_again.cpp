@@ -162,7 +162,15 @@ Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
   for (const GrantPtr& grant : chain.home) {
     if (grant->is_fallback() || ++copies <= 2) home.push_back(grant);
   }
-  return proven_again(tables, chain, home);
+  home = proven_again(tables, chain, home);
+  // It may have left for a way around that the plant has gained.
+  if (chain.spec->standby && !home.empty() && !is_pair_apart(*tables.plant, *chain.spec, home)) {
+    const Grants present = ledger::sound_grants(tables, chain);
+    if (std::ranges::count(present, false, &Grant::is_fallback) > 1 &&
+        is_pair_apart(*tables.plant, *chain.spec, present))
+      return {};
+  }
+  return home;
 }
 
 Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
