@@ -10,4 +10,4 @@
 
 **Test.** `WaitingMove.TheSpecThatHasTheFramesIsProtectedAgain`.
 
-**What is left.** The earlier spec is not moved for its protection, and waits while the new spec lacks something.
+**What is left.** The earlier spec is not moved for its protection. `WaitingMove.N184TheSpecThatHasTheFramesIsMovedForItsStandby` shows that. It no longer waits while another spec of its chain lacks something (`NorDoTheProtectionsOfItsTwoSpecs`).

@@ -54,22 +54,3 @@ class RealPrograms(test_sick_programs.Programs):
         self.set_mood(self.begin(edges=("edge-1",)), "fails")
         self.hear("failed", count=60)
         demand(self.cluster.status("c")["state"] != "running", "it is running, with no result for three seconds")
-
-    @expected_failure("K7", by_chance=True)
-    def test_a_chain_whose_trial_is_taken_back_runs_only_once_its_camera_has_heard(self):
-        old = self.begin(edges=("edge-1", "edge-2"))
-        [new] = {"edge-1", "edge-2"} - {old}
-        self.set_mood("cam-1", "skips")  # which keeps the trial open
-        self.hear("nothing")
-        spec = test_sick_programs.chain()
-        spec["stages"][0]["on"] = [new]
-        self.cluster.put(spec)
-        self.hear("nothing", count=20)
-        cut_off(self.cluster, "cell")
-        self.cluster.kill(self.cluster.agent(new))
-        self.set_mood("cam-1", "")
-        wait_for(lambda: (now := self.cluster.status("c")).get("failed_change") or now["state"] == "revoked", "an end")
-        before = len(self.heard())
-        time.sleep(2)
-        has_results = any(one["cause"] is None for one in self.heard()[before:])
-        demand(has_results or self.cluster.status("c")["state"] != "running", "it is running, and no result comes")

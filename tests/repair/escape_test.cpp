@@ -55,5 +55,27 @@ TEST_F(Escape, ItKeepsItsProtectionWhereThereIsRoom) {
   EXPECT_FALSE(ledger.find("a")->protection_missing);
 }
 
+TEST_F(RepairTest, AChainStaysOnItsOnlyCableRatherThanBeRevokedForAnotherFailure) {
+  const PartIndex cable = link_part(link_to(kCamera));
+  for (const Health health : {Health{Condition::degraded}, Health{.mode = Mode::cordoned}}) {
+    run_on(kEdgeA, "c", 5);
+    leader.apply({SetHealth{{{cable, health.condition}}}});
+    leader.apply({SetMode{{cable}, health.mode}});
+    judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+    start("c");
+    EXPECT_EQ(state("c"), State::running);
+    retire("c");
+    leader.apply({SetHealth{{{cable, Condition::healthy}}}});
+    judge(kEdgeA, Condition::healthy);
+  }
+}
+
+TEST_F(RepairTest, ItTakesNoDegradedLinkThatItWasNotOn) {
+  run_on(kEdgeA, "c", 5);
+  for (const NodeIndex edge : {kEdgeB, kEdgeC}) judge(edge, Condition::degraded);
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

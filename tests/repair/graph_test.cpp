@@ -100,6 +100,39 @@ TEST_P(GraphTest, SaysWhichSinkItLacksAndTakesItBackWhileAMoveWaits) {
   EXPECT_THAT(lacks_after(Condition::healthy), IsEmpty());
 }
 
+TEST_P(GraphTest, AMoveThatLosesItsWayToASinkIsTakenBackWhileTheOldSpecServesThat) {
+  const Spec old = *chain()->spec;
+  Spec next = old;
+  next.protection = Protection::none;
+  for (Stage& stage : next.stages)
+    std::tie(stage.wcet_us, stage.program, stage.startup_us) = std::tuple(500, "slow", 2 * kSecond);
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(next));
+  ASSERT_FALSE(leader.apply({Decide{.steps = {Put{.spec = share(next), .grants = grants}}, .plant_version = 1}}).again);
+  leader.apply({SetHealth{{{node_part(kDisplay), Condition::unreachable, ledger.tables().time_us}}}});
+  for (int second = 0; second < 10; ++second) {
+    leader.mend();
+    leader.pass(kSecond);
+    for (const Holding& holding : chain()->grants) EXPECT_THAT(holding.grant->without, IsEmpty());
+  }
+  EXPECT_EQ(*chain()->spec, old);
+  EXPECT_EQ(chain()->state, State::running);
+}
+
+TEST_F(RepairTest, ATornTwinRunsOnUntilTheVerdictSinceTheOtherMayBeDeadAndUnreported) {
+  Spec spec = chain_spec("c");
+  spec.standby = true;
+  spec.stages[0].on = {kEdgeA, kEdgeB};
+  spec.other_sinks = {{kPlc, sent_by(kCamera), 40'000}};
+  spec.sink = kCamera;
+  const auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+  start("c");
+  judge(kEdgeA, Condition::down);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeA, Phase::active}}));
+  judge(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}, {kEdgeA, Phase::draining}}));
+}
+
 TEST_P(GraphTest, RunsOnWithoutAnyOneEndInTheSameSlotsAndTakesItBack) {
   for (const NodeIndex end : {kDisplay, kPlc, kCamera, kLowCamera}) {
     const GrantPtr whole = chain()->grants.front().grant;

@@ -250,5 +250,19 @@ TEST_F(OutOfTouch, WhatIfAnswers) {
   EXPECT_EQ(what_if(ledger.tables(), {node_part(kEdgeA)}, false).covered.size(), 1U);
 }
 
+TEST_F(Order, NoRequestWaitsForAVerdictThatNobodyCanGive) {
+  const PartIndex cable = link_part(link_to(kCamera));
+  run(spec_of("stuck", {kEdgeA, kEdgeB}));
+  Spec other = spec_of("other", {kEdgeB});
+  other.source = kOtherCamera;
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  const Put step{.spec = share(other), .grants = std::get<job_pool::Grants>(planner.plan(other))};
+  const Decide decide{.steps = {step}, .plant_version = 1};
+  leader.apply({SetHealth{{{cable, Condition::suspect}, {node_part(kCamera), Condition::suspect}}}});
+  EXPECT_TRUE(ledger.must_wait(decide));
+  leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable}}}});
+  EXPECT_FALSE(ledger.must_wait(decide));
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

@@ -427,6 +427,42 @@ TEST_F(Programs, ADrainDoesNotWaitForAChainThatHasNoSource) {
   EXPECT_EQ(state("a"), State::running);
 }
 
+TEST_F(Programs, ARepairThatStaysOnADegradedCableRunsOrIsRevokedInTime) {
+  attach(kEdgeA);
+  run(attached("works"));
+  run(attached("mute"));
+  attach(kEdgeB);
+  leader.apply({SetHealth{{{link_part(link_to(kCamera)), Condition::degraded}}}});
+  judge_and_mend(kEdgeA, Condition::failed);
+  start("works");
+  EXPECT_THAT(grants("mute"), ElementsAre(std::pair(kEdgeB, Phase::installing)));
+  leader.pass(micros(timers::kRecheckUntil));
+  leader.mend();
+  EXPECT_EQ(state("works"), State::running);
+  EXPECT_EQ(state("mute"), State::revoked);
+}
+
+TEST_F(Programs, AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard) {
+  attach(kEdgeA);
+  attach(kEdgeB, "next");
+  run(attached("a"));
+  leader.apply({decide(attached("a", "next"))});
+  const GrantId tried = ledger.find("a")->grants.front().id;
+  leader.apply({Started{"a", tried, ledger.tables().time_us}});
+  const auto set_camera = [&](Condition condition) {
+    leader.pass(kSecond);
+    leader.apply({SetHealth{{{node_part(kCamera), condition, ledger.tables().time_us}}}});
+  };
+  set_camera(Condition::unreachable);
+  leader.apply({FailTrial{"a", tried, "its frames were lost on the way"}});
+  ASSERT_TRUE(ledger.find("a")->failed_change);
+  EXPECT_EQ(state("a"), State::admitted);
+  set_camera(Condition::healthy);
+  EXPECT_EQ(state("a"), State::running);
+  set_camera(Condition::unreachable);
+  EXPECT_EQ(state("a"), State::running);
+}
+
 TEST_F(Programs, AnIdleChainThatWasMovedOutlastsAnAgentsAbsence) {
   attach(kEdgeA);
   run(attached("a"));

@@ -138,6 +138,67 @@ TEST_F(WaitingMove, ItsChainsTimedChangeAndProtectionDoNotWaitForEachOther) {
   EXPECT_FALSE(chain()->hindrance);
 }
 
+TEST_F(WaitingMove, NorDoTheProtectionsOfItsTwoSpecs) {
+  Spec old = spec_on({kEdgeA, kEdgeB});
+  Spec next = spec_on({kEdgeA, kEdgeC}, 30 * kSecond);
+  old.stages[0].wcet_us = next.stages[0].wcet_us = 2'000;
+  old.standby = next.standby = true;
+  put_anywhere(old);
+  start("c");
+  put_anywhere(next);
+  fail(kEdgeC);
+  fail(kEdgeB);
+  judge_and_mend(kEdgeB, Condition::healthy);
+  EXPECT_EQ(std::ranges::count(chain()->grants, kEdgeB, edge_of), 1);
+}
+
+// Its standby fits only in another phase. The last check is expected to fail, for an open bug.
+TEST_F(WaitingMove, N184TheSpecThatHasTheFramesIsMovedForItsStandby) {
+  const auto gets_standby = [&](bool has_move) {
+    Spec old = spec_on({kEdgeA, kEdgeB, kEdgeC});
+    std::tie(old.standby, old.deadline_us, old.stages[0].wcet_us) = std::tuple(true, 9'000, 2'000);
+    Spec pinned = old;
+    pinned.release_us = 0;
+    const auto pair = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(pinned));
+    leader.apply({Decide{.steps = {Put{.spec = share(old), .grants = pair}}, .plant_version = 1}});
+    start("c");
+    const Revision generation = chain()->generation;
+    Spec next = spec_on({kEdgeA}, 30 * kSecond);
+    next.stages[0].wcet_us = 1'000;
+    if (has_move) put(next, kEdgeA);
+    fail(kEdgeC);
+    const bool has_it = std::ranges::count(chain()->grants, generation, &Holding::generation) > 1;
+    retire("c");
+    judge(kEdgeC, Condition::healthy);
+    return has_it;
+  };
+  const Put blocker{.spec = share(chain_spec("blocker")), .grants = {grant_on(kEdgeB)}};
+  leader.apply({Decide{.steps = {blocker}, .plant_version = 1}});
+  ASSERT_TRUE(gets_standby(false));
+  EXPECT_FALSE(gets_standby(true)) << "N184 no longer shows, so take its mark off";
+}
+
+TEST_F(WaitingMove, ItDoesNotTakeOverBareWhileItsSpareIsOutOfTouch) {
+  Spec spec = spec_on({kEdgeA, kEdgeB});
+  spec.stages[0].wcet_us = 2'000;
+  spec.protection = Protection::edge;
+  put_anywhere(spec);
+  start("c");
+  spec.stages[0].program = "new";
+  put_anywhere(spec);
+  const Holding main = chain()->grants.front();
+  const NodeIndex spare = edge_of(main) == kEdgeA ? kEdgeB : kEdgeA;
+  set(spare, Condition::unreachable);
+  leader.apply({Started{"c", main.id, ledger.tables().time_us}});
+  wait(10 * kSecond);
+  EXPECT_EQ(state("c"), State::admitted);
+  EXPECT_EQ(std::ranges::count(grants("c", true), Phase::active, &Grants::value_type::second), 1);
+  set(spare, Condition::healthy);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_FALSE(chain()->protection_missing);
+}
+
 TEST_F(WaitingMove, NoPutEndsTheRepairThatTheFramesWaitFor) {
   const Spec old = spec_on({kEdgeA, kEdgeB}, 8 * kSecond);
   run(old, kEdgeA);
@@ -244,6 +305,34 @@ TEST_F(WaitingMove, ATimedChangeThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed)
   EXPECT_EQ(state("c"), State::revoked);
 }
 
+// The last check is expected to fail, for an open bug.
+TEST_F(WaitingMove, N237AFallbackWhoseStartCannotBeReportedSavesItsChain) {
+  run(spec_on({kEdgeA}), kEdgeA);
+  Spec next = spec_on({kEdgeB, kEdgeC}, 2 * kSecond);
+  next.protection = Protection::edge;
+  put_anywhere(next, kTomorrow);
+  set(kCamera, Condition::unreachable);
+  wait(kTomorrow.plant_us);
+  wait(kSecond);
+  ASSERT_EQ(grants("c", true).size(), 1U);
+  set(grants("c").at(0).first, Condition::failed);
+  for (int second = 0; second < 10; ++second) wait(kSecond);
+  EXPECT_EQ(state("c"), State::revoked) << "N237 no longer shows, so take its mark off";
+}
+
+TEST_F(WaitingMove, ATwinThatDrainsBesideOneThatStaysCostsNoProtection) {
+  Spec spec = spec_on({});
+  std::tie(spec.standby, spec.protection, spec.survival_us) = std::tuple(true, Protection::edge, 35'000);
+  put_anywhere(spec);
+  start("c");
+  const NodeIndex standby = grants("c").at(1).first;
+  leader.apply({SetMode{{node_part(standby)}, Mode::draining}});
+  leader.mend();
+  start("c");
+  ASSERT_EQ(grants("c").back(), std::pair(standby, Phase::draining));
+  EXPECT_FALSE(chain()->protection_missing);
+}
+
 TEST_F(WaitingMove, AnAlarmThatIsOverDoesNotGetAStrandedChainRevoked) {
   run(spec_on({kEdgeA}), kEdgeA);
   put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
@@ -266,6 +355,21 @@ TEST_F(WaitingMove, ARepairThatLoadsOutlastsAnAgentsAbsenceButNotForEver) {
   set(kCamera, Condition::unreachable);
   wait(5 * kSecond);
   EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, ARepairThatLoadsIsNotThrownAwayForABetterPlace) {
+  run(spec_on({kEdgeA, kEdgeB, kEdgeC}, 8 * kSecond), kEdgeA);
+  fail(kEdgeA);
+  const NodeIndex first = grants("c").front().first;
+  const NodeIndex second = first == kEdgeB ? kEdgeC : kEdgeB;
+  wait(7 * kSecond);
+  leader.apply({SetMode{{node_part(first)}, Mode::draining}});
+  leader.mend();
+  ASSERT_EQ(grants("c"), (Grants{{second, Phase::installing}, {first, Phase::installing}}));
+  start_on(first);
+  EXPECT_EQ(state("c"), State::running);
+  start_on(second);
+  EXPECT_EQ(grants("c"), (Grants{{second, Phase::active}, {first, Phase::draining}}));
 }
 
 TEST_F(WaitingMove, AnInterruptionKeepsTheTimedChangeAndItsRoom) {

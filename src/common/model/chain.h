@@ -60,14 +60,16 @@ struct Displacement {
   Micros since_us = 0;                // when that part fell silent
   std::optional<ProgramKey> program;  // if it was only this program on that node
   Micros delay_us = 0;                // by which the ledger learned of it later than a working one would have
+  // The parts of the lost path that carried the chain though they took no new grants. Its repair may stay on them.
+  std::vector<PartIndex> kept;
 
   // Its two seconds run only while controllers work.
   [[nodiscard]] Micros began_us() const { return since_us + delay_us; }
   bool operator==(const Displacement& other) const {
-    return cause == other.cause && since_us == other.since_us && program == other.program;
+    return cause == other.cause && since_us == other.since_us && program == other.program && kept == other.kept;
   }
 
-  TAGS(cause = 1, since_us = 2, program = 3, delay_us = 4);
+  TAGS(cause = 1, since_us = 2, program = 3, delay_us = 4, kept = 5);
 };
 
 // A grant that holds capacity in the ledger.

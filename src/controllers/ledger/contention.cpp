@@ -11,6 +11,20 @@ namespace {
 
 enum class Stake : std::uint8_t { none, starting, suspected, placeless };
 
+// No verdict comes on a link while no controller reaches either end, so a wait for it would have no end.
+bool has_no_witness(const Tables& tables, const Need& need) {
+  if (need.best == nullptr || need.is_final()) return false;
+  // A device falls silent with its only cable, and lives in its switch's agent.
+  const auto is_away = [&](NodeIndex end, NodeIndex other) {
+    return tables.health[node_part(tables.plant->home(end) == other ? other : end)].condition == Condition::unreachable;
+  };
+  return any_part(*tables.plant, *need.best->grant, [&](PartIndex part) {
+    if (!is_link_part(part) || !is_silent(tables.health[part].condition)) return false;
+    const Link& link = tables.plant->links()[index_of_part(part)];
+    return is_away(link.a, link.b) && is_away(link.b, link.a);
+  });
+}
+
 // A repair may lead over a link of the same failure that has yet to be reported. So it counts only once it runs, unless
 // that takes long.
 Stake stake_of(const Tables& tables, const Chain& chain, const Spec& spec) {
@@ -18,7 +32,8 @@ Stake stake_of(const Tables& tables, const Chain& chain, const Spec& spec) {
   const auto need = need_of(tables, chain);
   if (need && need->is_move) return Stake::none;
   if (!need || need->kind != Need::path) return startup_of(spec) == 0 ? Stake::starting : Stake::none;
-  if (tables.has_rules_of(kRelease040) && is_loading_unheard(tables, chain, *need)) return Stake::none;
+  if (tables.has_rules_of(kRelease040) && (is_loading_unheard(tables, chain, *need) || has_no_witness(tables, *need)))
+    return Stake::none;
   return !need->is_waiting() ? Stake::none : need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 

@@ -27,9 +27,7 @@ bool lacks_headers(const Plant& plant, const Holding& holding) {
 
 Micros first_expiry(const Chain& chain) {
   Micros first = kNever;
-  for (const Holding& holding : chain.grants) {
-    if (holding.phase == Phase::draining) first = std::min(first, drained_at(holding));
-  }
+  for (const Holding& holding : chain.grants) first = std::min(first, expiry_of(holding));
   return first;
 }
 

@@ -19,8 +19,14 @@ bool is_idle(const Chain& chain) { return chain.source_missing || chain.sink_mis
 
 Displacement failure_of(const Tables& tables, const Ranked& ranked) {
   const Micros since_us = tables.health_of(ranked.worst_part, ranked.worst_program).since_us;
-  return {ranked.worst_part, since_us, ranked.worst_program,
-          std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
+  Displacement failure{ranked.worst_part, since_us, ranked.worst_program,
+                       std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
+  if (!tables.has_rules_of(kRelease040)) return failure;
+  any_part(*tables.plant, *ranked.holding->grant, [&](PartIndex part) {
+    if (part != failure.cause && tables.health[part].only_keeps_chains()) failure.kept.push_back(part);
+    return false;
+  });
+  return failure;
 }
 
 bool has_taken_over(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
@@ -36,11 +42,23 @@ Holding drained_from(Holding holding, Micros stop_us) {
 // The better grant may lead over the same dead node, by a link that has yet to be reported. So a fallback goes on
 // carrying until the chain would survive its parts without it, or until the verdict, which all those reports precede.
 // A program's death is reported whole, and its node may well serve the better grant's other stages.
-bool is_still_needed(const Tables& tables, const Chain& chain, const Ranked& ranked) {
-  if (ranked.own_grade == Grade::failed && tables.has_rules_of(kRelease040)) return false;
+// The same holds for a torn graph and its twin.
+bool is_still_needed(const Tables& tables, const Chain& chain, const Holding& best, const Ranked& ranked) {
+  if (tables.has_rules_of(kRelease040)) {
+    if (ranked.own_grade == Grade::failed) return false;
+    if (ranked.grade == Grade::torn && (ranked.holding->twin == best.id || best.twin == ranked.holding->id))
+      return true;
+  }
   return ranked.fallback != nullptr && !ranked.worst_program &&
          std::ranges::find_first_of(ranked.fallback->grant->covers, chain.exposed) !=
              ranked.fallback->grant->covers.end();
+}
+
+// A repair that is loading stays until the outage is over, since a better grant that came later has to load for longer.
+bool may_end_outage(const Roster& roster, const Ranked& ranked) {
+  return ranked.works() && ranked.holding->repairs && startup_of(*ranked.holding->spec) > 0 &&
+         std::ranges::none_of(roster.grants,
+                              [&](const Ranked& one) { return one.delivers() && one.lacks <= ranked.lacks; });
 }
 
 // Of the present spec, or of the earlier one.
@@ -55,10 +73,11 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
                          ranked.lacks <= roster.grants[0].lacks;
     if (index >= roster.kept && !is_left) {
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
-      if (!ranked.active() && !ranked.awaits_verdict() && roster.works()) continue;
+      const bool is_awaited = !is_relieved && tables.has_rules_of(kRelease040) && may_end_outage(roster, ranked);
+      if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
-      if (ranked.delivers() && ranked.own_grade != Grade::suspect && !is_still_needed(tables, chain, ranked) &&
-          (roster.complete() || is_relieved)) {
+      if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
+          !is_still_needed(tables, chain, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started = std::max(
             {tables.time_us, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
@@ -137,6 +156,22 @@ bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallbac
          !is_carrying(tables, chain, *fallback.holding);
 }
 
+// Whether a stranded fallback of this grant waits for its agent. It does as long as the grant does, and while the
+// grant is to take over from one whose protection works.
+bool awaits_agent(const Tables& tables, const Chain& chain, const Holding& twin) {
+  if (!tables.has_rules_of(kRelease040)) return false;
+  const auto protects_former = [&](const Holding& other) {
+    const auto former = std::ranges::find(chain.grants, other.twin, &Holding::id);
+    const bool is_former =
+        former != chain.grants.end() && former->id != twin.id && former->id != twin.twin && former->twin != twin.id &&
+        former->phase == Phase::active &&
+        (former->generation == twin.generation ? former->id < twin.id : chain.is_earlier(former->generation));
+    return is_former && other.phase == Phase::active && rank(tables, chain, other).works() &&
+           rank(tables, chain, *former).own_grade < Grade::degraded;
+  };
+  return rank(tables, chain, twin).grade == Grade::stranded || std::ranges::any_of(chain.grants, protects_former);
+}
+
 // A fallback stays, drains and goes with the grant that it belongs to.
 void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
   for (const Holding& holding : chain.grants) {
@@ -148,10 +183,8 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
     const auto twin = std::ranges::find(grants, holding.twin, &Holding::id);
     const Ranked ranked = rank(tables, chain, holding);
     if (twin == grants.end()) continue;
-    // It waits for an agent as long as its grant does.
-    const bool waits = ranked.grade == Grade::stranded && tables.has_rules_of(kRelease040) &&
-                       rank(tables, chain, *twin).grade == Grade::stranded;
-    if (ranked.grade >= Grade::stranded && !waits) continue;
+    if (ranked.grade > Grade::stranded || (ranked.grade == Grade::stranded && !awaits_agent(tables, chain, *twin)))
+      continue;
     // A newer spec supersedes what has not started, and may have taken its room.
     if (holding.phase == Phase::installing && holding.generation != chain.generation &&
         !chain.is_earlier(holding.generation))
@@ -230,8 +263,17 @@ std::vector<const Holding*> draining_family(const Chain& chain, Revision generat
 }
 
 // The loss of a part that they are not protected against costs all the frames that they have left.
-void add_exposure_of_draining(const Tables& tables, const std::vector<const Holding*>& family, Chain& chain) {
+void add_exposure_of_draining(const Tables& tables, std::vector<const Holding*> family, Chain& chain) {
   const Holding& old = *family.front();
+  // A twin that stays has the same frames.
+  for (const Holding& twin : chain.grants) {
+    const bool is_twin = twin.twin == old.id || old.twin == twin.id || (old.twin != 0 && old.twin == twin.twin);
+    if (!is_twin || twin.phase != Phase::active || twin.grant->is_fallback()) continue;
+    const Ranked ranked = rank(tables, chain, twin);
+    const auto is_ready = [](const Ranked& fallback) { return fallback.works() && fallback.active(); };
+    if (ranked.delivers())
+      std::ranges::copy(family_of(tables, chain, std::span(&ranked, 1), is_ready), std::back_inserter(family));
+  }
   const Exposure exposure = exposure_of(tables, chain, family);
   chain.gap_us = std::max(chain.gap_us, exposure.gap_us);
   bool loses_the_rest = false;
@@ -287,6 +329,16 @@ void explain_displacement(const Tables& tables, const Roster& roster, Chain& cha
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 
+// A source that had stopped for a trial, and lost touch by the time that this was taken back, may still be waiting.
+bool awaits_its_source(const Tables& tables, const Chain& chain, const Holding& holding) {
+  return chain.failed_change && holding.from_us != 0 && tables.has_rules_of(kRelease040) &&
+         std::ranges::any_of(sources_of(*chain.spec), [&](const Source& source) {
+           const Health& health = tables.health[node_part(source.node)];
+           return is_out_of_touch(health.condition) &&
+                  health.since_us <= holding.from_us + micros(timers::kLease + timers::kOverdueAfter);
+         });
+}
+
 // The roster is that of the spec which has the frames.
 State state_of(const Tables& tables, const Chain& chain, const Roster& roster) {
   if (!roster.works()) return State::displaced;
@@ -296,7 +348,8 @@ State state_of(const Tables& tables, const Chain& chain, const Roster& roster) {
       tables.has_rules_of(kRelease040))
     return State::displaced;
   if (!is_in_service(chain)) return State::admitted;
-  if (roster.delivers()) return State::running;
+  if (roster.delivers())
+    return awaits_its_source(tables, chain, *roster.grants[0].holding) ? State::admitted : State::running;
   // An attached chain may have been given this grant while it was idle.
   return chain.spec->attached && chain.state == State::admitted ? State::admitted : State::displaced;
 }
@@ -316,7 +369,7 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   // It suffers from the link, or lacks its ends, for as long as no better grant runs.
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
   const Ranked& best = carrier != roster.grants.end() ? *carrier : roster.grants[0];
-  chain.without = best.grade == Grade::torn ? remnant_of(tables, *best.holding).without : best.holding->grant->without;
+  chain.without = ends_lacking(tables, best);
   if (tables.closed_parts == 0) return;
   if (best.grade == Grade::degraded && !best.worst_program) chain.degraded = index_of_part(best.worst_part);
   const Holding& in_use = best.fallback != nullptr ? *best.fallback : *best.holding;
@@ -537,6 +590,11 @@ void take_over(Chain& chain, const Holding& holding, Micros now) {
 }
 
 void settle(const Tables& tables, Chain& chain) {
+  for (Holding& holding : chain.grants) {
+    if (holding.phase == Phase::draining || expiry_of(holding) > tables.time_us) continue;
+    holding.repairs->kept.clear();
+    if (chain.displacement) chain.displacement->kept.clear();
+  }
   chain.hindrance = hindrance_of(tables, chain);
   std::vector<Holding> upcoming;
   if (chain.timed) {

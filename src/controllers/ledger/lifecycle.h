@@ -12,6 +12,7 @@
 
 #include "ledger/tables.h"
 #include "model/remnant.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 
@@ -84,9 +85,9 @@ inline bool waits_behind(const Chain& chain) {
 inline const SpecPtr& leading_spec(const Chain& chain) { return waits_behind(chain) ? *chain.earlier : chain.spec; }
 
 std::optional<Need> need_of(const Tables& tables, const Chain& chain);
-// A chain may need something for its present spec and for its timed change. This is the one that comes
-// second, and has its turn if the first finds no place.
-std::optional<Need> second_need_of(const Tables& tables, const Chain& chain);
+// A chain may need something for its present spec, for an earlier one and for its timed change. These come after the
+// first need. Each has its turn if those before it find no place, and no two have one generation.
+std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain);
 // The spec that its new grants are to prove.
 const Spec& spec_for(const Chain& chain, const Need& need);
 // Makes a grant that has just been added one of that spec.
@@ -95,8 +96,10 @@ void assign(Holding& added, const Chain& chain, const Need& need);
 // The sources and sinks that the new grants of a graph may leave out: those that it does without already.
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, const Need& need);
 
+// The parts that take no new grant, and that the chain stays on rather than be revoked for the failure of another.
+std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Chain& chain);
 // Whether the grants for that need may use the part. A graph that is mended may stay on what works, cordoned or not.
-bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort);
+bool is_open_to(const Tables& tables, const Chain& chain, const Need& need, PartIndex part, bool last_resort);
 
 // Empty if it was a whole part that failed.
 std::string program_of(const Spec& spec, const Displacement& failure);
@@ -130,6 +133,15 @@ bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, c
 
 // When a draining grant's last instance has passed its deadline.
 inline Micros drained_at(const Holding& holding) { return holding.stop_us + latest_deadline_us(*holding.spec); }
+
+// When time alone changes something for that grant, or never. A real chain's repair that stays on a closed part has
+// only so long to bring a result.
+inline Micros expiry_of(const Holding& holding) {
+  if (holding.phase == Phase::draining) return drained_at(holding);
+  const bool is_trying =
+      holding.phase == Phase::installing && holding.repairs && !holding.repairs->kept.empty() && holding.spec->attached;
+  return is_trying ? holding.repairs->began_us() + micros(timers::kRecheckUntil) + startup_of(*holding.spec) : kNever;
+}
 
 // Gives the sink the duty of the present spec, in the phase of that grant.
 void take_over(Chain& chain, const Holding& holding, Micros now);

@@ -203,12 +203,25 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   return upcoming_need(chain);
 }
 
-std::optional<Need> second_need_of(const Tables& tables, const Chain& chain) {
-  if (!chain.hindrance || !tables.has_rules_of(chain.state == State::running ? kRelease030 : kRelease040))
-    return std::nullopt;
-  const std::optional<Need> present = need_for_now(tables, chain);
-  if (!present || present->kind <= Need::branch) return std::nullopt;
-  return need_of(tables, chain)->kind == Need::upcoming ? present : upcoming_need(chain);
+std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain) {
+  if ((!chain.hindrance && !waits_behind(chain)) ||
+      !tables.has_rules_of(chain.state == State::running ? kRelease030 : kRelease040))
+    return {};
+  const std::optional<Need> first = need_of(tables, chain);
+  std::vector<Need> later;
+  if (!first || first->kind <= Need::branch) return later;
+  const auto add = [&](const std::optional<Need>& need) {
+    if (need && need->generation != first->generation &&
+        std::ranges::count(later, need->generation, &Need::generation) == 0)
+      later.push_back(*need);
+  };
+  add(need_for_now(tables, chain));
+  if (waits_behind(chain)) {
+    add(lack_of_earlier(tables, chain));
+    add(present_need(tables, chain));
+  }
+  if (chain.hindrance) add(upcoming_need(chain));
+  return later;
 }
 
 const Spec& spec_for(const Chain& chain, const Need& need) {
@@ -229,13 +242,31 @@ std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Chain& chain, c
       in_use != nullptr && need.kind != Need::path) {
     if (Remnant remnant = remnant_of(tables, *in_use); !remnant.sinks.empty()) return std::move(remnant.without);
   }
-  const Ends ends = ends_of(spec);
-  return {ends.begin(), ends.end()};
+  const Ends all = ends_of(spec);
+  std::vector<NodeIndex> ends(all.begin(), all.end());
+  // A move must not cost its chain an end that the earlier spec serves.
+  if (!need.is_move) return ends;
+  if (const Roster roster(tables, chain, chain.duty->generation); roster.works()) {
+    const Ends earlier = ends_of(**chain.earlier);
+    const std::vector<NodeIndex> lacks = ends_lacking(tables, roster.grants[0]);
+    std::erase_if(ends, [&](NodeIndex end) {
+      return std::ranges::count(earlier, end) > 0 && std::ranges::count(lacks, end) == 0;
+    });
+  }
+  return ends;
 }
 
-bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort) {
+std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Chain& chain) {
+  std::vector<PartIndex> parts = chain.displacement ? chain.displacement->kept : std::vector<PartIndex>();
+  std::erase_if(
+      parts, [&](PartIndex part) { return !tables.plant->has_part(part) || !tables.health[part].only_keeps_chains(); });
+  return parts;
+}
+
+bool is_open_to(const Tables& tables, const Chain& chain, const Need& need, PartIndex part, bool last_resort) {
   const Health& health = tables.health[part];
-  return health.takes_grants() || (last_resort && health.is_last_resort()) ||
+  return health.takes_grants() ||
+         (last_resort && (health.is_last_resort() || std::ranges::count(parts_to_stay_on(tables, chain), part) > 0)) ||
          (need.mends_a_graph() && health.condition <= Condition::held && uses(*tables.plant, *need.best->grant, part));
 }
 

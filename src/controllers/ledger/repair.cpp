@@ -94,7 +94,9 @@ Outcome Ledger::run(const Repair& repair) {
     } else if (item.gives_up) {
       give_up_unfit(before);
     } else if (auto need = need_of(tables_, *before)) {
-      if (item.generation != need->generation) need = second_need_of(tables_, *before).value_or(*need);
+      for (const Need& later : later_needs_of(tables_, *before)) {
+        if (item.generation == later.generation) need = later;
+      }
       const bool waits = !place(before, *need, item);
       if (item.promotes && need->may_promote() && find(item.id) == before) {
         promote(before, *need);
@@ -151,7 +153,9 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   const bool adds_twins = need.kind == Need::protection && !moves_whole;
   if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
     return true;
-  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables_, need, part, need.has_last_resort()); };
+  const auto is_closed = [&](PartIndex part) {
+    return !is_open_to(tables_, *before, need, part, need.has_last_resort());
+  };
   if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
         return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
       }))

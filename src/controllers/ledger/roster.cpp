@@ -30,9 +30,11 @@ std::span<const ProgramUse> called_programs(const Grant& grant) {
 }
 
 // A real frame is not sent again, so a repair that has yet to bring a result over a degraded link may never do so.
-bool is_in_vain(const Tables& tables, const Holding& holding) {
-  return holding.repairs && holding.phase == Phase::installing && holding.grant->attached &&
-         tables.has_rules_of(kRelease030) && !tables.programs->lacks(*holding.spec, ProgramRole::source) &&
+// It may try one that its chain was on, until its expiry.
+bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
+  return holding.repairs && std::ranges::count(holding.repairs->kept, link) == 0 &&
+         holding.phase == Phase::installing && holding.grant->attached && tables.has_rules_of(kRelease030) &&
+         !tables.programs->lacks(*holding.spec, ProgramRole::source) &&
          !tables.programs->lacks(*holding.spec, ProgramRole::sink);
 }
 
@@ -43,7 +45,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
     Grade grade = grade_of(tables, tables.health[part], holding.phase);
-    if (grade == Grade::degraded && is_in_vain(tables, holding)) grade = Grade::failed;
+    if (grade == Grade::degraded && is_in_vain(tables, holding, part)) grade = Grade::failed;
     if (grade > worst ||
         (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
       worst = grade;
@@ -150,6 +152,10 @@ Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   return ranked;
 }
 
+std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked) {
+  return ranked.grade == Grade::torn ? remnant_of(tables, *ranked.holding).without : ranked.holding->grant->without;
+}
+
 Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   for (const Holding& holding : chain.grants) {
     if (holding.generation == generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
@@ -172,10 +178,13 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   }
   // A second copy may rank first only because its twin's link is the first of a dead node's to be reported.
   const GrantId original = tables.has_rules_of(kRelease030) ? best.twin : 0;
+  const auto is_awaited = [&](const Ranked& fallback) {
+    return fallback.works() || (fallback.grade == Grade::stranded && tables.has_rules_of(kRelease040));
+  };
   fallbacks_ready = std::ranges::none_of(chain.grants, [&](const Holding& holding) {
     return holding.phase == Phase::installing && holding.grant->is_fallback() &&
            (holding.twin == best.id || holding.twin == original || holding.twin == grants[kept - 1].holding->id) &&
-           rank_path(tables, holding).works();
+           is_awaited(rank_path(tables, holding));
   });
 }
 

@@ -61,6 +61,8 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 Remnant remnant_of(const Tables& tables, const Holding& holding);
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
+// The sources and sinks that a grant which works does without.
+std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked);
 
 // The grants for the present spec that are neither draining nor fallbacks. The first `kept` are the ones that the chain
 // should end up with: the best, and its best standby or second copy. A graph that lacks fewer ends is better. Among

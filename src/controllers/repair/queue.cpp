@@ -60,9 +60,8 @@ bool can_wait_for_verdict(const Need& need) {
   return need.verdict == Condition::suspect && (need.kind == Need::carried || need.is_move);
 }
 
-auto key_of(const Chain& chain, const Need& need) {
-  return std::tuple(chain.spec_revision, need.generation, need.kind, need.verdict,
-                    chain.hindrance && need.kind > Need::branch);
+auto key_of(const Chain& chain, const Need& need, std::size_t later_needs) {
+  return std::tuple(chain.spec_revision, need.generation, need.kind, need.verdict, later_needs);
 }
 
 }  // namespace
@@ -108,6 +107,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   }
   std::optional<Need> need = need_of(tables, chain);
   if (need && can_wait_for_verdict(*need)) need.reset();
+  const std::size_t later_needs = need ? later_needs_of(tables, chain).size() : 0;
   std::optional<PartIndex> cause;
   if (need && chain.displacement &&
       (need->best == nullptr || !uses(*tables.plant, *need->best->grant, chain.displacement->cause)))
@@ -117,7 +117,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
     entry.distant_cause = cause;
-    if (need && entry.need == key_of(chain, *need)) return;
+    if (need && entry.need == key_of(chain, *need, later_needs)) return;
     refused = entry.refused;
     remove(chain.id());
   }
@@ -125,16 +125,17 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   constexpr std::array kClassOfKind{Class::move,    Class::carried, Class::carried,  Class::escape, Class::protection,
                                     Class::retreat, Class::retreat, Class::upcoming, Class::retry};
   Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
-  const bool is_hindered = second_need_of(tables, chain).has_value();
-  if (is_hindered) rank = std::min(rank, Class::upcoming);
+  if (later_needs > 0) rank = std::min(rank, Class::upcoming);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
   } else if (need->is_outage() && refused && need->verdict == Condition::down) {
     rank = Class::second_try;
   }
-  Entry& entry = entries_[chain.id()] = {
-      .urgency = urgency_of(rank, chain), .need = key_of(chain, *need), .distant_cause = cause, .refused = refused};
-  if (need->kind != Need::readmission || is_hindered) return void(due_.insert(entry.urgency));
+  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
+                                         .need = key_of(chain, *need, later_needs),
+                                         .distant_cause = cause,
+                                         .refused = refused};
+  if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
   entry.stage = Entry::Stage::parked;
   parked_[1].ids.insert(chain.id());

@@ -76,7 +76,7 @@ class Queue {
 
     Urgency urgency;
     // A chain is due again when any of these changes.
-    std::tuple<Revision, Revision, ledger::Need::Kind, Condition, bool> need;
+    std::tuple<Revision, Revision, ledger::Need::Kind, Condition, std::size_t> need;
     std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try

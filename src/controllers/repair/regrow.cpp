@@ -50,7 +50,7 @@ Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Rem
 Grants pruned_family(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need) {
   const Plant& plant = *tables.plant;
   const Holding& best = *need.best;
-  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables, need, part, false); };
+  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables, chain, need, part, false); };
   const Remnant remnant = remnant_of(tables, best);
   Grants family;
   const auto add = [&](const Holding& holding) {
@@ -93,7 +93,7 @@ planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, co
   if (std::holds_alternative<Grants>(plan)) return plan;
   std::vector<PartIndex> cordoned = parts_on(*tables.plant, *need.best->grant);
   std::erase_if(cordoned, [&](PartIndex part) {
-    return tables.health[part].mode == Mode::open || !is_open_to(tables, need, part, false);
+    return tables.health[part].mode == Mode::open || !is_open_to(tables, chain, need, part, false);
   });
   if (cordoned.empty()) return plan;
   for (const PartIndex part : cordoned) planner.set_open(part, true);

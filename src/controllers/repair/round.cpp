@@ -81,7 +81,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
 bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
   const Need::Kind kind = task.need.kind;
   if (tables.closed_parts == 0 || (kind != Need::protection && kind != Need::readmission)) return false;
-  if (second_need_of(tables, *task.chain)) return false;
+  if (!later_needs_of(tables, *task.chain).empty()) return false;
   // It may keep a grant that no new chain could get, do without some ends, or make do with less than it asks for.
   Spec least = spec_for(*task.chain, task.need);
   const auto is_open = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
@@ -187,7 +187,8 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
 bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
   const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.chain, holding); };
   return task.need.has_last_resort() &&
-         (!options_.victims.empty() || !options_.held.empty() || std::ranges::any_of(task.chain->grants, is_kept));
+         (!options_.victims.empty() || !options_.held.empty() ||
+          !ledger::parts_to_stay_on(tables, *task.chain).empty() || std::ranges::any_of(task.chain->grants, is_kept));
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
@@ -201,21 +202,27 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   }
   const std::size_t freed = trial.mark();
   const auto is_closed = [&](PartIndex part) {
-    return !is_open_to(tables, task.need, part, means == Means::last_resort);
+    return !is_open_to(tables, *task.chain, task.need, part, means == Means::last_resort);
   };
   const auto fits = [&](const GrantPtr& grant) {
     return !any_part(*tables.plant, *grant, is_closed) && tables.programs->can_run(*grant) && trial.book(grant);
   };
   if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
   trial.undo_to(freed);
+  const std::vector<PartIndex> kept =
+      means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.chain) : std::vector<PartIndex>();
+  for (const PartIndex part : kept) trial.planner().set_open(part, true);
   planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share);
+  for (const PartIndex part : kept) trial.planner().set_open(part, false);
   auto* grants = std::get_if<job_pool::Grants>(&plan);
   // The ledger would refuse what does not fit here, and the chain would then be neither placed nor revoked.
   if (grants == nullptr || !std::ranges::all_of(*grants, [&](const GrantPtr& grant) { return trial.book(grant); })) {
     trial.undo_to(before);
-    const std::optional<Need> second = second_need_of(tables, *task.chain);
-    if (!second || second->kind == task.need.kind) return false;
-    Task other{task.chain, *second};
+    const std::vector<Need> later = later_needs_of(tables, *task.chain);
+    const auto own = std::ranges::find(later, task.need.generation, &Need::generation);
+    const auto next = own != later.end() ? own + 1 : later.begin();
+    if (next == later.end()) return false;
+    Task other{task.chain, *next};
     if (!place(tables, trial, other, means, share)) return false;
     task = std::move(other);
     return true;
@@ -235,7 +242,9 @@ void Round::draft(job_pool::Workspace& workspace) {
     bool searches = false;
     for (const std::size_t index : groups_[group]) {
       Task& task = tasks_[index];
-      const bool may_gain = task.need.mends_a_graph() || second_need_of(*workspace.view, *task.chain);
+      const bool may_gain =
+          task.need.mends_a_graph() || !later_needs_of(*workspace.view, *task.chain).empty() ||
+          (task.need.has_last_resort() && !ledger::parts_to_stay_on(*workspace.view, *task.chain).empty());
       std::optional<std::string> why =
           may_gain ? std::nullopt : connectivity_->why_cut_off(spec_for(*task.chain, task.need));
       searches |= !why;

@@ -1,0 +1,13 @@
+# K7: a chain that was taken back said `running` while its camera could not hear
+
+**Found by** the simulation, as seed 9004677.
+
+**How it showed.** A trial was taken back while the source's agent was out of touch. The source had stopped the old spec, and sent nothing until it heard.
+
+**Cause.** The old grant had stayed `active` through the trial, and that was all that the state asked for.
+
+**Fix.** The chain says `admitted` while a source is out of touch that was lost by the time of the way back.
+
+**Test.** `Programs.AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard`.
+
+**Limits.** The frames are still lost, since nobody can tell that source. The state is right only once the agent is missed, after 0.9 s. One that heard just before its cut has frames, and says `admitted` too.
