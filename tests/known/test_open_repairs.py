@@ -29,7 +29,7 @@ class TimedChanges(harness.TestCase):
         cluster.put(chain("c", on=["edge-1"]), wait="running")
         cut_off(cluster, "edge-2")
         timed = self.write("timed.json", [chain("c", on=["edge-2"])])
-        if cluster.cli("apply", "-f", timed, "--at", "+3s", expect=None).returncode != 0:
+        if cluster.cli("apply", "-f", timed, "--at", "+3s", "--no-wait", expect=None).returncode != 0:
             return  # The agent was missed before the put came.
         time.sleep(5)
         counts = cluster.delivery()["c"]
