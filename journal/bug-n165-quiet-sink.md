@@ -14,5 +14,5 @@ grant too. That was too wide: see [N194](bug-n194-one-old-skip.md).
 then lost them. Whether a trial passes or is taken back, they end in the same row with the same fates, so the sink's agent now counts them as they come, in a log that it drops at the
 trial's end. An agent that restarts in a trial also finds the old spec's count again, which it had not. `Skips.ATrialsCyclesAreCountedAsTheyComeAndOnlyOnce` and the three tests after it show that.
 
-**What is left.** A trial that changes the period or the sink is still counted at its end, since a count is never taken back, and its number of cycles or its row depends on the outcome.
+**What is left.** A trial that changes the period, the sink or [its row](bug-n234-trial-counted-twice.md) is still counted at its end, since a count is never taken back, and its number of cycles or its row depends on the outcome.
 `OpenFrames.ATrialOfAnotherPeriodIsCountedWhileItLasts` is expected to fail.

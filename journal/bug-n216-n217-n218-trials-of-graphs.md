@@ -10,6 +10,8 @@ An independent tester that is a model found all three, also in 0.3.0.
 
 **Tests.** `WayBack` in `agent_test`. `AJoinThatLackedAnInputAnywayTakesANewSpec` guards against waiting for an input that was never there.
 
+The first version missed a drain that moves only the model: both grants then share the join's turn, and the new one took the old one's mark with its output. Each now keeps its own.
+
 K16's test had cut its camera off before the drain, which now waits for that camera's input. It cuts it off as the old grant begins to drain, and asserts the same.
 
 **Limit.** A branch whose camera skipped under the old spec too is not tried. An agent of 0.3.0 drops the marks, and a result then counts as whole.

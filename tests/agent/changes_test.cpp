@@ -516,6 +516,20 @@ class TwoCameras : public Changes {
   Spec spec = spec_of("c");
 };
 
+TEST_F(TwoCameras, AGraphThatIsRepairedToALaterPhaseIsOnTimeOnceItRuns) {
+  spec.other_sources = {{kPlc, 500}};
+  spec.deadline_us = 6 * kMs;
+  ASSERT_TRUE(put(spec));
+  run(2 * kSecond);
+  const NodeIndex first = edge();
+  ledger.apply({ledger::SetHealth{{{node_part(first), Condition::suspect, rig.plant_time()}}}});
+  carriers.is_stalled = [first](NodeIndex node) { return node == first; };
+  drain(first, 5'000);
+  run(400 * kMs);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_TRUE(heard("c").back().is_intact);
+}
+
 TEST_F(TwoCameras, TheySwitchAtOneInstance) {
   ASSERT_TRUE(put(spec));
   run(400 * kMs);

@@ -225,19 +225,6 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   expected_failure("K17", rig.delivery().cycles() > counted);
 }
 
-TEST_F(OpenFrames, AGraphThatIsRepairedToALaterPhaseIsOnTimeOnceItRuns) {
-  add_camera(0);
-  spec.deadline_us = 6 * kMs;
-  begin();
-  const NodeIndex first = edge();
-  ledger.apply({ledger::SetHealth{{{node_part(first), Condition::suspect, rig.plant_time()}}}});
-  carriers.is_stalled = [first](NodeIndex node) { return node == first; };
-  drain(first, 5'000);
-  run(400 * kMs);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
-  expected_failure("N170", heard("c").back().is_intact);
-}
-
 class OpenInOneAgent : public OpenFrames {
  protected:
   OpenInOneAgent() : OpenFrames(kSupportedFeatureVersion, true) {}

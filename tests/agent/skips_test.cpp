@@ -170,5 +170,26 @@ TEST_F(Skips, ASinksAgentThatRestartsInATrialCountsOn) {
   expect_counts_as_heard();
 }
 
+TEST_F(Skips, ATrialThatGivesASinkAnotherRowIsCountedInThatAlone) {
+  // The controllers never lower a row.
+  std::map<std::string, std::uint64_t> highest;
+  const auto counted = [&] {
+    std::uint64_t cycles = 0;
+    for (const Delivery& row : rig.at(kPlc).agent->tallies(rig.now())) {
+      cycles += highest[row.id] = std::max(highest[row.id], row.cycles());
+    }
+    return cycles;
+  };
+  spec.other_sinks = {{.node = kCam, .from = sent_by(kCam)}};
+  attach(kCam, ProgramRole::sink, "c");
+  stall_trial_of("v2");
+  run(2 * kSecond);
+  counted();
+  camera = Cause::none;
+  run(kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_NEAR(counted(), (rig.plant_time() - spec.deadline_us - due_from_us) / kPeriod, 2);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

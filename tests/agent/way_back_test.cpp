@@ -68,6 +68,7 @@ class RestartOfAnEnd : public WayBack, public testing::WithParamInterface<std::t
  protected:
   void SetUp() override {
     begin();
+    due_from_us = chain().duty->from_us;
     cameras["cam"].cause = Cause::nothing;
   }
   void expect_a_frame_to_decide() {
@@ -81,8 +82,10 @@ class RestartOfAnEnd : public WayBack, public testing::WithParamInterface<std::t
     EXPECT_TRUE(heard("c").back().is_intact);
     EXPECT_EQ(chain().grants.size(), 1);
     EXPECT_EQ(rig.delivery().lost + rig.delivery().no_grant, 0);
+    EXPECT_NEAR(rig.delivery().cycles(), (rig.plant_time() - spec.deadline_us - due_from_us) / kPeriod, 2);
   }
 
+  Micros due_from_us = 0;
   const ProgramRole role = std::get<0>(GetParam());
   const char* const model = std::get<1>(GetParam());
 };
@@ -191,6 +194,19 @@ TEST_F(WayBack, ADrainDoesNotHandAJoinToABrokenModel) {
   run(2 * kSecond);
   EXPECT_EQ(chain().grants.size(), 1);
   EXPECT_NE(edge(), first);
+}
+
+TEST_F(WayBack, NorDoesItIfBothGrantsShareTheJoinsTurn) {
+  add_join();
+  spec.stages[0].on = {kEdge1};
+  spec.stages[1].on = spec.stages[2].on = {kEdge2};
+  begin();
+  spec.stages[0].on.clear();
+  put_model("v1", kSecond);
+  sick = {Role::stage, "edge2", "v1"};
+  drain(kEdge1, chain().grants.at(0).grant->release_us);
+  run(3 * kSecond);
+  EXPECT_EQ(chain().grants.size(), 2);
 }
 
 TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {

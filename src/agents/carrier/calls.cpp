@@ -131,7 +131,7 @@ void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
                                    .generation_or_bytes = most_bytes(flow, frame.hop)});
   if (known == by_key_.end()) return;
   Call& call = calls_.at(known->second);
-  call.fate ? answer(call, frame) : call.waiting.push_back(frame);
+  call.fate ? answer(call, {frame}) : call.waiting.push_back({frame});
 }
 
 void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
@@ -199,10 +199,11 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   }
   if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
+  const Asker asker{frame, (message.spared & kIsMaimed) != 0};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
-    return call.fate ? answer(call, frame) : call.waiting.push_back(frame);
+    return call.fate ? answer(call, asker) : call.waiting.push_back(asker);
   }
   const Micros for_copies_us = stage == 0                        ? instance.end_us
                                : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
@@ -220,7 +221,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .is_on_trial = is_tried(flow.holding),
                      .spared = message.spared,
                      .passed = stages_behind(spec, flow.places[place].message) & ~message.spared,
-                     .waiting = {frame}};
+                     .waiting = {asker}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   const Micros taken_us = message.label.taken_us;
   attachment::Turn turn{.tag = tags_,
@@ -300,7 +301,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
                              is_good ? TurnEnd::good : TurnEnd::bad, call.key.stage, call.is_on_trial});
   }
   if (done.run_time) note_run_time(call, *done.run_time);
-  for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);
+  for (const Asker& asker : std::exchange(call.waiting, {})) answer(call, asker);
   const Micros overrun_us = done.cause == Cause::overran ? now.plant + kAwaitOverrun : -kNever;
   expiries_.emplace(std::max(call.output_until_us, overrun_us), done.tag);
 }
@@ -316,10 +317,11 @@ void Calls::on_presence(const attachment::Presence& presence) {
                           : void(crews_[presence.program].processes = presence.processes);
 }
 
-void Calls::answer(const Call& call, protocol::Frame frame) {
-  frame.fate = *call.fate;
-  answered_.push_back({{{frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage}, call.output, call.spared},
-                       call.key.stage == 0});
+void Calls::answer(const Call& call, Asker asker) {
+  asker.frame.fate = *call.fate;
+  const Label label{asker.frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage};
+  const StageSet spared = (call.spared & ~kIsMaimed) | (asker.is_maimed && !call.is_nothing ? kIsMaimed : 0);
+  answered_.push_back({{label, call.output, spared}, call.key.stage == 0});
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {

@@ -99,6 +99,12 @@ class Calls {
     Micros until_us = 0;  // when that is forgotten
   };
 
+  // One grant's frame. Grants that share a turn share its output, but each answers for its own inputs.
+  struct Asker {
+    protocol::Frame frame;
+    bool is_maimed = false;
+  };
+
   struct Call {
     Key key;
     attachment::Program program;
@@ -114,7 +120,7 @@ class Calls {
     bool is_on_trial = false;  // a failure is then put down to the new spec, and not to the program
     StageSet spared = 0;
     StageSet passed = 0;  // once it has answered
-    absl::InlinedVector<protocol::Frame, 1> waiting;
+    absl::InlinedVector<Asker, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;
     attachment::Buffer output;
@@ -127,7 +133,7 @@ class Calls {
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
-  void answer(const Call& call, protocol::Frame frame);
+  void answer(const Call& call, Asker asker);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   void note_run_time(const Call& call, Duration run_time);
 

@@ -51,9 +51,12 @@ bool has_turn_before(const Flow& one, const Flow& other) {
 bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
   const Cycles cycles(flow);
   const bool ends_soon = flow.stop_us < cycles.after(release_us, 3) + kSecond;
-  if ((flow.has_own_turns && !ends_soon) || !flow.holding.spec->other_sources.empty()) return false;
+  // Several cameras cannot pass their turns at one instance, so they do only if the old grant has no frame to lose.
+  const bool has_others = !flow.holding.spec->other_sources.empty();
+  if ((flow.has_own_turns && !ends_soon) || (has_others && !flow.holding.yields_turn)) return false;
   const bool leaves = std::ranges::any_of(flows.all(), [&](const Flow* later) {
     if (later->holding.generation != flow.holding.generation || later->release_us <= flow.release_us) return false;
+    if (has_others && !later->is_rescue) return false;
     const Micros its_us = cycles.first_release(later->release_us, release_us);
     // A grant that starts late in the cycle finds that turn taken already.
     const bool releases = later->next_release_us <= its_us || later->released_us >= its_us;
@@ -126,6 +129,7 @@ void Carrier::take(const protocol::Install& install) {
     for (Flow* other : flows_.all())
       other->has_own_turns &= other->holding.generation != flow.holding.generation || other->holding.id > grant;
   }
+  flow.is_rescue |= install.rescue;
   flow.has_own_turns = (flow.has_own_turns || install.rescue) && !flow.holding.yields_turn;
   if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, now_);

@@ -78,7 +78,8 @@ void Sinks::note_terms(const Holding& holding) {
       if (duty.sink != node || account.row != row_of(holding.spec->id, duty)) continue;
       found->second.tried_for = key;
       account.has_trial = true;
-      if (duty.period_us != holding.spec->period_us || duty.rate != holding.spec->rate) continue;
+      const bool has_same_row = has_graph_form(*holding.spec) ? duty.index == sink : !duty.index;
+      if (!has_same_row || duty.period_us != holding.spec->period_us || duty.rate != holding.spec->rate) continue;
       found->second.trial.emplace(duty).deadline_us = sinks_of(*holding.spec)[sink].deadline_us;
     }
   }

@@ -64,7 +64,7 @@ class Sinks {
     std::optional<Duty> tentative;  // it begins with the first frame
     Micros tentative_until_us = kNever;
     Key tried_for;                      // while it is on trial: the account that has the duty
-    std::optional<Duty> trial;          // and what its own would be, if that has the same cycles
+    std::optional<Duty> trial;          // and what its own would be, if that has the same cycles and row
     std::optional<CycleLog> trial_log;  // from its first frame; either account takes these cycles when the trial ends
     bool is_taken_back = false;         // so its cycles are that generation's
     bool has_trial = false;             // another generation is tried for this one
