@@ -188,7 +188,8 @@ TEST_F(Skips, ATrialThatGivesASinkAnotherRowIsCountedInThatAlone) {
   camera = Cause::none;
   run(kSecond);
   ASSERT_EQ(ledger.find("c")->state, State::running);
-  EXPECT_NEAR(counted(), (rig.plant_time() - spec.deadline_us - due_from_us) / kPeriod, 2);
+  const std::int64_t due = (rig.plant_time() - spec.deadline_us - due_from_us) / kPeriod;
+  EXPECT_NEAR(counted(), due, 2);
 }
 
 }  // namespace

@@ -82,7 +82,8 @@ class RestartOfAnEnd : public WayBack, public testing::WithParamInterface<std::t
     EXPECT_TRUE(heard("c").back().is_intact);
     EXPECT_EQ(chain().grants.size(), 1);
     EXPECT_EQ(rig.delivery().lost + rig.delivery().no_grant, 0);
-    EXPECT_NEAR(rig.delivery().cycles(), (rig.plant_time() - spec.deadline_us - due_from_us) / kPeriod, 2);
+    const std::int64_t due = (rig.plant_time() - spec.deadline_us - due_from_us) / kPeriod;
+    EXPECT_NEAR(rig.delivery().cycles(), due, 2);
   }
 
   Micros due_from_us = 0;
@@ -168,14 +169,15 @@ TEST_F(WayBack, AJoinThatCanSpareABrokenModelDoesNotPassItsTrial) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
 }
 
-TEST_F(WayBack, NorDoesItByThePeriodsThatTheModelsCameraSkips) {
+TEST_F(WayBack, NorDoesItByAFewPeriodsThatTheModelsCameraSkips) {
   add_join();
   begin();
   spec.stages[0].program = "broken";
   ASSERT_TRUE(put(spec));
   run(900 * kMs);
   cameras["cam"].cause = Cause::nothing;
-  run(2 * kSecond);
+  while (!ledger::is_on_trial(chain())) run(kMs);
+  run(*chain().handover_us + 300 * kMs - rig.plant_time());
   ASSERT_TRUE(ledger::is_on_trial(chain()));
   cameras.clear();
   run(kSecond);
@@ -190,6 +192,14 @@ TEST_F(WayBack, ADrainDoesNotHandAJoinToABrokenModel) {
   drain(first);
   run(3 * kSecond);
   ASSERT_EQ(chain().grants.size(), 2);
+  const auto answer = carriers.answer;
+  carriers.answer = [&](const Carriers::Called& call) {
+    return call.program.name == "v1" ? Carriers::Answer{0, Cause::failed} : answer(call);
+  };
+  run(2 * kPeriod);
+  carriers.answer = answer;
+  run(2 * kSecond);
+  ASSERT_EQ(chain().grants.size(), 2) << "after the old node has failed on a frame or two";
   sick = {};
   run(2 * kSecond);
   EXPECT_EQ(chain().grants.size(), 1);
@@ -219,6 +229,26 @@ TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {
     put_model("v1");
     expect_to_run("v1");
   }
+}
+
+TEST_F(WayBack, ALineCanGainABranchThatIsQuiet) {
+  begin();
+  cameras["plc"].cause = Cause::nothing;
+  add_join();
+  put_model("v2");
+  expect_to_run("v2");
+}
+
+TEST_F(WayBack, AnOldSpecHoldsNoDrainWhileTheCameraIsAway) {
+  begin();
+  const NodeIndex first = edge();
+  const Revision old = chain().generation;
+  cameras["cam"].cause = Cause::nothing;
+  put_model("v2", kSecond);
+  set_end(ProgramRole::source, false);
+  ledger.apply({ledger::SetMode{{node_part(first)}, Mode::draining}});
+  run(2 * kSecond);
+  EXPECT_EQ(std::ranges::count(chain().grants, old, &Holding::generation), 0);
 }
 
 TEST_F(WayBack, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {

@@ -97,7 +97,9 @@ bool Proofs::has_lacked_less(const Before& old, const Holding& holding, const Ou
   const Micros lately_us = trial_us(*holding.spec);
   const bool answers = std::max(old.last_good_us, old.brought_us) > outcome.release_us - lately_us && !holding.repairs;
   if (old.last_good_us == -kNever || (!answers && holding.tenure != Tenure::on_trial)) return false;
-  return old.last_sound_us == old.last_good_us &&
+  // One failed frame on the old node must not end a drain.
+  const Micros slack_us = holding.tenure == Tenure::on_trial ? 0 : lately_us / 2;
+  return old.last_sound_us >= old.last_good_us - slack_us &&
          (outcome.lack == Lack::failed || old.last_whole_us > old.last_good_us - lately_us);
 }
 
@@ -107,7 +109,10 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
   const Before old = before(held, end.node);
   const bool is_worse = outcome.lack != Lack::none && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
-  if (is_worse) return false;
+  // A new spec may have a branch that is quiet, which the old one says nothing about.
+  const bool has_waited = held.holding.tenure == Tenure::on_trial && outcome.lack == Lack::skipped &&
+                          end.lacking_since_us <= outcome.release_us - trial_us(spec);
+  if (is_worse && !has_waited) return false;
   if (has_come && !outcome.is_nothing) return true;
   if (has_come) {
     const bool is_idle = end.skipping_since_us <= outcome.release_us - trial_us(spec) && end.failed_stages == 0;
@@ -156,6 +161,7 @@ void Proofs::note(const Outcome& outcome, bool is_due) {
     end.last_good_us = std::max(end.last_good_us, outcome.release_us);
     end.failing_since_us = kNever;
     end.quiet_frames = 0;
+    end.lacking_since_us = outcome.lack == Lack::skipped ? std::min(end.lacking_since_us, outcome.release_us) : kNever;
     if (outcome.lack == Lack::none) end.last_whole_us = std::max(end.last_whole_us, outcome.release_us);
     if (outcome.lack != Lack::failed) end.last_sound_us = std::max(end.last_sound_us, outcome.release_us);
   } else if (is_programs_doing(outcome.fate)) {

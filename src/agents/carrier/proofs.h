@@ -41,6 +41,7 @@ class Proofs {
     Micros last_good_us = -kNever;
     Micros last_failed_us = -kNever;    // by a program's doing, as the next
     Micros failing_since_us = kNever;   // since the last good one
+    Micros lacking_since_us = kNever;   // by skips alone
     Micros skipping_since_us = kNever;  // with no such failure in between
   };
   struct Held {

@@ -132,9 +132,8 @@ bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain) {
       !tables.has_rules_of(kRelease040))
     return false;
   const Roster old(tables, chain, chain.duty->generation);
-  if (old.kept == 0) return false;
-  return is_on_trial(chain) ? old.grants.front().grade != Grade::failed
-                            : old.delivers() && old.grants.front().is_sound();
+  if (old.kept == 0 || old.grants.front().should_move()) return false;
+  return is_on_trial(chain) ? old.grants.front().grade != Grade::failed : old.delivers() && old.works();
 }
 
 std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, const Holding& tried) {

@@ -54,7 +54,7 @@ bool has_stalled_trial(const Tables& tables, const Chain& chain);
 // Whether trials keep it waiting, and only such ones.
 bool may_pass_trials(const Ledger& ledger, const Decide& decide);
 // The new spec lacks a source's or a sink's program, so an old one that does too is still its way back. That lasts
-// until the old path has failed, and before the trial only while it needs no repair.
+// until the old path has failed or has to be left, and before the trial only while it works.
 bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain);
 // A source or a sink that the old spec still has a way for, and that this grant on trial is without.
 std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, const Holding& tried);
