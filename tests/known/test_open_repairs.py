@@ -54,3 +54,18 @@ class RealPrograms(test_sick_programs.Programs):
         self.set_mood(self.begin(edges=("edge-1",)), "fails")
         self.hear("failed", count=60)
         demand(self.cluster.status("c")["state"] != "running", "it is running, with no result for three seconds")
+
+    @expected_failure("K50", by_chance=True)
+    def test_a_stage_that_begins_to_fail_just_before_a_trial_is_left_in_two_seconds(self):
+        old = self.begin()
+        new = min({"edge-1", "edge-2", "edge-3"} - {old})
+        self.set_mood(new, "fails")
+        spec = test_sick_programs.chain()
+        spec["stages"][0]["on"] = [new]
+        spec["deadline_us"] *= 2  # which makes the trial longer
+        self.cluster.put(spec)
+        self.set_mood(old, "fails")
+        time.sleep(2)
+        earlier = [grant for grant in self.cluster.status("c")["grants"] if "spec" in grant]
+        nodes = {hop["node"] for grant in earlier for hop in grant["hops"] if "node" in hop}
+        demand(nodes != {old}, "the old spec has nothing but its failing stage to go back to")
