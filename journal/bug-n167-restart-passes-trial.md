@@ -20,4 +20,4 @@ The first version also held an old grant whose stage had gone for good. `Program
 
 **Cost.** A chain that has run and is changed while its programs are away holds the room of both specs until they are back.
 
-**Limit.** An old spec whose own path fails while the ends are away is let go, and so is one that has to move before the trial has begun. The new spec then starts as a first one does.
+**Limit.** An old spec whose own path fails or [has to be left](bug-n241-old-spec-holds-a-drain.md) while the ends are away is let go. The new spec then starts as a first one does.

@@ -225,6 +225,29 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   expected_failure("K17", rig.delivery().cycles() > counted);
 }
 
+TEST_F(OpenFrames, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
+  run_us = 800;
+  spec = spec_of("c");
+  spec.stages.resize(3, spec.stages[0]);
+  spec.stages[1].program = "v2";
+  spec.stages[1].from = {sent_by(kCam)};
+  spec.stages[2].program = "v3";
+  spec.stages[2].from = {made_by(0), made_by(1)};
+  spec.stages[2].min_inputs = 1;
+  begin();
+  carriers.answer = [sound = ledger.plant().nodes()[edge()].id](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v1" && call.program.node != sound ? Cause::nothing : Cause::none};
+  };
+  carriers.delays = [from = Rig::address_of(rig.at(edge()))](const Carriers::Sent& parcel) {
+    return std::vector<Micros>{parcel.from == from ? 100 : 0};
+  };
+  drain(edge(), 0);
+  run(kSecond);
+  ASSERT_EQ(ledger.find("c")->grants.size(), 2);
+  ASSERT_TRUE(all_are_good());
+  expected_failure("N245", heard("c").back().programs.size() == 3);
+}
+
 class OpenInOneAgent : public OpenFrames {
  protected:
   OpenInOneAgent() : OpenFrames(kSupportedFeatureVersion, true) {}

@@ -1,0 +1,15 @@
+# N240, N245 and N244: results that lack an input, while two grants run
+
+An independent tester that is a model found the first two, in the fix of [N218](bug-n216-n217-n218-trials-of-graphs.md). The checker of an earlier tester's load showed the third.
+
+**N240.** A line gained a branch that skips and a join that can spare it. All results were good, and the trial never ended. The old spec's results were whole, since it had no such branch, and the new
+one had to match them. Now a trial's length of results that lack only what was skipped is enough. So a broken model whose camera skips for all that time passes. `WayBack.ALineCanGainABranchThatIsQuiet` shows the fix.
+
+**N245.** While a drain waited for a join's input, one failed frame on the old node ended it, since only that grant's last result was compared. Its results must now have lacked an input for half a trial's length.
+`WayBack.ADrainDoesNotHandAJoinToABrokenModel` has such a frame.
+
+**What is left of N245 (open).** The sink is told the first result that comes, so during that wait it may get the new grant's, which lacks the input, and not the old one's. It could wait as a [skip](bug-n188-skip-hides-result.md)
+does. That was not tried. `OpenFrames.AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput` is expected to fail.
+
+**N244 (open).** In one run of three, one frame's `made_by` named the wrong node for a model, just after that model had hung. The bytes were right. By reading, two grants shared the join's turn, and the sink's agent names
+the nodes of the grant that brought the result, whichever one's inputs the join had. It has no test.
