@@ -248,6 +248,43 @@ TEST_F(OpenFrames, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
   expected_failure("N245", heard("c").back().programs.size() == 3);
 }
 
+TEST_F(OpenFrames, ABrokenModelThatAJoinCanSparePassesNoTrialWhileItsCameraSkips) {
+  add_camera(1);
+  spec.stages.resize(2, spec.stages[0]);
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.stages[0].min_inputs = 0;
+  spec.stages[1].program = "v2";
+  spec.stages[1].from = {made_by(0), sent_by(kPlc)};
+  begin();
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == "cam" ? Cause::nothing : Cause::none};
+  };
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(3 * kSecond);
+  expected_failure("N240", ledger.find("c")->state != State::running);
+}
+
+class CameraAway : public OpenFrames {
+ protected:
+  void SetUp() override {
+    begin();
+    carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::absent}; };
+    ledger.apply({ledger::SetHealth{.programs = {{kCam, ProgramRole::source, "c", 0}}}});
+    spec.stages[0].program = "v2";
+    ASSERT_TRUE(put(spec));
+    run(kSecond);
+  }
+};
+
+TEST_F(CameraAway, AChangedChainFreesItsOldRoom) { expected_failure("N242", ledger.find("c")->grants.size() == 1); }
+
+TEST_F(CameraAway, ADrainLeavesTheWayBack) {
+  ASSERT_TRUE(ledger.find("c")->earlier);
+  ledger.apply({ledger::SetMode{{node_part(edge())}, Mode::draining}});
+  expected_failure("N167", ledger.find("c")->earlier.has_value());
+}
+
 class OpenInOneAgent : public OpenFrames {
  protected:
   OpenInOneAgent() : OpenFrames(kSupportedFeatureVersion, true) {}
