@@ -1,0 +1,41 @@
+# Campaigns of the last round, and faults that were seen once
+
+## New seeds with all features
+
+| Build | Seeds | Violations |
+|---|---|---|
+| bf917283 | 9,000 from 60000001 | 4 |
+| bf917283 | From 60009001, stopped before its end | 1 |
+| 1bed1fa7, with the narrower checks | 1,500 from 70000001 | 1 |
+
+That is far from the aim of 200,000, and too few to tell the last rate from the first.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 60008185, 60010169 | A torn or silent grant kept a camera's turn. | Mended: [N164](bug-n164-whose-turn.md#protected-chains). |
+| 60003382 | A timed spec's first frame was withheld. | Open: [N230](bug-n230-instant-moves-earlier.md). |
+| 70000263 | A status did not say that protection was missing. | Open: [N246](bug-n246-draining-fallback-counts.md). |
+| 60005497 | Agents were busy. A healthy link became suspect 55 ms after two others of its switch came back, and a chain was displaced. | Open, with no cause found and no test. |
+| 60007525 | A sink counted 75 cycles where 74 were due. Its chain passed a trial on another camera, made a timed change 0.1 s later while its new path was silent, and was retired. | Open, with no cause found and no test. |
+
+| Excuse | In the 9,000 | In the 1,500 |
+|---|---|---|
+| A frame of a camera that was out of phase | 4 | 0 |
+| A frame of a former camera that heard late | 23 | 66 |
+| Backdated cycles that a sink may lack | 413 | 74 |
+| Runs whose frames were judged only until plant time was bent | 397 | 56 |
+| A result of a timed spec whose withdrawal may be unheard, counted wherever it applies and not only where it was needed | 66,208 | 10,393 |
+
+## Tries to repeat K72 to K78
+
+None showed again. That does not show that they are gone: each was rare, and old seeds no longer give the same runs.
+
+| | The try |
+|---|---|
+| K72, K73, K77, and the real processes of K78 | Ten runs of `real_faults.py` on a build from before these fixes, five on the mill and five on the ring, on four cores of a busy machine. They had 125 faults, with quick restarts of agents and restarts of all controllers, 38 bad specs, 110 timed switches of attached chains and 628 revisions of torn graphs. No rule broke, but for seven findings that a stall explains: six results, and one displaced chain. They had no faint fault of the kind in K77, other than the ring's lossy link. |
+| K74 | 400 seeds from 2004701, `--with attached --without graphs`, at 1bed1fa7. |
+| K75 | 200 seeds from 8004201, `--with protection link_one_way pause agent_cut_off`, at the same commit. |
+| K76 | 200 seeds from 1201, `--with graphs --without attached`, at the same commit. |
+| K78, the degraded link | 200 seeds of `--bad-links` from 70000001, at the same commit. It had shown once in 12,000, so this says little. |
+
+**What it cost.** I first ran the real faults on an older build, where three runs broke `counts_never_fall`: a retired chain's sinks changed their order. The later build does not do that.
