@@ -11,3 +11,6 @@
 **Test.** `WaitingMove.ARepairThatLoadsIsNotThrownAwayForABetterPlace`.
 
 **Cost.** The chain holds both places for the rest of the load.
+
+**A slip.** The first form of the fix also kept a repair that had begun to load after the better grant, and so could never be the first to run. An older test of false alarms
+caught that. Only a repair that came before the better grant stays now.

@@ -57,6 +57,7 @@ bool is_still_needed(const Tables& tables, const Chain& chain, const Holding& be
 // A repair that is loading stays until the outage is over, since a better grant that came later has to load for longer.
 bool may_end_outage(const Roster& roster, const Ranked& ranked) {
   return ranked.works() && ranked.holding->repairs && startup_of(*ranked.holding->spec) > 0 &&
+         ranked.holding->id < roster.grants[0].holding->id &&
          std::ranges::none_of(roster.grants,
                               [&](const Ranked& one) { return one.delivers() && one.lacks <= ranked.lacks; });
 }
