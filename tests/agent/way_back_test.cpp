@@ -109,6 +109,19 @@ TEST_P(RestartOfAnEnd, NorThatOfAPutMeanwhile) {
   expect_a_frame_to_decide();
 }
 
+TEST_P(RestartOfAnEnd, FindsTheSpecThatWasPutMeanwhile) {
+  set_end(role, false);
+  put_model(model, 2 * kSecond);
+  set_end(role, true);
+  const std::size_t before = heard("c").size();
+  cameras.clear();
+  run(4 * kPeriod);
+  const auto all = heard("c");
+  ASSERT_GT(all.size(), before);
+  for (const Carriers::Heard& one : std::span(all).subspan(before))
+    EXPECT_THAT(one.programs, testing::Not(testing::Contains("v1")));
+}
+
 TEST_P(RestartOfAnEnd, NorThatOfATimedChangeMeanwhile) {
   spec.stages[0].program = model;
   put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond);

@@ -108,6 +108,14 @@ bool is_left_idle(const Tables& tables, const Chain& chain, const Holding& holdi
          !awaits_ends_beside_old_spec(tables, chain);
 }
 
+// Both specs have the same ends, and stand still for lack of one. When that comes back it must find the new spec.
+bool is_idle_either_way(const Tables& tables, const Chain& chain) {
+  if (!awaits_ends_beside_old_spec(tables, chain) || !lacks_an_end(tables, *chain.spec)) return false;
+  const Spec& old = *Roster(tables, chain, chain.duty->generation).grants.front().holding->spec;
+  return std::ranges::is_permutation(sources_of(old), sources_of(*chain.spec), {}, &Source::node, &Source::node) &&
+         std::ranges::is_permutation(sinks_of(old), sinks_of(*chain.spec), {}, &Sink::node, &Sink::node);
+}
+
 // The spec outlasts its grants, so that it can get new ones.
 void note_earlier(const Tables& tables, Chain& chain) {
   if (!tables.has_rules_of(kRelease040) || !chain.duty || has_taken_over(chain)) return chain.earlier.reset();
@@ -465,7 +473,7 @@ void settle_present(const Tables& tables, Chain& chain) {
         take_over(chain, *roster.grants[0].holding, tables.time_us);
       // A source has its turns also while there is no sink, unless that would stop an old spec that has one.
       const bool can_begin = !chain.source_missing && (!chain.sink_missing || !chain.duty);
-      if (chain.handover_us == 0 && can_begin) begin_trial(tables, chain);
+      if (chain.handover_us == 0 && (can_begin || is_idle_either_way(tables, chain))) begin_trial(tables, chain);
     }
     note_earlier(tables, chain);
     const std::optional<Roster> earlier =
