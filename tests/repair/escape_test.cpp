@@ -56,18 +56,18 @@ TEST_F(Escape, ItKeepsItsProtectionWhereThereIsRoom) {
 }
 
 TEST_F(RepairTest, AChainStaysOnItsOnlyCableRatherThanBeRevokedForAnotherFailure) {
-  const PartIndex cable = link_part(link_to(kCamera));
-  for (const Health health : {Health{Condition::degraded}, Health{.mode = Mode::cordoned}}) {
-    run_on(kEdgeA, "c", 5);
-    leader.apply({SetHealth{{{cable, health.condition}}}});
-    leader.apply({SetMode{{cable}, health.mode}});
-    judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
-    start("c");
-    EXPECT_EQ(state("c"), State::running);
-    retire("c");
-    leader.apply({SetHealth{{{cable, Condition::healthy}}}});
-    judge(kEdgeA, Condition::healthy);
-  }
+  run_on(kEdgeA, "c", 5);
+  leader.apply({SetHealth{{{link_part(link_to(kCamera)), Condition::degraded}}}});
+  judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+}
+
+TEST_F(RepairTest, ACordonedPartGetsNoGrantEvenOfAChainThatWasOnIt) {
+  run_on(kEdgeA, "c", 5);
+  leader.apply({SetMode{{link_part(link_to(kCamera))}, Mode::cordoned}});
+  judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+  EXPECT_EQ(state("c"), State::revoked);
 }
 
 TEST_F(RepairTest, ItTakesNoDegradedLinkThatItWasNotOn) {

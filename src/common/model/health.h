@@ -46,9 +46,7 @@ struct Health {
   // It works, so it takes a chain that would otherwise be revoked.
   [[nodiscard]] bool is_last_resort() const { return condition == Condition::held && mode == Mode::open; }
   // It takes no new grant even then, and goes on carrying the chains that it has.
-  [[nodiscard]] bool only_keeps_chains() const {
-    return condition == Condition::degraded || (condition <= Condition::held && mode != Mode::open);
-  }
+  [[nodiscard]] bool only_keeps_chains() const { return condition == Condition::degraded && mode == Mode::open; }
 
   TAGS(condition = 1, mode = 2, since_us = 3);
 };
