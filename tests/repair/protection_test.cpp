@@ -329,6 +329,21 @@ TEST_F(RepairTest, TheGapCountsTheLastFramesOfASpecThatHadNoProtection) {
   EXPECT_EQ(std::ranges::count(ledger.find("c")->exposed, link_part(link_to(kEdgeA))), 0);
 }
 
+TEST_F(RepairTest, ItCountsThoseOnAPartThatOnlyTheOldSpecCouldNotAvoid) {
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  for (const std::vector<NodeIndex>& nodes : {std::vector{kEdgeA}, {kEdgeB, kEdgeC}}) {
+    spec.stages[0].on = nodes;
+    const auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+    start("c");
+  }
+  ASSERT_EQ(grants("c").back(), std::pair(kEdgeA, Phase::draining));
+  EXPECT_GE(ledger.find("c")->gap_us, spec.deadline_us);
+  EXPECT_FALSE(ledger.find("c")->protection_missing);
+  EXPECT_EQ(std::ranges::count(ledger.find("c")->exposed, node_part(kEdgeA)), 0);
+}
+
 TEST_F(Protected, AFallbackLeavesANodeThatIsDrained) {
   retire("b");
   leader.apply({SetMode{{node_part(kEdgeC)}, Mode::draining}});

@@ -288,7 +288,7 @@ void add_exposure_of_draining(const Tables& tables, std::vector<const Holding*> 
   bool loses_the_rest = false;
   for (const PartIndex part : exposure.exposed) {
     if (std::ranges::binary_search(chain.exposed, part)) continue;
-    if (std::ranges::count(exposure.missing, part) > 0) {
+    if (is_named_by(chain.spec->protection, *tables.plant, part) || std::ranges::count(exposure.missing, part) > 0) {
       loses_the_rest = true;
     } else {
       chain.exposed.insert(std::ranges::lower_bound(chain.exposed, part), part);
