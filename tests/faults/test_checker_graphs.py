@@ -86,3 +86,18 @@ class GraphsAndBatches(ScriptedTest):
                              exposed={"nodes": nodes, "links": exposed})
             found = repairs.no_status_counts_on_a_failed_part(History(self.script.entries))
             self.assertEqual(len(list(found)), violations)
+
+    def test_a_torn_graphs_repair_may_give_way_only_to_one_that_comes_first_and_within_its_two_seconds(self):
+        repair = [{"release_us": 0, "hops": [*HOPS[:2], *HOPS[3:]]}]
+        for wait, priority, violations in [(-0.5, 9, 0), (0.5, 9, 1), (-0.5, 1, 1)]:
+            self.setUp()
+            self.script.tell(GRAPH, "running", [], grants=[{"release_us": 0, "hops": HOPS}])
+            self.script.fault("silence", 10)
+            self.script.entries[-1]["links"] = ["plc-1.east"]
+            self.script.tell(GRAPH, "running", [], grants=[{"release_us": 0, "hops": HOPS}], without=["plc-1"])
+            self.script.tell(GRAPH, "running", [], grants=repair)
+            self.script.time += wait
+            self.script.tell(GRAPH, "displaced", [], grants=[])
+            self.script.tell(GRAPH | {"id": "h", "priority": priority}, "displaced", [], grants=repair)
+            found = bystanders.healthy_chains_keep_their_grants(History(self.script.entries))
+            self.assertEqual(len(list(found)), violations, (wait, priority))

@@ -329,19 +329,19 @@ class TornGraph : public RepairTest {
   }
 
   // The PLC needs the stage, and the display does not.
-  void run_fork(std::uint8_t priority) {
-    Spec spec = chain_spec("strip");
+  void run_fork(std::uint8_t priority, const std::string& id = "strip", NodeIndex edge = kEdgeA) {
+    Spec spec = chain_spec(id);
     spec.priority = priority;
     spec.other_sinks = {{kDisplay, sent_by(kCamera)}};
     Spec placed = spec;
-    placed.stages[0].on = {kEdgeA};
+    placed.stages[0].on = {edge};
     run(spec, placed);
   }
 
   void run(const Spec& spec, const Spec& placed) {
     const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(placed));
     leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
-    start("strip");
+    start(spec.id);
   }
 
   void judge_all(std::initializer_list<NodeIndex> edges, Condition condition) {
@@ -405,6 +405,18 @@ TEST_F(TornGraph, TakesTheNewPlaceOfALowerPriorityOnceTheFailureIsFinal) {
   judge_all({kEdgeA, kEdgeB}, Condition::failed);
   EXPECT_THAT(without(), IsEmpty());
   EXPECT_EQ(state("line"), State::revoked);
+}
+
+TEST_F(TornGraph, TakesNoPlaceOfAnotherWhoseSparedSinkWouldStop) {
+  run_fork(9);
+  run_fork(1, "other", kEdgeB);
+  judge_all({kEdgeB}, Condition::suspect);
+  for (const Condition condition : {Condition::suspect, Condition::down}) judge_all({kEdgeA, kEdgeB}, condition);
+  ASSERT_THAT(ledger.find("other")->without, IsEmpty());
+  judge_all({kEdgeA, kEdgeB}, Condition::failed);
+  EXPECT_EQ(state("other"), State::running);
+  EXPECT_THAT(ledger.find("other")->without, IsEmpty());
+  EXPECT_EQ(state("strip"), State::running);
 }
 
 TEST_F(TornGraph, LeavesTheRoomToAHigherPriorityAndTheFailedPartAtOnce) {

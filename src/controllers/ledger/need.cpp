@@ -320,6 +320,9 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
+  // The failure may have spared some of its sinks, and those lose no cycle for a chain that runs.
+  if (!other.spec->other_sinks.empty() && chain.state == State::running && tables.has_rules_of(kRelease040))
+    return false;
   const bool comes_first =
       tables.has_rules_of(kRelease040) ? turn_of(chain) < turn_of(other) : other.spec->priority < chain.spec->priority;
   return chain.displacement && comes_first && is_provisional(tables, holding) &&

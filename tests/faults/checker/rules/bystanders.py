@@ -1,5 +1,6 @@
 """A chain that no fault has touched keeps its state and its grants."""
 from collections import defaultdict
+from itertools import pairwise
 from math import inf
 
 from checker.faults import DEAF, FAILED_S, SUSPECT_S, begun
@@ -12,6 +13,8 @@ from checker.statuses import is_live, new_grants, present
 # The work that a fault or a drain began can end this long after it, since the controllers may be away meanwhile.
 AFTERMATH_S = 15
 HEALING_RESTS_S = 10
+# The chain that takes others' room is told of within so many revisions of each.
+VICTIMS = 16
 
 
 def _false_alarm_is_explained(history, statuses, at, within):
@@ -58,9 +61,25 @@ def _was_only_a_rescue(history, grant, status):
 def _was_taken_back(history, status, faults):
     """A repair may give way within its own two seconds, which displaces the chain again."""
     since = history.revision_at(history.told_at[status["revision"]] - REPAIR_S)
-    return status["state"] == "displaced" and any(
+    return status["state"] == "displaced" and (_torn_graph_gave_way(history, status, faults, since) or any(
         since < earlier["revision"] < status["revision"] and earlier["state"] == "displaced"
-        and _is_hit(history, earlier, faults) for earlier in history.chains[status["id"]])
+        and _is_hit(history, earlier, faults) for earlier in history.chains[status["id"]]))
+
+
+def _torn_graph_gave_way(history, status, faults, since):
+    """It was mended while it ran, and the room of that repair goes to a hurt chain that comes first."""
+    story = [one for one in history.chains[status["id"]] if one["revision"] < status["revision"]]
+    unhurt = next((before for before, torn in pairwise(story) if since < torn["revision"] and "without" not in before
+                   and "without" in torn and _is_hit(history, torn, faults)), None)
+    if unhurt is None or not all(grant in new_grants(unhurt, story[-1]) for grant in new_grants(status, story[-1])):
+        return False
+
+    def turn(one):
+        return -one["spec"].get("priority", 5), one["spec"]["deadline_us"]
+
+    following = (history.events.get(status["revision"] + step) for step in range(1, VICTIMS + 1))
+    return any(winner and (winner["state"] == "displaced" or "without" in winner) and turn(winner) < turn(status)
+               and new_grants(history.status_at(winner["id"], winner["revision"] - 1), winner) for winner in following)
 
 
 def _is_hit(history, status, faults):
