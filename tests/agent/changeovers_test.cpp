@@ -5,6 +5,7 @@
 #include "admission/undoer.h"
 #include "changes.h"
 #include "ledger/handover.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -138,6 +139,23 @@ TEST_F(Changeovers, GoBackToAConfirmedSpecThatHadYetToRun) {
   run_and_undo();
   EXPECT_EQ(ledger.find("other")->state, State::running);
   EXPECT_EQ(*ledger.find("c")->spec, *with("v2").spec);
+}
+
+TEST_F(Changeovers, AreExpectedToFailToBringBackTheSpecThatRanBehindAWaitingOne) {
+  attach(kCam, ProgramRole::source, "next");
+  attach(kPlc, ProgramRole::sink, "next");
+  ledger.apply({ledger::SetHealth{.programs = {{kPlc, ProgramRole::source, "c", 0}}}});
+  Spec waiting = spec_of("c");
+  waiting.other_sources = {{kPlc, 500}};
+  change({Put{std::make_shared<const Spec>(waiting)}});
+  run(kSecond);
+  ASSERT_TRUE(ledger.find("c")->earlier);
+  change({Retire{"c"}, with("broken", false, "next")});
+  run_and_undo();
+  ASSERT_EQ(*ledger.find("c")->spec, waiting);
+  const std::size_t before = heard("c").size();
+  run(kSecond);
+  expected_failure("N247", heard("c").size() > before && heard("c").back().is_intact);
 }
 
 TEST_F(Changeovers, GiveAnInterruptedChainItsOldModelBack) {

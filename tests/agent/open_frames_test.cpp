@@ -265,6 +265,23 @@ TEST_F(OpenFrames, ABrokenModelThatAJoinCanSparePassesNoTrialWhileItsCameraSkips
   expected_failure("N240", ledger.find("c")->state != State::running);
 }
 
+TEST_F(OpenFrames, AModelThatAJoinCanSparePassesNoTrialByOnlySkipping) {
+  add_camera(1);
+  spec.stages.resize(2, spec.stages[0]);
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.stages[0].min_inputs = 0;
+  spec.stages[1].program = "v2";
+  spec.stages[1].from = {made_by(0), sent_by(kPlc)};
+  begin();
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v3" ? Cause::nothing : Cause::none};
+  };
+  spec.stages[0].program = "v3";
+  ASSERT_TRUE(put(spec));
+  run(3 * kSecond);
+  expected_failure("N249", ledger.find("c")->state != State::running);
+}
+
 class CameraAway : public OpenFrames {
  protected:
   void SetUp() override {
@@ -283,6 +300,21 @@ TEST_F(CameraAway, ADrainLeavesTheWayBack) {
   ASSERT_TRUE(ledger.find("c")->earlier);
   ledger.apply({ledger::SetMode{{node_part(edge())}, Mode::draining}});
   expected_failure("N167", ledger.find("c")->earlier.has_value());
+}
+
+class ProtectedCameraAway : public CameraAway {
+ protected:
+  ProtectedCameraAway() { spec.protection = Protection::edge; }
+};
+
+TEST_F(ProtectedCameraAway, AFalseAlarmLeavesTheWayBack) {
+  const ChainPtr chain = ledger.find("c");
+  ASSERT_TRUE(chain->earlier);
+  const auto old = std::ranges::find(chain->grants, chain->duty->generation, &Holding::generation);
+  const auto job = std::ranges::find_if_not(old->grant->hops, is_link_resource, &Hop::resource);
+  for (const Condition condition : {Condition::suspect, Condition::healthy})
+    ledger.apply({ledger::SetHealth{{{node_part(index_of_resource(job->resource)), condition, rig.plant_time()}}}});
+  expected_failure("N248", ledger.find("c")->earlier.has_value());
 }
 
 class OpenInOneAgent : public OpenFrames {

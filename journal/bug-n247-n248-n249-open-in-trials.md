@@ -1,0 +1,15 @@
+# N247, N248, N249: three ways in which a trial or its undo still goes wrong
+
+**Found by** an independent tester that is a model, in the retest of the last fixes. Each shows on 0.3.0 too. All are open, with no attempt yet, and their causes come from reading.
+
+**N247.** A line gave results under one spec, while a put waited for a new camera's program. An atomic changeover retired the line, and was undone. The line came back with only the waiting
+spec, and gave no results. If the changeover had given it another model, that one kept the frames. Since [N243](bug-n243-undo-drops-a-confirmed-spec.md)'s fix, `member_for` records the confirmed
+spec and not the one that had the frames. It needs both. The simulation's `check_undo` has the same blind spot.
+
+**N248.** A broken model was on trial while the camera's program was off, and the agent of the protected old spec's node stalled for 150 ms. The old grant was let go, and the broken model stayed.
+`awaits_ends_beside_old_spec` asks `should_move()`, which is also true of a grant that a fallback carries for a mere suspicion.
+
+**N249.** A join could spare an input, and that input's new model skipped every frame. It passed its trial. `has_waited` in `carrier/proofs.cpp` ends the wait for a quiet branch, and does not ask
+whether the old spec had results on it.
+
+Each has a test in `agent_test` that is marked with its number.
