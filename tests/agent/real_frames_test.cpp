@@ -419,6 +419,21 @@ TEST(RealMoves, AProtectedChainsTurnsGoToTheGrantThatDoesNotYieldThem) {
   }
 }
 
+// A move that is given up half-way leads back to the first phase, and into the slots of the grant that still runs.
+TEST(RealMoves, GrantsOfOnePhaseCarryTheSameFrameThoughOneOfAnotherCameBetweenThem) {
+  const auto with_standby = [](Grant&, Spec& spec) { spec.standby = true; };
+  Works works;
+  works.admit(attached(), changed(attached().install(0), with_standby));
+  works.start(changed(attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0), with_standby));
+  works.rig.run(5 * kPeriod);
+  works.carriers.calls.clear();
+  works.rig.send(changed(attached({.id = 3}).install(works.rig.plant_time()), with_standby));
+  works.rig.run(20 * kPeriod);
+  const auto is_on_edge1 = [](const Carriers::Called& call) { return call.program.node == "edge1"; };
+  EXPECT_EQ(std::ranges::count_if(works.carriers.calls, is_on_edge1), 20);
+  EXPECT_THAT(works.misses(), IsEmpty());
+}
+
 // As when a trial is set while a move's old grant still drains.
 TEST(RealMoves, ADrainingGrantDoesNotGetTheTurnBackWhenItsSuccessorIsToldToStop) {
   for (const std::int32_t from_us : {0, 8'000}) {

@@ -48,22 +48,32 @@ bool has_turn_before(const Flow& one, const Flow& other) {
   return one.holding.id < other.holding.id ? !has_taken_over(other) : has_taken_over(one);
 }
 
-bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
+// A grant that starts late in the cycle finds that turn taken already.
+bool releases(const Flow& flow, Micros release_us) {
+  return (flow.next_release_us <= release_us || flow.released_us >= release_us) && release_us < flow.stop_us &&
+         !flow.removed();
+}
+
+bool would_leave_turn(const dataplane::Flows& flows, const Flow& flow, Micros release_us) {
   const Cycles cycles(flow);
   const bool ends_soon = flow.stop_us < cycles.after(release_us, 3) + kSecond;
   // Several cameras cannot pass their turns at one instance, so they do only if the old grant has no frame to lose.
   const bool has_others = !flow.holding.spec->other_sources.empty();
   if ((flow.has_own_turns && !ends_soon) || (has_others && !flow.holding.yields_turn)) return false;
-  const bool leaves = std::ranges::any_of(flows.all(), [&](const Flow* later) {
+  return std::ranges::any_of(flows.all(), [&](const Flow* later) {
     if (later->holding.generation != flow.holding.generation || later->release_us <= flow.release_us) return false;
     if (has_others && !later->is_rescue) return false;
-    const Micros its_us = cycles.first_release(later->release_us, release_us);
-    // A grant that starts late in the cycle finds that turn taken already.
-    const bool releases = later->next_release_us <= its_us || later->released_us >= its_us;
-    return releases && its_us < later->stop_us && !later->removed() && has_turn_before(*later, flow);
+    return releases(*later, cycles.first_release(later->release_us, release_us)) && has_turn_before(*later, flow);
   });
-  flow.has_own_turns = !leaves;
-  return leaves;
+}
+
+// Grants of one phase may share a stage's slots, which hold one frame. So if one of them takes the turn, all do.
+bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
+  flow.has_own_turns = !would_leave_turn(flows, flow, release_us);
+  return !flow.has_own_turns && std::ranges::none_of(flows.all(), [&](const Flow* other) {
+    return other->holding.generation == flow.holding.generation && other->release_us == flow.release_us &&
+           releases(*other, release_us) && !would_leave_turn(flows, *other, release_us);
+  });
 }
 
 // A camera that hears late goes on past its instant. The slots that it shares are then the next camera's.
