@@ -5,7 +5,6 @@
 #include "admission/undoer.h"
 #include "changes.h"
 #include "ledger/handover.h"
-#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -18,7 +17,8 @@ class Changeovers : public Changes {
  protected:
   Changeovers() : Changes(kSupportedFeatureVersion, true) {
     carriers.answer = [this](const Carriers::Called& call) {
-      if (call.program.role != Role::stage) return Carriers::Answer{0, camera};
+      if (call.program.role != Role::stage)
+        return Carriers::Answer{0, call.program.name == "next" ? camera_of_next : camera};
       return Carriers::Answer{0, call.program.name == "broken" ? Cause::failed : Cause::none};
     };
     EXPECT_TRUE(put(spec_of("c")));
@@ -64,9 +64,37 @@ class Changeovers : public Changes {
   }
   void run_and_undo() {
     run(2 * kSecond);
-    for (const ledger::Decide& undo : undos()) EXPECT_FALSE(decide(undo).refusal);
-    run(2 * kSecond);
+    for (int round = 0; round < 10; ++round) {
+      for (const ledger::Decide& undo : undos()) EXPECT_FALSE(decide(undo).refusal);
+      run(200 * kMillisecond);
+    }
     EXPECT_THAT(ledger.tables().ways_back, testing::IsEmpty());
+  }
+  // It needs a camera that has no program.
+  Spec put_a_waiting_spec() {
+    attach(kCam, ProgramRole::source, "next");
+    attach(kPlc, ProgramRole::sink, "next");
+    ledger.apply({ledger::SetHealth{.programs = {{kPlc, ProgramRole::source, "c", 0}}}});
+    Spec waiting = spec_of("c");
+    waiting.other_sources = {{kPlc, 500}};
+    change({Put{std::make_shared<const Spec>(waiting)}});
+    run(kSecond);
+    EXPECT_TRUE(ledger.find("c")->earlier);
+    return waiting;
+  }
+  void expect_results_behind(const Spec& waiting) {
+    EXPECT_EQ(*ledger.find("c")->spec, waiting);
+    ASSERT_TRUE(ledger.find("c")->earlier);
+    EXPECT_EQ(**ledger.find("c")->earlier, spec_of("c"));
+    const std::size_t before = heard("c").size();
+    run(kSecond);
+    ASSERT_GT(heard("c").size(), before);
+    EXPECT_TRUE(heard("c").back().is_intact);
+  }
+  Instant set_for_later(std::vector<ledger::Step> steps) {
+    const Instant at{(ledger.tables().time_us / kSecond + 60) * kSecond, 3'600 * kSecond};
+    EXPECT_FALSE(decide({.steps = std::move(steps), .changeover = true, .at = at}).refusal);
+    return at;
   }
   void stall_a_trial() {
     camera = Cause::nothing;
@@ -79,6 +107,7 @@ class Changeovers : public Changes {
   int priority() { return ledger.find("other")->spec->priority; }
 
   Cause camera = Cause::none;
+  Cause camera_of_next = Cause::none;
 };
 
 TEST_F(Changeovers, OverAStalledTrialHaveConsecutiveRevisions) {
@@ -141,21 +170,69 @@ TEST_F(Changeovers, GoBackToAConfirmedSpecThatHadYetToRun) {
   EXPECT_EQ(*ledger.find("c")->spec, *with("v2").spec);
 }
 
-TEST_F(Changeovers, AreExpectedToFailToBringBackTheSpecThatRanBehindAWaitingOne) {
-  attach(kCam, ProgramRole::source, "next");
-  attach(kPlc, ProgramRole::sink, "next");
-  ledger.apply({ledger::SetHealth{.programs = {{kPlc, ProgramRole::source, "c", 0}}}});
-  Spec waiting = spec_of("c");
-  waiting.other_sources = {{kPlc, 500}};
-  change({Put{std::make_shared<const Spec>(waiting)}});
-  run(kSecond);
-  ASSERT_TRUE(ledger.find("c")->earlier);
+TEST_F(Changeovers, BringBackTheSpecThatRanBehindAWaitingOne) {
+  const Spec waiting = put_a_waiting_spec();
   change({Retire{"c"}, with("broken", false, "next")});
   run_and_undo();
-  ASSERT_EQ(*ledger.find("c")->spec, waiting);
-  const std::size_t before = heard("c").size();
+  expect_results_behind(waiting);
+}
+
+TEST_F(Changeovers, TakeTheFramesFromTheirModelThoughAPutWasWaiting) {
+  const Spec waiting = put_a_waiting_spec();
+  camera_of_next = Cause::nothing;
+  change({with("v2"), Retire{"other"}, with("broken", false, "next")});
+  run(400 * kMillisecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  camera_of_next = Cause::none;
+  run_and_undo();
+  expect_results_behind(waiting);
+}
+
+TEST_F(Changeovers, GiveTheChainThatFailedItsWaitingSpecBack) {
+  const Spec waiting = put_a_waiting_spec();
+  change({with("broken"), other(2)});
+  run_and_undo();
+  expect_results_behind(waiting);
+}
+
+TEST_F(Changeovers, LeaveOutAWaitingSpecThatSomebodyHasReplacedSince) {
+  put_a_waiting_spec();
+  change({Retire{"c"}, with("broken", false, "next")});
+  run(2 * kSecond);
+  EXPECT_FALSE(decide(undos().at(0)).refusal);
   run(kSecond);
-  expected_failure("N247", heard("c").size() > before && heard("c").back().is_intact);
+  const ledger::Decide sequel = undos().at(0);
+  change({with("v1")});
+  EXPECT_TRUE(decide(sequel).refusal);
+  run_and_undo();
+  EXPECT_EQ(*ledger.find("c")->spec, spec_of("c"));
+}
+
+TEST_F(Changeovers, SetTheTimedChangesAgainThatTheyHaveEnded) {
+  Spec added = *other(1).spec;
+  added.id = "added";
+  const Instant at = set_for_later({other(4), Put{std::make_shared<const Spec>(added)}});
+  const Revision changeover = ledger.find("other")->next().changeover;
+  change({Retire{"other"}, Retire{"added"}, with("broken")});
+  run_and_undo();
+  EXPECT_EQ(priority(), 1);
+  for (const char* id : {"other", "added"}) {
+    ASSERT_TRUE(ledger.find(id)->timed) << id;
+    EXPECT_EQ(ledger.find(id)->next().at.plant_us, at.plant_us);
+    EXPECT_EQ(ledger.find(id)->next().changeover, changeover);
+  }
+  EXPECT_EQ((*ledger.find("other")->next().spec)->priority, 4);
+  EXPECT_TRUE(ledger.find("added")->is_waiting());
+}
+
+TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
+  const Instant at = set_for_later({other(4), Retire{"c"}});
+  change({Retire{"other"}, with("broken")});
+  EXPECT_FALSE(ledger.apply({ledger::Cancel{at.wall_us}}).refusal);
+  run_and_undo();
+  EXPECT_EQ(ledger.find("other")->state, State::running);
+  EXPECT_FALSE(ledger.find("other")->timed);
+  EXPECT_FALSE(ledger.find("c")->timed);
 }
 
 TEST_F(Changeovers, GiveAnInterruptedChainItsOldModelBack) {

@@ -222,8 +222,16 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
   const auto* decide = cause != nullptr ? std::get_if<ledger::Decide>(&cause->action) : nullptr;
   if (is != nullptr) {
     world_.require(decide != nullptr && decide->at, "{} has a timed change unasked", after.id());
-    world_.require(!is->spec || admitted_.insert(serial_of(**is->spec)).second, "a request for {} took effect twice",
-                   after.id());
+    if (decide->undoes != 0) {
+      const ChainPtr then = status_at(after.id(), decide->undoes - 1);
+      world_.require(was == nullptr && then && then->timed && then->next().spec == is->spec &&
+                         then->next().at.wall_us == is->at.wall_us && then->next().changeover == is->changeover,
+                     "{} had no such timed change before revision {}", after.id(), decide->undoes);
+      world_.count("timed changes that an undo set again");
+    } else {
+      world_.require(!is->spec || admitted_.insert(serial_of(**is->spec)).second, "a request for {} took effect twice",
+                     after.id());
+    }
     world_.require(after.is_waiting() || (after.spec == change.before->spec && after.state == change.before->state),
                    "{} has changed before its time", after.id());
     return true;
@@ -249,9 +257,12 @@ void Record::check_undo(const ledger::Change& change, Revision undone, const led
   const ChainPtr then = status_at(after.id(), undone - 1);
   const bool is_interrupted = std::ranges::count(steps, after.id(), ledger::id_of) > 1;
   const bool was_in_force = then && !then->over() && !then->is_waiting();
-  world_.require(
-      after.state == State::retired ? is_interrupted || !was_in_force : was_in_force && *after.spec == *then->spec,
-      "{} is not put back as it was before revision {}", after.id(), undone);
+  // The spec that had the frames comes back first.
+  const bool is_earlier = was_in_force && then->earlier && *after.spec == **then->earlier;
+  if (is_earlier) world_.count("specs that an undo put back before a waiting one");
+  world_.require(after.state == State::retired ? is_interrupted || !was_in_force
+                                               : is_earlier || (was_in_force && *after.spec == *then->spec),
+                 "{} is not put back as it was before revision {}", after.id(), undone);
   world_.require(last_failed_trial_ > undone, "the changeover of {} is undone, though no trial has failed", after.id());
   world_.count("chains that an undo put back");
 }

@@ -21,7 +21,8 @@ constexpr std::size_t kMostInterruptedOneByOne = 8;
 bool lacks_room(Reason reason) { return reason == Reason::no_room || reason == Reason::search_gave_up; }
 
 bool is_final(Reason reason) {
-  return lacks_room(reason) || reason == Reason::impossible || reason == Reason::path_unhealthy;
+  return lacks_room(reason) || reason == Reason::impossible || reason == Reason::path_unhealthy ||
+         reason == Reason::too_late;
 }
 
 // That room will be free soon, like that of the spec which has failed.
@@ -39,42 +40,72 @@ void require_valid(const Spec& spec, const Plant& plant) {
   format::read_spec(format::parse_json(text), plant);
 }
 
-ledger::Command giving_up(const WayBack& way, Reason reason, std::string_view id, std::string_view why) {
+ledger::Command giving_up(const ledger::Ledger& ledger, const WayBack& way, Reason reason, const std::string& id,
+                          std::string_view why) {
+  if (!way.is_made) {
+    const std::string message =
+        fmt::format("{} failed its trial, but the rest of its changeover stands, since {} cannot be put back: {}",
+                    way.culprit, id, why);
+    return {ledger::Refuse{make_refusal(reason, message), way.revision}};
+  }
   const std::string message =
-      fmt::format("{} failed its trial, but the rest of its changeover stands, since {} cannot be put back: {}",
-                  way.culprit, id, why);
-  return {ledger::Refuse{make_refusal(reason, message), way.revision}};
+      fmt::format("{} failed its trial, and its changeover is undone, but {} cannot have its {} back: {}", way.culprit,
+                  id, timed_sequel(ledger, way, *way.find(id)) != nullptr ? "timed change" : "waiting spec", why);
+  return {ledger::Refuse{make_refusal(reason, message), way.revision, id}};
+}
+
+// Nothing if the chain is to be retired.
+std::optional<WayBack::Placed> wanted_for(const WayBack::Member& member, const Timed* timed, bool only_waiting) {
+  if (timed != nullptr)
+    return timed->spec ? std::optional(WayBack::Placed{*timed->spec, member.upcoming}) : std::nullopt;
+  if (member.earlier && !only_waiting) return member.earlier;
+  return member.spec ? std::optional(WayBack::Placed{*member.spec, member.grants}) : std::nullopt;
 }
 
 }  // namespace
 
-ledger::Command Undoer::next_command(const ledger::Ledger& ledger, const WayBack& way, Attempts& attempts, Micros now) {
+bool Undoer::try_harder(const ledger::Ledger& ledger, const WayBack& way, Attempts& attempts, Micros now) {
   if (is_draining(ledger, way)) {
     attempts.refused_since = kNever;
   } else if (attempts.refusal && attempts.refused_since != kNever) {
-    if (now - attempts.refused_since > kGiveUpAfter)
-      return giving_up(way, attempts.refusal->reason, attempts.refused_id, attempts.refusal->message);
+    if (now - attempts.refused_since > kGiveUpAfter) {
+      attempts.refused_since = kNever;
+      const WayBack::Member* member = way.find(attempts.refused_id);
+      if (std::ranges::count(left_to_undo(ledger, way), member) == 0) return true;
+      return member->earlier && attempts.only_waiting.insert(member->id).second;
+    }
     if (lacks_room(attempts.refusal->reason))
       attempts.interrupts_all |= !attempts.interrupted.insert(attempts.refused_id).second ||
                                  attempts.interrupted.size() > kMostInterruptedOneByOne;
   } else if (attempts.refusal) {
     attempts.refused_since = now;
   }
+  return true;
+}
+
+ledger::Command Undoer::next_command(const ledger::Ledger& ledger, const WayBack& way, Attempts& attempts, Micros now) {
+  if (!try_harder(ledger, way, attempts, now))
+    return giving_up(ledger, way, attempts.refusal->reason, attempts.refused_id, attempts.refusal->message);
   const bool has_same_plant = way.plant_version == ledger.tables().plant_version;
-  ledger::Decide undo{.changeover = true, .undoes = way.revision};
+  ledger::Decide undo{.changeover = !way.is_made, .undoes = way.revision};
   for (const WayBack::Member* member : left_to_undo(ledger, way)) {
     const bool interrupts =
-        !member->was_retired && (attempts.interrupts_all || attempts.interrupted.contains(member->id));
-    if (!member->spec) {
+        !way.is_made && !member->was_retired && (attempts.interrupts_all || attempts.interrupted.contains(member->id));
+    const Timed* timed = timed_sequel(ledger, way, *member);
+    if (timed != nullptr) undo.at = timed->at;
+    const auto wanted = wanted_for(*member, timed, attempts.only_waiting.contains(member->id));
+    if (!wanted) {
       undo.steps.emplace_back(ledger::Retire{.id = member->id, .why_undone = why_undone(way, member->id)});
       continue;
     }
     if (interrupts) undo.steps.emplace_back(ledger::Retire{member->id});
-    ledger::Put put{.spec = *member->spec, .interrupt = interrupts, .why_undone = why_undone(way, member->id)};
+    ledger::Put put{.spec = wanted->spec, .interrupt = interrupts, .why_undone = why_undone(way, member->id)};
     try {
-      has_same_plant ? void(put.suggested.value = member->grants) : require_valid(*put.spec, ledger.plant());
+      has_same_plant ? void(put.suggested.value = wanted->grants) : require_valid(*put.spec, ledger.plant());
     } catch (const InputError& error) {
-      return giving_up(way, Reason::impossible, member->id, error.what());
+      if (member->earlier && attempts.only_waiting.insert(member->id).second)
+        return next_command(ledger, way, attempts, now);
+      return giving_up(ledger, way, Reason::impossible, member->id, error.what());
     }
     undo.steps.emplace_back(std::move(put));
   }
@@ -90,9 +121,10 @@ std::vector<std::pair<RequestId, Write>> Undoer::tend(const ledger::Ledger& ledg
   for (const ledger::WayBackPtr& way : ways) {
     if (!way->is_due()) continue;
     Attempts& attempts = attempts_[way->revision];
-    if (attempts.open != 0 || now < attempts.next_at) continue;
+    if (attempts.open != 0 || now < attempts.next_at || (way->is_made && left_to_undo(ledger, *way).empty())) continue;
     attempts.open = next_id_++;
     Write write{.command = next_command(ledger, *way, attempts, now), .bulk = true};
+    write.make_room = attempts.interrupts_all;
     write.read_against = ledger.tables().plant;
     writes.emplace_back(attempts.open, std::move(write));
   }
@@ -103,6 +135,7 @@ void Undoer::on_answer(RequestId id, const Answer& answer, Micros now) {
   const auto found = std::ranges::find(attempts_, id, [](const auto& one) { return one.second.open; });
   if (found == attempts_.end()) return;
   Attempts& attempts = found->second;
+  if (!answer.refusal) return void(attempts = {});
   attempts.open = 0;
   attempts.next_at = now + kRetryAfter;
   attempts.refusal = nullptr;

@@ -27,13 +27,16 @@ class Undoer {
     Micros next_at = 0;
     RefusalPtr refusal;  // of the last
     std::string refused_id;
-    Micros refused_since = kNever;                 // with none of its chains' grants draining
-    absl::flat_hash_set<std::string> interrupted;  // they have found no room beside their present grants
-    bool interrupts_all = false;
+    Micros refused_since = kNever;                  // with none of its chains' grants draining
+    absl::flat_hash_set<std::string> interrupted;   // they have found no room beside their present grants
+    bool interrupts_all = false;                    // other chains are then moved too
+    absl::flat_hash_set<std::string> only_waiting;  // the spec that had their frames has no place
   };
 
   static ledger::Command next_command(const ledger::Ledger& ledger, const ledger::WayBack& way, Attempts& attempts,
                                       Micros now);
+  // False if it is time to give up.
+  static bool try_harder(const ledger::Ledger& ledger, const ledger::WayBack& way, Attempts& attempts, Micros now);
 
   std::map<Revision, Attempts> attempts_;
   RequestId next_id_ = kFirstId;

@@ -200,8 +200,9 @@ struct Register {
 // A refusal that was worked out on a view of the ledger. It is logged so that it becomes its key's first decision.
 struct Refuse {
   RefusalPtr refusal;
-  Revision undoes = 0;  // the changeover that cannot be taken back, and so stands
-  TAGS(refusal = 1, undoes = 110);
+  Revision undoes = 0;    // the changeover that cannot be taken back, and so stands
+  std::string sequel_of;  // or else the chain whose next sequel is given up
+  TAGS(refusal = 1, undoes = 110, sequel_of = 111);
 };
 
 // Every controller has said that it supports this feature version.

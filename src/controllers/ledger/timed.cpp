@@ -194,6 +194,10 @@ Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     ChainPtr status = find(id_of(decide.steps[index]));
     const Put* put = std::get_if<Put>(&decide.steps[index]);
+    if (const WayBackPtr way = due_way_back(tables_.ways_back, decide.undoes)) {
+      const Timed& ended = **way->find(id_of(decide.steps[index]))->timed;
+      std::tie(timed.author, timed.changeover) = std::tie(ended.author, ended.changeover);
+    }
     if (put == nullptr) {
       if (status) status = retire_at(status, timed);
     } else if (!same[index]) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/timed.h"
 
@@ -17,21 +18,42 @@ bool is_in_force(const ChainPtr& chain) { return chain && !chain->over() && !cha
 
 bool has_trial(const Change& change) { return change.after->handover_us && change.after->spec->attached; }
 
+bool is_switch(const Change& change) {
+  return change.before && change.before->timed && change.before->next().at.plant_us <= change.after->changed_us;
+}
+
 // No request can make a chain wait to be readmitted again, and a retire would lose it.
 bool can_be_undone(const Change& change) {
   const SpecPtr lost = change.before ? revoked_spec(*change.before) : nullptr;
-  return is_in_force(change.before) || (!change.after->over() && !(lost && lost->readmit));
+  const bool was_waiting = change.before && change.before->is_waiting() && !is_switch(change);
+  return is_in_force(change.before) || ((!change.after->over() || was_waiting) && !(lost && lost->readmit));
+}
+
+bool is_edit(const Change& change) {
+  return is_in_force(change.before) && is_in_force(change.after) &&
+         change.before->generation == change.after->generation;
+}
+
+std::vector<GrantPtr> grants_of_generation(const Chain& chain, Revision generation) {
+  std::vector<GrantPtr> grants;
+  for (const Holding& holding : chain.grants) {
+    if (holding.generation == generation && holding.phase != Phase::draining) grants.push_back(holding.grant);
+  }
+  return grants;
 }
 
 Member member_for(const Change& change) {
   const auto& [before, after] = change;
   Member member{.id = after->id(), .spec_revision = after->spec_revision, .was_retired = after->over()};
+  if (before && before->timed && !is_switch(change)) {
+    member.timed = before->timed;
+    if (before->next().spec) member.upcoming = grants_of_generation(*before, before->next().generation);
+  }
   if (!is_in_force(before)) return member;
   member.spec = before->spec;
-  for (const Holding& holding : before->grants) {
-    if (holding.generation == before->generation && holding.phase != Phase::draining)
-      member.grants.push_back(holding.grant);
-  }
+  member.grants = grants_of_generation(*before, before->generation);
+  if (before->earlier && **before->earlier != *before->spec && !is_edit(change))
+    member.earlier = {*before->earlier, grants_of_generation(*before, before->duty->generation)};
   return member;
 }
 
@@ -46,8 +68,7 @@ void open(WaysBack& ways, const Ledger& ledger, std::span<const Change> changes,
   bool is_needed = false;
   for (const auto& [id, change] : net) {
     Member& member = way.members.emplace_back(member_for(change));
-    const bool is_edit = is_in_force(change.before) && change.before->generation == change.after->generation;
-    if (!has_trial(change) || is_edit || !(retires || (change.before && change.before->duty))) continue;
+    if (!has_trial(change) || is_edit(change) || !(retires || (change.before && change.before->duty))) continue;
     member.tried = change.after->generation;
     is_needed |= net.size() > 1 || (interrupts && !change.after->earlier);
   }
@@ -78,6 +99,95 @@ bool has_open_trial(const Ledger& ledger, const WayBack& way) {
   });
 }
 
+// A chain that a failed trial has taken back by itself, before the undo or after it, still gets its sequels.
+bool stands(const Ledger& ledger, const WayBack& way, const Member& member) {
+  const ChainPtr chain = ledger.find(member.id);
+  if (!chain) return member.was_retired;
+  const bool is_taken_back =
+      way.is_made && chain->failed_change && (*chain->failed_change)->spec_revision == member.spec_revision;
+  return (chain->spec_revision == member.spec_revision || is_taken_back) &&
+         (chain->state == State::retired) == member.was_retired;
+}
+
+bool has_sequel(const Ledger& ledger, const WayBack& way, const Member& member) {
+  return stands(ledger, way, member) && (member.spec || timed_sequel(ledger, way, member) != nullptr);
+}
+
+// A put would supersede the spec that has come back, so it waits until that has the frames. If that may take for ever,
+// it waits only to keep them from the spec that was undone.
+bool can_follow(const Tables& tables, const Chain& chain, const Spec& spec) {
+  if (chain.over() ||
+      (chain.duty ? chain.duty->generation == chain.generation : !chain.handover_us && chain.spec->attached))
+    return true;
+  const bool is_idle = (chain.source_missing || chain.sink_missing) && !is_on_trial(chain);
+  if (!is_idle && !has_stalled_trial(tables, chain)) return false;
+  return !chain.earlier || **chain.earlier == *chain.spec ||
+         !(tables.programs->lacks(spec, ProgramRole::source) || tables.programs->lacks(spec, ProgramRole::sink));
+}
+
+// The changes that were set for one time go together, and before the puts.
+std::vector<const Member*> next_sequels(const Ledger& ledger, const WayBack& way) {
+  std::vector<const Member*> timed;
+  std::vector<const Member*> puts;
+  for (const Member& member : way.members) {
+    if (!has_sequel(ledger, way, member)) continue;
+    if (const Timed* next = timed_sequel(ledger, way, member)) {
+      if (timed.empty() || (*timed.front()->timed)->at.wall_us == next->at.wall_us) timed.push_back(&member);
+    } else if (can_follow(ledger.tables(), *ledger.find(member.id), **member.spec)) {
+      puts.push_back(&member);
+    }
+  }
+  return timed.empty() ? puts : timed;
+}
+
+// What is left to do after the undo, or a sequel, has been admitted or given up.
+WayBack after_undo(const Ledger& ledger, WayBack way, const Command& command) {
+  const auto* undo = std::get_if<Decide>(&command.action);
+  absl::flat_hash_set<std::string_view> named;
+  if (undo == nullptr) named.insert(std::get<Refuse>(command.action).sequel_of);
+  for (const Step& step : undo != nullptr ? undo->steps : std::span<const Step>()) named.insert(id_of(step));
+  if (undo == nullptr && !way.is_made) way.members.clear();
+  for (Member& member : way.members) {
+    const ChainPtr chain = ledger.find(member.id);
+    if (!named.contains(member.id)) {
+      if (!way.is_made && !member.earlier) member.spec.reset();
+    } else if (undo != nullptr ? undo->at.has_value() : timed_sequel(ledger, way, member) != nullptr) {
+      member.timed.reset();
+    } else if (undo == nullptr) {
+      member.spec.reset();
+    } else {
+      if (member.spec && **member.spec == *chain->spec) member.spec.reset();
+      member.spec_revision = chain->spec_revision;
+      member.was_retired = chain->state == State::retired;
+    }
+    member.earlier.reset();
+  }
+  way.is_made = true;
+  return way;
+}
+
+void drop_finished(WaysBack& ways, const Ledger& ledger) {
+  std::erase_if(ways, [&](const WayBackPtr& way) {
+    return way->is_made &&
+           std::ranges::none_of(way->members, [&](const Member& member) { return has_sequel(ledger, *way, member); });
+  });
+}
+
+// A cancel also holds for the changes of that time which a changeover has ended.
+void leave_cancelled(WaysBack& ways, Micros wall_us) {
+  const auto is_cancelled = [&](const Member& member) {
+    return member.timed && (*member.timed)->at.wall_us == wall_us;
+  };
+  for (WayBackPtr& way : ways) {
+    if (std::ranges::none_of(way->members, is_cancelled)) continue;
+    WayBack rest = *way;
+    for (Member& member : rest.members) {
+      if (is_cancelled(member)) member.timed.reset();
+    }
+    way = std::make_shared<const WayBack>(std::move(rest));
+  }
+}
+
 void follow_trials(WaysBack& ways, const Ledger& ledger, std::span<const Change> changes, const Command* cause) {
   for (WayBackPtr& way : ways) {
     bool has_news = false;
@@ -92,7 +202,9 @@ void follow_trials(WaysBack& ways, const Ledger& ledger, std::span<const Change>
         way = std::make_shared<const WayBack>(std::move(due));
       }
     }
-    if (has_news && (way->is_due() ? left_to_undo(ledger, *way).empty() : !has_open_trial(ledger, *way))) way = nullptr;
+    const auto is_left = [&](const Member& member) { return stands(ledger, *way, member); };
+    if (has_news && (way->is_due() ? std::ranges::none_of(way->members, is_left) : !has_open_trial(ledger, *way)))
+      way = nullptr;
   }
   std::erase(ways, nullptr);
 }
@@ -137,28 +249,41 @@ WayBackPtr due_way_back(const WaysBack& ways, Revision revision) {
 }
 
 std::vector<const Member*> left_to_undo(const Ledger& ledger, const WayBack& way) {
+  if (way.is_made) return next_sequels(ledger, way);
   std::vector<const Member*> left;
   for (const Member& member : way.members) {
-    const ChainPtr chain = ledger.find(member.id);
-    const bool stands =
-        chain ? chain->spec_revision == member.spec_revision && (chain->state == State::retired) == member.was_retired
-              : member.was_retired;
     // A retire would also end a timed change that somebody has set for it.
-    if (stands && (member.spec || !chain->timed)) left.push_back(&member);
+    if (stands(ledger, way, member) && (member.spec || (!member.was_retired && !ledger.find(member.id)->timed)))
+      left.push_back(&member);
   }
   return left;
+}
+
+const Timed* timed_sequel(const Ledger& ledger, const WayBack& way, const Member& member) {
+  const ChainPtr chain = ledger.find(member.id);
+  return way.is_made && member.timed && !(chain && chain->timed) ? member.timed->get() : nullptr;
 }
 
 bool is_outdated_undo(const Ledger& ledger, const Command& command) {
   if (undone_by(command) == 0) return false;
   const WayBackPtr way = due_way_back(ledger.tables().ways_back, undone_by(command));
   const auto* undo = std::get_if<Decide>(&command.action);
-  if (!way || undo == nullptr) return !way;
+  if (!way) return true;
+  const std::vector<const Member*> left = left_to_undo(ledger, *way);
+  if (undo == nullptr) {
+    const std::string& id = std::get<Refuse>(command.action).sequel_of;
+    return way->is_made ? std::ranges::count(left, id, &Member::id) == 0 : !id.empty();
+  }
+  const Timed* timed = left.empty() ? nullptr : timed_sequel(ledger, *way, *left.front());
+  // Only the undo itself may reuse room, as a changeover does.
+  if (undo->changeover == way->is_made ||
+      (undo->at ? undo->at->wall_us : 0) != (timed != nullptr ? timed->at.wall_us : 0))
+    return true;
   std::vector<std::string_view> ids;
   for (const Step& step : undo->steps) {
     if (ids.empty() || ids.back() != id_of(step)) ids.push_back(id_of(step));
   }
-  return !std::ranges::equal(ids, left_to_undo(ledger, *way), {}, {}, &Member::id);
+  return !std::ranges::equal(ids, left, {}, {}, &Member::id);
 }
 
 RefusalPtr why_undone(const WayBack& way, std::string_view id) {
@@ -173,11 +298,15 @@ void note_command(WaysBack& ways, const Ledger& ledger, const Command& command, 
   const auto* decide = std::get_if<Decide>(&command.action);
   if (decide != nullptr && (outcome.again || outcome.refusal)) return;
   if (const Revision undone = undone_by(command); undone != 0) {
-    std::erase_if(ways, [&](const WayBackPtr& way) { return way->revision == undone; });
+    WayBackPtr& way = *std::ranges::find(ways, undone, &WayBack::revision);
+    way = std::make_shared<const WayBack>(after_undo(ledger, *way, command));
+  } else if (const auto* cancel = std::get_if<Cancel>(&command.action)) {
+    if (!outcome.refusal || (*outcome.refusal)->reason == Reason::not_found) leave_cancelled(ways, cancel->wall_us);
   } else if (decide != nullptr && !decide->at && !decide->steps.empty()) {
     leave_named_chains(ways, *decide);
     open(ways, ledger, changes, may_interrupt(*decide));
   }
+  drop_finished(ways, ledger);
 }
 
 // Clients that chose the same time have each made a changeover of their own.
@@ -185,10 +314,10 @@ void note_switches(WaysBack& ways, const Ledger& ledger, std::span<const Change>
   follow_trials(ways, ledger, changes, nullptr);
   absl::btree_map<Revision, std::vector<Change>> changeovers;
   for (const Change& change : changes) {
-    const Timed* timed = change.before->timed ? &change.before->next() : nullptr;
-    if (timed != nullptr && timed->changeover != 0 && timed->at.plant_us <= change.after->changed_us)
-      changeovers[timed->changeover].push_back(change);
+    if (is_switch(change) && change.before->next().changeover != 0)
+      changeovers[change.before->next().changeover].push_back(change);
   }
+  drop_finished(ways, ledger);
   for (const auto& [revision, own] : changeovers) open(ways, ledger, own, false);
 }
 

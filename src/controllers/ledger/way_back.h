@@ -3,9 +3,12 @@
 // All or none includes the trials. A changeover whose new specs are on trial leaves a record of what it has replaced.
 //
 //   open ──its last trial ends otherwise──► forgotten
-//     └──a trial fails──► due ──the leader's undo is admitted, or given up──► forgotten
+//     └──a trial fails──► due ──the leader's undo is given up──► forgotten
+//                          └──it is admitted──► made ──each sequel is admitted, or given up──► forgotten
 //
 // The undo is planned like any changeover (admission/undoer.h). A chain that somebody has changed since stays as it is.
+// One request gives a chain one spec, so the undo brings back that which had the frames. The chain's timed change, and
+// a put that was waiting, are its sequels.
 
 #include <memory>
 #include <optional>
@@ -22,14 +25,23 @@ class Ledger;
 struct Change;
 
 struct WayBack {
+  struct Placed {
+    SpecPtr spec;
+    std::vector<GrantPtr> grants;
+    TAGS(spec = 1, grants = 2);
+  };
   struct Member {
     std::string id;
     std::optional<SpecPtr> spec;   // that it had; nothing if the changeover added it
     std::vector<GrantPtr> grants;  // of that spec
     Revision spec_revision = 0;    // that the changeover left it with
     bool was_retired = false;
-    Revision tried = 0;  // the generation that is on trial, if any
-    TAGS(id = 1, spec = 2, grants = 3, spec_revision = 4, was_retired = 5, tried = 6);
+    Revision tried = 0;             // the generation that is on trial, if any
+    std::optional<Placed> earlier;  // that had the frames, while `spec` was waiting
+    std::optional<std::shared_ptr<const Timed>> timed;
+    std::vector<GrantPtr> upcoming;  // of that
+    TAGS(id = 1, spec = 2, grants = 3, spec_revision = 4, was_retired = 5, tried = 6, earlier = 7, timed = 8,
+         upcoming = 9);
   };
 
   Revision revision = 0;            // the changeover's first, which names it
@@ -37,7 +49,8 @@ struct WayBack {
   std::vector<Member> members;      // by id
   std::string culprit;              // whose trial has failed; empty while it is open
   std::optional<RefusalPtr> why;    // it failed
-  TAGS(revision = 1, plant_version = 2, members = 3, culprit = 4, why = 5);
+  bool is_made = false;             // the members hold only their sequels now
+  TAGS(revision = 1, plant_version = 2, members = 3, culprit = 4, why = 5, is_made = 6);
 
   [[nodiscard]] bool is_due() const { return why.has_value(); }
   // Null if the changeover left that chain alone.
@@ -49,8 +62,10 @@ using WaysBack = std::vector<WayBackPtr>;  // oldest first
 
 // Null if there is no such record, or it is still open.
 WayBackPtr due_way_back(const WaysBack& ways, Revision revision);
-// The members that are as the changeover left them.
+// The members that are as the changeover left them. Once the undo is made, those whose sequels can go together now.
 std::vector<const WayBack::Member*> left_to_undo(const Ledger& ledger, const WayBack& way);
+// Null unless the member's next sequel is its timed change.
+const Timed* timed_sequel(const Ledger& ledger, const WayBack& way, const WayBack::Member& member);
 // Whether it is an undo, or gives one up, and the record has ended or has other chains left by now.
 bool is_outdated_undo(const Ledger& ledger, const Command& command);
 // What the status of a chain says that the undo has put back.
