@@ -224,7 +224,10 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
     world_.require(decide != nullptr && decide->at, "{} has a timed change unasked", after.id());
     if (decide->undoes != 0) {
       const ChainPtr then = status_at(after.id(), decide->undoes - 1);
-      world_.require(was == nullptr && then && then->timed && then->next().spec == is->spec &&
+      const auto serial = [](const Timed& one) {
+        return one.spec ? std::optional(serial_of(**one.spec)) : std::nullopt;
+      };
+      world_.require(was == nullptr && then && then->timed && serial(then->next()) == serial(*is) &&
                          then->next().at.wall_us == is->at.wall_us && then->next().changeover == is->changeover,
                      "{} had no such timed change before revision {}", after.id(), decide->undoes);
       world_.count("timed changes that an undo set again");
