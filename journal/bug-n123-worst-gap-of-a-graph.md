@@ -9,5 +9,5 @@ field for the sink, which older controllers skip.
 
 **Test.** `test_a_graph_has_the_gap_of_its_worst_sink` in `tests/e2e/test_told_truly.py`, and the graph's test in `tests/api/outages_test.cpp`.
 
-**What is left.** Readings are kept for five minutes, so a longer gap is never measured. The page and `history` then give no figure, or an estimate with "or more".
-`AreMeasuredAfterAGapOfTenMinutes` in `tests/api/outages_test.cpp` is marked as expected to fail.
+**Long gaps.** Readings are kept for five minutes, so a longer gap was never measured. Those of a gap that goes on now stay, merged into two.
+`AreMeasuredAfterAGapOfTenMinutes` in `tests/api/outages_test.cpp` shows it. A gap that began before the controller's first reading still has no figure.

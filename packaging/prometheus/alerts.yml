@@ -39,7 +39,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Chain {{ $labels.name }} keeps missing more than 0.1% of its cycles"}
       - alert: HollowmereChainAtRisk
-        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|short_of_processes|on_degraded_links|cutting_frames|timed_change_at_risk"}
+        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|short_of_processes|on_degraded_links|cutting_frames|timed_change_at_risk|timed_change_without_program"}
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} has less than it asked for: {{ $labels.kind }}"}

@@ -2,7 +2,6 @@
 
 #include "ledger/fixture.h"
 #include "rig.h"
-#include "support/known.h"
 
 namespace hollowmere::api {
 namespace {
@@ -110,7 +109,9 @@ TEST(MissesOfAGraph, AreMeasuredAfterAGapOfTenMinutes) {
     reading[0].sinks.value[0].sink = 2;
     misses.add(std::exchange(last, reading), reading, static_cast<Micros>(second) * kSecond);
   }
-  expected_failure("N123", misses.missed_around(graph, 2, 1'500'000, 1'900'000).has_value());
+  EXPECT_EQ(misses.missed_around(graph, 2, 1'500'000, 1'900'000).value_or(RecentMisses::Missed{}).cycles, 60'000);
+  EXPECT_EQ(misses.missed_around(graph, 1, 1'500'000, 1'900'000).value_or(RecentMisses::Missed{1}).cycles, 0);
+  EXPECT_FALSE(misses.missed_around(graph, 2, 100 * kSecond, 101 * kSecond));
 }
 
 TEST(MissesOfAGraph, CountForAsLongAsASinkGetsNothing) {

@@ -40,6 +40,40 @@ class Commands(harness.TestCase):
 
 
 class Files(Commands):
+    def test_retire_heeds_the_conditions_of_its_file(self):
+        seen = [self.cluster.put(chain(name)) for name in "abc"]
+        self.apply([chain(name, priority=9) for name in "ab"])
+        changes = [{"op": "retire", "id": "a", "if_match": seen[0]["revision"]},
+                   *({"op": "retire", "id": one["id"], "if_spec": one["spec"]} for one in seen[1:])]
+        self.cluster.cli("retire", "-f", self.write("retires.json", changes), expect=3)
+        self.assertEqual(set(self.wishes()), {"a", "b"})
+
+    def test_no_undo_or_plan_is_written_where_the_next_run_would_read_it(self):
+        folder = self.folder / "chains"
+        folder.mkdir()
+        (folder / "a.json").write_text(json.dumps(chain("a")))
+        for command, option in ("apply", "--undo"), ("plan", "--save"):
+            self.assertIn(option, self.cluster.cli(command, "-f", folder, option, folder / "out.json", expect=2).stderr)
+        self.assertEqual(self.wishes(), {})
+        for name in "chains/.back.json", "chains/back.undo", "chains/../back.json":
+            self.cluster.cli("apply", "-f", folder, "--undo", self.folder / name)
+
+    def test_saved_files_keep_their_periods_when_the_plant_gets_another_cycle(self):
+        self.apply([on_line("pruned"), on_line("kept"), chain("listed")])
+        files = [self.folder / name for name in ("back.json", "plan.json", "one.json", "all.json")]
+        self.apply([on_line("kept")], "--prune", "-l", "line=4", "--undo", files[0])
+        self.cluster.cli("plan", "-f", self.write("new.json", chain("planned")), "--save", files[1], expect=1)
+        files[2].write_text(self.cluster.cli("get", "listed", "-o", "json").stdout)
+        files[3].write_text(self.cluster.cli("get", "-o", "json").stdout)
+        layout = self.cluster.get("/v1/plant")
+        cycle_us = layout["cycle_us"]
+        other = {**harness.plant(), "cycle_us": cycle_us // 2, "hyperperiod_us": layout["hyperperiod_us"]}
+        self.cluster.cli("plant", "-f", self.write("plant.json", other))
+        self.assertEqual(self.cluster.request("POST", "/v1/changeovers", json.loads(files[1].read_text())).status, 400)
+        for file in files:
+            self.cluster.cli("apply", "-f", file)
+        self.assertEqual([spec.get("period_us") for spec, _ in self.wishes().values()], [cycle_us] * 4)
+
     def test_a_field_that_would_be_ignored_is_refused(self):
         self.apply([on_line("a"), on_line("b")])
         before, status = self.wishes(), self.cluster.status("a")

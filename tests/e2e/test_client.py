@@ -70,6 +70,12 @@ class ClientTest(harness.TestCase):
         self.run_at(endpoints)
         self.assertEqual([key == self.keys[0] for key in self.keys], [True, True, True, True, False])
 
+    def test_the_outcome_stays_unknown_if_a_retry_finds_its_token_revoked(self):
+        revoked = (401, {"reason": "unauthorized", "message": "revoked"})
+        for first in (503, {}), None:
+            outcomes = iter([first, revoked])
+            self.run_at([self.serve(lambda: next(outcomes))], expect=4)
+
     def test_does_not_retry_a_refusal(self):
         self.run_at([self.serve(lambda: (409, {"reason": "no_room", "message": "full"}))], expect=3)
         self.assertEqual(len(self.keys), 1)

@@ -105,6 +105,17 @@ class FailedTrials(Line):
         self.assertEqual((changes["next"], changes["old"]), ("refused", "undone"))
         self.assertEqual(self.cluster.status("old")["state"], "running")
 
+    def test_a_timed_change_says_that_its_camera_has_no_program(self):
+        def kinds():
+            return [problem["kind"] for problem in self.cluster.get("/v1/cluster")["attention"]]
+        file = self.write("later.json", {**weld("good"), "source": "cam-2"})
+        self.assertIn("has no program", self.cluster.cli("apply", "-f", file, "--at", "+1h").stderr)
+        self.assertIn("timed_change_without_program", kinds())
+        self.assertEqual(self.cluster.get("/v1/changeovers")["changeovers"][0]["not_ready"], ["weld"])
+        self.attach(("source", "cam-2", "weld"))
+        self.assertNotIn("timed_change_without_program", kinds())
+        self.assertEqual(self.cluster.get("/v1/changeovers")["changeovers"][0]["not_ready"], [])
+
     def test_a_saved_plan_prunes_only_after_the_trial(self):
         grants = [grant["id"] for grant in self.cluster.status("old")["grants"]]
         plan = self.folder / "saved.plan"

@@ -72,6 +72,9 @@ class RealBatches(harness.TestCase):
         wait_for(lambda: declared().items() >= {3: TIMES[2], 4: TIMES[3]}.items(), "the run times of each size")
         fitted = cluster.cli_json("profile", "--program", "model")["wcet_us"]
         self.assertEqual((len(fitted), fitted), (4, sorted(fitted)))
+        cluster.cli("retire", *CHAINS)
+        wait_for(lambda: not declared(), "the chains to leave")
+        self.assertGreaterEqual(cluster.cli_json("profile", "--program", "model")["wcet_us"][3], fitted[3])
 
     def test_a_table_of_timings_gives_a_list_that_bounds_it(self):
         def profile(table, *options, **more):

@@ -51,6 +51,14 @@ TEST_F(Sheets, GiveTheSamePlantAsJsonHoweverTheyWereSaved) {
   }
 }
 
+TEST_F(Sheets, TakeAMarkInsideACellForNoQuote) {
+  const Layout layout =
+      load("id;kind;lanes;description\nsw;switch;;19 \" rack\nedge;edge;2; \"a;b\"\n007;device;;19,\" deep\n", kLinks);
+  ASSERT_EQ(layout.nodes.size(), 3);
+  EXPECT_EQ(layout.nodes.at(0).description, "19 \" rack");
+  EXPECT_EQ(layout.nodes.at(1).description, "a;b");
+}
+
 TEST_F(Sheets, KeepOtherColumnsInTheDescription) {
   const Layout layout = load(
       "Asset tag;id;kind;lanes;description;ip\r\n#100;sw;switch;;\"Left; says \"\"B\"\"\r\n\r\nRow 2\";10.1.0.1\r\n"

@@ -2,7 +2,6 @@
 import time
 
 import harness
-import test_failed_trials as trials
 import test_foresight as foresight
 from harness import chain, run, wait_for
 from known import demand, expected_failure
@@ -27,14 +26,6 @@ class Foresight(foresight.OneLane):
                    expect=None)
         self.assertTrue(done.returncode == 0 or "edge-3" in done.stderr, done.stderr)
         demand(done.returncode == 0, done.stderr)
-
-
-class Timed(trials.Line):
-    @expected_failure("N229")
-    def test_a_timed_change_says_that_its_camera_has_no_program(self):
-        self.apply([{**trials.weld("good"), "source": "cam-2"}], "--at", "+1h", "--timeout", "2s", expect=None)
-        is_told = not self.cluster.status("weld")["next"]["ready"] or self.cluster.get("/v1/cluster")["attention"]
-        demand(is_told, "it is ready, and nothing needs attention")
 
 
 class Retries(harness.TestCase):

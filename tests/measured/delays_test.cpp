@@ -28,6 +28,13 @@ TEST(DelayFile, SamplesMeanTheSameHoweverTheyAreSaved) {
   EXPECT_EQ(bins_of("1,7\n2,1100\n3,7", {.column = "2"}), expected);
 }
 
+TEST(DelayFile, AHeadingOrAUnitMayBeInARemark) {
+  for (const char* text : {"# latency_ms\n2\n12\n", "# seq,delay_ms\n1,2\n2,12\n",
+                           "# all in ms\n# the second run\n2\n12\n", "# seq delay (ms)\n# seq delay\n1 2\n2 12\n"})
+    EXPECT_EQ(bins_of(text), bins_of("latency_ms\n2\n12\n")) << text;
+  EXPECT_EQ(bins_of("# over 60 ms, s/n 4\n2\n12\n"), bins_of("2\n12\n"));
+}
+
 TEST(DelayFile, AUnitInTheHeadingIsReadOrRefused) {
   const auto under = [](const std::string& heading) { return bins_of(heading + "\n2\n12\n"); };
   for (const char* heading : {"latencyMs", "LatencyMS", "rttMillis", "delayMilliSeconds", "Delay (mS)", "delay=ms"})

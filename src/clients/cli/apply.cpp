@@ -37,6 +37,17 @@ client::Changes asked_for(const Arguments& arguments, const Plant& plant) {
   return load_files(arguments, plant);
 }
 
+// The next run would take it for chains, and make its changes.
+void require_outside_the_folders(const Arguments& arguments, const char* option) {
+  for (const std::string& folder : arguments.list("--file")) {
+    if (!arguments.has(option) || !client::stands_for(folder, arguments.text(option))) continue;
+    throw InputError(
+        fmt::format("{}: {} would be read with the folder {} from now on; put it elsewhere, or start its "
+                    "name with a dot",
+                    option, arguments.text(option), folder));
+  }
+}
+
 // The same however much of it has been made.
 std::string identity_of(const Arguments& arguments, const client::Changes& changes, const Plant& plant) {
   if (!arguments.has("--undo")) return {};
@@ -83,6 +94,7 @@ bool finish_undo(const Arguments& arguments, UndoFile& file, const Changeover& c
 }
 
 int apply(const Arguments& arguments) {
+  require_outside_the_folders(arguments, "--undo");
   const bool waits = !arguments.has("--no-wait");
   const Changeover::Patience patience{arguments.duration("--timeout"), waits};
   client::Client client(settings_of(arguments));
@@ -99,6 +111,7 @@ int apply(const Arguments& arguments) {
     throw;
   }
   if (arguments.has("--undo") && !finish_undo(arguments, undo, changeover)) return kFailed;
+  if (changeover.is_timed() && changeover.has_attached_specs()) mention_missing_programs(client);
   const std::size_t late = waits ? changeover.not_running() : 0;
   if (late > 0)
     complain(fmt::format("{} admitted, but not {}; `hollowmere explain CHAIN` says why", counted(late, "chain"),
@@ -109,6 +122,7 @@ int apply(const Arguments& arguments) {
 
 int plan(const Arguments& arguments) {
   if (arguments.has("--plant")) return plan_on_plant(arguments);
+  require_outside_the_folders(arguments, "--save");
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = changes_of(arguments, client, *plant, asked_for(arguments, *plant));
@@ -140,7 +154,10 @@ int retire(const Arguments& arguments) {
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = load_files(arguments, *plant);
   select_changes(arguments, client, *plant, false, changes);
-  for (client::Change& change : changes.list) change = {change.id};
+  // A put's condition is about the spec that it was to replace.
+  for (client::Change& change : changes.list)
+    change =
+        change.spec ? client::Change{change.id} : client::Change{change.id, nullptr, change.if_match, change.if_spec};
   if (selects && !arguments.has("--file")) {
     changes.statuses = fetch_selected(client, arguments);
     for (const boost::json::value& status : changes.statuses)

@@ -300,6 +300,10 @@ void Changeover::apply(Patience patience) {
   if (!atomic_) add_advice();
 }
 
+bool Changeover::has_attached_specs() const {
+  return std::ranges::any_of(items_, [](const Item& item) { return item.change.spec && item.change.spec->attached; });
+}
+
 // No file says which chain succeeds which, so the ledger remembers for a later run that these may.
 void Changeover::mark_successors() {
   const auto may_succeed = [](const Item& item) { return item.change.spec && item.change.spec->attached; };
@@ -566,7 +570,7 @@ void Changeover::settle() {
 }
 
 std::string Changeover::pinned() const {
-  client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_};
+  client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_, .cycle_us = plant_->timing().cycle_us};
   const bool may_have_trials = std::ranges::any_of(items_, may_have_a_trial);
   for (Item item : items_) {
     if (item.is_later && item.earlier != nullptr && !field_of(item.before, "next").is_null())

@@ -45,6 +45,7 @@ class Changeover {
   // with those that an unfinished run has made, of which it is given the undo.
   [[nodiscard]] client::Changes undo(const client::Changes& unfinished) const;
   [[nodiscard]] bool is_timed() const { return !at_.empty(); }
+  [[nodiscard]] bool has_attached_specs() const;
 
   // What became of a change, or would.
   enum class Effect : std::uint8_t {

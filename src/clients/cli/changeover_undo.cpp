@@ -71,7 +71,7 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
 }
 
 client::Changes Changeover::undo(const client::Changes& unfinished) const {
-  client::Changes changes;
+  client::Changes changes{.cycle_us = plant_->timing().cycle_us};
   absl::flat_hash_set<std::string_view> known;
   for (const Item& item : items_) {
     std::optional<client::Change> back = undo_of(item);

@@ -31,6 +31,16 @@ std::string labels_of(const json::value& spec) {
   return labels.empty() ? "-" : fmt::format("{}", fmt::join(labels, ","));
 }
 
+std::int64_t fetch_cycle(client::Client& client) {
+  return client::integer_of(field_of(client::get(client, "/v1/cluster"), "plant"), "cycle_us");
+}
+
+// It may be applied when the plant has another default period.
+void print_to_keep(client::Client& client, json::value list) {
+  list.as_object()["cycle_us"] = fetch_cycle(client);
+  print_json(list);
+}
+
 std::string period_of(const json::value& spec, double cycle_us) {
   if (!field_of(spec, "rate_hz").is_null()) return fmt::format("{:g} Hz", client::number_of(spec, "rate_hz"));
   const double period_us = field_of(spec, "period_us").is_null() ? cycle_us : client::number_of(spec, "period_us");
@@ -41,7 +51,7 @@ void print_chains(const Arguments& arguments, client::Client& client, const json
   constexpr std::size_t kListedMessage = 24;
   if (chains.empty()) return remark("No chains.");
   // A controller that is catching up does not know it.
-  const double cycle_us = client::number_of(field_of(client::get(client, "/v1/cluster"), "plant"), "cycle_us");
+  const auto cycle_us = static_cast<double>(fetch_cycle(client));
   const auto row = [&](std::vector<std::string> cells, std::string labels, std::string note) {
     if (arguments.has("--show-labels")) cells.push_back(std::move(labels));
     cells.push_back(std::move(note));
@@ -72,7 +82,8 @@ int get_named(const Arguments& arguments, client::Client& client) {
   for (std::size_t i = 0; i < ids.size(); ++i) {
     statuses[i].is_null() ? missing.emplace_back(ids[i]) : found.emplace_back(statuses[i]);
   }
-  if (arguments.json() && !found.empty()) print_json(ids.size() == 1 ? found[0] : json::object{{"chains", found}});
+  if (arguments.json() && !found.empty())
+    print_to_keep(client, ids.size() == 1 ? found[0] : json::object{{"chains", found}});
   if (!arguments.json() && !found.empty()) print_chains(arguments, client, found);
   if (missing.empty()) return kOk;
   throw InputError(fmt::format("no such chain: {}. `get` alone lists the chains, and `plant` the nodes and links",
@@ -90,8 +101,9 @@ int get(const Arguments& arguments) {
                          client::escape(arguments.text(name)));
   }
   if (arguments.has("CHAIN")) return get_named(arguments, client);
-  const json::value list = client::get(client, "/v1/chains" + query);
-  arguments.json() ? print_json(list) : print_chains(arguments, client, client::list_of(list, "chains"));
+  json::value list = client::get(client, "/v1/chains" + query);
+  arguments.json() ? print_to_keep(client, std::move(list))
+                   : print_chains(arguments, client, client::list_of(list, "chains"));
   return kOk;
 }
 

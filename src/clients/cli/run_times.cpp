@@ -30,7 +30,9 @@ RunTimes ask_cluster(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const boost::json::value timings = client::get(client, "/v1/timings");
   RunTimes times;
-  for (const boost::json::value& one : client::list_of(timings, "run_times")) {
+  boost::json::array all = client::list_of(timings, "run_times");
+  std::ranges::copy(client::list_of(timings, "former_run_times"), std::back_inserter(all));
+  for (const boost::json::value& one : all) {
     if (client::text_of(one, "program") != program || (!only.empty() && only != client::text_of(one, "node"))) continue;
     if (client::integer_of(one, "samples") == 0) continue;
     Micros& longest_us = times[std::max<std::int64_t>(1, client::integer_of(one, "frames"))];

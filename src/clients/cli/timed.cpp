@@ -73,6 +73,17 @@ std::string timed_summary(const json::value& changeover) {
                      late == 0 ? "ready" : fmt::format("{} not ready", late));
 }
 
+void mention_missing_programs(client::Client& client) try {
+  const json::value list = client::get(client, "/v1/changeovers");
+  for (const json::value& one : list_of(list, "changeovers")) {
+    if (list_of(one, "without_program").empty()) continue;
+    remark(harmless(fmt::format("The source or the sink of {} has no program yet for {}. Start it before then.",
+                                some_of(list_of(one, "without_program")), local_time_text(text_of(one, "at")))));
+  }
+} catch (const client::ApiError& error) {
+  remark(harmless(fmt::format("Could not ask whether its programs are attached: {}.", error.what())));
+}
+
 std::string note_with_time(const json::value& status) {
   const json::value& next = field_of(status, "next");
   std::string note = note_on(status);

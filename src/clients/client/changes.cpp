@@ -160,7 +160,8 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "make_room_helps",
                               "interrupt_helps",
                               "change",
-                              "expected_gap_us"});
+                              "expected_gap_us",
+                              "cycle_us"});
   const std::size_t state = status.get("state").one_of({"retired", "revoked", "admitted", "running", "displaced"});
   if (state == 0 || (state == 1 && has_lost_its_nodes(status.get("spec"), plant))) return std::nullopt;
   Change change = put_of(status, plant);
@@ -179,12 +180,21 @@ void read_each(const Field& list, Read read) {
   mistakes.raise();
 }
 
+void set_cycle(Changes& changes, const Field& field, const Plant& plant) {
+  const auto us = field.integer<std::int32_t>(1, INT32_MAX);
+  if (changes.cycle_us != 0 && changes.cycle_us != us) field.fail("differs from an earlier one in this file");
+  if (us % plant.timing().slot_us != 0 || plant.timing().hyperperiod_us % us != 0)
+    field.fail("is the period of the specs that name none, and this plant's slots do not allow it");
+  changes.cycle_us = us;
+}
+
 void read_any(const Field& field, const Plant& plant, Changes& changes) {
   const auto read_item = [&](const Field& item) { read_any(item, plant, changes); };
   if (field.value().is_array()) return read_each(field, read_item);
   const Fields members(field);
+  if (const auto cycle = members.find("cycle_us"); cycle && !members.find("nodes")) set_cycle(changes, *cycle, plant);
   if (members.find("changes")) {
-    const Fields changeover(field, {"changes", "atomic", "make_room", "at"});
+    const Fields changeover(field, {"changes", "atomic", "make_room", "at", "cycle_us"});
     if (const auto at = changeover.find("at")) {
       if (!changes.at.empty() && changes.at != at->text()) at->fail("differs from that of an earlier file");
       changes.at = at->text();
@@ -194,7 +204,7 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     read_each(changeover.get("changes"),
               [&](const Field& item) { changes.list.push_back(read_operation(item, plant)); });
   } else if (members.find("chains") && !members.find("spec")) {
-    const Fields list(field, {"chains", "revision", "total", "next"});
+    const Fields list(field, {"chains", "revision", "total", "next", "cycle_us"});
     if (const auto page = list.find("next"); page && !page->value().is_null())
       page->fail("says that this is only one page of the list");
     read_each(list.get("chains"), read_item);
@@ -228,18 +238,23 @@ void load_file(const std::string& path, const Plant& plant, Changes& changes) {
   format::naming(path, [&] { parse_changes(format::read_text(path), path, plant, changes); });
 }
 
+bool has_an_ending(const std::filesystem::path& file) {
+  const std::string name = absl::AsciiStrToLower(file.filename().string());
+  return std::ranges::any_of(kEndings, [&](std::string_view ending) { return name.ends_with(ending); });
+}
+
+bool is_hidden(const std::filesystem::path& name) { return name.string().starts_with('.'); }
+
 // A folder that cannot be read is an error, since its chains would otherwise be pruned.
 std::vector<std::string> files_under(const std::string& directory) try {
   std::vector<std::string> paths;
   constexpr auto kFollow = std::filesystem::directory_options::follow_directory_symlink;
   for (std::filesystem::recursive_directory_iterator entry(directory, kFollow), end; entry != end; ++entry) {
-    const std::string name = absl::AsciiStrToLower(entry->path().filename().string());
-    const auto has_ending = [&](std::string_view ending) { return name.ends_with(ending); };
-    if (name.starts_with('.')) {
+    if (is_hidden(entry->path().filename())) {
       entry.disable_recursion_pending();
     } else if (!entry->exists()) {
       throw InputError(fmt::format("{}: is a link to nothing", entry->path().string()));
-    } else if (!entry->is_directory() && std::ranges::any_of(kEndings, has_ending)) {
+    } else if (!entry->is_directory() && has_an_ending(entry->path())) {
       paths.push_back(entry->path().string());
     }
   }
@@ -252,9 +267,7 @@ std::vector<std::string> files_under(const std::string& directory) try {
       fmt::format("{}: {}", error.path1().empty() ? directory : error.path1().string(), error.code().message()));
 }
 
-}  // namespace
-
-void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
+void parse_text(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
   // What a failed export leaves behind must not pass for "no chains", which would prune them.
   if (!format::Lines(text).next()) throw InputError("is empty; a file with no chains is written as []");
   format::Mistakes mistakes;
@@ -275,6 +288,31 @@ void parse_changes(std::string_view text, std::string_view path, const Plant& pl
     read(format::parse_document(text, path));
   }
   mistakes.raise();
+}
+
+}  // namespace
+
+// A file that was saved under another default period keeps it. It may say so only at its end.
+void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
+  const std::size_t first = changes.list.size();
+  changes.cycle_us = 0;
+  parse_text(text, path, plant, changes);
+  if (changes.cycle_us != 0 && changes.cycle_us != plant.timing().cycle_us) {
+    Layout layout = plant.layout();
+    layout.timing.cycle_us = changes.cycle_us;
+    changes.list.resize(first);
+    parse_text(text, path, Plant(std::move(layout)), changes);
+  }
+  changes.cycle_us = 0;
+}
+
+bool stands_for(const std::string& path, const std::string& file) {
+  namespace fs = std::filesystem;
+  std::error_code unreadable;
+  if (!fs::is_directory(path, unreadable) || !has_an_ending(file)) return false;
+  // The way out of the directory starts with a dot too.
+  const fs::path way = fs::relative(fs::absolute(file, unreadable), fs::absolute(path, unreadable), unreadable);
+  return !way.empty() && std::ranges::none_of(way, is_hidden);
 }
 
 void load_changes(const std::string& path, const Plant& plant, Changes& changes) {
@@ -312,6 +350,7 @@ std::optional<Next> next_of(const boost::json::value& status, const Plant& plant
 std::string write_changeover(const Changes& changes, const Plant& plant) {
   std::string text =
       fmt::format(R"({{"atomic":{},{})", changes.atomic, changes.make_room ? R"("make_room":true,)" : "");
+  if (changes.cycle_us != 0) text += fmt::format(R"("cycle_us":{},)", changes.cycle_us);
   if (!changes.at.empty()) {
     format::write_string(text += R"("at":)", changes.at);
     text += ',';

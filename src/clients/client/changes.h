@@ -44,12 +44,15 @@ struct Changes {
   bool make_room = false;
   std::string at;               // in RFC 3339; empty for now
   boost::json::array statuses;  // of some of their chains, if those have just been read
+  std::int32_t cycle_us = 0;    // for a file that is kept: the period of the specs that name none
 };
 
 // Adds the changes of a file, or of standard input for "-", in JSON, JSON lines or YAML. It holds a spec, a status or a
 // change; a list of them; a changeover; or a ledger. A directory stands for all such files in and below it, by name.
 // Throws InputError, naming the file and the place.
 void load_changes(const std::string& path, const Plant& plant, Changes& changes);
+// Whether `path` is a directory that stands for that file, or would once it is there.
+bool stands_for(const std::string& path, const std::string& file);
 // Of several, whose mistakes are all reported at once.
 Changes load_changes(std::span<const std::string> paths, const Plant& plant);
 // For a file that has been read already. Errors do not name it.

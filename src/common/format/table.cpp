@@ -10,6 +10,7 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <utility>
 
 #include "format/text.h"
 
@@ -36,13 +37,21 @@ bool is_row(std::string_view line) {
   return line.find_first_not_of(" \t;|,\"\x1a") != std::string_view::npos;
 }
 
-// The first `letter` that is not between quotes. The mark in 19" opens none.
-std::size_t find_unquoted(std::string_view line, char letter) {
-  constexpr std::string_view kBeforeAQuote = " \t;|,\"";
+// The first `letter` that is not between quotes. Only a mark that starts a cell opens one, unlike that in 19".
+std::size_t find_unquoted(std::string_view line, char letter, std::string_view separators = kSeparators) {
   bool quoted = false;
+  bool may_open = true;
   for (std::size_t at = 0; at < line.size(); ++at) {
-    if (line[at] == '"') quoted = !quoted && (at == 0 || kBeforeAQuote.find(line[at - 1]) != std::string_view::npos);
-    if (line[at] == letter && !quoted) return at;
+    const char here = line[at];
+    if (here == letter && !quoted) return at;
+    if (here == '"') {
+      // Two in a row stand for one.
+      const bool closes = std::exchange(quoted, !quoted && may_open);
+      may_open = closes;
+    } else if (!quoted) {
+      may_open = separators.find(here) != std::string_view::npos ||
+                 (may_open && here == ' ' && (at == 0 || line[at - 1] != '"'));
+    }
   }
   return std::string_view::npos;
 }
@@ -60,7 +69,7 @@ void split(std::string_view line, char separator, Table::Row& row) {
   for (std::size_t end = 0; end != std::string_view::npos; line.remove_prefix(end + 1)) {
     if (row.size() == kMaxColumns) throw TooLarge(fmt::format("a line has more than {} columns", kMaxColumns));
     if (separator == ' ') line = trimmed(line);
-    end = find_unquoted(line, separator);
+    end = find_unquoted(line, separator, {&separator, 1});
     std::string_view cell = trimmed(line.substr(0, end));
     if (cell.size() >= 2 && cell.front() == '"' && cell.back() == '"') cell = trimmed(cell.substr(1, cell.size() - 2));
     row.push_back(cell);
@@ -84,6 +93,18 @@ bool looks_like(const Table::Row& row, const Table::Row& data) {
     if (is_data && starts_as_number(data[column])) return true;
   }
   return false;
+}
+
+// Empty if it names none. The "60 s" of a remark is no unit of the samples.
+std::string unit_in_remark(std::string_view remark) {
+  const std::vector<std::string> words = words_of(absl::StrReplaceAll(std::string(remark), {{"'", ""}}));
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    const std::string before = index > 0 ? words[index - 1] : "";
+    const bool is_also_a_word = words[index] == "s" || words[index] == "second";
+    if (microseconds_in(words[index]) && !starts_as_number(before) && (!is_also_a_word || before == "in"))
+      return words[index];
+  }
+  return {};
 }
 
 bool is_summary_label(std::string_view cell) {
@@ -141,6 +162,28 @@ Table::Table(std::string_view text, DecimalMark mark) : mark_(mark), before_rows
 
   header_.resize(last.size());
   read_header(last);
+  if (std::ranges::all_of(header_, &std::string::empty)) read_remarks(text);
+}
+
+// Some programs write the header behind a #. Any other remark above the rows counts only for the unit that it names.
+void Table::read_remarks(std::string_view text) {
+  Row row;
+  std::string unit;
+  for (Lines lines(text); const auto line = lines.next();) {
+    if (is_row(*line)) break;
+    const std::string_view remark = trimmed(*line).substr(std::min<std::size_t>(1, trimmed(*line).size()));
+    split(remark, separator_, row);
+    const std::string named = unit_in_remark(remark);
+    if (!named.empty()) unit = named;
+    const bool is_header = columns() > 1 ? row.size() == columns() && std::ranges::none_of(row, starts_as_number)
+                                         : !remark.empty() && trimmed(remark).find(' ') == std::string_view::npos;
+    if (is_header) header_.assign(row.begin(), row.end());
+  }
+  const auto names_a_unit = [](const std::string& heading) {
+    return std::ranges::any_of(words_of(heading), [](const auto& word) { return microseconds_in(word).has_value(); });
+  };
+  if (unit.empty() || std::ranges::any_of(header_, names_a_unit)) return;
+  for (std::string& heading : header_) heading = std::string(trimmed(heading + " " + unit));
 }
 
 Table::Table(std::string_view text, std::string_view heading) : before_rows_(text) {
@@ -163,7 +206,7 @@ bool Table::next_record(Lines& lines, Row& row) const {
   while (auto record = lines.next()) {
     const std::size_t first_line = lines.number();
     // A mark after the end is found only if every quote has been closed.
-    while (find_unquoted(std::string(*record) + '\0', '\0') == std::string_view::npos) {
+    while (find_unquoted(std::string(*record) + '\0', '\0', {&separator_, 1}) == std::string_view::npos) {
       const auto more = lines.next();
       if (!more || lines.number() > first_line + kMostLinesOfARow)
         throw InputError(fmt::format("line {}: a quote is not closed", first_line));

@@ -84,6 +84,7 @@ class Table {
  private:
   bool next_record(Lines& lines, Row& row) const;
   void read_header(const Row& data);
+  void read_remarks(std::string_view text);
   bool next_row(Lines& lines, Row& row) const;
   void check_width(const Row& row) const;
 

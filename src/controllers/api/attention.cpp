@@ -153,6 +153,8 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
        }},
       {"timed_change_at_risk", false, "whose timed change has lost its place",
        [](const Chain& chain) { return chain.hindrance.has_value(); }},
+      {"timed_change_without_program", false, "whose timed change has no program as its source or its sink",
+       [&tables](const Chain& chain) { return !chain.is_waiting() && next_lacks_an_end(tables, chain); }},
       {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
       {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
       {"short_of_processes", false, "with too few processes of a program",

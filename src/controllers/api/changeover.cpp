@@ -76,7 +76,10 @@ void check_ids(const std::vector<ledger::Step>& steps, const format::Items& chan
 }
 
 Changeover read_changeover(const boost::json::value& value, const Plant& plant, bool dry_run) {
-  const Fields body(Field(value), {"changes", "atomic", "make_room", "at"});
+  const Fields body(Field(value), {"changes", "atomic", "make_room", "at", "cycle_us"});
+  if (const auto cycle = body.find("cycle_us");
+      cycle && cycle->integer<std::int32_t>(1, INT32_MAX) != plant.timing().cycle_us)
+    cycle->fail("is no longer the plant's, so a spec without period_us would get another period");
   Changeover changeover{body.flag("atomic"), body.flag("make_room")};
   if (const auto at = body.find("at")) {
     if (body.find("atomic") && !changeover.atomic) at->fail("makes a changeover atomic");

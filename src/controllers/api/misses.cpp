@@ -27,11 +27,30 @@ void RecentMisses::Trail::take_back(std::uint64_t missed) {
   }
 }
 
+void RecentMisses::Trail::forget(Micros until_us) {
+  const auto recent = std::ranges::find_if(stretches, [&](const Stretch& one) { return one.read_us > until_us; });
+  auto first = recent;
+  while (first != stretches.begin() && first != stretches.end() && first->missed >= first->cycles &&
+         std::prev(first)->read_us == first->since_us)
+    --first;
+  if (first != stretches.begin()) known_from_us = std::prev(first)->read_us;
+  // The first may have begun with good cycles, and the others need not be told apart.
+  auto merged = recent;
+  for (; merged - first > 2; --merged) {
+    const Stretch& last = merged[-1];
+    merged[-2] = {merged[-2].since_us, last.read_us, merged[-2].cycles + last.cycles, merged[-2].missed + last.missed};
+  }
+  const auto forgotten = first - stretches.begin();
+  stretches.erase(merged, recent);
+  stretches.erase(stretches.begin(), stretches.begin() + forgotten);
+}
+
 void RecentMisses::add(const std::string& row, const Delivery& was, const Delivery& is, Micros now) {
   if (missed_by(is) == 0 && trails_.empty()) return;
   if (missed_by(is) > missed_by(was)) {
-    trails_[row].stretches.push_back(
-        {last_read_us_, now, is.cycles() - std::min(is.cycles(), was.cycles()), missed_by(is) - missed_by(was)});
+    trails_.try_emplace(row, Trail{.known_from_us = now - kWindow})
+        .first->second.stretches.push_back(
+            {last_read_us_, now, is.cycles() - std::min(is.cycles(), was.cycles()), missed_by(is) - missed_by(was)});
   }
   const auto trail = trails_.find(row);
   if (trail == trails_.end()) return;
@@ -50,18 +69,27 @@ void RecentMisses::add(std::span<const Delivery> before, std::span<const Deliver
       if (sink.sink) add(key_of(is.id, *sink.sink), counts_at(was, *sink.sink), sink, now);
     }
   }
-  for (auto& [id, trail] : trails_) {
-    std::erase_if(trail.stretches, [&](const Stretch& stretch) { return now - stretch.read_us >= kWindow; });
-  }
+  for (auto& [id, trail] : trails_) trail.forget(now - kWindow);
   absl::erase_if(trails_, [](const auto& entry) { return entry.second.stretches.empty(); });
   first_read_us_ = std::min(first_read_us_, now);
   last_read_us_ = now;
 }
 
+bool RecentMisses::has_long_gap(const Spec& spec, NodeIndex sink, Micros from_us, Micros to_us) const {
+  const auto trail = spec.other_sinks.empty() ? trails_.end() : trails_.find(key_of(spec, sink));
+  if (trail == trails_.end() || from_us < trail->second.known_from_us) return false;
+  const Stretch& first = trail->second.stretches.front();
+  return first.read_us <= last_read_us_ - kWindow && first.since_us < to_us && first.read_us > from_us;
+}
+
 std::optional<RecentMisses::Missed> RecentMisses::missed_around(const Spec& spec, NodeIndex sink, Micros from_us,
                                                                 Micros to_us) const {
-  if (from_us < std::max(first_read_us_, last_read_us_ - kWindow) || to_us > last_read_us_) return std::nullopt;
+  if (from_us < first_read_us_ || to_us > last_read_us_) return std::nullopt;
   Missed missed;
+  if (from_us < last_read_us_ - kWindow && !has_long_gap(spec, sink, from_us, to_us)) {
+    const auto is_long = [&](const Sink& other) { return has_long_gap(spec, other.node, from_us, to_us); };
+    return std::ranges::any_of(sinks_of(spec), is_long) ? std::optional(missed) : std::nullopt;
+  }
   const auto trail = trails_.find(key_of(spec, sink));
   if (trail == trails_.end()) return missed;
   bool goes_on = false;

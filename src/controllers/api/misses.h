@@ -32,6 +32,7 @@ class RecentMisses {
   };
   // In the readings that cover that time. Nothing unless they cover all of it. A graph runs again while some of its
   // sinks still get nothing, so their misses count for as long as they go on, and there is nothing until they end.
+  // Beside such a gap that is longer than the window, a sink whose shorter one is forgotten has none.
   [[nodiscard]] std::optional<Missed> missed_around(const Spec& spec, NodeIndex sink, Micros from_us,
                                                     Micros to_us) const;
 
@@ -46,13 +47,19 @@ class RecentMisses {
   struct Trail {
     std::uint64_t cycles = 0;  // since the chain first ran
     std::vector<Stretch> stretches;
+    Micros known_from_us = 0;  // it has every stretch since then
 
     void take_back(std::uint64_t missed);
+    // But for the beginning of a gap that has lasted beyond then.
+    void forget(Micros until_us);
     // `later_us` after the last reading.
     [[nodiscard]] bool is_below_promise(Micros cycle_us, Micros read_us, Micros later_us) const;
   };
 
   void add(const std::string& row, const Delivery& was, const Delivery& is, Micros now);
+
+  // Whether that sink's gap began then, and has outlasted the window.
+  [[nodiscard]] bool has_long_gap(const Spec& spec, NodeIndex sink, Micros from_us, Micros to_us) const;
 
   Micros first_read_us_ = kNever;
   Micros last_read_us_ = -kNever;

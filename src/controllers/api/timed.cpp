@@ -23,7 +23,7 @@ constexpr Micros kLongestNotice = Micros{31} * 24 * 3'600 * kSecond;
 // Well above what a busy controller takes between reading the two clocks.
 constexpr Micros kMostDrift = 3 * kSecond;
 
-constexpr std::array<std::string_view, 4> kLists{"add", "move", "retire", "not_ready"};
+constexpr std::array<std::string_view, 5> kLists{"add", "move", "retire", "not_ready", "without_program"};
 
 struct Changeover {
   const Timed* last = nullptr;  // of the changes that were set for it
@@ -75,6 +75,12 @@ bool is_off_time(const Instant& at, const Plant& plant, const Instant& now) {
   return late_us < -kMostDrift || late_us > kMostDrift + plant.timing().hyperperiod_us;
 }
 
+bool next_lacks_an_end(const ledger::Tables& tables, const Chain& chain) {
+  return chain.timed && chain.next().spec &&
+         (tables.programs->lacks(**chain.next().spec, ProgramRole::source) ||
+          tables.programs->lacks(**chain.next().spec, ProgramRole::sink));
+}
+
 void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Census& census,
                            std::optional<Micros> plant_us, std::size_t most_ids) {
   std::map<Micros, Changeover> by_time;
@@ -85,7 +91,9 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Cens
     if (changeover.last == nullptr || changeover.last->generation < chain.next().generation)
       changeover.last = &chain.next();
     changeover.ids[chain.is_waiting() ? 0 : chain.next().spec ? 1 : 2].push_back(chain.id());
-    if (!is_ready_to_switch(chain)) changeover.ids[3].push_back(chain.id());
+    const bool lacks_an_end = next_lacks_an_end(tables, chain);
+    if (!is_ready_to_switch(chain) || lacks_an_end) changeover.ids[3].push_back(chain.id());
+    if (lacks_an_end) changeover.ids[4].push_back(chain.id());
   }
   out.objects("changeovers", by_time, [&](Object& one, const auto& entry) {
     format::write_time(one.key("at"), entry.first);

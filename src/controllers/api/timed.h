@@ -26,6 +26,8 @@ Instant present_of(const ledger::Tables& tables, std::optional<Micros> plant_us)
 // Whether plant time and the wall clock have drifted so far apart since it was set that the switch would miss its time
 // of day by seconds. Plant time stands still while everything is down.
 bool is_off_time(const Instant& at, const Plant& plant, const Instant& now);
+// Its timed spec has no program as its source, or none as its sink.
+bool next_lacks_an_end(const ledger::Tables& tables, const Chain& chain);
 
 // The member "changeovers". Each names at most so many chains of each kind.
 void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Census& census,

@@ -47,6 +47,20 @@ void blame_stages_first(std::vector<Comparison>& all) {
   }
 }
 
+// Those that no longer run there, or under another spec.
+std::vector<const protocol::Measurement*> former_stages(const controller::Reply& reply,
+                                                        const std::vector<Comparison>& all) {
+  absl::flat_hash_set<const protocol::Measurement*> present;
+  for (const Comparison& one : all) present.insert(one.measured);
+  std::vector<const protocol::Measurement*> former;
+  for (const protocol::TimingsPtr& timings : reply.cluster->timings) {
+    for (const protocol::Measurement& one : timings->all) {
+      if (!present.contains(&one) && reply.view->plant->has_part(part_of(one.subject.resource))) former.push_back(&one);
+    }
+  }
+  return former;
+}
+
 void add_bins(std::string& text, const analysis::Histogram& histogram) {
   format::write_list(text, histogram.series().bins, [&](const analysis::Series::Bin& bin) {
     format::write_list(text, std::array{bin.us, bin.count},
@@ -132,8 +146,17 @@ void get_timings(Call& call) {
       add_bins(entry.key("bins"), one.measured->recent);
       if (!one.is_stage()) add_bins(entry.key("all_bins"), one.measured->total);
     };
+    const auto add_former = [&](Object& entry, const protocol::Measurement* one) {
+      add_resource(entry, *reply.view->plant, one->subject.resource);
+      entry.add("program", one->subject.program)
+          .add("frames", std::max(1, +one->subject.frames))
+          .add("samples", one->recent.samples())
+          .add("longest_us", one->recent.longest_us);
+    };
     call.answer(json([&](Object& out) {
-      out.objects("jitter", std::span(all.begin(), stages.begin()), add).objects("run_times", stages, add);
+      out.objects("jitter", std::span(all.begin(), stages.begin()), add)
+          .objects("run_times", stages, add)
+          .objects("former_run_times", former_stages(reply, all), add_former);
     }));
   });
 }

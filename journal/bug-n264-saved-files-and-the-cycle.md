@@ -1,0 +1,12 @@
+# N264: a change of `cycle_us` changed what saved files meant
+
+**Found by** an independent tester that is a model. An undo, a saved plan and a saved list gave their chains the new default period, and exited 0.
+
+**Cause.** A spec is written as it was sent, so most name no period.
+
+**Fix.** Those files now hold the plant's `cycle_us`, and their specs are read with it. The API refuses a changeover that holds another than the plant's. Writing `period_us` into each spec was the
+other way, but a chain's status would then have differed after an undo.
+
+**Test.** `test_saved_files_keep_their_periods_when_the_plant_gets_another_cycle` in `tests/e2e/test_asked_for.py`.
+
+**Limits.** Files from 0.3.0, and lists that were fetched straight from the API, lack the field. The commands and the API of 0.3.0 refuse a plan or an undo that has it.
