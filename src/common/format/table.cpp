@@ -183,7 +183,7 @@ void Table::read_remarks(std::string_view text) {
     return std::ranges::any_of(words_of(heading), [](const auto& word) { return microseconds_in(word).has_value(); });
   };
   if (unit.empty() || std::ranges::any_of(header_, names_a_unit)) return;
-  for (std::string& heading : header_) heading = std::string(trimmed(heading + " " + unit));
+  for (std::string& heading : header_) heading.append(heading.empty() ? "" : " ").append(unit);
 }
 
 Table::Table(std::string_view text, std::string_view heading) : before_rows_(text) {
