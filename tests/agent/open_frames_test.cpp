@@ -248,40 +248,6 @@ TEST_F(OpenFrames, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
   expected_failure("N245", heard("c").back().programs.size() == 3);
 }
 
-TEST_F(OpenFrames, ABrokenModelThatAJoinCanSparePassesNoTrialWhileItsCameraSkips) {
-  add_camera(1);
-  spec.stages.resize(2, spec.stages[0]);
-  spec.stages[0].from = {sent_by(kCam)};
-  spec.stages[0].min_inputs = 0;
-  spec.stages[1].program = "v2";
-  spec.stages[1].from = {made_by(0), sent_by(kPlc)};
-  begin();
-  carriers.answer = [](const Carriers::Called& call) {
-    return Carriers::Answer{0, call.program.node == "cam" ? Cause::nothing : Cause::none};
-  };
-  spec.stages[0].program = "broken";
-  ASSERT_TRUE(put(spec));
-  run(3 * kSecond);
-  expected_failure("N240", ledger.find("c")->state != State::running);
-}
-
-TEST_F(OpenFrames, AModelThatAJoinCanSparePassesNoTrialByOnlySkipping) {
-  add_camera(1);
-  spec.stages.resize(2, spec.stages[0]);
-  spec.stages[0].from = {sent_by(kCam)};
-  spec.stages[0].min_inputs = 0;
-  spec.stages[1].program = "v2";
-  spec.stages[1].from = {made_by(0), sent_by(kPlc)};
-  begin();
-  carriers.answer = [](const Carriers::Called& call) {
-    return Carriers::Answer{0, call.program.name == "v3" ? Cause::nothing : Cause::none};
-  };
-  spec.stages[0].program = "v3";
-  ASSERT_TRUE(put(spec));
-  run(3 * kSecond);
-  expected_failure("N249", ledger.find("c")->state != State::running);
-}
-
 class CameraAway : public OpenFrames {
  protected:
   void SetUp() override {

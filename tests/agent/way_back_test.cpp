@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "changes.h"
 #include "ledger/handover.h"
 
@@ -15,6 +17,7 @@ class WayBack : public Changes {
     spec = spec_of("c");
     carriers.answer = [this](const Carriers::Called& call) {
       if (call.program.role == Role::source) return cameras[call.program.node];
+      if (quiet.contains(call.program.name)) return Carriers::Answer{0, Cause::nothing};
       const bool is_broken = call.program.name == "broken" || call.program == sick;
       return Carriers::Answer{0, is_broken ? Cause::failed : Cause::none};
     };
@@ -61,6 +64,7 @@ class WayBack : public Changes {
   Spec spec;
   std::map<std::string, Carriers::Answer> cameras;
   attachment::Program sick;
+  std::set<std::string> quiet;  // the models that skip
 };
 
 // The end whose program is restarted, and the new model.
@@ -182,7 +186,7 @@ TEST_F(WayBack, AJoinThatCanSpareABrokenModelDoesNotPassItsTrial) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
 }
 
-TEST_F(WayBack, NorDoesItByAFewPeriodsThatTheModelsCameraSkips) {
+TEST_F(WayBack, NorDoesItWhileTheModelsCameraSkips) {
   add_join();
   begin();
   spec.stages[0].program = "broken";
@@ -190,11 +194,89 @@ TEST_F(WayBack, NorDoesItByAFewPeriodsThatTheModelsCameraSkips) {
   run(900 * kMs);
   cameras["cam"].cause = Cause::nothing;
   while (!ledger::is_on_trial(chain())) run(kMs);
-  run(*chain().handover_us + 300 * kMs - rig.plant_time());
+  run(*chain().handover_us + 2 * kSecond - rig.plant_time());
   ASSERT_TRUE(ledger::is_on_trial(chain()));
   cameras.clear();
   run(kSecond);
   expect_to_run("v1");
+}
+
+TEST_F(WayBack, NorIfThatCameraHasLongBeenQuiet) {
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  run(2 * kSecond);
+  put_model("broken");
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  cameras.clear();
+  run(kSecond);
+  expect_to_run("v1");
+}
+
+TEST_F(WayBack, NorIfTheJoinIsQuiet) {
+  add_join();
+  begin();
+  quiet = {"v3"};
+  run(kSecond);
+  put_model("broken");
+  expect_to_run("v1");
+  put_model("v2");
+  expect_to_run("v2");
+}
+
+TEST_F(WayBack, NorAtASetTime) {
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  spec.stages[0].program = "broken";
+  put_at(spec, (rig.plant_time() / kSecond + 3) * kSecond);
+  run(5 * kSecond);
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  cameras.clear();
+  run(kSecond);
+  expect_to_run("v1");
+}
+
+TEST_F(WayBack, ASoundModelPassesWithItsCamerasFirstFrame) {
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  put_model("v2");
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  cameras = {{"plc", {0, Cause::nothing}}};
+  run(kSecond);
+  expect_to_run("v2");
+}
+
+// The name stands for a sound model here.
+TEST_F(WayBack, AModelThatOnlySkipsDoesNotReplaceOneOfAJoinThatNeverDid) {
+  add_join();
+  begin();
+  quiet = {"broken"};
+  put_model("broken");
+  expect_to_run("v1");
+  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
+}
+
+TEST_F(WayBack, ItStaysOnTrialIfTheOldOneSkippedNowAndThen) {
+  add_join();
+  begin();
+  quiet = {"v1"};
+  run(3 * kPeriod);
+  quiet = {"broken"};
+  put_model("broken");
+  EXPECT_TRUE(ledger::is_on_trial(chain()));
+}
+
+TEST_F(WayBack, ItReplacesOneThatIsQuietTooWhileAnotherCameraSkips) {
+  add_join();
+  spec.stages[2].from.push_back(sent_by(kCam));
+  begin();
+  quiet = {"v1", "broken"};
+  cameras["plc"].cause = Cause::nothing;
+  run(kSecond);
+  put_model("broken");
+  expect_to_run("broken");
 }
 
 TEST_F(WayBack, ADrainDoesNotHandAJoinToABrokenModel) {
@@ -250,6 +332,15 @@ TEST_F(WayBack, ALineCanGainABranchThatIsQuiet) {
   add_join();
   put_model("v2");
   expect_to_run("v2");
+}
+
+TEST_F(WayBack, OrAModelThatIs) {
+  begin();
+  quiet = {"v2"};
+  add_join();
+  put_model("v1");
+  EXPECT_EQ(chain().state, State::running);
+  EXPECT_EQ(chain().spec->stages.size(), 3);
 }
 
 TEST_F(WayBack, AnOldSpecHoldsNoDrainWhileTheCameraIsAway) {

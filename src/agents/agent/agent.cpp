@@ -91,8 +91,9 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_carrier(const carrier::Report& report) {
-    dataplane.count(report.outcomes, now_);
-    probe.note(report.outcomes);
+    std::vector<carrier::Outcome> outcomes = report.outcomes;
+    dataplane.count(outcomes, now_);
+    probe.note(outcomes);
     for (const carrier::TurnEnd& turn : report.turns) {
       programs_.note(turn, now_.local);
       if (turn.kind == carrier::TurnEnd::bad) next_defect_ = now_.local;

@@ -55,8 +55,8 @@ void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& 
     const Sinks sinks = sinks_of(*entry->holding.spec);
     if (outcome.sink >= sinks.size()) continue;
     Trial& trial = trials_[{outcome.grant, sinks[outcome.sink].node}];
-    const bool is_skipped =
-        outcome.is_nothing || (outcome.fate == Fate::on_time && outcome.lack == carrier::Lack::skipped);
+    const bool is_skipped = (outcome.is_nothing && outcome.lack != carrier::Lack::failed) ||
+                            (outcome.fate == Fate::on_time && outcome.lack == carrier::Lack::skipped);
     trial.has_skipped |= is_skipped;
     const bool is_idle = is_skipped || (!outcome.has_died && (trial.failures == 0 || trial.has_skipped) &&
                                         lacks_a_common_end(outcome, entry->holding, grants));

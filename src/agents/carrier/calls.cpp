@@ -81,6 +81,18 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
   return count_of(taken_us);
 }
 
+// Who has skipped on the inputs' ways.
+StageSet skips_in(const Flow& flow, std::span<const Message> inputs) {
+  StageSet skips = 0;
+  for (const Message& input : inputs) {
+    if (input.is_alive()) skips |= input.spared & kSkips;
+    const hollowmere::Message made = flow.places[input.label.frame.hop].message;
+    if (input.is_nothing() && (is_from_source(made) || (stages_passed(flow, input) >> stage_of(made) & 1) != 0))
+      skips |= skip_of(*flow.holding.spec, made);
+  }
+  return skips;
+}
+
 // Those before the stage that none of its inputs has passed.
 StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
   const Spec& spec = *flow.holding.spec;
@@ -90,7 +102,7 @@ StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message>
     if (input.cause() == Cause::none) passed |= stages_passed(flow, input);
     is_maimed |= input.is_alive() ? (input.spared & kIsMaimed) != 0 : input.culprit() != 0;
   }
-  return (stages_behind(spec, made_by(stage)) & ~passed) | (is_maimed ? kIsMaimed : 0);
+  return (stages_behind(spec, made_by(stage)) & ~passed) | (is_maimed ? kIsMaimed : 0) | skips_in(flow, inputs);
 }
 
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
@@ -107,7 +119,7 @@ void explain_lack(const Flow& flow, Message& message, std::span<const Message> i
   // With none at all, they have been let go.
   if (inputs.size() < carried) return message.drop(inputs.empty() ? Fate::host_lag : Fate::lost);
   message.label.culprit = kNothing;
-  message.spared = kIsKnown;
+  message.spared = kIsKnown | skips_in(flow, inputs);
   for (const Message& input : inputs) message.spared |= stages_passed(flow, input);
   message.payload = {};
 }
@@ -293,7 +305,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
   if (done.has_died && call.key.stage == 0) call.spared = kHasDied;
-  if (call.is_nothing) call.spared = call.passed | kIsKnown;
+  if (call.is_nothing) call.spared = call.passed | kIsKnown | (call.spared & kSkips);
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
@@ -320,7 +332,7 @@ void Calls::on_presence(const attachment::Presence& presence) {
 void Calls::answer(const Call& call, Asker asker) {
   asker.frame.fate = *call.fate;
   const Label label{asker.frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage};
-  const StageSet spared = (call.spared & ~kIsMaimed) | (asker.is_maimed && !call.is_nothing ? kIsMaimed : 0);
+  const StageSet spared = (call.spared & ~kIsMaimed) | (asker.is_maimed ? kIsMaimed : 0);
   answered_.push_back({{label, call.output, spared}, call.key.stage == 0});
 }
 

@@ -1,5 +1,8 @@
 #include "carrier/message.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace hollowmere::carrier {
 
 using attachment::Cause;
@@ -39,9 +42,27 @@ StageSet stages_behind(const Spec& spec, hollowmere::Message message) {
   return stages;
 }
 
+Ends sources_behind(const Spec& spec, hollowmere::Message message) {
+  if (is_from_source(message)) return {source_of(message)};
+  Ends sources;
+  for (const hollowmere::Message input : inputs_of(spec, stage_of(message))) {
+    for (const NodeIndex source : sources_behind(spec, input)) {
+      if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+    }
+  }
+  return sources;
+}
+
+StageSet skip_of(const Spec& spec, hollowmere::Message message) {
+  if (!is_from_source(message)) return kStageSkipped;
+  const auto sources = sources_of(spec);
+  const auto index = std::ranges::find(sources, source_of(message), &Source::node) - sources.begin();
+  return StageSet{1} << (std::countr_zero(kSourcesSkipped) + index % std::popcount(kSourcesSkipped));
+}
+
 StageSet stages_passed(const Flow& flow, const Message& message) {
   if (!message.is_alive()) return 0;
-  if (message.is_nothing() && (message.spared & kIsKnown) != 0) return message.spared & ~kIsKnown;
+  if (message.is_nothing() && (message.spared & kIsKnown) != 0) return message.spared & kAllStages;
   return stages_behind(*flow.holding.spec, flow.places[message.label.frame.hop].message) & ~message.spared;
 }
 

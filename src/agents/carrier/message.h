@@ -32,7 +32,12 @@ struct Label {
 
 // A bit for each of a spec's stages.
 using StageSet = std::uint32_t;
-static_assert(kMaxGraphStages < 29);
+inline constexpr StageSet kAllStages = (StageSet{1} << 24) - 1;
+static_assert(kMaxGraphStages <= 24);
+// With the stages of a result or a skip: who else has skipped on its way. Every fourth source has the same mark.
+inline constexpr StageSet kSourcesSkipped = StageSet{15} << 24;
+inline constexpr StageSet kStageSkipped = StageSet{1} << 28;
+inline constexpr StageSet kSkips = kSourcesSkipped | kStageSkipped;
 // With the stages of a result: a join has done without an input, and neither a skip nor a source is the cause.
 inline constexpr StageSet kIsMaimed = StageSet{1} << 29;
 // With those of a source that is absent: it died in this turn.
@@ -91,6 +96,12 @@ inline std::size_t most_bytes(const Flow& flow, std::size_t place) {
 
 // The stage that makes it, and all that lead to that.
 StageSet stages_behind(const Spec& spec, hollowmere::Message message);
+
+// Each source that leads to it, once.
+Ends sources_behind(const Spec& spec, hollowmere::Message message);
+
+// The mark of the program that sends or makes it, for when that skips.
+StageSet skip_of(const Spec& spec, hollowmere::Message message);
 
 // Those that have answered for the frame of a message that is alive. Where that is not known, all are taken to have.
 StageSet stages_passed(const Flow& flow, const Message& message);

@@ -94,8 +94,8 @@ void MixedDataplane::note(const PortUse& use, const Moment& now) {
   fabric().send(*port, protocol::ParcelsSent{index_of_resource(use.port)}, now.local);
 }
 
-void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
-  for (const Outcome& outcome : outcomes) {
+void MixedDataplane::count(std::vector<Outcome>& outcomes, const Moment& now) {
+  for (Outcome& outcome : outcomes) {
     sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);
     proofs_.note(outcome, duties_.contains(outcome.generation));
   }

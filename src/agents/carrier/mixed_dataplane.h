@@ -40,7 +40,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void set_clock(const SetClock& clock);
 
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
-  void count(const std::vector<Outcome>& outcomes, const Moment& now);
+  void count(std::vector<Outcome>& outcomes, const Moment& now);
   void note(const PortUse& use, const Moment& now);
   // A real frame cannot be switched to its fallback after the event, so then no notice may wait for a tick.
   [[nodiscard]] bool protects_real_frames() const { return protected_ > 0; }

@@ -57,7 +57,8 @@ struct Outcome {
   // It kept to its grant's times, but with a picture that was taken for another grant's release.
   bool is_borrowed = false;
   bool is_quiet = false;  // the sink's last stage has skipped the period, so the frame has passed all that lead to it
-  std::uint32_t passed = 0;  // of a skipped period: a bit for each stage that has had its frame
+  std::uint32_t passed = 0;  // a bit for each stage that has had a part in the result, or the frame of a skipped period
+  std::uint32_t marks = 0;   // why others have not, as in Message::spared
   Lack lack = Lack::none;
   bool has_died = false;  // the source or the sink is absent, and went while it had this frame
 };

@@ -32,7 +32,7 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
 }
 
 Lack lack_of(const Message& message) {
-  if (message.cause() != Cause::none || message.spared == 0) return Lack::none;
+  if (message.cause() != Cause::none || (message.spared & ~kSkips) == 0) return Lack::none;
   return (message.spared & kIsMaimed) != 0 ? Lack::failed : Lack::skipped;
 }
 
@@ -148,20 +148,22 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
-  const StageSet passed = message.is_nothing() ? stages_passed(flow, message) : 0;
+  const StageSet passed = stages_passed(flow, message);
   const hollowmere::Message last = flow.places[place].message;
-  const Outcome outcome{.grant = label.frame.grant,
-                        .generation = generation,
-                        .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
-                        .fate = label.frame.fate,
-                        .culprit = message.culprit(),
-                        .sink = static_cast<std::uint8_t>(flow.places[place].sink),
-                        .is_nothing = message.is_nothing(),
-                        .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
-                        .is_quiet = !is_from_source(last) && (passed >> stage_of(last) & 1) != 0,
-                        .passed = passed,
-                        .lack = lack_of(message),
-                        .has_died = message.cause() == Cause::absent && (message.spared & kHasDied) != 0};
+  const Outcome outcome{
+      .grant = label.frame.grant,
+      .generation = generation,
+      .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
+      .fate = label.frame.fate,
+      .culprit = message.culprit(),
+      .sink = static_cast<std::uint8_t>(flow.places[place].sink),
+      .is_nothing = message.is_nothing(),
+      .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
+      .is_quiet = message.is_nothing() && !is_from_source(last) && (passed >> stage_of(last) & 1) != 0,
+      .passed = passed,
+      .marks = message.spared & (kSkips | kIsMaimed),
+      .lack = lack_of(message),
+      .has_died = message.cause() == Cause::absent && (message.spared & kHasDied) != 0};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
@@ -175,7 +177,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
   if (is_stale) word.receipt->fate = Fate::no_grant;
-  if (passed != 0) word.held_until_us = held_until(outlet, frame, now);
+  if (outcome.is_nothing && passed != 0) word.held_until_us = held_until(outlet, frame, now);
   if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant)))
     outlet.givers[frame.grant] = {frame, now.plant};
   const ReceiptPtr receipt = take(outlet, std::move(word), now);

@@ -5,7 +5,6 @@
 
 #include "model/remnant.h"
 #include "model/timers.h"
-#include "model/walk.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -17,16 +16,12 @@ constexpr std::int64_t kFewestQuietFrames = 3;
 
 bool is_programs_doing(Fate fate) { return fate >= Fate::absent && fate != Fate::on_time; }
 
-bool comes_without(const Spec& spec, Message message, std::span<const NodeIndex> sources) {
+bool comes_without(const Spec& spec, hollowmere::Message message, std::span<const NodeIndex> sources) {
   if (is_from_source(message)) return std::ranges::count(sources, source_of(message)) == 0;
-  const std::size_t inputs = std::ranges::count_if(inputs_of(spec, stage_of(message)),
-                                                   [&](Message input) { return comes_without(spec, input, sources); });
+  const std::size_t inputs = std::ranges::count_if(inputs_of(spec, stage_of(message)), [&](hollowmere::Message input) {
+    return comes_without(spec, input, sources);
+  });
   return inputs >= inputs_needed(spec, stage_of(message));
-}
-
-void add_sources(const Spec& spec, Message message, Ends& sources) {
-  if (is_from_source(message)) return sources.push_back(source_of(message));
-  for (const Message input : inputs_of(spec, stage_of(message))) add_sources(spec, input, sources);
 }
 
 // Whether failing sources can starve that sink and leave another its results.
@@ -36,9 +31,8 @@ bool can_starve_alone(const Spec& spec, std::size_t sink) {
     const auto is_served = [&](const Sink& one) { return comes_without(spec, one.from, failing); };
     return !is_served(sinks[sink]) && std::ranges::any_of(sinks, is_served);
   };
-  Ends own;
-  add_sources(spec, sinks[sink].from, own);
-  return starves_alone(own) || std::ranges::any_of(sources_of(spec), [&](const Source& source) {
+  return starves_alone(sources_behind(spec, sinks[sink].from)) ||
+         std::ranges::any_of(sources_of(spec), [&](const Source& source) {
            return starves_alone({&source.node, 1});
          });
 }
@@ -52,9 +46,7 @@ void Proofs::install(const protocol::Install& install) {
   held.holding = holding;
   held.is_rescue |= install.rescue && holding.tenure == Tenure::own;
   if (!held.ends.empty()) return;
-  held.stages.resize(holding.spec->stages.size());
-  for (const WalkedHop& job : jobs_of(*holding.grant)) held.stages[job.stage()] = job.resource;
-  for (const Sink& sink : sinks_of(*holding.spec)) held.ends.push_back({sink.node});
+  for (const Sink& sink : sinks_of(*holding.spec)) held.ends.push_back({sink.node, {holding, held.ends.size()}});
 }
 
 void Proofs::remove(GrantId grant) {
@@ -79,7 +71,7 @@ Proofs::Before Proofs::before(const Held& held, NodeIndex sink) const {
     const bool is_replaced = other.id != holding.twin && !other.grant->is_fallback();
     before.has_grant |= is_replaced;
     before.has_same_stages |= is_replaced && (end->is_flowing || other.phase == Phase::active) &&
-                              other.generation == holding.generation && older->second.stages == held.stages;
+                              other.generation == holding.generation && end->use.runs_as(held.ends.front().use);
     before.gets_results |= end->last_good_us != -kNever && end->last_failed_us < end->last_good_us + kFailAfter;
     before.quiet_us = std::max(before.quiet_us, end->quiet_us);
     Micros& skip_us = other.grant->is_fallback() ? before.carried_us : before.brought_us;
@@ -90,6 +82,23 @@ Proofs::Before Proofs::before(const Held& held, NodeIndex sink) const {
     before.last_failed_us = std::max(before.last_failed_us, end->last_failed_us);
   }
   return before;
+}
+
+// Of the other spec's grant that has served the sink last, if that spec has had to stop for this one.
+const StageUse* Proofs::replaced_use(const Holding& holding, NodeIndex sink, Micros release_us) const {
+  const StageUse* last = nullptr;
+  const ChainKey chain = holding.grant->chain;
+  for (auto one = grants_.lower_bound({chain, 0}); one != grants_.end() && one->first.first == chain; ++one) {
+    const Holding& other = one->second.holding;
+    const auto end = std::ranges::find(one->second.ends, sink, &End::node);
+    const bool has_stopped =
+        holding.tenure == Tenure::on_trial || (other.until_us != 0 && other.until_us <= release_us);
+    if (end == one->second.ends.end() || other.generation == holding.generation || other.phase != Phase::active ||
+        other.from_us > release_us || !has_stopped)
+      continue;
+    if (last == nullptr || end->use.seen_us() > last->seen_us()) last = &end->use;
+  }
+  return last;
 }
 
 // Only while the older grants still answer, or have stopped for this one's trial.
@@ -109,7 +118,7 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
   const Before old = before(held, end.node);
   const bool is_worse = outcome.lack != Lack::none && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
-  // A new spec may have a branch that is quiet, which the old one says nothing about.
+  // A new spec may add a branch that is quiet, which the old one says nothing about.
   const bool has_waited = held.holding.tenure == Tenure::on_trial && outcome.lack == Lack::skipped &&
                           end.lacking_since_us <= outcome.release_us - trial_us(spec);
   if (is_worse && !has_waited) return false;
@@ -141,13 +150,21 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
          end.last_failed_us - std::max(end.failing_since_us, old.last_good_us) > kFailAfter;
 }
 
-void Proofs::note(const Outcome& outcome, bool is_due) {
+void Proofs::note(Outcome& outcome, bool is_due) {
   const auto chain = chains_.find(outcome.grant);
   if (chain == chains_.end()) return;
   Held& held = grants_.at({chain->second, outcome.grant});
   if (outcome.sink >= held.ends.size()) return;
   End& end = held.ends[outcome.sink];
-  end.is_flowing = end.is_flowing || is_enough(held, end, outcome, is_due);
+  StageUse::Verdict verdict = StageUse::Verdict::sound;
+  if (outcome.passed != 0 && (!outcome.is_nothing || outcome.is_quiet)) {
+    end.use.note(outcome);
+    const bool is_asked = !end.is_flowing && !held.is_rescue;
+    if (const StageUse* old = is_asked ? replaced_use(held.holding, end.node, outcome.release_us) : nullptr)
+      verdict = end.use.against(*old, outcome);
+  }
+  if (verdict == StageUse::Verdict::worse) outcome.lack = Lack::failed;
+  end.is_flowing = end.is_flowing || (verdict == StageUse::Verdict::sound && is_enough(held, end, outcome, is_due));
   if (outcome.is_nothing) {
     end.skipping_since_us = std::min(end.skipping_since_us, outcome.release_us);
     end.last_skip_us = std::max(end.last_skip_us, outcome.release_us);

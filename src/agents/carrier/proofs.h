@@ -3,11 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <optional>
 #include <utility>
-#include <vector>
 
 #include "carrier/orders.h"
+#include "carrier/stage_use.h"
 
 namespace hollowmere::carrier {
 
@@ -16,13 +15,15 @@ namespace hollowmere::carrier {
 // either. A skipped period shows nothing of the stages, so it lets a grant take only the place of one that has failed,
 // or that has its stages on the same nodes.
 // But a last stage that skips has had a frame, and that is enough for a sink whose stage was quiet until then.
-// A result for which a join has done without an input is enough only if the older grants' results are no better.
+// A result for which a join has done without an input is enough only if the older grants' results are no better,
+// and if the stages that a new spec changes have had their part (stage_use.h).
 class Proofs {
  public:
   void install(const protocol::Install& install);
   void remove(GrantId grant);
-  // `is_due` if its spec is the one that the sink's cycles are counted for.
-  void note(const Outcome& outcome, bool is_due);
+  // `is_due` if its spec is the one that the sink's cycles are counted for. Its lack becomes a failure if the old spec
+  // did better.
+  void note(Outcome& outcome, bool is_due);
   // True of a grant that it does not have.
   [[nodiscard]] bool is_flowing(GrantId grant, NodeIndex sink) const;
 
@@ -30,6 +31,7 @@ class Proofs {
   // The instants are releases.
   struct End {
     NodeIndex node = 0;
+    StageUse use;
     bool is_flowing = false;
     std::uint32_t failed_stages = 0;  // a bit for each that has not answered since
     std::int64_t quiet_frames = 0;    // since the last good one
@@ -47,8 +49,7 @@ class Proofs {
   struct Held {
     Holding holding;
     bool is_rescue = false;
-    std::vector<std::optional<ResourceIndex>> stages;  // where each runs
-    absl::InlinedVector<End, 1> ends;                  // in the spec's order
+    absl::InlinedVector<End, 1> ends;  // in the spec's order
   };
   // How a sink fares on the grants that one is to replace.
   struct Before {
@@ -65,6 +66,7 @@ class Proofs {
   };
 
   [[nodiscard]] Before before(const Held& held, NodeIndex sink) const;
+  [[nodiscard]] const StageUse* replaced_use(const Holding& holding, NodeIndex sink, Micros release_us) const;
   static bool has_lacked_less(const Before& old, const Holding& holding, const Outcome& outcome);
   [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
 
