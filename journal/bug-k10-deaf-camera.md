@@ -13,5 +13,4 @@ is back, or has failed.
 
 **Cost.** Such a change waits for as long as the agent is cut off.
 
-**What is left.** An agent that is cut off after the new grants are ready, and before it hears of the instant, still keeps the old spec for that time.
-The ledger cannot know whether it has heard, so neither going on nor going back is safe.
+An agent that is cut off later than that [hears of the instant from its neighbours](bug-k8-k10-k39-hearsay.md).

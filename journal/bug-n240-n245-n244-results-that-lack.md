@@ -3,7 +3,7 @@
 An independent tester that is a model found the first two, in the fix of [N218](bug-n216-n217-n218-trials-of-graphs.md). The checker of an earlier tester's load showed the third.
 
 **N240.** A line gained a branch that skips and a join that can spare it. All results were good, and the trial never ended. The old spec's results were whole, since it had no such branch, and the new
-one had to match them. Now a trial's length of results that lack only what was skipped is enough. So a broken model whose camera skips for all that time passes. `WayBack.ALineCanGainABranchThatIsQuiet` shows the fix, and a marked test in `OpenFrames` the rest.
+one had to match them. Now a trial's length of results that lack only what was skipped is enough. That let a broken model pass while its camera skipped, until [N249's fix](bug-n249-n240-spared-stage-untried.md). `WayBack.ALineCanGainABranchThatIsQuiet` shows it.
 
 **N245.** While a drain waited for a join's input, one failed frame on the old node ended it, since only that grant's last result was compared. Its results must now have lacked an input for half a trial's length.
 `WayBack.ADrainDoesNotHandAJoinToABrokenModel` has such a frame.

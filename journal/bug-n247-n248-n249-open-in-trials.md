@@ -9,7 +9,6 @@ spec and not the one that had the frames. It needs both. The simulation's `check
 **N248.** A broken model was on trial while the camera's program was off, and the agent of the protected old spec's node stalled for 150 ms. The old grant was let go, and the broken model stayed.
 `awaits_ends_beside_old_spec` asks `should_move()`, which is also true of a grant that a fallback carries for a mere suspicion.
 
-**N249.** A join could spare an input, and that input's new model skipped every frame. It passed its trial. `has_waited` in `carrier/proofs.cpp` ends the wait for a quiet branch, and does not ask
-whether the old spec had results on it.
+**N249** has [a page of its own](bug-n249-n240-spared-stage-untried.md), with its fix.
 
 Each has a test in `agent_test` that is marked with its number.

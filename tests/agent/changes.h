@@ -31,7 +31,7 @@ class Changes : public testing::Test {
       : rig(one_process, traffic, {}, 1) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
-    tables.feature_version = feature_version;
+    tables.feature_version = rig.feature_version = feature_version;
     ledger = ledger::Ledger(std::move(tables));
     const std::array<feed::Order, 2> orders{ledger.tables().plant,
                                             feed::order::Attach{1, {kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc}}};

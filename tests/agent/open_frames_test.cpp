@@ -2,8 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "changes.h"
-#include "ledger/handover.h"
+#include "one_chain.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -12,64 +11,7 @@ void expected_failure(const char* bug, bool promise_holds) {
   EXPECT_FALSE(promise_holds) << bug << " no longer shows, so take its mark off";
 }
 
-class OpenFrames : public Changes {
- protected:
-  using Changes::Changes;
-
-  void begin() {
-    ASSERT_TRUE(put(spec));
-    run(2 * kSecond);
-    ASSERT_EQ(ledger.find("c")->state, State::running);
-    ASSERT_TRUE(all_are_good());
-  }
-  // The second camera is the PLC, which is in another agent than the first and the sink.
-  void add_camera(int min_inputs) {
-    spec.sink = kCam;
-    spec.other_sources = {{kPlc, 500}};
-    spec.stages[0].min_inputs = min_inputs;
-  }
-  Micros set_timed_upgrade() {
-    const Micros at_us = (rig.plant_time() / kSecond + 3) * kSecond;
-    spec.stages[0].program = "v2";
-    put_at(spec, at_us);
-    run(200 * kMs);
-    return at_us;
-  }
-  // The node's agent loses its controllers just before it would hear the instant of the switch.
-  void put_and_cut_off(NodeIndex node) {
-    ASSERT_TRUE(put(spec));
-    before_news = [this, node] {
-      if (ledger::is_on_trial(*ledger.find("c"))) rig.fault(node, {Fault::Kind::cut});
-    };
-    run(150 * kMs);
-    ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
-    before_news = [] {};
-  }
-  void lose_all_frames_for(Micros duration) {
-    const auto delays = std::exchange(carriers.delays, [](const Carriers::Sent&) { return std::vector<Micros>(); });
-    run(duration);
-    carriers.delays = delays;
-  }
-  [[nodiscard]] bool all_are_good() const { return std::ranges::all_of(heard("c"), &Carriers::Heard::is_intact); }
-  // By its own name, but for those still on their way.
-  [[nodiscard]] bool each_frame_is_told() const {
-    return std::ranges::all_of(sent("c"), [&](Micros instance_us) {
-      return instance_us > rig.plant_time() - 12 * kPeriod ||
-             std::ranges::count(carriers.heard, instance_us, &Carriers::Heard::instance_us) == 1;
-    });
-  }
-
-  Spec spec = spec_of("c");
-};
-
-TEST_F(OpenFrames, ACancelledChangeCostsNoFrameOfASourceThatLosesTouchJustThen) {
-  begin();
-  const Micros at_us = set_timed_upgrade();
-  rig.fault(kCam, {Fault::Kind::cut});
-  ASSERT_FALSE(ledger.apply({ledger::Cancel{at_us}}).refusal);
-  run(at_us + 300 * kMs - rig.plant_time());
-  expected_failure("K8", all_are_good());
-}
+using OpenFrames = OneChain;
 
 TEST_F(OpenFrames, ATimedSpecThatARetireHasEndedGivesNoResult) {
   begin();
@@ -82,27 +24,6 @@ TEST_F(OpenFrames, ATimedSpecThatARetireHasEndedGivesNoResult) {
                    }));
 }
 
-TEST_F(OpenFrames, ACameraThatLosesTouchAsItsSpecIsReplacedSendsNoMore) {
-  add_camera(1);
-  begin();
-  spec.other_sources.clear();
-  spec.stages[0].min_inputs = 0;
-  put_and_cut_off(kPlc);
-  run(2 * kSecond);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
-  carriers.calls.clear();
-  run(100 * kMs);
-  expected_failure("K10", std::ranges::none_of(carriers.calls, [](auto& call) { return call.program.node == "plc"; }));
-}
-
-TEST_F(OpenFrames, ASinkThatIsOutOfTouchHearsOfAFirstTrialsLostFrames) {
-  carriers.delays = [](const Carriers::Sent&) { return std::vector<Micros>(); };
-  put_and_cut_off(kPlc);
-  run(400 * kMs);
-  ASSERT_GT(sent("c").size(), 30);
-  expected_failure("K13", each_frame_is_told());
-}
-
 TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
   begin();
   drain(edge(), 5'000);
@@ -111,17 +32,6 @@ TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
   run(300 * kMs);
   ASSERT_TRUE(heard("c").back().is_intact);
   expected_failure("K14", each_frame_is_told());
-}
-
-TEST_F(OpenFrames, TheFramesOfAFormerCameraThatHearsLateAreToldToo) {
-  begin();
-  rig.fault(kCam, {Fault::Kind::cut});
-  spec.source = kPlc;
-  spec.release_us = 250;
-  ASSERT_TRUE(put(spec));
-  run(kSecond);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
-  expected_failure("K15", each_frame_is_told());
 }
 
 TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
@@ -155,15 +65,6 @@ TEST_F(OpenFrames, AProtectedGraphGetsASparedInputBackWithinItsGap) {
   run(ledger.find("c")->gap_us + 12 * kPeriod);
   ASSERT_TRUE(all_are_good());
   expected_failure("K38", heard("c").back().programs.size() == 3);
-}
-
-TEST_F(OpenFrames, ACameraThatHearsOfANewSpecSecondsLateStarvesNoJoin) {
-  add_camera(0);
-  begin();
-  spec.stages[0].program = "v2";
-  put_and_cut_off(kPlc);
-  run(1'300 * kMs);
-  expected_failure("K39", all_are_good());
 }
 
 TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineAreOnTime) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "agent/clocks.h"
+#include "agent/hearsay.h"
 #include "agent/link_monitor.h"
 #include "agent/link_notices.h"
 #include "agent/path_probe.h"
@@ -134,6 +135,7 @@ class Agent::Parts final : private dataplane::Listener {
     notices.on_changes(grants.take_changed_twins());
     notices.poll(now_);
     if (serving()) {
+      if (tick && has_hearsay_ && !session.is_served()) hearsay.ask(now_);
       probe.poll(now_);
       if (tick || now_.local >= next_defect_) look_for_defects();
       dataplane.poll(now_, tick, output_.datagrams);
@@ -174,6 +176,7 @@ class Agent::Parts final : private dataplane::Listener {
   PathProbe probe{grants, dataplane, session};
   ProtectionSwitch protection{grants, dataplane};
   LinkNotices notices{grants, dataplane};
+  Hearsay hearsay{grants, dataplane};
   LinkMonitor monitor{settings, dataplane};
 
  private:
@@ -190,6 +193,14 @@ class Agent::Parts final : private dataplane::Listener {
   void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
 
   void on_notice(const protocol::LinkNotice& notice) override { notices.receive(notice, now_); }
+
+  void on_terms(const protocol::Terms& terms, ResourceIndex back) override {
+    if (!terms.is_answer) return hearsay.answer(terms, back, now_);
+    if (session.is_served() || !hearsay.follow(terms, now_)) return;
+    if (const GrantTable::Entry* entry = grants.find(terms.grant)) probe.follow(*entry, now_);
+    // What is on its way from a controller may be older.
+    if (session.current()) session.renew();
+  }
 
   void begin_tick() {
     const Micros late_us = now_.local - next_tick_;
@@ -237,6 +248,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (!ack.clock) return;
     take(*ack.clock);
     all_know_new_records_ = ack.feature_version >= kRelease030;
+    has_hearsay_ = ack.feature_version >= kRelease040;
   }
 
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }
@@ -281,6 +293,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     for (protocol::Install& install : table.grants) take(std::move(install));
     dataplane.set_duties(table, now_);
+    hearsay.on_table(table.at_us);
     ++tables_;
     if (!std::exchange(has_table_, true)) {
       counting_from_ = now_.plant;
@@ -295,6 +308,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(protocol::Install install) {
     (*meanwhile_)();
+    hearsay.on_news(install.at_us);
     probe.follow(grants.install(std::move(install), now_), now_);
   }
 
@@ -304,6 +318,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::Remove& remove) {
     (*meanwhile_)();
+    hearsay.on_news(remove.at_us);
     grants.remove(remove.grant, remove.at_us, now_);
   }
 
@@ -340,6 +355,7 @@ class Agent::Parts final : private dataplane::Listener {
   std::optional<absl::FunctionRef<void()>> meanwhile_;
 
   bool all_know_new_records_ = false;
+  bool has_hearsay_ = false;
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   bool has_slice_ = false;
   bool has_table_ = false;

@@ -85,6 +85,7 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     }
     index(entry, false);
     entry.holding = std::move(message.holding);
+    entry.is_withdrawn = false;
   }
   index(entry, true);
   // A process that has restarted takes over running grants as they are. One that protects runs before it is reported.
@@ -192,6 +193,11 @@ void GrantTable::remove(GrantId grant, Micros at_us, const Moment& now) {
   dataplane_.remove(grant, at_us, now);
 }
 
+void GrantTable::withdraw(GrantId grant, const Moment& now) {
+  entries_.at(grant).is_withdrawn = true;
+  dataplane_.stop(grant, now.plant);
+}
+
 // A grant stops only at an instance that its source has not begun on, and its successor begins just there.
 void GrantTable::pass_sources(const Moment& now) {
   struct Switch {
@@ -267,6 +273,15 @@ void GrantTable::end_batch(const Moment& now) {
 const GrantTable::Entry* GrantTable::find(GrantId grant) const {
   const auto found = entries_.find(grant);
   return found == entries_.end() ? nullptr : &found->second;
+}
+
+std::vector<const GrantTable::Entry*> GrantTable::all_attached() const {
+  std::vector<const Entry*> all;
+  for (const auto& [chain, entries] : attached_) {
+    for (const auto& [id, entry] : entries) all.push_back(entry);
+  }
+  std::ranges::sort(all, {}, [](const Entry* entry) { return entry->holding.id; });
+  return all;
 }
 
 std::vector<GrantId> GrantTable::ids() const {

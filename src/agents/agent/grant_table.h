@@ -29,7 +29,9 @@ class GrantTable {
     [[nodiscard]] const std::vector<Hop>& hops() const { return holding.grant->hops; }
     // When the stage on that hop can run.
     [[nodiscard]] Micros loaded_local(HopIndex hop) const;
-    [[nodiscard]] bool may_release() const { return holding.tenure != Tenure::in_line && !is_undecided; }
+    [[nodiscard]] bool may_release() const {
+      return holding.tenure != Tenure::in_line && !is_undecided && !is_withdrawn;
+    }
     // The first release that is not before `time`, nor before the budget and the source are the grant's.
     [[nodiscard]] Micros release_from(Micros time) const;
 
@@ -40,6 +42,7 @@ class GrantTable {
     Micros until_us = kNever;
     bool is_undecided = false;     // they have changed in this batch
     bool has_predecessor = false;  // a grant here stops where this one starts
+    bool is_withdrawn = false;
   };
 
   using Entries = absl::btree_map<GrantId, const Entry*>;
@@ -55,6 +58,9 @@ class GrantTable {
   // Null if it has no such grant.
   const Entry* update(const protocol::Update& update, const dataplane::Moment& now);
   void remove(GrantId grant, Micros at_us, const dataplane::Moment& now);
+  // A neighbour says that it has been removed, so its sources stop. Its sinks keep their frames' counts until a
+  // controller has told them what was due.
+  void withdraw(GrantId grant, const dataplane::Moment& now);
   void on_clock_step(const dataplane::Moment& now);
   // Call it after each batch of changes, in which a source or a program may have passed from one grant to another.
   void end_batch(const dataplane::Moment& now);
@@ -71,7 +77,8 @@ class GrantTable {
   [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
   // Those of an attached chain.
   [[nodiscard]] const Entries& of_chain(ChainKey chain) const { return attached_.at(chain); }
-  // Ascending.
+  // These two ascend.
+  [[nodiscard]] std::vector<const Entry*> all_attached() const;
   [[nodiscard]] std::vector<GrantId> ids() const;
 
  private:

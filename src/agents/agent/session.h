@@ -20,6 +20,8 @@ class Session {
 
   // Whether it has had a Table from the controller that it subscribes to, and so follows the ledger.
   [[nodiscard]] bool current() const { return stage_ == Stage::current; }
+  // Its controller answers, and has a current ledger.
+  [[nodiscard]] bool is_served() const { return served_ && !cut_; }
   // It is changing controller.
   [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
   // It has lost all controllers, and stands in line at one. So do all agents on its host, which will then be busy.

@@ -63,6 +63,8 @@ class Listener {
   virtual void on_probe(const protocol::Probe& probe) = 0;
   virtual void on_notice(const protocol::DefectNotice& notice) = 0;
   virtual void on_notice(const protocol::LinkNotice& notice) = 0;
+  // `back` is the direction that leads to its sender.
+  virtual void on_terms(const protocol::Terms& terms, ResourceIndex back) = 0;
 
  protected:
   ~Listener() = default;
@@ -86,6 +88,8 @@ class Dataplane {
   // These two add the time that it takes to the start of the defect.
   virtual void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) = 0;
   virtual void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) = 0;
+  // Only if that direction leads from this process to another.
+  virtual void send(ResourceIndex link, protocol::Terms terms, const Moment& now) = 0;
 
   // Gives a grant its slots here, or a known one a new spec. Its stages here run nothing before `loaded_local`.
   virtual void install(const protocol::Install& install, Micros loaded_local, const Moment& now) = 0;

@@ -57,6 +57,13 @@ void SimulatedDataplane::send(ResourceIndex link, protocol::LinkNotice notice, c
   send_notice(link, notice, now);
 }
 
+void SimulatedDataplane::send(ResourceIndex link, protocol::Terms terms, const Moment& now) {
+  Port* end = fabric_.port(link);
+  if (end == nullptr || end->channel == nullptr || end->node->silent) return;
+  terms.link = index_of_resource(link);
+  fabric_.send(*end, terms, now.local);
+}
+
 template <class Notice>
 void SimulatedDataplane::send_notice(ResourceIndex link, Notice notice, const Moment& now) {
   Port* end = fabric_.port(link);
@@ -88,6 +95,11 @@ void SimulatedDataplane::hand_over(const Port& port, const Notice& notice, Micro
 void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsSent& /*sent*/, Micros /*arrived_local*/,
                                    const Moment& now) {
   if (!port.node->silent && port.parcels.note_sent(now.local)) listener_.on_blocked(port.out);
+}
+
+void SimulatedDataplane::hand_over(Port& port, const protocol::Terms& terms, Micros /*arrived_local*/,
+                                   const Moment& /*now*/) {
+  if (!port.node->silent) listener_.on_terms(terms, port.out);
 }
 
 void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {

@@ -21,6 +21,7 @@ class SimulatedDataplane : public Dataplane {
   void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
+  void send(ResourceIndex link, protocol::Terms terms, const Moment& now) override;
 
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;
@@ -61,6 +62,7 @@ class SimulatedDataplane : public Dataplane {
   template <class Notice>
   void send_notice(ResourceIndex link, Notice notice, const Moment& now);
   void hand_over(Port& port, const protocol::ParcelsSent& sent, Micros arrived_local, const Moment& now);
+  void hand_over(Port& port, const protocol::Terms& terms, Micros arrived_local, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
   void take_in() { driver_.take_in(read_at_); }
 

@@ -115,6 +115,20 @@ struct ParcelsSent {
   PACKED_FIELDS;
 };
 
-using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent>;
+// What has become of an attached chain's grant that crosses the link. An agent that no controller serves asks, and its
+// neighbour answers if it knows a later ledger.
+struct Terms {
+  GrantId grant = 0;
+  LinkIndex link = 0;
+  Micros known_us = 0;  // the time of the ledger that the sender knows it from
+  bool is_answer = false;
+  bool is_removed = false;
+  Micros from_us = 0;  // these three are the Holding's
+  Micros until_us = 0;
+  Tenure tenure = Tenure::own;
+  PACKED_FIELDS;
+};
+
+using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms>;
 
 }  // namespace hollowmere::protocol

@@ -1,0 +1,91 @@
+#include "agent/hearsay.h"
+
+#include <algorithm>
+
+#include "model/graph.h"
+#include "protocol/grants.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using dataplane::Moment;
+
+// A cancel and a graph's new spec give a second's notice, which is to do for several agents in a row.
+constexpr Micros kAskEvery = 50 * kMillisecond;
+
+// The camera that it replaces is told to stop only once this one has said that it has heard, which it cannot.
+bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
+  const Spec& spec = *entry.holding.spec;
+  const auto had_source = [&](const auto& other) {
+    const Holding& old = other.second->holding;
+    return old.generation != entry.holding.generation &&
+           std::ranges::count(sources_of(*old.spec), spec.source, &Source::node) > 0;
+  };
+  return entry.holding.tenure == Tenure::in_line && spec.other_sources.empty() && grants.is_source(entry) &&
+         std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
+}
+
+}  // namespace
+
+void Hearsay::on_table(Micros at_us) {
+  heard_us_ = at_us;
+  told_us_.clear();
+}
+
+void Hearsay::on_news(Micros at_us) { heard_us_ = std::max(heard_us_, at_us); }
+
+Micros Hearsay::known_us(GrantId grant) const {
+  const auto told = told_us_.find(grant);
+  return std::max(heard_us_, told != told_us_.end() ? told->second : 0);
+}
+
+void Hearsay::ask(const Moment& now) {
+  if (now.local < next_ask_local_) return;
+  next_ask_local_ = now.local + kAskEvery;
+  for (const GrantTable::Entry* entry : grants_.all_attached()) {
+    if (entry->is_withdrawn) continue;
+    const protocol::Terms question{.grant = entry->holding.id, .known_us = known_us(entry->holding.id)};
+    for (const Hop& hop : entry->hops()) {
+      if (!is_link_resource(hop.resource)) continue;
+      dataplane_.send(hop.resource, question, now);
+      dataplane_.send(protocol::reversed(hop.resource), question, now);
+    }
+  }
+}
+
+// The grant passes this agent, and the other had it in an earlier ledger. So if it is not here, it has been removed.
+void Hearsay::answer(const protocol::Terms& question, ResourceIndex back, const Moment& now) {
+  protocol::Terms terms{.grant = question.grant, .known_us = known_us(question.grant), .is_answer = true};
+  if (terms.known_us <= question.known_us) return;
+  if (const GrantTable::Entry* entry = grants_.find(question.grant); entry != nullptr && !entry->is_withdrawn) {
+    terms.from_us = entry->holding.from_us;
+    terms.until_us = entry->holding.until_us;
+    terms.tenure = entry->holding.tenure;
+  } else {
+    terms.is_removed = true;
+  }
+  dataplane_.send(back, terms, now);
+}
+
+bool Hearsay::follow(const protocol::Terms& answer, const Moment& now) {
+  const GrantTable::Entry* entry = grants_.find(answer.grant);
+  if (entry == nullptr || entry->is_withdrawn || !entry->holding.spec->attached ||
+      answer.known_us <= known_us(answer.grant) || !is_instant(answer.known_us) || !is_instant(answer.from_us) ||
+      !is_instant(answer.until_us) || answer.tenure > Tenure::on_trial ||
+      (!answer.is_removed && is_awaited(*entry, grants_)))
+    return false;
+  told_us_[answer.grant] = answer.known_us;
+  if (answer.is_removed) {
+    grants_.withdraw(answer.grant, now);
+    return true;
+  }
+  protocol::Install install = *entry;
+  auto own = std::tie(install.holding.from_us, install.holding.until_us, install.holding.tenure);
+  const auto told = std::tie(answer.from_us, answer.until_us, answer.tenure);
+  if (own == told) return false;
+  own = told;
+  grants_.install(std::move(install), now);
+  return true;
+}
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,125 @@
+// An agent that no controller reaches keeps to the instants that its neighbours have heard of.
+
+#include <gmock/gmock.h>
+
+#include "one_chain.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using Hearsay = OneChain;
+
+TEST_F(Hearsay, ACancelledChangeCostsNoFrameOfASourceThatLosesTouchJustThen) {
+  begin();
+  const Micros at_us = set_timed_upgrade();
+  rig.fault(kCam, {Fault::Kind::cut});
+  ASSERT_FALSE(ledger.apply({ledger::Cancel{at_us}}).refusal);
+  run(at_us + 300 * kMs - rig.plant_time());
+  EXPECT_TRUE(all_are_good());
+}
+
+TEST_F(Hearsay, ACameraThatLosesTouchAsItsSpecIsReplacedSendsNoMore) {
+  add_camera(1);
+  begin();
+  spec.other_sources.clear();
+  spec.stages[0].min_inputs = 0;
+  put_and_cut_off(kPlc);
+  run(2 * kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  carriers.calls.clear();
+  run(100 * kMs);
+  EXPECT_TRUE(std::ranges::none_of(carriers.calls, [](auto& call) { return call.program.node == "plc"; }));
+}
+
+TEST_F(Hearsay, ASinkThatIsOutOfTouchHearsOfAFirstTrialsLostFrames) {
+  carriers.delays = [](const Carriers::Sent&) { return std::vector<Micros>(); };
+  put_and_cut_off(kPlc);
+  run(400 * kMs);
+  ASSERT_GT(sent("c").size(), 30);
+  EXPECT_TRUE(each_frame_is_told());
+}
+
+TEST_F(Hearsay, TheFramesOfAFormerCameraThatHearsLateAreToldToo) {
+  begin();
+  rig.fault(kCam, {Fault::Kind::cut});
+  spec.source = kPlc;
+  spec.release_us = 250;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::running);
+  EXPECT_TRUE(each_frame_is_told());
+}
+
+TEST_F(Hearsay, ACameraThatHearsOfANewSpecSecondsLateStarvesNoJoin) {
+  add_camera(0);
+  begin();
+  spec.stages[0].program = "v2";
+  put_and_cut_off(kPlc);
+  run(1'300 * kMs);
+  EXPECT_TRUE(all_are_good());
+}
+
+TEST_F(Hearsay, ACancelPassesThroughAgentsThatAreOutOfTouchToo) {
+  begin();
+  const Micros at_us = set_timed_upgrade();
+  run(at_us - 1'100 * kMs - rig.plant_time());
+  for (const NodeIndex node : {kCam, kEdge1, kEdge2}) rig.fault(node, {Fault::Kind::cut});
+  ASSERT_FALSE(ledger.apply({ledger::Cancel{at_us}}).refusal);
+  run(2 * kSecond);
+  expect_every_frame("c");
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1"));
+  for (const NodeIndex node : {kCam, kEdge1, kEdge2}) rig.fault(node, {Fault::Kind::restore});
+  run(kSecond);
+  expect_every_frame("c");
+}
+
+TEST_F(Hearsay, ATimedChangeThatStandsIsMadeWithNoController) {
+  begin();
+  const Micros at_us = set_timed_upgrade();
+  rig.fault(kCam, {Fault::Kind::cut});
+  run(at_us + 2 * kSecond - rig.plant_time());
+  expect_every_frame("c");
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
+}
+
+TEST_F(Hearsay, ATrialThatFailsIsTakenBackAtACameraThatIsOutOfTouch) {
+  begin();
+  spec.stages[0].program = "broken";
+  put_and_cut_off(kCam);
+  run(3 * kSecond);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
+  EXPECT_TRUE(heard("c").back().is_intact);
+}
+
+TEST_F(Hearsay, ARetiredChainsTimedSpecNeverRunsAtACameraThatIsOutOfTouch) {
+  begin();
+  const Micros at_us = set_timed_upgrade();
+  run(at_us - 300 * kMs - rig.plant_time());
+  rig.fault(kCam, {Fault::Kind::cut});
+  retire("c");
+  run(kSecond);
+  EXPECT_LT(sent("c").back(), at_us);
+}
+
+// The camera has had its turn by then.
+TEST_F(Hearsay, ASinkThatHasHeardOfARetireGetsNoResultOfTheTimedSpec) {
+  begin();
+  run(set_timed_upgrade() - 2 * kMs - rig.plant_time());
+  for (const NodeIndex node : {kCam, kEdge1, kEdge2}) rig.fault(node, {Fault::Kind::cut});
+  retire("c");
+  run(300 * kMs);
+  for (const Carriers::Heard& one : heard("c")) EXPECT_THAT(one.programs, testing::Not(testing::Contains("v2")));
+}
+
+TEST_F(Hearsay, AnAgentAsksNothingWhileOneOfAnEarlierReleaseMayListen) {
+  rig.feature_version = kRelease030;
+  begin();
+  rig.fault(kCam, {Fault::Kind::cut});
+  retire("c");
+  ASSERT_TRUE(put(spec_of("d")));
+  run(kSecond);
+  EXPECT_GT(sent("c").back(), rig.plant_time() - kPeriod);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
