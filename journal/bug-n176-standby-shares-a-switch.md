@@ -19,6 +19,10 @@ The tests are `PlantChange.MovesAGrantThatIsInTheWayOfItsStandby` and `PlantChan
 
 **What failed.** With that alone the unit test passed and the real cluster did not: healing took the chain back to its former place. A pair that is apart no longer goes home to one that is not.
 
-**What is left.** Not all ways around can always be taken at once, so the planner settles for the pair that shares least. It does not tell that case from a way
-that is only full, or for a new chain closed, where the first grant would have to take it. Such a pair has no mark, and nor has one that is supplied for a new chain.
-`Planning.SaysThatANewStandbySharesASwitchWhoseWayAroundIsClosed` shows it, and is expected to fail.
+**A way around that is full or closed** was taken for one that no pair can use, as on a ring, so a new pair shared the switch with no mark. The planner now asks an empty plant.
+If that has a pair that is apart, a plan of both that is not is refused, for a put and for every move. A standby that a repair puts beside its twin is better than none, and a saved list must fit as it was.
+So those two are taken with the mark, say `standby_missing`, and move apart when they can.
+The tests are `Planning.RefusesAStandbyThatWouldShareASwitchWhoseWayAroundIsClosed`, `Planning.SaysThatAStandbyIsMissingAfterARepairThatLeavesTheFirstGrantInItsWay` and
+`SuppliedGrants.OfANewChainThatShareASwitchSaySoUntilTheyCanMoveApart`.
+
+**Cost.** Such a put is refused where it was admitted. A pair that shares a part with a way around, as every pair on a ring does, is planned twice. A grant has a new field for the mark.

@@ -5,7 +5,6 @@
 #include "bench.h"
 #include "model/protection.h"
 #include "repair/protect_again.h"
-#include "support/known.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -353,11 +352,57 @@ TEST(PlantChange, SaysThatAStandbyIsMissingUntilTheWayAroundCanBeTaken) {
   EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
 }
 
-TEST(Planning, SaysThatANewStandbySharesASwitchWhoseWayAroundIsClosed) {
+TEST(Planning, RefusesAStandbyThatWouldShareASwitchWhoseWayAroundIsClosed) {
   Bench bench(forked_layout());
-  bench.judge(node_part(*bench.ledger.plant().find_node("far")), Condition::failed);
-  const bool is_refused = bench.put(spec_on({kEdgeA, kEdgeB}, true)) != nullptr;
-  expected_failure("N176", is_refused || bench.ledger.find("c")->standby_missing);
+  const PartIndex far = node_part(*bench.ledger.plant().find_node("far"));
+  bench.judge(far, Condition::failed);
+  const RefusalPtr refusal = bench.put(spec_on({kEdgeA, kEdgeB}, true));
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->reason, Reason::path_unhealthy);
+  EXPECT_THAT(refusal->message, HasSubstr("near"));
+  bench.judge(far, Condition::healthy);
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+  bench.settle();
+  EXPECT_EQ(grants_through_near(bench), 1);
+}
+
+// Both go through `near`.
+std::vector<GrantPtr> close_pair() {
+  Layout layout = forked_layout();
+  layout.links.pop_back();
+  return Bench(layout).grants_for(spec_on({kEdgeA, kEdgeB}, true));
+}
+
+TEST(SuppliedGrants, OfANewChainThatShareASwitchSaySoUntilTheyCanMoveApart) {
+  Bench bench(forked_layout());
+  const PartIndex far = node_part(*bench.ledger.plant().find_node("far"));
+  bench.judge(far, Condition::failed);
+  ledger::Put put{share(spec_on({kEdgeA, kEdgeB}, true))};
+  put.suggested.value = close_pair();
+  ASSERT_FALSE(bench.put(put));
+  bench.settle();
+  EXPECT_EQ(bench.ledger.find("c")->state, State::running);
+  EXPECT_TRUE(bench.ledger.find("c")->standby_missing);
+  bench.judge(far, Condition::healthy);
+  EXPECT_EQ(grants_through_near(bench), 1);
+  EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
+}
+
+TEST(Planning, SaysThatAStandbyIsMissingAfterARepairThatLeavesTheFirstGrantInItsWay) {
+  Bench bench(forked_layout());
+  const PartIndex far = node_part(*bench.ledger.plant().find_node("far"));
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+  bench.settle();
+  // The survivor is then the one on node a, which goes through `near`.
+  bench.judge(far, Condition::failed);
+  bench.judge(node_part(kEdgeB), Condition::failed);
+  ASSERT_EQ(grants_through_near(bench), 1);
+  bench.judge(node_part(kEdgeB), Condition::healthy);
+  EXPECT_EQ(grants_through_near(bench), 2);
+  EXPECT_TRUE(bench.ledger.find("c")->standby_missing);
+  bench.judge(far, Condition::healthy);
+  EXPECT_EQ(grants_through_near(bench), 1);
+  EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
 }
 
 // Each link of a ring has a way around, but two grants that visit two of its switches cannot take them all.

@@ -87,15 +87,22 @@ struct Grant {
   std::vector<Wire> wiring;
   std::vector<NodeIndex> without;  // the sources and sinks of the spec that it leaves out
   bool books_headers = false;      // its links have room for what agents put around real bytes (model/frames.h)
+  bool is_too_close = false;       // a standby that shares a part with its twin, which a plan of both would avoid
   bool operator==(const Grant&) const = default;
 
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
-       kept_at = 9, rate = 10, attached = 11, seats = 12, books_headers = 15, wiring = 20, without = 21);
+       kept_at = 9, rate = 10, attached = 11, seats = 12, books_headers = 15, wiring = 20, without = 21,
+       is_too_close = 22);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;
+
+inline GrantPtr marked_too_close(Grant standby) {
+  standby.is_too_close = true;
+  return std::make_shared<const Grant>(std::move(standby));
+}
 
 // Fills in whose grant it is and which programs it loads, once its hops are known.
 void bind_to_chain(Grant& grant, const Spec& spec);

@@ -101,8 +101,8 @@ bool changes_real_sizes(const Spec& before, const Spec& spec) {
 }
 
 bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present, std::span<const GrantPtr> copies) {
-  // A saved list must fit as it was.
-  if (!spec.standby || copies.empty() || present == nullptr || present->over()) return false;
+  if (!spec.standby || copies.empty()) return false;
+  if (present == nullptr || present->over()) return has_close_standby(plant, spec, copies);
   // Not every way around can be taken at once, and its own pair has been planned for the same ones.
   const auto has_way_of = [&](const GrantPtr& copy) {
     return std::ranges::any_of(present->grants, [&](const Holding& own) {

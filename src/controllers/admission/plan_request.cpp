@@ -249,8 +249,11 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     const Grants suggested = std::exchange(put->suggested.value, {});
     const auto take = [&](Grants copies) {
       if (needs_a_new_pair(*request.plant, *put->spec, present.get(), copies) &&
-          repair::can_be_apart(empty ? *empty : empty.emplace(request.plant), *request.plant, *put->spec))
-        return;
+          repair::can_be_apart(empty ? *empty : empty.emplace(request.plant), *request.plant, *put->spec)) {
+        if (present && !present->over()) return;
+        // A saved list must fit as it was, so the two move apart later.
+        copies[1] = marked_too_close(*copies[1]);
+      }
       put->grants = std::move(copies);
     };
     if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));

@@ -301,6 +301,8 @@ void Ledger::add_grants(Chain& chain, const std::vector<GrantPtr>& grants, Grant
   for (const GrantPtr& grant : grants) {
     chain.grants.push_back(
         {.id = tables_.next_grant, .generation = chain.generation, .spec = chain.spec, .grant = grant, .twin = twin});
+    if (grant->is_too_close && twin != 0 && tables_.has_rules_of(kRelease040))
+      chain.grants.back().flaw = Flaw::too_close;
     // A twin's `unavoidable` is copied from its grant's, and is as far out of date.
     const auto first = std::ranges::find(chain.grants, twin, &Holding::id);
     if (first != chain.grants.end() && !grant->is_fallback() && tables_.has_rules_of(kRelease040))

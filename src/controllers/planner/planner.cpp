@@ -51,8 +51,12 @@ class Planner::Impl {
     plain.standby = false;
     plain.protection = Protection::none;
     Plan plan = plan_whole(plain, options);
-    if (auto* grants = std::get_if<Grants>(&plan); grants != nullptr && spec.protection != Protection::none)
-      *grants = with_unavoidable(search_, spec, *grants);
+    auto* grants = std::get_if<Grants>(&plan);
+    if (grants == nullptr) return plan;
+    if (spec.protection != Protection::none) *grants = with_unavoidable(search_, spec, *grants);
+    // It is better than no standby, until both can move.
+    if (options.twin && spec.standby && too_close_at(spec, *grants->front(), *options.twin))
+      grants->front() = marked_too_close(*grants->front());
     return plan;
   }
 
@@ -225,7 +229,28 @@ class Planner::Impl {
     return proven_us < offer_us && admits(proven_us) ? proven_us : offer_us;
   }
 
+  // Not every way around can be taken at once, as on a ring. So a shared part counts only if the empty plant has a pair
+  // that shares none.
+  std::optional<PartIndex> too_close_at(const Spec& spec, const Grant& standby, const Grant& twin) {
+    const std::optional<PartIndex> part = shared_needlessly(search_, spec, standby, twin);
+    if (!part || !twin.without.empty()) return std::nullopt;
+    Impl& bare = empty();
+    bare.allow_effort(spec, {});
+    const Plan plan = bare.search_as(spec, {}, Detail::none);
+    const auto* pair = std::get_if<Grants>(&plan);
+    return pair != nullptr && !shared_needlessly(bare.search_, spec, *pair->at(1), *pair->front()) ? part
+                                                                                                   : std::nullopt;
+  }
+
   Plan plan_as(const Spec& spec, const PlanOptions& options, Detail detail) {
+    Plan plan = search_as(spec, options, detail);
+    const auto* pair = spec.standby ? std::get_if<Grants>(&plan) : nullptr;
+    const std::optional<PartIndex> part =
+        pair != nullptr ? too_close_at(spec, *pair->at(1), *pair->front()) : std::nullopt;
+    return part ? Plan(refuse_to_share(search_, spec, *part, detail)) : plan;
+  }
+
+  Plan search_as(const Spec& spec, const PlanOptions& options, Detail detail) {
     const Mending mending{.grant = options.mends.get(), .may_lack = options.may_lack, .must_gain = options.must_gain};
     const SearchFilter filter{
         .wants_offer = detail == Detail::full, .prefers_loaded = options.replaces != nullptr, .mending = &mending};

@@ -191,6 +191,28 @@ std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, 
   return parts;
 }
 
+std::optional<PartIndex> shared_needlessly(GrantSearch& search, const Spec& spec, const Grant& standby,
+                                           const Grant& twin) {
+  const Plant& plant = search.plant();
+  const Parts shared = only(parts_of(plant, standby.hops), [&](PartIndex part) { return uses(plant, twin, part); });
+  const Parts needless = Overlap(search, spec).needless(shared);
+  return needless.empty() ? std::nullopt : std::optional(needless.front());
+}
+
+Refusal refuse_to_share(GrantSearch& search, const Spec& spec, PartIndex part, Detail detail) {
+  Pairing pairing{.second_spec = spec, .apart = {part}};
+  {
+    const Marking banned(search.marks(), pairing.apart, kBanned);
+    pairing.second = find_beside_own(search, spec, {});
+  }
+  Refusal refusal = pairing.second.grant ? Refusal{.reason = Reason::search_gave_up,
+                                                   .message = "no standby was found apart from the first grant",
+                                                   .field = "standby"}
+                                         : refuse_second(search, pairing, detail);
+  refusal.message += "; both would pass " + search.plant().part_id(part);
+  return refusal;
+}
+
 Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, SearchFilter filter, Detail detail) {
   const std::optional<Parts> shared = Overlap(search, spec).least_with(parts_of(search.plant(), twin.hops));
   if (!shared || search.effort().spent()) return no_second_node(search);
