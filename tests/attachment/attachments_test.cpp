@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <algorithm>
 #include <chrono>
+#include <map>
 
 #include "attachment/rig.h"
 #include "base/descriptor.h"
@@ -358,6 +359,18 @@ TEST_F(Attached, AResultSaysWhoMadeItAndCountsOnceItIsTaken) {
   EXPECT_THAT(poll(5s).presence, IsEmpty());
 }
 
+TEST_F(Attached, ASinkThatDoesNotWaitFindsAllResultsThatHaveCome) {
+  go_ahead_of_the_sink();
+  hm_program& sink = attach(kSink);
+  for (std::uint64_t tag = 1; tag <= 5; ++tag) deliver(tag);
+  for (Micros instance = 1; instance <= 3; ++instance) EXPECT_EQ(take(sink).instance, instance);
+  std::map<std::uint64_t, Cause> causes;
+  for (const Taken& taken : poll(2ms).taken) causes.emplace(taken.tag, taken.cause);
+  using testing::Pair;
+  EXPECT_THAT(causes, ElementsAre(Pair(1, Cause::none), Pair(2, Cause::none), Pair(3, Cause::none),
+                                  Pair(4, Cause::overran), Pair(5, Cause::overran)));
+}
+
 TEST_F(Attached, AResultThatIsTakenAfterItsDeadlineIsLateAndAMiss) {
   now = host_time(monotonic_now()) - 1h;
   hm_program& sink = attach(kSink);
@@ -380,7 +393,7 @@ TEST_F(Attached, ASinkThatGoesWithAResultInHandHasDiedOfIt) {
 }
 
 TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
-  go_ahead_of_the_sink();
+  now = host_time(monotonic_now()) - 1h;
   hm_program& sink = attach(kSink);
   for (std::uint64_t tag = 0; tag < 500; ++tag) deliver(tag);
   EXPECT_THAT(poll(2ms).taken,
@@ -397,7 +410,7 @@ TEST_F(Attached, ASinkThatStopsReadingMissesItsResultsHangsAndIsToldSo) {
   }
   EXPECT_EQ(agent->ready(kSink), 1);
   hm_done(&sink, 0);
-  deliver(500);
+  deliver(500, 2h);
   poll();
   const hm_turn result = take(sink);
   EXPECT_EQ(result.skipped, 500 - 129);

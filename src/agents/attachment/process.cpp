@@ -1,7 +1,5 @@
 #include "attachment/process.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -84,12 +82,6 @@ Buffer Process::output_of(const Loan& loan, std::size_t length) const {
   Buffer copy(length);
   std::ranges::copy(made.bytes(), copy.data());
   return copy;
-}
-
-bool Process::has_read_all() const {
-  int unread = 0;
-  ioctl(socket_, SIOCOUTQ, &unread);
-  return unread == 0;
 }
 
 }  // namespace hollowmere::attachment

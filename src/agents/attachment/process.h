@@ -22,8 +22,9 @@ class Process {
     Buffer output;
     std::uint64_t tag = 0;
     HostTime began;
-    bool is_over = false;  // the caller has been told how it ended
-    Duration excused{};    // the agent's own stalls since it began
+    bool is_over = false;            // the caller has been told how it ended
+    Duration excused{};              // the agent's own stalls since it began
+    std::optional<HostTime> missed;  // when the caller was told that a sink has missed it
 
     [[nodiscard]] HostTime finish_by() const { return host_time(record.finish_by_us); }
   };
@@ -48,8 +49,10 @@ class Process {
   [[nodiscard]] Buffer output_of(const Loan& loan, std::size_t length) const;
   [[nodiscard]] std::span<Loan> loans() { return loans_; }
   [[nodiscard]] std::span<const Loan> loans() const { return loans_; }
-  // Whether it has taken all that it was sent from its socket.
-  [[nodiscard]] bool has_read_all() const;
+  // How many of the last loans are still in its socket.
+  [[nodiscard]] std::size_t unread() const { return unread_records(socket_); }
+  // Whether it sees for itself that a result is late. Programs have done so since they have taken details.
+  [[nodiscard]] bool minds_deadlines() const { return takes_details_; }
 
   bool hangs = false;
   std::uint64_t failures = 0;  // since its last good answer

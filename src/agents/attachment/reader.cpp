@@ -10,14 +10,18 @@ namespace {
 // How far a sink may fall behind.
 constexpr std::size_t kMostResults = 128;
 constexpr std::size_t kMostResultBytes = 2 * kLargestFrame;
+// How many of them its socket holds. Their memory is not freed when they become late.
+constexpr std::size_t kMostLent = 64;
+constexpr std::size_t kMostLentBytes = kLargestFrame / 2;
 
 }  // namespace
 
 void Reader::deliver(Result result, HostTime now) {
-  if (!processes_.begin()->second.has_mapped()) return events_.taken.push_back({result.tag, Cause::absent});
+  const Process& process = processes_.begin()->second;
+  if (!process.has_mapped()) return events_.taken.push_back({result.tag, Cause::absent});
   std::size_t bytes = 0;
   for (const Waiting& one : waiting_) bytes += one.result.payload.size();
-  if (waiting_.size() == kMostResults || bytes >= kMostResultBytes) {
+  if (waiting_.size() + process.loans().size() > kMostResults || bytes >= kMostResultBytes) {
     ++skipped_;
     return miss(result.tag, now);
   }
@@ -29,25 +33,35 @@ void Reader::on_answer(int socket, const Answer& answer, HostTime now) {
   const Process::Loan loan = processes_.at(socket).take_back(answer.number);
   if (!loan.is_over) events_.taken.push_back({loan.tag, answer.outcome == HM_TOOK_LATE ? Cause::overran : Cause::none});
   hand_out(now);
-  behind_since_ = waiting_.empty() ? std::nullopt : waiting_.front().missed;
+  const auto loans = processes_.at(socket).loans();
+  behind_since_ = loans.size() > 1 ? loans[1].missed : waiting_.empty() ? std::nullopt : waiting_.front().missed;
   judge(now);
 }
 
 void Reader::leave(int socket) {
   const auto gone = processes_.extract(socket);
   if (!gone) return;
-  for (const Process::Loan& loan : gone.mapped().loans()) {
-    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent, true});
+  const auto loans = gone.mapped().loans();
+  for (const Process::Loan& loan : loans) {
+    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent, &loan == &loans.front()});
   }
   for (const Waiting& one : std::exchange(waiting_, {})) {
     if (!one.missed) events_.taken.push_back({one.result.tag, Cause::absent});
   }
 }
 
+bool Reader::may_lend(const Result& result) const {
+  const Process& process = processes_.begin()->second;
+  if (process.loans().empty()) return process.has_mapped();
+  std::size_t bytes = result.payload.size();
+  for (const Process::Loan& loan : process.loans()) bytes += loan.record.input_length;
+  return process.minds_deadlines() && process.loans().size() < kMostLent && bytes <= kMostLentBytes;
+}
+
 void Reader::hand_out(HostTime now) {
   mark_overdue(now);
   Process& process = processes_.begin()->second;
-  for (; process.is_idle() && !waiting_.empty(); waiting_.pop_front()) {
+  for (; !waiting_.empty() && may_lend(waiting_.front().result); waiting_.pop_front()) {
     const auto& [result, skipped, missed] = waiting_.front();
     hm_agent_record record = record_of(HM_RESULT, result.instance, result.deadline);
     record.cause = static_cast<std::uint32_t>(result.cause);
@@ -56,8 +70,10 @@ void Reader::hand_out(HostTime now) {
     if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 0)) {
       loan->tag = result.tag;
       loan->is_over = missed.has_value();
+      loan->missed = missed;
       if (process.lend(std::move(*loan))) continue;
     }
+    if (!process.is_idle()) return;
     (waiting_.size() > 1 ? waiting_[1].skipped : skipped_) += skipped + 1;
     if (!missed) miss(result.tag, now);
   }
@@ -81,9 +97,12 @@ void Reader::miss(std::uint64_t tag, HostTime now) {
 void Reader::expire(HostTime now) {
   mark_overdue(now);
   Process& process = processes_.begin()->second;
+  std::size_t left = process.loans().size();
   for (Process::Loan& loan : process.loans()) {
+    --left;
     if (loan.finish_by() >= now || std::exchange(loan.is_over, true)) continue;
-    process.has_read_all() ? events_.taken.push_back({loan.tag}) : miss(loan.tag, now);
+    if (process.unread() > left) loan.missed = now;
+    loan.missed ? miss(loan.tag, now) : events_.taken.push_back({loan.tag});
   }
   judge(now);
 }

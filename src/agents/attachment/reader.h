@@ -8,8 +8,8 @@
 
 namespace hollowmere::attachment {
 
-// A sink's process, and the results that wait for it. They wait here and not in its socket, so that each can still be
-// marked as late.
+// A sink's process, and the results that wait for it. The first few wait in its socket, so that a program that polls
+// finds all that have come. The others wait here, where each can still be marked as late.
 class Reader final : public Crew {
  public:
   using Crew::Crew;
@@ -29,6 +29,7 @@ class Reader final : public Crew {
   };
 
   void hand_out(HostTime now) override;
+  [[nodiscard]] bool may_lend(const Result& result) const;
   void mark_overdue(HostTime now);
   void judge(HostTime now);
   void miss(std::uint64_t tag, HostTime now);

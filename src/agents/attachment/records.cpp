@@ -1,11 +1,14 @@
 #include "attachment/records.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <array>
 #include <cstring>
 
 #include "base/check.h"
+#include "base/descriptor.h"
 #include "base/error.h"
 #include "format/fields.h"
 
@@ -100,6 +103,23 @@ bool send_record(int socket, const hm_agent_record& record, bool with_details, s
     std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
   }
   return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+
+// The kernel tells only of the memory that they take, so one is weighed first.
+std::size_t unread_records(int socket) {
+  const auto queued = [](int sender) {
+    int bytes = 0;
+    ioctl(sender, SIOCOUTQ, &bytes);
+    return static_cast<std::size_t>(bytes);
+  };
+  thread_local std::size_t each = 0;
+  if (std::array<int, 2> ends{}; each == 0 && socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) == 0) {
+    const Descriptor sender(ends[0]);
+    const Descriptor receiver(ends[1]);
+    if (send_record(ends[0], {}, true)) each = queued(ends[0]);
+  }
+  const std::size_t bytes = queued(socket);
+  return each == 0 ? bytes : (bytes + each - 1) / each;
 }
 
 }  // namespace hollowmere::attachment

@@ -40,5 +40,7 @@ hm_origin_record record_of(const Origin& origin, std::size_t input_offset);
 // Never waits. False if the program has gone, or its socket is full.
 bool send_record(int socket, const hm_agent_record& record, bool with_details = false,
                  std::span<const int> descriptors = {});
+// How many records the program has yet to take from that socket. With more than one, they must all have details.
+std::size_t unread_records(int socket);
 
 }  // namespace hollowmere::attachment
