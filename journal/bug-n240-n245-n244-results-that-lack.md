@@ -8,8 +8,10 @@ one had to match them. Now a trial's length of results that lack only what was s
 **N245.** While a drain waited for a join's input, one failed frame on the old node ended it, since only that grant's last result was compared. Its results must now have lacked an input for half a trial's length.
 `WayBack.ADrainDoesNotHandAJoinToABrokenModel` has such a frame.
 
-**What is left of N245 (open).** The sink is told the first result that comes, so during that wait it may get the new grant's, which lacks the input, and not the old one's. It could wait as a [skip](bug-n188-skip-hides-result.md)
-does. That was not tried. `OpenFrames.AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput` is expected to fail.
+**The rest of N245, and K38.** The sink was told the first result that came. So it could get a tried grant's, which lacked the input, and a protected graph's own always beat its fallback's whole one.
+A result now waits, as a [skip](bug-n188-skip-hides-result.md) does, for a grant whose last result had more stages. It waits for half of that grant's spare time at most, so never until the deadline.
+`SparedInputs` in `agent_test` shows both.
 
-**N244 (open).** In one run of three, one frame's `made_by` named the wrong node for a model, just after that model had hung. The bytes were right. By reading, two grants shared the join's turn, and the sink's agent names
-the nodes of the grant that brought the result, whichever one's inputs the join had. It has no test.
+**N244 (open).** In one run of three, one frame's `made_by` named the wrong node for a model, just after that model had hung. The bytes were right. Two grants shared the join's turn, and the sink's agent names
+the nodes of the grant that brought the result, whichever one's inputs the join had. A result would have to carry its nodes, and a parcel that release 0.3.0 can read has no room for them. That was not tried.
+`OpenFrames.AResultNamesTheNodeThatItsInputCameFrom` is expected to fail.

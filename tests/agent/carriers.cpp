@@ -91,7 +91,10 @@ class Carriers::Machine final : public carrier::Host {
     const Micros instance_us = micros(result.instance.name);
     all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,
                           is_frame_of(instance_us, result.payload), all_.rig_.plant_time()});
-    for (const attachment::Origin& origin : result.origins) all_.heard.back().programs.push_back(origin.name);
+    for (const attachment::Origin& origin : result.origins) {
+      all_.heard.back().programs.push_back(origin.name);
+      all_.heard.back().nodes.push_back(origin.node);
+    }
   }
 
  private:

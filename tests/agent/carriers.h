@@ -45,6 +45,7 @@ class Carriers {
     bool is_intact = false;
     Micros at_us = 0;
     std::vector<std::string> programs;  // that it has passed
+    std::vector<std::string> nodes;     // on which they ran
   };
 
   explicit Carriers(Rig& rig, carrier::Settings settings = {});

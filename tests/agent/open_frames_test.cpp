@@ -47,26 +47,6 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
   expected_failure("K16", each_frame_is_told());
 }
 
-TEST_F(OpenFrames, AProtectedGraphGetsASparedInputBackWithinItsGap) {
-  run_us = 800;
-  spec = spec_of("c");
-  spec.protection = Protection::edge;
-  spec.stages.resize(3, spec.stages[0]);
-  spec.stages[1].program = "v2";
-  spec.stages[1].from = {sent_by(kCam)};
-  spec.stages[2].program = "v3";
-  spec.stages[2].from = {made_by(0), made_by(1)};
-  spec.stages[2].min_inputs = 1;
-  begin();
-  const auto last_of_v2 = std::ranges::find_if(carriers.calls, [](auto& call) { return call.program.name == "v2"; });
-  carriers.answer = [sick = last_of_v2->program](const Carriers::Called& call) {
-    return Carriers::Answer{0, call.program == sick ? Cause::failed : Cause::none};
-  };
-  run(ledger.find("c")->gap_us + 12 * kPeriod);
-  ASSERT_TRUE(all_are_good());
-  expected_failure("K38", heard("c").back().programs.size() == 3);
-}
-
 TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineAreOnTime) {
   run_us = 4'000;
   spec = spec_of("c");
@@ -126,27 +106,36 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   expected_failure("K17", rig.delivery().cycles() > counted);
 }
 
-TEST_F(OpenFrames, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
+// The second stage's turn is shared, so the new grant brings what it has made of the old grant's input.
+TEST_F(OpenFrames, AResultNamesTheNodeThatItsInputCameFrom) {
   run_us = 800;
   spec = spec_of("c");
   spec.stages.resize(3, spec.stages[0]);
-  spec.stages[1].program = "v2";
-  spec.stages[1].from = {sent_by(kCam)};
-  spec.stages[2].program = "v3";
-  spec.stages[2].from = {made_by(0), made_by(1)};
-  spec.stages[2].min_inputs = 1;
+  spec.stages[0].on = {kEdge1};
+  spec.stages[1] = {.wcet_us = 1'000, .out_bytes = 64, .on = {kEdge2}, .program = "v2", .from = {sent_by(kCam)}};
+  spec.stages[2] = {.wcet_us = 1'000,
+                    .out_bytes = 64,
+                    .on = {kEdge2},
+                    .program = "v3",
+                    .from = {made_by(0), made_by(1)},
+                    .min_inputs = 1};
   begin();
-  carriers.answer = [sound = ledger.plant().nodes()[edge()].id](const Carriers::Called& call) {
-    return Carriers::Answer{0, call.program.name == "v1" && call.program.node != sound ? Cause::nothing : Cause::none};
-  };
-  carriers.delays = [from = Rig::address_of(rig.at(edge()))](const Carriers::Sent& parcel) {
-    return std::vector<Micros>{parcel.from == from ? 100 : 0};
-  };
-  drain(edge(), 0);
+  spec.stages[0].on.clear();
+  ASSERT_TRUE(put(spec));
   run(kSecond);
-  ASSERT_EQ(ledger.find("c")->grants.size(), 2);
-  ASSERT_TRUE(all_are_good());
-  expected_failure("N245", heard("c").back().programs.size() == 3);
+  const Holding old = ledger.find("c")->grants.at(0);
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v1" && call.program.node == "edge2" ? Cause::failed : Cause::none};
+  };
+  carriers.delays = [&, sink = Rig::address_of(rig.at(kPlc))](const Carriers::Sent& parcel) {
+    const bool is_olds_result =
+        parcel.head.label.frame.grant == old.id && parcel.to == sink && parcel.head.label.culprit == 3;
+    return is_olds_result ? std::vector<Micros>() : std::vector<Micros>{0};
+  };
+  drain(kEdge1, old.grant->release_us);
+  run(300 * kMs);
+  ASSERT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
+  expected_failure("N244", heard("c").back().nodes.at(0) == "edge1");
 }
 
 class CameraAway : public OpenFrames {
@@ -182,24 +171,6 @@ TEST_F(ProtectedCameraAway, AFalseAlarmLeavesTheWayBack) {
   for (const Condition condition : {Condition::suspect, Condition::healthy})
     ledger.apply({ledger::SetHealth{{{node_part(index_of_resource(job->resource)), condition, rig.plant_time()}}}});
   expected_failure("N248", ledger.find("c")->earlier.has_value());
-}
-
-class OpenInOneAgent : public OpenFrames {
- protected:
-  OpenInOneAgent() : OpenFrames(kSupportedFeatureVersion, true) {}
-};
-
-TEST_F(OpenInOneAgent, AFirstSpecWhoseCamerasAllFailDoesNotRun) {
-  spec.other_sources = {{kPlc, 100}};
-  spec.stages[0].from = {sent_by(kCam)};
-  spec.sink = kCam;
-  spec.other_sinks = {{.node = kPlc, .from = sent_by(kPlc)}};
-  attach(kPlc, ProgramRole::sink, "c");
-  carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::failed}; };
-  ASSERT_TRUE(put(spec));
-  run(2 * kSecond);
-  ASSERT_EQ(heard("c").back().cause, Cause::failed);
-  expected_failure("N67", ledger.find("c")->state != State::running);
 }
 
 }  // namespace

@@ -31,6 +31,8 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   return origins;
 }
 
+bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
+
 Lack lack_of(const Message& message) {
   if (message.cause() != Cause::none || (message.spared & ~kSkips) == 0) return Lack::none;
   return (message.spared & kIsMaimed) != 0 ? Lack::failed : Lack::skipped;
@@ -121,18 +123,22 @@ bool Outlets::is_news(const Outlet& outlet, const Word& word, const Moment& now)
   return frame.follows(outlet.last) && !outlet.forecast.is_superseded(frame, outlet.serving);
 }
 
-// The other grant may have stopped, so half of the time that it has had to spare is left to tell the skip.
-Micros Outlets::held_until(const Outlet& outlet, const Forecast::Frame& skipped, const Moment& now) {
+// The other grant may have stopped, so half of the time that it has had to spare is left to tell this word.
+Micros Outlets::held_until(const Outlet& outlet, const Word& word, const Moment& now) {
+  const Forecast::Frame& frame = word.frame;
+  const bool is_skip = word.message.is_nothing();
   Micros until_us = -kNever;
-  if (outlet.givers.contains(skipped.grant)) return until_us;
+  if (is_skip && outlet.givers.contains(frame.grant)) return until_us;
   for (const auto& [grant, giver] : outlet.givers) {
     const Micros age_us = giver.came_us - giver.frame.name_us;
-    if (giver.frame.generation != skipped.generation || giver.came_us < now.plant - 2 * Micros{skipped.period_us})
+    if (giver.frame.generation != frame.generation || giver.came_us < now.plant - 2 * Micros{frame.period_us} ||
+        (!is_skip && (grant == frame.grant || !has_more(giver.used, word.used))))
       continue;
-    if (!skipped.follows(giver.frame)) return -kNever;
-    until_us = std::max(until_us, std::midpoint(skipped.name_us + age_us, skipped.deadline_us));
+    if (!frame.follows(giver.frame)) return -kNever;
+    until_us = std::max(until_us, std::midpoint(frame.name_us + age_us, frame.deadline_us));
   }
-  return std::min({until_us, skipped.deadline_us - 1, outlet.forecast.chances_of(skipped).until_us});
+  if (until_us == -kNever) return until_us;
+  return std::min({until_us, frame.deadline_us - 1, outlet.forecast.chances_of(frame).until_us});
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
@@ -177,9 +183,12 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
   if (is_stale) word.receipt->fate = Fate::no_grant;
-  if (outcome.is_nothing && passed != 0) word.held_until_us = held_until(outlet, frame, now);
-  if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant)))
-    outlet.givers[frame.grant] = {frame, now.plant};
+  if (message.cause() == Cause::none) word.used = passed;
+  if (message.is_alive() && passed != 0) word.held_until_us = held_until(outlet, word, now);
+  if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant))) {
+    Giver& giver = outlet.givers[frame.grant];
+    giver = {frame, now.plant, message.cause() == Cause::none ? word.used : giver.used};
+  }
   const ReceiptPtr receipt = take(outlet, std::move(word), now);
   if (is_alive) receipt->copies.push_back(outcome);
   count(*receipt);
@@ -199,9 +208,13 @@ Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) 
   });
   if (known != outlet.waiting.end()) {
     Word& other = known->second;
-    if (outlet.givers.contains(word.frame.grant) && word.message.is_alive()) other.held_until_us = -kNever;
-    if (other.message.is_nothing() && word.message.cause() == Cause::none &&
-        word.frame.generation == other.frame.generation) {
+    if (other.used != 0) {
+      other.held_until_us = std::min(other.held_until_us, held_until(outlet, other, now));
+    } else if (outlet.givers.contains(word.frame.grant) && word.message.is_alive()) {
+      other.held_until_us = -kNever;
+    }
+    const bool is_less = other.message.is_nothing() || (other.used != 0 && has_more(word.used, other.used));
+    if (is_less && word.message.cause() == Cause::none && word.frame.generation == other.frame.generation) {
       word.receipt = other.receipt;
     } else if (word.message.label.frame.fate <= other.message.label.frame.fate) {
       return other.receipt;

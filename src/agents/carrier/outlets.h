@@ -19,7 +19,8 @@ namespace hollowmere::carrier {
 // Tells each sink of every cycle of its chain, once and in order: the first copy of the result, or why there is none
 // as soon as no grant can still bring one. Whatever comes is told if it follows the last word. The forecast only
 // decides how long it waits for earlier frames, and what those are called if they never come. A stage's skip
-// on a grant that has yet to give any result waits for the answer of one that has.
+// on a grant that has yet to give any result waits for the answer of one that has. So does a result that lacks
+// a stage which another grant's last result had.
 class Outlets {
  public:
   Outlets(Host& host, dataplane::Fabric& fabric, Report& report) : host_(host), fabric_(fabric), report_(report) {}
@@ -55,13 +56,15 @@ class Outlets {
     Message message;
     std::vector<attachment::Origin> origins;
     ReceiptPtr receipt = std::make_shared<Receipt>();
-    Micros held_until_us = -kNever;  // a stage's skip, for which another grant may bring a result
+    Micros held_until_us = -kNever;  // another grant may do better
+    StageSet used = 0;               // those that have had a part in a result
   };
 
   // The last message of a grant that has brought a result.
   struct Giver {
     Forecast::Frame frame;
     Micros came_us = 0;
+    StageSet used = 0;  // by its last result
   };
 
   struct Outlet {
@@ -88,7 +91,7 @@ class Outlets {
   Outlet& outlet_of(Key key);
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
-  static Micros held_until(const Outlet& outlet, const Forecast::Frame& skipped, const Moment& now);
+  static Micros held_until(const Outlet& outlet, const Word& word, const Moment& now);
   ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);
   void advance(Outlet& outlet, const Moment& now);

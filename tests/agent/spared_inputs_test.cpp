@@ -1,0 +1,76 @@
+// Of the results that several grants bring for one frame, a sink gets one that lacks no input.
+
+#include "one_chain.h"
+
+namespace hollowmere::agent {
+namespace {
+
+class SparedInputs : public OneChain {
+ protected:
+  // Two models take the picture, and a join can do with either.
+  SparedInputs() {
+    run_us = 800;
+    spec = spec_of("c");
+    spec.stages.resize(3, spec.stages[0]);
+    spec.stages[1].program = "v2";
+    spec.stages[1].from = {sent_by(kCam)};
+    spec.stages[2].program = "v3";
+    spec.stages[2].from = {made_by(0), made_by(1)};
+    spec.stages[2].min_inputs = 1;
+  }
+
+  void expect_no_miss() {
+    EXPECT_TRUE(all_are_good());
+    EXPECT_TRUE(each_frame_is_told());
+    const Delivery row = rig.at(kPlc).agent->tallies(rig.now()).at(0);
+    EXPECT_EQ(row.on_time, row.cycles());
+  }
+};
+
+TEST_F(SparedInputs, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
+  begin();
+  carriers.answer = [sound = ledger.plant().nodes()[edge()].id](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v1" && call.program.node != sound ? Cause::nothing : Cause::none};
+  };
+  carriers.delays = [from = Rig::address_of(rig.at(edge()))](const Carriers::Sent& parcel) {
+    return std::vector<Micros>{parcel.from == from ? 100 : 0};
+  };
+  drain(edge(), 0);
+  run(kSecond);
+  ASSERT_EQ(ledger.find("c")->grants.size(), 2);
+  ASSERT_TRUE(all_are_good());
+  for (const Carriers::Heard& one : std::span(carriers.heard).last(4)) EXPECT_EQ(one.programs.size(), 3);
+  expect_no_miss();
+}
+
+TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
+  spec.protection = Protection::edge;
+  begin();
+  const auto last_of_v2 = std::ranges::find_if(carriers.calls, [](auto& call) { return call.program.name == "v2"; });
+  carriers.answer = [sick = last_of_v2->program](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program == sick ? Cause::failed : Cause::none};
+  };
+  run(ledger.find("c")->gap_us + 12 * kPeriod);
+  ASSERT_TRUE(all_are_good());
+  for (const Carriers::Heard& one : std::span(carriers.heard).last(4)) EXPECT_EQ(one.programs.size(), 3);
+  expect_no_miss();
+}
+
+TEST_F(SparedInputs, AResultThatWaitsForAGrantThatHasDiedIsStillOnTime) {
+  spec.standby = true;
+  begin();
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0,
+                            call.program.name == "v1" && call.program.node == "edge1" ? Cause::nothing : Cause::none};
+  };
+  run(200 * kMs);
+  ASSERT_EQ(heard("c").back().programs.size(), 3);
+  carriers.is_stalled = [](NodeIndex node) { return node == kEdge2; };
+  run(300 * kMs);
+  EXPECT_EQ(heard("c").back().programs.size(), 2);
+  expect_no_miss();
+  for (const Carriers::Heard& one : heard("c")) EXPECT_LT(one.at_us, one.instance_us + spec.deadline_us);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
