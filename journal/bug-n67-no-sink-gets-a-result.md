@@ -9,5 +9,6 @@ excused only if that sink got no results from the old grants either.
 
 **Test.** `Proofs.ASpecThatGivesNoneOfItsSinksAResultIsTakenBack` in `agent_test`.
 
-**What is left.** A probe's answer has one bit, so no agent knows what another's sinks get. A *first* spec whose independent branches all fail at
-their cameras is still called `running`.
+**The rest.** No agent knows what another's sinks get, so a *first* spec whose independent branches all failed at their cameras was still called `running`. A source's report of the start now says if none of its
+agent's cameras has had a frame. While all say so, a controller ends the trial as failed, and the graph stays `admitted`. `WayBack.TheAgentOfCamerasThatAllFailSaysSo` in `agent_test` and
+`Feeds.ANewGraphStartsOnlyOnceOneOfItsSourcesHasHadAFrame` in `feed_test` show the two halves.

@@ -13,7 +13,7 @@ That is far from the aim of 200,000, and too few to tell the last rate from the 
 | Seed | What happened | Now |
 |---|---|---|
 | 60008185, 60010169 | A torn or silent grant kept a camera's turn. | Mended: [N164](bug-n164-whose-turn.md#protected-chains). |
-| 60003382 | A timed spec's first frame was withheld. | Open: [N230](bug-n230-instant-moves-earlier.md). |
+| 60003382 | A timed spec's first frame was withheld. | Mended: [N230](bug-n230-instant-moves-earlier.md). |
 | 70000263 | A status did not say that protection was missing. | Open: [N246](bug-n246-draining-fallback-counts.md). |
 | 60005497 | Agents were busy. A healthy link became suspect 55 ms after two others of its switch came back, and a chain was displaced. | Open, with no cause found and no test. |
 | 60007525 | A sink counted 75 cycles where 74 were due. Its chain passed a trial on another camera, made a timed change 0.1 s later while its new path was silent, and was retired. | Open, with no cause found and no test. |

@@ -365,6 +365,23 @@ TEST_F(WayBack, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {
   expect_to_run("v1");
 }
 
+TEST_F(WayBack, TheAgentOfCamerasThatAllFailSaysSo) {
+  spec.other_sources = {{kPlc, 100}};
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.sink = kCam;
+  spec.other_sinks = {{.node = kPlc, .from = sent_by(kPlc)}};
+  attach(kPlc, ProgramRole::sink, "c");
+  cameras["cam"].cause = cameras["plc"].cause = Cause::failed;
+  ASSERT_TRUE(put(spec));
+  while (!ledger::is_on_trial(chain())) run(kMs);
+  rig.run(kSecond);
+  ASSERT_FALSE(rig.started.empty());
+  EXPECT_TRUE(rig.started.back().has_no_frame);
+  cameras.erase("plc");
+  rig.run(kSecond);
+  EXPECT_FALSE(rig.started.back().has_no_frame);
+}
+
 TEST_F(WayBack, AGrantThatIsWithoutASinkPassesNoTrial) {
   add_display(sent_by(kCam));
   begin();

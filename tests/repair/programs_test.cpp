@@ -75,29 +75,6 @@ TEST_F(Programs, AStageGoesOnlyWhereItsProgramIsReady) {
   EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeC, Phase::active)));
 }
 
-// N230. The timed spec's source has been told to wait for the end of a frame rate's cycle, and hears no more.
-TEST_F(Programs, IsExpectedToFailToKeepTheInstantThatACutOffSourceWasTold) {
-  attach(kEdgeA);
-  Spec camera = attached("a");
-  camera.rate = Rate::best(30'000, 10, 1'000);
-  run(camera);
-  Spec timed = chain_spec("a", 1'000);
-  std::swap(timed.source, timed.sink);
-  Decide later = decide(timed);
-  later.at = Instant{5 * kSecond + 1'000, 1};
-  ASSERT_FALSE(leader.apply({later}).refusal);
-  start("a");
-  const Micros told_us = timed_instant(*ledger.find("a"));
-  leader.apply({SetHealth{{{node_part(kPlc), Condition::unreachable}}}});
-  Spec meanwhile = chain_spec("a", 2'000);
-  meanwhile.sink = kCamera;
-  ASSERT_FALSE(leader.apply({decide(meanwhile)}).refusal);
-  start("a");
-  ASSERT_EQ(state("a"), State::running);
-  ASSERT_TRUE(ledger.find("a")->timed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(timed_instant(*ledger.find("a")), told_us), "told_us");
-}
-
 TEST_F(Programs, APlanLosesItsRaceIfTheProgramHasGoneMeanwhile) {
   attach(kEdgeA);
   const Decide planned = decide(attached("a"));

@@ -97,6 +97,7 @@ class Agent::Parts final : private dataplane::Listener {
     probe.note(outcomes);
     for (const carrier::TurnEnd& turn : report.turns) {
       programs_.note(turn, now_.local);
+      probe.note(turn);
       if (turn.kind == carrier::TurnEnd::bad) next_defect_ = now_.local;
     }
     for (const auto& [program, processes, hangs] : report.presence) {

@@ -11,6 +11,8 @@ namespace {
 
 using dataplane::Moment;
 
+const GrantTable::Entries kNone;
+
 // Its thread hands out the turns.
 constexpr Micros kToTellCarrier = 5 * kMillisecond;
 
@@ -145,8 +147,12 @@ void GrantTable::index(const Entry& entry, bool is_present) {
   }
 }
 
+const GrantTable::Entries& GrantTable::of_chain(ChainKey chain) const {
+  const auto found = attached_.find(chain);
+  return found == attached_.end() ? kNone : found->second;
+}
+
 const GrantTable::Entries& GrantTable::protected_on(ResourceIndex resource) const {
-  static const Entries kNone;
   const auto found = protected_.find(resource);
   return found == protected_.end() ? kNone : found->second;
 }

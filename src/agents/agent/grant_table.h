@@ -76,7 +76,7 @@ class GrantTable {
   [[nodiscard]] std::vector<GrantId> take_changed_twins() { return std::exchange(changed_twins_, {}); }
   [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
   // Those of an attached chain.
-  [[nodiscard]] const Entries& of_chain(ChainKey chain) const { return attached_.at(chain); }
+  [[nodiscard]] const Entries& of_chain(ChainKey chain) const;
   // These two ascend.
   [[nodiscard]] std::vector<const Entry*> all_attached() const;
   [[nodiscard]] std::vector<GrantId> ids() const;

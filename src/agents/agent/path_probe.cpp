@@ -96,6 +96,8 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   if (first_release_us) {
     protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
     if (launch.is_trial) started = {started.chain, started.grant, entry.release_from(0), entry.from_us};
+    started.has_no_frame = entry.holding.spec->attached && !entry.holding.grant->is_fallback() && entry.may_release() &&
+                           entry.from_us <= now.plant && !trials_.has_frame(started.grant);
     // A controller must hear from all sources, whichever controllers their agents follow.
     return has_all_sources ? session_.send(started) : session_.send_to_all(started);
   }

@@ -30,6 +30,7 @@ class PathProbe {
   void receive(const protocol::Probe& probe, const Moment& now);
 
   void note(std::span<const carrier::Outcome> outcomes) { trials_.note(outcomes, grants_); }
+  void note(const carrier::TurnEnd& turn) { trials_.note(turn, grants_); }
 
   void poll(const Moment& now);
   [[nodiscard]] Micros next_poll() const { return startups_.empty() ? kNever : std::get<0>(*startups_.begin()); }

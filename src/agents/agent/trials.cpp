@@ -17,6 +17,10 @@ bool is_on_trial(const GrantTable::Entry* entry) {
   return entry != nullptr && entry->holding.tenure == Tenure::on_trial;
 }
 
+bool is_starting(const GrantTable::Entry* entry) {
+  return is_on_trial(entry) || (entry != nullptr && entry->holding.phase == Phase::installing);
+}
+
 // The old spec would do no better, so the frame says nothing against the new one.
 bool lacks_a_common_end(const carrier::Outcome& outcome, const Holding& tried, const GrantTable& grants) {
   if (outcome.fate != Fate::absent || outcome.culprit > 0) return false;
@@ -68,6 +72,13 @@ void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& 
   }
 }
 
+void Trials::note(const carrier::TurnEnd& turn, const GrantTable& grants) {
+  if (turn.stage != 0 || turn.kind != carrier::TurnEnd::good) return;
+  for (const auto& [id, entry] : grants.of_chain(turn.chain)) {
+    if (is_starting(entry)) with_frames_.insert(id);
+  }
+}
+
 std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now) {
   if (!is_on_trial(&entry)) return std::nullopt;
   const Holding& holding = entry.holding;
@@ -81,6 +92,7 @@ std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, No
 }
 
 void Trials::sweep(const GrantTable& grants) {
+  absl::erase_if(with_frames_, [&](GrantId grant) { return !is_starting(grants.find(grant)); });
   absl::erase_if(trials_, [&](const auto& trial) { return !is_on_trial(grants.find(trial.first.first)); });
 }
 

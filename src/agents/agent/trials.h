@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <optional>
 #include <span>
 #include <utility>
@@ -16,6 +17,10 @@ namespace hollowmere::agent {
 class Trials {
  public:
   void note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants);
+  void note(const carrier::TurnEnd& turn, const GrantTable& grants);
+  // At the sources of a grant that has yet to start. Each sink lets a camera fail that another can do without, so only
+  // a controller that hears from all of them can tell that none works.
+  [[nodiscard]] bool has_frame(GrantId grant) const { return with_frames_.contains(grant); }
   // For each probe that finds no result. Once the grant has had its time, it gives the report for the controller.
   std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now);
   // Forgets those that are over.
@@ -33,6 +38,7 @@ class Trials {
   };
 
   absl::btree_map<std::pair<GrantId, NodeIndex>, Trial> trials_;  // for each sink
+  absl::btree_set<GrantId> with_frames_;
 };
 
 }  // namespace hollowmere::agent

@@ -61,7 +61,8 @@ struct Started {
   Micros first_release_us = 0;
   std::optional<Micros> switched_us;  // for a grant on trial, which it reports once more when results flow
   bool has_only_heard = false;        // of the trial, and will switch then
-  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4, has_only_heard = 5);
+  bool has_no_frame = false;          // it releases, and none of this agent's sources has sent or skipped one yet
+  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4, has_only_heard = 5, has_no_frame = 40);
 };
 
 // Sent by a sink's agent, at each probe, once a grant on trial has had its time.

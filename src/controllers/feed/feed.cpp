@@ -243,6 +243,12 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   if (chain->duty && chain->state != State::displaced && listeners_.doubts && listeners_.doubts(*holding->grant))
     return;
   if (!is_common(*holding->grant, start, now)) return;
+  if (started.has_no_frame && !chain->duty && chain->state == State::admitted && !chain->source_missing &&
+      !holding->spec->other_sources.empty()) {
+    if (holding->tenure == Tenure::on_trial && micros(now) > holding->from_us + trial_us(*holding->spec))
+      log_.propose({ledger::FailTrial{started.chain, started.grant, "none of its sources sent a frame"}}, {});
+    return;
+  }
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
   // future.
   const Cycles cycles(*holding->spec);
@@ -276,6 +282,7 @@ bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
   for (const auto& [node, other] : known->second.by_source) {
     started.first_release_us = std::max(started.first_release_us, other.first_release_us);
     started.switched_us = std::max(started.switched_us, other.switched_us);
+    started.has_no_frame &= other.has_no_frame;
   }
   partial_starts_.erase(known);
   return true;
