@@ -143,6 +143,12 @@ TEST_F(Misses, GrowNoYoungerWhenAControllerStarts) {
   EXPECT_EQ(until(), 100 * kSecond);
 }
 
+TEST_F(Misses, GrowNoYoungerWhileAControllerIsAway) {
+  EXPECT_FALSE(is_below_after(0, 9'000'000, 0));
+  EXPECT_TRUE(is_below_after(180 * kSecond, 9'180'000, 1'000));
+  EXPECT_EQ(until(), 330 * kSecond);
+}
+
 TEST_F(Misses, AreTakenBackWhenASinkReportsThatItGotTheFrames) {
   EXPECT_TRUE(is_below_after(0, 2'000, 1'000));
   EXPECT_FALSE(is_below_after(2 * kSecond, 4'000, 0));

@@ -121,6 +121,40 @@ class Planning(harness.TestCase):
         self.cluster.cli("plant", "-f", smaller, "--make-room")
         self.assertEqual({each["state"] for each in self.cluster.verify()["chains"]}, {"running"})
 
+    def test_a_sink_that_lacks_only_room_is_a_loss_to_avoid(self):
+        graphs = [{"id": f"g{i}", "deadline_us": 30_000, "sources": [{"node": "cam-1", "bytes": 1000}],
+                   "stages": [{"name": "model", "wcet_us": 7000, "out_bytes": 64}],
+                   "sinks": [{"node": "plc-1"}, {"node": "cam-2", "from": "cam-1"}]} for i in range(3)]
+        self.apply(graphs)
+        sweep = by_part(self.cluster.cli_json("what-if", "--all", expect=1))
+        self.assertEqual([len(sweep["edge-1"][fate]) for fate in ("reduced", "cramped", "lost")], [1, 1, 0])
+        self.assertEqual([len(sweep["plc-1"][fate]) for fate in ("reduced", "cramped")], [3, 0])
+        self.assertIn("without plc-1, for lack of room", self.cluster.cli("what-if", "edge-1", expect=1).stdout)
+        for parts in (["plc-1"], ["cam-2"], ["edge-1", "edge-2", "edge-3"]):
+            reduced = self.cluster.cli_json("what-if", *parts)["reduced"]
+            self.assertEqual([graph["unavoidable"] for graph in reduced], [True] * 3, parts)
+
+    def test_a_switch_that_loses_only_its_cables_keeps_its_own_devices_chains(self):
+        self.apply([chain("far"), chain("near", stages=[])])
+        lost = self.cluster.cli_json("what-if", "sw-1", "sw-2", expect=1)["lost"]
+        self.assertEqual([loss["id"] for loss in lost], ["far"])
+
+    def test_every_forecast_leaves_a_timed_change_its_room(self):
+        self.apply([chain("a", 1000, on=["edge-1"]), chain("old", 7000, on=["edge-2"])])
+        changes = [{"op": "put", "chain": chain("a", 7000, on=["edge-1"], source="cam-2")},
+                   {"op": "retire", "id": "old"}, {"op": "put", "chain": chain("heir", 7000, on=["edge-3"])}]
+        self.cluster.cli("apply", "-f", self.write("later.json", changes), "--at", "+1h", "--no-wait")
+        layout, today = self.write("plant.json", self.layout), self.write("today.json", self.cluster.cli_json("get"))
+        new = self.write("new.json", chain("new", 4000, on=["edge-1"]))
+        report = harness.run_json("schedule", layout, today, new, "--ledger", self.folder / "ledger.json")
+        self.assertEqual([refusal["id"] for refusal in report["refusals"]], ["new"])
+        harness.run("verify", layout, self.folder / "ledger.json")
+        self.cluster.cli("plan", "--plant", layout)
+        self.assertEqual(self.cluster.cli_json("capacity", "-f", new, "--plant", layout, expect=1)["copies"], 0)
+        for other in ([], ["--plant", layout]):
+            sweep = by_part(self.cluster.cli_json("what-if", "--all", *other))
+            self.assertEqual(sweep["cam-2"]["unavoidable"], ["a"])
+
     def test_the_answers_are_as_described(self):
         self.apply([chain("free", 4000), chain("pinned", on=["edge-1"])])
         description = Description(self.cluster.get("/v1/openapi.json"))

@@ -31,6 +31,17 @@ class Schedule(unittest.TestCase):
         self.schedule()
         self.assertEqual(self.ledger.read_bytes(), first)
 
+    def test_only_an_events_own_time_makes_a_scenario(self):
+        self.plant.write_text(json.dumps(harness.plant()))
+        spec = harness.chain("c", labels={"at_ms": "1", "heartbeat_ms": "100"})
+        texts = {"chain.yaml": "# at_ms: 5\n" + "".join(f"{key}: {json.dumps(spec[key])}\n" for key in spec),
+                 "chain.json": json.dumps(spec), "chains.json": json.dumps([spec]),
+                 "events.yaml": f"- {{at_ms: 0, op: put, chain: {json.dumps(spec)}}}\n"
+                                "- {at_ms: 1, op: fail, how: kill, nodes: [edge-1]}\n"}
+        for name, text in texts.items():
+            (self.dir / name).write_text(text)
+            self.assertEqual(run_json("schedule", self.plant, self.dir / name)["chains"], 1, name)
+
     def test_chains_that_are_cut_off_are_revoked_with_the_cause(self):
         run_json("generate", self.dir, "--topology", "line", "--edge-nodes", 80, "--chains", 300, "--seconds", 0)
         with self.scenario.open("a") as scenario:

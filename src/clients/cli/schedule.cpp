@@ -105,9 +105,19 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
 }
 
 // Only a scenario tells the time. Standard input can be read once, so this goes by the text.
-bool is_scenario(std::string_view text) {
-  return text.find(R"("at_ms")") != std::string_view::npos || text.find("at_ms:") != std::string_view::npos ||
-         format::trimmed(text).empty();
+bool is_scenario(std::string_view text, std::string_view path) {
+  const auto has_a_time = [](const boost::json::value& item) {
+    return item.is_object() && item.get_object().contains("at_ms");
+  };
+  if (text.find("at_ms") == std::string_view::npos) return format::trimmed(text).empty();
+  if (format::has_yaml_name(path) || format::trimmed(text).starts_with('[')) {
+    const boost::json::value list = format::parse_document(text, path);
+    return list.is_array() && std::ranges::any_of(list.get_array(), has_a_time);
+  }
+  for (format::Lines lines(text); const auto line = lines.next();) {
+    if (has_a_time(format::parse_reply(*line))) return true;
+  }
+  return false;
 }
 
 using Input = std::variant<std::vector<Event>, client::Changes>;
@@ -117,7 +127,7 @@ Input load_input(const std::string& path, const Plant& plant) {
   if (std::filesystem::is_directory(path, unreadable)) return client::load_changes({&path, 1}, plant);
   return format::naming(path, [&]() -> Input {
     const std::string text = format::read_text(path);
-    if (is_scenario(text)) return format::parse_scenario(text, plant, path);
+    if (is_scenario(text, path)) return format::parse_scenario(text, plant, path);
     client::Changes changes;
     client::parse_changes(text, path, plant, changes);
     return changes;

@@ -38,14 +38,18 @@ void add_survivors(Table& table, const json::value& outlook, const char* list, s
   }
 }
 
+bool is_cramped(const json::value& graph) { return client::field_of(graph, "unavoidable") == false; }
+
 void print_forecast(const json::value& outlook, bool drain) {
   const json::array& lost = list_of(outlook, "lost");
   Table table;
   add_survivors(table, outlook, "covered", "would be carried by a standby or a fallback");
   add_survivors(table, outlook, "replaced", drain ? "would move" : "would be re-placed");
   std::map<std::string, json::array> reduced;  // by what they would lack
-  for (const json::value& graph : list_of(outlook, "reduced"))
-    reduced[some_of(list_of(graph, "without"))].push_back(graph.at("id"));
+  for (const json::value& graph : list_of(outlook, "reduced")) {
+    const char* cause = is_cramped(graph) ? ", for lack of room or time" : "";
+    reduced[some_of(list_of(graph, "without")) + cause].push_back(graph.at("id"));
+  }
   for (const auto& [nodes, ids] : reduced)
     table.add({counted(ids.size(), "chain"), "would run on without " + nodes, some_of(ids, 5)});
   table.add({counted(lost.size(), "chain"), drain ? "would be stuck" : "would be revoked"});
@@ -77,16 +81,19 @@ void print_failures(const Failures& failures, std::string_view title, const char
 }
 
 void print_sweep(const json::value& sweep) {
-  Failures lacking_room, cutting_off, reducing, interrupting, at_ends;
+  Failures lacking_room, cramping, cutting_off, reducing, interrupting, at_ends;
   for (const json::value& failure : list_of(sweep, "failures")) {
     (client::flag_of(failure, "at_an_end")      ? at_ends
      : !list_of(failure, "lost").empty()        ? lacking_room
+     : !list_of(failure, "cramped").empty()     ? cramping
      : !list_of(failure, "unavoidable").empty() ? cutting_off
      : !list_of(failure, "reduced").empty()     ? reducing
                                                 : interrupting)
         .push_back(&failure);
   }
   print_failures(lacking_room, "These would cost chains that have another way, but no room or no time on it", "lost");
+  print_failures(cramping, "These would cost graphs a source or a sink that has a way, but no room or no time on it",
+                 "cramped");
   print_failures(interrupting, "These would stop chains until they are re-placed", "replaced");
   print_failures(reducing, "These would leave graphs without a source or a sink", "reduced");
   print_failures(cutting_off, "Unavoidable as the plant is wired: some chains have no way around these", "unavoidable");
@@ -94,6 +101,7 @@ void print_sweep(const json::value& sweep) {
   Table table;
   const auto add = [&](std::size_t parts, const char* effect) { table.add({std::to_string(parts), effect}); };
   add(lacking_room.size(), "would cost chains for lack of room or time; `what-if PART` says what is short");
+  if (!cramping.empty()) add(cramping.size(), "would cost graphs a source or a sink for lack of room or time");
   add(interrupting.size(), "would only cause a gap");
   if (!reducing.empty()) add(reducing.size(), "would cost graphs only a source or a sink");
   add(cutting_off.size(), "have no way around");
@@ -110,7 +118,9 @@ int sweep(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const json::value sweep = ask_about(client, other, "/v1/what-if/all", {});
   arguments.json() ? print_json(sweep) : print_sweep(sweep);
-  const auto loses_some = [](const json::value& failure) { return !list_of(failure, "lost").empty(); };
+  const auto loses_some = [](const json::value& failure) {
+    return !list_of(failure, "lost").empty() || !list_of(failure, "cramped").empty();
+  };
   return std::ranges::any_of(list_of(sweep, "failures"), loses_some) || leaves_some_out(sweep) ? kFaultOrChanges : kOk;
 }
 
@@ -133,7 +143,8 @@ int forecast(const Arguments& arguments, bool drain) {
   body["drain"] = drain;
   const json::value outlook = ask_about(client, other, "/v1/what-if", std::move(body));
   arguments.json() ? print_json(outlook) : print_forecast(outlook, drain);
-  return list_of(outlook, "lost").empty() && !leaves_some_out(outlook) ? kOk : kFaultOrChanges;
+  const bool loses = !list_of(outlook, "lost").empty() || std::ranges::any_of(list_of(outlook, "reduced"), is_cramped);
+  return loses || leaves_some_out(outlook) ? kFaultOrChanges : kOk;
 }
 
 void print_refusals(const json::array& refusals) {

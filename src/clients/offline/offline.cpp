@@ -1,10 +1,12 @@
 #include "offline/offline.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <map>
 
 #include "admission/advice.h"
 #include "admission/make_room.h"
@@ -41,17 +43,32 @@ Offline::Offline(const PlantPtr& plant, Options options)
 
 void Offline::apply(const client::Changes& changes) {
   std::vector<Event> events;
+  std::map<absl::Time, std::vector<client::Change>> later;
   for (const client::Change& change : changes.list) {
-    Event& event = events.emplace_back();
-    event.op = change.spec ? Event::Op::put : Event::Op::retire;
-    event.id = change.id;
-    event.chain = change.spec;
-    applying_[change.spec] = &change;
+    if (!change.waits()) events.push_back(event_of(change));
+    if (!change.next) continue;
+    absl::Time time;
+    CHECK(absl::ParseTime(absl::RFC3339_full, change.next->at, &time, nullptr));
+    later[time].push_back({.id = change.id, .spec = change.next->spec, .grants = change.next->grants});
   }
   const bool makes_room = std::exchange(options_.make_room, options_.make_room || changes.make_room);
   changes.atomic || !changes.at.empty() ? apply_whole(events) : play(events, options_.strategy == Strategy::ladders);
+  for (const auto& [time, list] : later) {
+    events.clear();
+    for (const client::Change& change : list) events.push_back(event_of(change));
+    apply_whole(events, repair::Rehearsal::instant_ahead(absl::ToUnixMicros(time)));
+  }
   options_.make_room = makes_room;
   applying_.clear();
+}
+
+Event Offline::event_of(const client::Change& change) {
+  applying_[change.spec] = &change;
+  Event event;
+  event.op = change.spec ? Event::Op::put : Event::Op::retire;
+  event.id = change.id;
+  event.chain = change.spec;
+  return event;
 }
 
 ledger::Put Offline::put_of(const Event& event) const {
@@ -183,10 +200,10 @@ void Offline::put(ledger::Put put, float planning_us) {
 }
 
 // A chain is interrupted by a retire before its put.
-void Offline::apply_whole(std::span<const Event> events) {
+void Offline::apply_whole(std::span<const Event> events, std::optional<Instant> at) {
   if (options_.strategy != Strategy::ladders)
     throw InputError("--strategy compares single plans, so it takes no atomic or timed changeover");
-  admission::Request request{.decide = {.changeover = true, .plant_version = tables().plant_version}};
+  admission::Request request{.decide = {.changeover = true, .plant_version = tables().plant_version, .at = at}};
   std::vector<ledger::Step>& steps = request.decide.steps;
   absl::flat_hash_map<std::string_view, Event::Op> last;
   std::vector<ChainPtr> before;
@@ -221,6 +238,7 @@ void Offline::apply_whole(std::span<const Event> events) {
   }
   if (outcome.refusal) return;
   tally_.admitted += puts.size();
+  if (at) return;
   tally_.retired += retires;
   for (const ChainPtr& chain : before) note_change(chain);
 }

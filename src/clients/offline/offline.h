@@ -47,7 +47,8 @@ class Offline {
   Offline(const PlantPtr& plant, Options options);
 
   void play(std::span<const Event> scenario) { play(scenario, options_.together); }
-  // As `apply` does. The changes' conditions are for a cluster, and are not looked at. A set time has come.
+  // As `apply` does. The changes' conditions are for a cluster, and are not looked at. The file's own time has
+  // come, and that of a chain's `next` has not: it holds its room.
   void apply(const client::Changes& changes);
 
   [[nodiscard]] const Tally& tally() const { return tally_; }
@@ -56,10 +57,12 @@ class Offline {
  private:
   void play(std::span<const Event> scenario, bool together);
   void play(const Event& event);
+  // The change must last until `apply` ends.
+  Event event_of(const client::Change& change);
   [[nodiscard]] ledger::Put put_of(const Event& event) const;
   void put_together(std::span<const Event> events);
   void put(ledger::Put put, float planning_us = 0);
-  void apply_whole(std::span<const Event> events);
+  void apply_whole(std::span<const Event> events, std::optional<Instant> at = std::nullopt);
   // Waits for the room that is made for it.
   ledger::Outcome see_through(admission::Request& request, float& planning_us);
   void note_refusal(std::string id, RefusalPtr refusal);

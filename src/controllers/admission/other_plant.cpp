@@ -1,9 +1,12 @@
 #include "admission/other_plant.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
+#include <map>
 
+#include "admission/plan_request.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "base/check.h"
@@ -63,26 +66,63 @@ void admit(repair::Rehearsal& rehearsal, std::vector<Applicant>& applicants, std
   }
 }
 
-// As its timed change will leave it, if that is a put.
-ChainPtr after_its_change(const ChainPtr& chain) {
-  if (!chain->timed) return chain;
-  if (!chain->next().spec) return nullptr;
-  Chain later{.spec = *chain->next().spec, .generation = chain->next().generation};
-  std::ranges::copy_if(chain->grants, std::back_inserter(later.grants),
-                       [&](const Holding& holding) { return chain->is_upcoming(holding); });
-  return std::make_shared<const Chain>(std::move(later));
+// Throws InputError as `translate` does.
+ledger::Step timed_step_of(const Chain& chain, const Plant& from, const Plant& to) {
+  if (!chain.next().spec) return ledger::Retire{chain.id()};
+  Chain later{.spec = *chain.next().spec, .generation = chain.next().generation};
+  std::ranges::copy_if(chain.grants, std::back_inserter(later.grants),
+                       [&](const Holding& holding) { return chain.is_upcoming(holding); });
+  Applicant applicant = translate(later, from, to);
+  ledger::Put put{.spec = applicant.spec};
+  put.suggested.value = std::move(applicant.grants);
+  return put;
 }
 
-Transplant transplant_all(const ledger::Tables& today, std::span<const ChainPtr> chains, const OtherPlant& other,
-                          job_pool::Progress& progress) {
+// As one changeover, less the steps that it is refused for. Returns the others, with their grants.
+std::vector<ledger::Step> reserve(repair::Rehearsal& rehearsal, std::vector<ledger::Step> steps, Micros wall_us,
+                                  std::vector<Transplant::Refused>& refused, job_pool::Progress& progress) {
+  while (!steps.empty() && !progress.abandoned) {
+    Request request{.decide = {.steps = steps,
+                               .changeover = true,
+                               .plant_version = rehearsal.ledger().tables().plant_version,
+                               .at = repair::Rehearsal::instant_ahead(wall_us)},
+                    .explain = refused.size() < repair::Rehearsal::kMostExplained};
+    read_ledger(rehearsal.ledger(), request);
+    release_all(rehearsal.planner(), plan_request(rehearsal.planner(), request, progress));
+    const ledger::Outcome outcome = rehearsal.apply({request.decide});
+    if (!outcome.refusal) {
+      for (std::size_t index = 0; index < steps.size(); ++index) {
+        if (auto* put = std::get_if<ledger::Put>(&steps[index]))
+          put->grants = std::get<ledger::Put>(request.decide.steps[index]).grants;
+      }
+      return steps;
+    }
+    const auto culprit = steps.begin() + static_cast<std::ptrdiff_t>(outcome.refused_step);
+    Refusal why = **outcome.refusal;
+    why.message = "at its timed change, " + why.message;
+    refused.push_back({id_of(*culprit), std::make_shared<const Refusal>(std::move(why))});
+    steps.erase(culprit);
+  }
+  return {};
+}
+
+}  // namespace
+
+Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_pool::Progress& progress) {
   absl::flat_hash_set<std::string_view> left_out(other.retire.begin(), other.retire.end());
   for (const SpecPtr& spec : other.chains) left_out.insert(spec->id);
   Transplant result;
   std::vector<Applicant> applicants;
-  for (const ChainPtr& chain : chains) {
-    if (!chain || chain->over() || left_out.contains(chain->id())) continue;
+  std::map<Micros, std::vector<ledger::Step>> timed;
+  for (const ChainPtr& chain : today.sorted_chains()) {
+    if (chain->over() || left_out.contains(chain->id())) continue;
     try {
-      applicants.push_back(translate(*chain, *today.plant, *other.plant));
+      const Applicant applicant = translate(*chain, *today.plant, *other.plant);
+      if (chain->timed) {
+        ledger::Step step = timed_step_of(*chain, *today.plant, *other.plant);
+        timed[chain->next().at.wall_us].push_back(std::move(step));
+      }
+      if (!chain->is_waiting()) applicants.push_back(applicant);
     } catch (const InputError& error) {
       result.refused.push_back({chain->id(), make_refusal(Reason::impossible, error.what())});
     }
@@ -91,14 +131,27 @@ Transplant transplant_all(const ledger::Tables& today, std::span<const ChainPtr>
   repair::Rehearsal rehearsal(ledger::genesis(other.plant, 1, true), progress);
   const std::vector<Applicant> as_today = applicants;
   admit(rehearsal, applicants, result.refused, progress);
+  absl::btree_map<std::string, bool> is_moved;
   for (std::size_t index = 0; index < applicants.size(); ++index) {
-    if (applicants[index].grants.empty()) continue;
-    if (applicants[index].grants == as_today[index].grants) {
-      ++result.kept;
-    } else {
-      result.moved.push_back(applicants[index].spec->id);
+    if (!applicants[index].grants.empty())
+      is_moved[applicants[index].spec->id] = applicants[index].grants != as_today[index].grants;
+  }
+  absl::flat_hash_set<std::string> placeless;
+  for (const Transplant::Refused& one : result.refused) placeless.insert(one.id);
+  for (auto& [wall_us, steps] : timed) {
+    std::erase_if(steps, [&](const ledger::Step& step) { return placeless.contains(id_of(step)); });
+    for (const ledger::Step& step : reserve(rehearsal, std::move(steps), wall_us, result.refused, progress)) {
+      const auto* put = std::get_if<ledger::Put>(&step);
+      if (put == nullptr) continue;
+      const auto is_same = [](const GrantPtr& one, const GrantPtr& other) { return *one == *other; };
+      is_moved.try_emplace(put->spec->id, !std::ranges::equal(put->grants, put->suggested.value, is_same));
     }
   }
+  for (const Transplant::Refused& one : result.refused) is_moved.erase(one.id);
+  for (const auto& [id, moves] : is_moved) {
+    if (moves) result.moved.push_back(id);
+  }
+  result.kept = is_moved.size() - result.moved.size();
 
   applicants.clear();
   for (const SpecPtr& spec : other.chains) applicants.push_back({spec});
@@ -107,24 +160,6 @@ Transplant transplant_all(const ledger::Tables& today, std::span<const ChainPtr>
     if (!applicant.grants.empty()) result.added.push_back(applicant.spec->id);
   }
   result.tables = repair::scratch_copy(rehearsal.ledger().tables(), true);
-  return result;
-}
-
-}  // namespace
-
-Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_pool::Progress& progress) {
-  std::vector<ChainPtr> chains = today.sorted_chains();
-  Transplant result = transplant_all(today, chains, other, progress);
-  if (std::ranges::none_of(chains, [](const ChainPtr& chain) { return chain->timed && chain->next().spec; }))
-    return result;
-  std::ranges::transform(chains, chains.begin(), after_its_change);
-  for (const auto& [id, why] : transplant_all(today, chains, other, progress).refused) {
-    if (std::ranges::count(result.refused, id, &Transplant::Refused::id) > 0) continue;
-    Refusal later = *why;
-    later.message = "after the timed changes, " + later.message;
-    result.refused.push_back({id, std::make_shared<const Refusal>(std::move(later))});
-    if (std::erase(result.moved, id) + std::erase(result.added, id) == 0 && result.kept > 0) --result.kept;
-  }
   return result;
 }
 

@@ -16,7 +16,6 @@ constexpr Micros kKeptAtMost = 10 * kSecond;
 // Each controller watches, so together they ask about as often as one caller may.
 constexpr Micros kWatchPausePerChain = 3 * kKeptPerChain;
 constexpr Micros kLeastWatchPause = 2 * kSecond;
-constexpr Micros kMostWatchPause = 30 * kSecond;
 
 // The pool stops before the context is destroyed, and then drops an answer that comes late.
 void ask(const Context& context, controller::Request question, std::function<void(const controller::Reply&)> then) {

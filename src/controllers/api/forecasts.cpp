@@ -84,6 +84,7 @@ void add_failure(Object& out, const Plant& plant, const repair::SingleFailure& f
   add_ids(out, "covered", failure.covered);
   add_ids(out, "replaced", failure.replaced);
   add_ids(out, "reduced", failure.reduced);
+  add_ids(out, "cramped", failure.cramped);
   add_ids(out, "lost", failure.lost);
   add_ids(out, "unavoidable", failure.unavoidable);
 }
@@ -109,7 +110,7 @@ void post_what_if(Call& call) {
       add_ids(out, "covered", forecast.covered);
       add_ids(out, "replaced", forecast.replaced);
       out.objects("reduced", forecast.reduced, [&](Object& entry, const repair::Forecast::Reduced& graph) {
-        entry.add("id", graph.chain->id());
+        entry.add("id", graph.chain->id()).add("unavoidable", graph.unavoidable);
         entry.list("without", graph.without, [&](NodeIndex node) { return subject.plant().nodes()[node].id; });
       });
       add_losses(out, "lost", forecast.lost, subject.plant());

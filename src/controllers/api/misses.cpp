@@ -108,9 +108,10 @@ bool RecentMisses::Trail::is_below_promise(Micros cycle_us, Micros read_us, Micr
   const auto in_window = static_cast<std::uint64_t>(kWindow / cycle_us);
   std::uint64_t missed = 0;
   for (const Stretch& stretch : stretches) {
-    // The misses before this controller's first reading may be as old as the chain.
-    const Micros at_us =
-        stretch.read_us - (stretch.since_us == -kNever ? static_cast<Micros>(stretch.cycles) * cycle_us : 0);
+    // The misses before this controller's first reading may be as old as the chain, and those of a time in which it
+    // could not read as old as that.
+    const Micros at_us = stretch.since_us == -kNever ? stretch.read_us - static_cast<Micros>(stretch.cycles) * cycle_us
+                                                     : std::min(stretch.read_us, stretch.since_us + kMostWatchPause);
     if (stretch.cycles <= in_window && read_us + later_us - at_us < kWindow) missed += stretch.missed;
   }
   // A young or slow chain is taken to be on time in the rest of the cycles that a judgement needs.

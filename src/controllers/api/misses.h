@@ -12,6 +12,9 @@
 
 namespace hollowmere::api {
 
+// Between two readings of the counts, at a controller that works.
+inline constexpr Micros kMostWatchPause = 30 * kSecond;
+
 // The cycles that each chain has missed in the last minutes. Sinks count since a chain first ran, so this is made from
 // the differences between successive readings.
 class RecentMisses {

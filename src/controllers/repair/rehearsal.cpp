@@ -28,9 +28,8 @@ std::vector<PartIndex> silenced_by(const Plant& plant, const std::vector<PartInd
   const auto is_cut_off = [&](NodeIndex node) {
     bool has_neighbour = false;
     for (const Plant::Port& port : plant.ports(node)) {
-      if (plant.home(port.to) == node) continue;
       if (!silent.contains(link_part(port.link))) return false;
-      has_neighbour = true;
+      has_neighbour |= plant.home(port.to) != node;
     }
     return has_neighbour;
   };

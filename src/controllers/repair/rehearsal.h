@@ -14,7 +14,7 @@ namespace hollowmere::repair {
 ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced);
 
 // What the controllers would miss, in ascending order: a node takes its links and the devices that it hosts with it,
-// and a node whose links to other agents are all silent is silent too.
+// and a node whose links are all silent is silent too.
 std::vector<PartIndex> silenced_by(const Plant& plant, const std::vector<PartIndex>& broken);
 
 // A ledger, a planner that follows it, and the leader's repairs, all on one thread and without a cluster. A grant
@@ -26,6 +26,9 @@ class Rehearsal {
 
   // `progress` counts the chains that are settled, and can abandon the work. It must outlive this.
   Rehearsal(ledger::Tables tables, job_pool::Progress& progress, std::size_t explanations = kMostExplained);
+
+  // For a timed change in a rehearsal that began at genesis: its time is far ahead, and in order with others'.
+  static Instant instant_ahead(Micros wall_us) { return {.plant_us = wall_us, .wall_us = wall_us}; }
 
   [[nodiscard]] const ledger::Ledger& ledger() const { return ledger_; }
   // Leave it as it is found.

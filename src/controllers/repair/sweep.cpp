@@ -1,6 +1,7 @@
 #include "repair/sweep.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <functional>
 #include <optional>
@@ -34,8 +35,17 @@ SingleFailure without_reasons(Forecast forecast) {
                         .gap_us = forecast.longest_gap_us()};
   for (const Forecast::Loss& loss : forecast.lost)
     (loss.unavoidable ? failure.unavoidable : failure.lost).push_back(loss.chain);
-  for (const Forecast::Reduced& graph : forecast.reduced) failure.reduced.push_back(graph.chain);
+  for (const Forecast::Reduced& graph : forecast.reduced) {
+    failure.reduced.push_back(graph.chain);
+    if (!graph.unavoidable) failure.cramped.push_back(graph.chain);
+  }
   return failure;
+}
+
+// The present spec, and that of a timed put.
+absl::InlinedVector<const Spec*, 2> specs_of(const Chain& chain) {
+  if (chain.timed && chain.next().spec) return {chain.spec.get(), chain.next().spec->get()};
+  return {chain.spec.get()};
 }
 
 SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector<ChainPtr>& chains) {
@@ -43,7 +53,8 @@ SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector
   for (const ChainPtr& chain : chains) {
     std::vector<NodeIndex> lost = chain->without;
     lost.push_back(device);
-    (remnant_of(*chain->spec, lost).sinks.empty() ? failure.unavoidable : failure.reduced).push_back(chain);
+    const auto has_no_result = [&](const Spec* spec) { return remnant_of(*spec, lost).sinks.empty(); };
+    (std::ranges::any_of(specs_of(*chain), has_no_result) ? failure.unavoidable : failure.reduced).push_back(chain);
   }
   return failure;
 }
@@ -56,7 +67,11 @@ Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : table
   std::vector<std::vector<ChainPtr>> by_end(plant.nodes().size());
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain || chain->over()) return;
-    for (const NodeIndex end : ends_of(*chain->spec)) by_end[end].push_back(chain);
+    for (const Spec* spec : specs_of(*chain)) {
+      for (const NodeIndex end : ends_of(*spec)) {
+        if (by_end[end].empty() || by_end[end].back() != chain) by_end[end].push_back(chain);
+      }
+    }
     for (const Holding& holding : chain->grants)
       any_part(plant, *holding.grant, [&](PartIndex part) { return ++riders[part], false; });
   });
@@ -104,8 +119,8 @@ std::vector<SingleFailure> Sweep::finish() && {
     for (const PartIndex part : parts) failures.emplace_back(result).part = part;
   }
   std::ranges::sort(failures, std::greater(), [](const SingleFailure& one) {
-    return std::tuple(one.lost.size(), !one.at_an_end, one.unavoidable.size(), one.gap_us, one.replaced.size(),
-                      -std::int64_t{one.part});
+    return std::tuple(one.lost.size(), one.cramped.size(), !one.at_an_end, one.unavoidable.size(), one.gap_us,
+                      one.replaced.size(), -std::int64_t{one.part});
   });
   return failures;
 }

@@ -16,6 +16,7 @@ struct SingleFailure {
   std::vector<ChainPtr> covered;
   std::vector<ChainPtr> replaced;
   std::vector<ChainPtr> reduced;
+  std::vector<ChainPtr> cramped;      // those of the reduced that lack room or time, and not a way
   std::vector<ChainPtr> lost;         // for lack of room or time
   std::vector<ChainPtr> unavoidable;  // lost, since the topology has no way around the part
   Micros gap_us = 0;                  // the longest of the covered and the replaced

@@ -8,6 +8,7 @@
 #include "ledger/timed.h"
 #include "model/hosts.h"
 #include "model/protection.h"
+#include "model/remnant.h"
 #include "model/walk.h"
 #include "repair/connectivity.h"
 #include "repair/rehearsal.h"
@@ -53,12 +54,26 @@ Micros in_whole_periods(const Grant& grant, Micros us) {
   return cycles.start_of(cycles.containing(us - 1) + 1);
 }
 
-void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, std::vector<Forecast::Loss>& lost) {
-  if (lost.empty()) return;
+bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left) {
+  const Spec& spec = *graph.chain->spec;
+  Ends cut_off = ends_of(spec);
+  for (const Line& line : lines_of(spec)) {
+    if (left.why_cut_off(line.spec)) continue;
+    const auto is_on_it = [&](NodeIndex end) { return end == line.spec.source || end == line.spec.sink; };
+    cut_off.erase(std::remove_if(cut_off.begin(), cut_off.end(), is_on_it), cut_off.end());
+  }
+  std::ranges::copy(graph.chain->without, std::back_inserter(cut_off));
+  const std::vector<NodeIndex> at_best = remnant_of(spec, cut_off).without;
+  return std::ranges::all_of(graph.without, [&](NodeIndex end) { return std::ranges::binary_search(at_best, end); });
+}
+
+void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, Forecast& forecast) {
+  if (forecast.lost.empty() && forecast.reduced.empty()) return;
   const auto otherwise_sound = std::make_shared<ledger::Tables>(ledger::genesis(plant, 1, true));
   for (const PartIndex part : silent) otherwise_sound->set_health(part, {Condition::failed});
   const Connectivity left(otherwise_sound);
-  for (Forecast::Loss& loss : lost) loss.unavoidable = left.why_cut_off(*loss.chain->spec).has_value();
+  for (Forecast::Loss& loss : forecast.lost) loss.unavoidable = left.why_cut_off(*loss.chain->spec).has_value();
+  for (Forecast::Reduced& graph : forecast.reduced) graph.unavoidable = is_unavoidable(graph, left);
 }
 
 // Why no move can free the chain of these parts, although its path avoids them.
@@ -163,7 +178,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
       forecast.gaps.push_back({chain, switch_over_gap(ledger.plant(), *chain, silent)});
     }
   }
-  mark_unavoidable(ledger.tables().plant, silent, forecast.lost);
+  mark_unavoidable(ledger.tables().plant, silent, forecast);
   return forecast;
 }
 

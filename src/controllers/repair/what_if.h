@@ -22,6 +22,7 @@ struct Forecast {
   struct Reduced {
     ChainPtr chain;
     std::vector<NodeIndex> without;
+    bool unavoidable = false;  // as for a loss
   };
   std::vector<ChainPtr> covered;   // their standby, second copy or fallback carries them
   std::vector<ChainPtr> replaced;  // they would find another place
