@@ -20,4 +20,6 @@ The first version also held an old grant whose stage had gone for good. `Program
 
 **Cost.** A chain that has run and is changed while its programs are away holds the room of both specs until they are back.
 
-**Limit.** An old spec whose own path fails or [has to be left](bug-n241-old-spec-holds-a-drain.md) while the ends are away is let go. The new spec then starts as a first one does.
+**With no old grant.** An old spec whose own path fails or [has to be left](bug-n241-old-spec-holds-a-drain.md) while the ends are away gives up its grants. At first that ended the way back too.
+Now the ledger keeps the spec as `dormant`, and the grants on trial name its ends, so that the sink's agent judges as if an old grant were there. Keeping the spec alone would not have done:
+the agent would have failed a sound upgrade for the absent program. `OldPathLost` in `agent_test` has the cases. A chain that goes back this way has no room held, and is revoked if it finds none.

@@ -1,4 +1,4 @@
-# N237 (open): a chain is revoked while a fallback carries it that could not report its start
+# N237: a chain was revoked while a fallback carried it that could not report its start
 
 **Found by** an independent tester that is a model, in the retest of [N195](bug-n195-stranded-timed-change-revoked.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The ledger counts only a fallback that works, and one that waits for an agent does not.
 
-**Not fixed.** The ledger cannot tell such a fallback from one that never reached its agents, so counting it would leave other chains neither running nor revoked. The sinks' counts could tell. That was not tried.
+**Fix.** If an agent that is out of touch keeps both a grant and a fallback around its failure from being reported, the grant counts as stranded, and not as failed. The chain keeps both, as it keeps any
+grant that may be running, and the fallback becomes its grant once the agent is back.
 
-**Test.** `WaitingMove.N237AFallbackWhoseStartCannotBeReportedSavesItsChain`, which is expected to fail.
+**Test.** `WaitingMove.AFallbackWhoseStartCannotBeReportedSavesItsChain`.
+
+**Cost.** The ledger cannot tell whether that fallback carries, so the chain says `displaced` for as long as the agent is away.

@@ -8,6 +8,5 @@ An independent tester that is a model found it. It came with the fix of [N167](b
 
 **Test.** `WayBack.AnOldSpecHoldsNoDrainWhileTheCameraIsAway` in `agent_test`.
 
-**What is left.** The new spec then has no way back. Without a drain the old spec keeps its room until the program returns, so another chain of the same file can be refused for it (N242). That is the cost of N167's fix.
-
-Both have a test in `CameraAway` that is expected to fail.
+**What is left.** Without a drain the old spec keeps its room until the program returns, so another chain of the same file can be refused for it (N242). That is the cost of N167's fix:
+a way back whose room is free for others can end in a revocation. `CameraAway.AChangedChainFreesItsOldRoom` is expected to fail.

@@ -6,8 +6,7 @@
 spec, and gave no results. If the changeover had given it another model, that one kept the frames. Since [N243](bug-n243-undo-drops-a-confirmed-spec.md)'s fix, `member_for` records the confirmed
 spec and not the one that had the frames. It needs both. The simulation's `check_undo` has the same blind spot.
 
-**N248.** A broken model was on trial while the camera's program was off, and the agent of the protected old spec's node stalled for 150 ms. The old grant was let go, and the broken model stayed.
-`awaits_ends_beside_old_spec` asks `should_move()`, which is also true of a grant that a fallback carries for a mere suspicion.
+**N248** has [a page of its own](bug-n248-false-alarm-drops-way-back.md), with its fix.
 
 **N249** has [a page of its own](bug-n249-n240-spared-stage-untried.md), with its fix.
 

@@ -14,7 +14,18 @@ The test is `RepairTest.ItCountsThoseOnAPartThatOnlyTheOldSpecCouldNotAvoid`, se
 - "It lost cycles" was right, in the one run that had it: a sink that the failure had spared lost three. My first change excused that too. A second reader, a model, showed from the contract that this
   is a real departure, and that my first rule trusted the product's own message. So that rule stands as it was.
 
-**Fix, in part.** In that run the winner was itself a running graph that lacked a sink. A graph with several sinks now gives way only to a chain that is out
-(`TornGraph.TakesNoPlaceOfAnotherWhoseSparedSinkWouldStop`). The cost is that a lower priority can keep the room that a higher one lacks for a sink.
+**First fix.** In that run the winner was itself a running graph that lacked a sink, so a graph with several sinks gave way only to a chain that was out. Its spared sinks then still lost cycles.
 
-**Open.** When it gives way to a chain that would be revoked, its spared sinks still lose cycles, and `test_simulated_chains` would fail. The graph should get what was left of its old grant in the same entry.
+**Fix.** What is left of the torn grant now runs beside the repair for as long as that can be taken back. It has no hop that the graph did not hold, so it needs no room. A graph that has
+such a grant gives way like any other chain.
+
+**Weighed, and not tried.** Giving the graph that grant in the entry that takes its repair is too late, since a new grant has to start. Mending a graph only once the failure is `down` lets a request take its room meanwhile.
+
+**What went wrong on the way.** When the repair was torn too, the grant beside it ranked first, and the graph lost its right to a displaced chain's turn. A new test showed that by accident.
+
+**Tests.** `MendedFork` in `repair_test`. It replaces `TakesNoPlaceOfAnotherWhoseSparedSinkWouldStop`, which let the lower priority keep the room.
+
+**Cost.** Such a graph has one more grant for up to two seconds. If the repair moves the spared branch too, both ways hold room for so long.
+
+**What is left.** An attached graph that has lost both a sink and an input of a join gets no such grant, since a sink would take its results for the whole ones. It gives way only to a chain that is out,
+and its spared sinks then lose a few cycles. So do those of a graph whose old grant cannot be pruned.

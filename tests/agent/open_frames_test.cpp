@@ -152,26 +152,5 @@ class CameraAway : public OpenFrames {
 
 TEST_F(CameraAway, AChangedChainFreesItsOldRoom) { expected_failure("N242", ledger.find("c")->grants.size() == 1); }
 
-TEST_F(CameraAway, ADrainLeavesTheWayBack) {
-  ASSERT_TRUE(ledger.find("c")->earlier);
-  ledger.apply({ledger::SetMode{{node_part(edge())}, Mode::draining}});
-  expected_failure("N167", ledger.find("c")->earlier.has_value());
-}
-
-class ProtectedCameraAway : public CameraAway {
- protected:
-  ProtectedCameraAway() { spec.protection = Protection::edge; }
-};
-
-TEST_F(ProtectedCameraAway, AFalseAlarmLeavesTheWayBack) {
-  const ChainPtr chain = ledger.find("c");
-  ASSERT_TRUE(chain->earlier);
-  const auto old = std::ranges::find(chain->grants, chain->duty->generation, &Holding::generation);
-  const auto job = std::ranges::find_if_not(old->grant->hops, is_link_resource, &Hop::resource);
-  for (const Condition condition : {Condition::suspect, Condition::healthy})
-    ledger.apply({ledger::SetHealth{{{node_part(index_of_resource(job->resource)), condition, rig.plant_time()}}}});
-  expected_failure("N248", ledger.find("c")->earlier.has_value());
-}
-
 }  // namespace
 }  // namespace hollowmere::agent

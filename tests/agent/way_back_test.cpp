@@ -148,6 +148,70 @@ TEST_P(RestartOfAnEnd, NorThatOfATimedChangeOverAnOpenTrial) {
   expect_a_frame_to_decide();
 }
 
+// The old spec has to give up its grant while the end is away.
+class OldPathLost : public RestartOfAnEnd {
+ protected:
+  void expect_the_way_back() {
+    ASSERT_EQ(std::ranges::count(chain().grants, chain().duty->generation, &Holding::generation), 0);
+    set_end(role, true);
+    run(2 * kSecond);
+    EXPECT_TRUE(ledger::is_on_trial(chain()));
+    cameras.clear();
+    run(2 * kSecond);
+    const bool is_broken = model == std::string("broken");
+    EXPECT_EQ(chain().spec->stages[0].program, is_broken ? "v1" : model);
+    // No repairs are made here.
+    EXPECT_EQ(chain().state, is_broken ? State::displaced : State::running);
+  }
+  void drain_old_node() {
+    const auto old = std::ranges::find(chain().grants, chain().duty->generation, &Holding::generation);
+    ledger.apply({ledger::SetMode{{node_part(old->grant->programs.at(0).node)}, Mode::draining}});
+  }
+  void pin_to_the_other_node() { spec.stages[0].on = {edge() == kEdge1 ? kEdge2 : kEdge1}; }
+};
+INSTANTIATE_TEST_SUITE_P(WhileTheCameraSkips, OldPathLost,
+                         testing::Combine(testing::Values(ProgramRole::source, ProgramRole::sink),
+                                          testing::Values("v2", "broken")));
+
+TEST_P(OldPathLost, DuringTheTrial) {
+  pin_to_the_other_node();
+  put_model(model, kSecond);
+  set_end(role, false);
+  drain_old_node();
+  run(3 * kSecond);
+  expect_the_way_back();
+}
+
+TEST_P(OldPathLost, BeforeThePut) {
+  pin_to_the_other_node();
+  set_end(role, false);
+  drain_old_node();
+  put_model(model);
+  expect_the_way_back();
+}
+
+TEST_P(OldPathLost, BeforeAnotherPut) {
+  pin_to_the_other_node();
+  set_end(role, false);
+  drain_old_node();
+  put_model("v3");
+  put_model(model);
+  expect_the_way_back();
+}
+
+TEST_F(WayBack, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {
+  spec.protection = Protection::edge;
+  begin();
+  const Holding old = chain().grants.front();
+  const NodeIndex node = edge();
+  set_end(ProgramRole::source, false);
+  put_model("v2", kSecond);
+  for (const Condition condition : {Condition::suspect, Condition::healthy})
+    ledger.apply({ledger::SetHealth{{{node_part(node), condition, rig.plant_time()}}}});
+  run(kSecond);
+  EXPECT_EQ(std::ranges::count(chain().grants, old.id, &Holding::id), 1);
+}
+
 TEST_F(WayBack, ASpecThatKillsItsSourcesProgramIsTakenBack) {
   begin();
   put_model("v2", 0);

@@ -36,18 +36,6 @@ class TimedChanges(harness.TestCase):
         demand(counts["missed"]["no_grant"] + counts["missed"]["lost"] == 0, f"the chain missed {counts['missed']}")
 
 
-class Failures(harness.TestCase):
-    @expected_failure("K34")
-    def test_a_chain_whose_only_other_place_is_cordoned_is_not_revoked(self):
-        cluster = self.start(controllers=1, agents=6)
-        cluster.cli("cordon", "edge-2")
-        cluster.put(chain("c", on=["edge-1", "edge-2"]), wait="running")
-        cluster.kill(cluster.agent("edge-1"))
-        wait_for(lambda: cluster.get("/v1/nodes/edge-1")["condition"] == "failed", "the verdict")
-        wait_for(lambda: cluster.status("c")["state"] != "displaced", "the repair")
-        demand(cluster.status("c")["state"] != "revoked", "it is revoked beside an idle node")
-
-
 class RealPrograms(test_sick_programs.Programs):
     @expected_failure("K33", by_chance=True)
     def test_a_chain_whose_only_stage_fails_every_frame_does_not_say_that_it_runs(self):

@@ -76,8 +76,7 @@ TEST_F(FormerPlace, AHomeHasOneStandbyThoughAnotherWasAboutToReplaceIt) {
   EXPECT_EQ(edges_of(proven_home(ledger.tables(), chain)), (std::vector{kEdgeA, kEdgeB}));
 }
 
-// N246
-TEST_F(FormerPlace, IsExpectedToFailToLeaveOutADrainingFallbackWhileNoFramesFlow) {
+TEST_F(FormerPlace, LeavesOutADrainingFallbackWhileNoFramesFlow) {
   chain.grants.back().phase = Phase::draining;
   chain.grants.back().stop_us = ledger.tables().time_us + 10'000;
   Chain idle = chain;
@@ -86,7 +85,7 @@ TEST_F(FormerPlace, IsExpectedToFailToLeaveOutADrainingFallbackWhileNoFramesFlow
   idle.duty.reset();
   idle.grants.front().phase = Phase::installing;
   settle(ledger.tables(), idle);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(idle.protection_missing), "protection_missing");
+  EXPECT_TRUE(idle.protection_missing);
 }
 
 // The rest of K37. Its grant is as late as a promoted fallback's, so no fallback of its own could be on time.

@@ -407,16 +407,70 @@ TEST_F(TornGraph, TakesTheNewPlaceOfALowerPriorityOnceTheFailureIsFinal) {
   EXPECT_EQ(state("line"), State::revoked);
 }
 
-TEST_F(TornGraph, TakesNoPlaceOfAnotherWhoseSparedSinkWouldStop) {
+// A fork of a low priority has been mended on the last free node, which a higher one on kEdgeA is going to need.
+class MendedFork : public TornGraph {
+ protected:
+  void mend_first() {
+    run_fork(1, "other", kEdgeB);
+    judge_all({kEdgeB}, Condition::suspect);
+    for (const Condition condition : {Condition::suspect, Condition::down}) judge_all({kEdgeA, kEdgeB}, condition);
+    leader.pass(300 * kMillisecond);
+    ASSERT_THAT(ledger.find("other")->without, IsEmpty());
+  }
+
+  // Its display goes on over a grant that was running before.
+  void expect_it_to_give_way() {
+    const ChainPtr before = ledger.find("other");
+    for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::failed);
+    leader.mend();
+    const ChainPtr after = ledger.find("other");
+    EXPECT_EQ(after->state, State::running);
+    EXPECT_THAT(after->without, ElementsAre(kPlc));
+    ASSERT_EQ(after->grants.size(), 1U);
+    const auto rest = std::ranges::find(before->grants, after->grants.front().id, &Holding::id);
+    ASSERT_NE(rest, before->grants.end());
+    EXPECT_EQ(rest->phase, Phase::active);
+    EXPECT_TRUE(is_on(kEdgeC));
+  }
+};
+
+TEST_F(MendedFork, GivesWayToALineAndItsSparedSinkLosesNothing) {
+  run_on(kEdgeA, "strip", 9);
+  mend_first();
+  expect_it_to_give_way();
+}
+
+TEST_F(MendedFork, AndSoItDoesToAnotherFork) {
   run_fork(9);
-  run_fork(1, "other", kEdgeB);
-  judge_all({kEdgeB}, Condition::suspect);
-  for (const Condition condition : {Condition::suspect, Condition::down}) judge_all({kEdgeA, kEdgeB}, condition);
-  ASSERT_THAT(ledger.find("other")->without, IsEmpty());
-  judge_all({kEdgeA, kEdgeB}, Condition::failed);
-  EXPECT_EQ(state("other"), State::running);
+  mend_first();
+  expect_it_to_give_way();
+}
+
+TEST_F(MendedFork, KeepsWhatServesItsSparedSinkAlsoIfItsFirstRepairWasTorn) {
+  mend_first();
+  const ChainPtr chain = ledger.find("other");
+  ASSERT_EQ(chain->grants.size(), 2U);
+  EXPECT_TRUE(chain->grants.front().repairs);
+  EXPECT_THAT(chain->grants.back().grant->without, ElementsAre(kPlc));
+}
+
+TEST_F(MendedFork, HoldsOneGrantOnceItsRepairStands) {
+  run_on(kEdgeA, "strip", 0);
+  mend_first();
+  ASSERT_EQ(ledger.find("other")->grants.size(), 2U);
+  for (int second = 0; second < 3; ++second) leader.pass(kSecond);
+  ASSERT_EQ(ledger.find("other")->grants.size(), 1U);
   EXPECT_THAT(ledger.find("other")->without, IsEmpty());
-  EXPECT_EQ(state("strip"), State::running);
+}
+
+TEST_F(TornGraph, IsAsItWasAfterAFalseAlarm) {
+  run_fork(1);
+  const GrantId own = ledger.find("strip")->grants.front().id;
+  judge_all({kEdgeA}, Condition::suspect);
+  judge_all({kEdgeA}, Condition::healthy);
+  leader.pass(300 * kMillisecond);
+  ASSERT_EQ(ledger.find("strip")->grants.size(), 1U);
+  EXPECT_EQ(ledger.find("strip")->grants.front().id, own);
 }
 
 TEST_F(TornGraph, LeavesTheRoomToAHigherPriorityAndTheFailedPartAtOnce) {

@@ -52,6 +52,116 @@ TEST_F(TimedTest, OldGrantsEndWhereTheNewOnesBegin) {
   EXPECT_EQ(late.find("c")->duty, chain()->duty);
 }
 
+// Of the two other nodes, only kEdgeC has room.
+class LostReservation : public TimedTest {
+ protected:
+  void reserve(std::uint8_t priority) {
+    put_on(kEdgeB, "full", 5);
+    Spec spec = spec_of("c", {}, priority);
+    spec.stages[0].wcet_us = 6'000;
+    put(spec, kEdgeA, kSix);
+  }
+  // Beside the reservation, and with no room beside it on one node after the failure.
+  void run_rival(std::uint8_t priority) {
+    retire("full");
+    run_on(kEdgeB, "rival", priority);
+  }
+  void lose_both() {
+    for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+      for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, condition);
+      leader.mend();
+      start("rival");
+      leader.pass(300 * kMillisecond);
+    }
+  }
+};
+
+TEST_F(LostReservation, ComesBeforeARequest) {
+  reserve(9);
+  judge_and_mend(kEdgeA, Condition::suspect);
+  EXPECT_TRUE(put_on(kEdgeC, "new", 0).again);
+  judge_and_mend(kEdgeA, Condition::down);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+TEST_F(LostReservation, HoldsUpNoRequestAfterAFalseAlarmOrTheVerdict) {
+  reserve(9);
+  for (const Condition condition : {Condition::healthy, Condition::failed}) {
+    judge(kEdgeA, Condition::suspect);
+    judge(kEdgeA, condition);
+    EXPECT_FALSE(put_on(kEdgeC, "new", 0).again);
+    retire("new");
+  }
+}
+
+TEST_F(LostReservation, TakesTheRepairOfALowerPriority) {
+  reserve(9);
+  run_rival(0);
+  lose_both();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(state("rival"), State::revoked);
+}
+
+TEST_F(LostReservation, ButNotThatOfItsOwn) {
+  reserve(5);
+  run_rival(5);
+  lose_both();
+  EXPECT_EQ(state("rival"), State::running);
+}
+
+TEST_F(LostReservation, GetsTheRoomThatItsChangeoverFrees) {
+  reserve(5);
+  run_on(kEdgeC, "old", 5);
+  leader.apply({Decide{.steps = {Retire{"old"}}, .plant_version = 1, .at = kSix}});
+  fail(kEdgeA);
+  pass_six();
+  for (int step = 0; step < 10; ++step) {
+    leader.mend();
+    leader.pass(20 * kMillisecond);
+  }
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+TEST_F(TimedTest, AChainWhoseOnlyOtherPlaceIsCordonedIsRevokedAndCanComeBack) {
+  put(spec_of("c", {kEdgeA, kEdgeB}, 5, true), kEdgeA);
+  leader.apply({SetMode{{node_part(kEdgeB)}, Mode::cordoned}});
+  fail(kEdgeA);
+  EXPECT_EQ(state("c"), State::revoked);
+  leader.apply({SetMode{{node_part(kEdgeB)}, Mode::open}});
+  leader.mend();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(TimedTest, ARevocationLeavesItsGrantOnACordonedNode) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
+  leader.apply({SetMode{{node_part(kEdgeB)}, Mode::cordoned}});
+  fail(kEdgeA);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(TimedTest, AndOneWhoseFallbackHasDied) {
+  put(spec_of("c", {kEdgeA}), kEdgeA);
+  Spec next = spec_of("c", {kEdgeA, kEdgeB});
+  next.protection = Protection::edge;
+  next.stages[0].wcet_us = 1'000;
+  next.stages[0].startup_us = kSecond;
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  planner.set_open(node_part(kEdgeA), false);
+  auto plan = std::get<job_pool::Grants>(planner.plan(next, {.alone = true}));
+  planner.set_open(node_part(kEdgeA), true);
+  planner.book(plan.front());
+  std::ranges::copy(std::get<job_pool::Grants>(planner.plan(next, {.protects = plan})), std::back_inserter(plan));
+  leader.apply({Decide{.steps = {Put{.spec = share(next), .grants = plan}}, .plant_version = 1, .at = kSix}});
+  ASSERT_EQ(grants("c").at(1).first, kEdgeB);
+  judge(kEdgeA, Condition::failed);
+  leader.now += std::chrono::milliseconds(10);
+  ASSERT_TRUE(leader.plan());
+  leader.commit();
+  ASSERT_TRUE(chain()->is_waiting());
+  EXPECT_EQ(chain()->grants.at(0).grant, plan.front());
+}
+
 TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {
   put(spec_of("c", {}), kEdgeA, kSix);
   put(spec_of("d", {}), kEdgeB, Instant{kSix.plant_us + 10'000, kSix.wall_us});

@@ -305,8 +305,7 @@ TEST_F(WaitingMove, ATimedChangeThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed)
   EXPECT_EQ(state("c"), State::revoked);
 }
 
-// The last check is expected to fail, for an open bug.
-TEST_F(WaitingMove, N237AFallbackWhoseStartCannotBeReportedSavesItsChain) {
+TEST_F(WaitingMove, AFallbackWhoseStartCannotBeReportedSavesItsChain) {
   run(spec_on({kEdgeA}), kEdgeA);
   Spec next = spec_on({kEdgeB, kEdgeC}, 2 * kSecond);
   next.protection = Protection::edge;
@@ -315,9 +314,17 @@ TEST_F(WaitingMove, N237AFallbackWhoseStartCannotBeReportedSavesItsChain) {
   wait(kTomorrow.plant_us);
   wait(kSecond);
   ASSERT_EQ(grants("c", true).size(), 1U);
-  set(grants("c").at(0).first, Condition::failed);
+  const Grants spare = grants("c", true);
+  const NodeIndex edge = grants("c").at(0).first;
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) set(edge, condition);
   for (int second = 0; second < 10; ++second) wait(kSecond);
-  EXPECT_EQ(state("c"), State::revoked) << "N237 no longer shows, so take its mark off";
+  ASSERT_EQ(state("c"), State::displaced);
+  EXPECT_EQ(grants("c", true), spare);
+  set(kCamera, Condition::healthy);
+  start("c");
+  wait(kSecond);
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(grants("c").at(0).first, spare.at(0).first);
 }
 
 TEST_F(WaitingMove, ATwinThatDrainsBesideOneThatStaysCostsNoProtection) {
@@ -342,6 +349,58 @@ TEST_F(WaitingMove, AnAlarmThatIsOverDoesNotGetAStrandedChainRevoked) {
   judge_and_mend(kEdgeB, Condition::healthy);
   for (int second = 0; second < 10; ++second) wait(kSecond);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(WaitingMove, AShortStartUpPutsOffARevocationByNoMoreThanItself) {
+  run(spec_on({kEdgeA, kEdgeB}, 50 * kMillisecond), kEdgeA);
+  judge_and_mend(kEdgeA, Condition::suspect);
+  set(kCamera, Condition::unreachable);
+  leader.pass(900 * kMillisecond);
+  judge_and_mend(kEdgeA, Condition::failed);
+  wait(kSecond);
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, AChainWhoseDrainIsStuckGetsItsSpareBack) {
+  for (const bool standby : {false, true}) {
+    Spec spec = spec_on({kEdgeA, kEdgeB});
+    std::tie(spec.standby, spec.protection) = std::tuple(standby, standby ? Protection::none : Protection::edge);
+    put_anywhere(spec);
+    start("c");
+    const NodeIndex own = grants("c").at(0).first;
+    const NodeIndex spare = own == kEdgeA ? kEdgeB : kEdgeA;
+    leader.apply({SetMode{{node_part(own)}, Mode::draining}});
+    fail(spare);
+    ASSERT_TRUE(chain()->protection_missing || chain()->standby_missing);
+    judge_and_mend(spare, Condition::healthy);
+    start("c");
+    EXPECT_FALSE(chain()->protection_missing || chain()->standby_missing) << standby;
+    retire("c");
+    wait(kSecond);
+    leader.apply({SetMode{{node_part(own)}, Mode::open}});
+  }
+}
+
+TEST_F(WaitingMove, ASecondCopyLeavesADrainedNodeOnceAFallbackStandsInForIt) {
+  Spec spec = spec_on({});
+  spec.protection = Protection::full;
+  Put both{.spec = share(spec)};
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const NodeIndex other : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(other), other == edge);
+    both.grants.push_back(std::get<job_pool::Grants>(planner.plan(spec, {.alone = true})).front());
+  }
+  leader.apply({Decide{.steps = {both}, .plant_version = 1}});
+  start("c");
+  ASSERT_EQ(grants("c").size(), 2U);
+  leader.apply({SetMode{{node_part(kEdgeB)}, Mode::draining}});
+  leader.mend();
+  EXPECT_EQ(grants("c").size(), 2U);
+  start("c");
+  EXPECT_FALSE(chain()->protection_missing);
+  wait(kSecond);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  EXPECT_FALSE(chain()->protection_missing);
 }
 
 TEST_F(WaitingMove, ARepairThatLoadsOutlastsAnAgentsAbsenceButNotForEver) {

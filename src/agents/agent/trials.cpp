@@ -25,6 +25,9 @@ bool is_starting(const GrantTable::Entry* entry) {
 bool lacks_a_common_end(const carrier::Outcome& outcome, const Holding& tried, const GrantTable& grants) {
   if (outcome.fate != Fate::absent || outcome.culprit > 0) return false;
   const NodeIndex sink = sinks_of(*tried.spec)[outcome.sink].node;
+  const auto was_end = [&](NodeIndex end) { return std::ranges::count(tried.former_ends, end) > 0; };
+  if (outcome.culprit ? std::ranges::all_of(sources_of(*tried.spec), was_end, &Source::node) : was_end(sink))
+    return true;
   return std::ranges::any_of(grants.of_chain(tried.grant->chain), [&](const auto& entry) {
     const Holding& old = entry.second->holding;
     const auto was_source = [&](const Source& source) {

@@ -64,6 +64,7 @@ Proofs::Before Proofs::before(const Held& held, NodeIndex sink) const {
   Before before;
   const Holding& holding = held.holding;
   const ChainKey chain = holding.grant->chain;
+  before.has_grant = std::ranges::count(holding.former_ends, sink) > 0;
   for (auto older = grants_.lower_bound({chain, 0}); older->first.second < holding.id; ++older) {
     const Holding& other = older->second.holding;
     const auto end = std::ranges::find(older->second.ends, sink, &End::node);

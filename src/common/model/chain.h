@@ -93,9 +93,13 @@ struct Holding {
   Purpose purpose = Purpose::none;  // of the move that made it
   Flaw flaw = Flaw::none;
   bool yields_turn = false;  // see ledger/turns.h
+  // It serves the sinks that a failure has spared, beside a repair that can be taken back until then.
+  Micros stays_until_us = 0;
+  // On trial: the sources and sinks of the spec that it can go back to, if that holds no grant.
+  std::vector<NodeIndex> former_ends;
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
        superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61,
-       flaw = 70, yields_turn = 79);
+       flaw = 70, yields_turn = 79, stays_until_us = 120, former_ends = 121);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -189,6 +193,8 @@ struct Chain {
   std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
   // Until its spec has taken over: the one of its duty, which is repaired like any other and can have the chain back.
   std::optional<SpecPtr> earlier;
+  // Instead, once that spec has lacked both a program and its path. It holds no room, and can have the chain back too.
+  std::optional<SpecPtr> dormant;
   bool is_successor = false;  // its client is going to retire other chains once it runs, and it has not run since
 
   [[nodiscard]] const Timed& next() const { return **timed; }
@@ -205,7 +211,8 @@ struct Chain {
        standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
        sink_missing = 26, changed = 30, applied = 31, former_grants = 40, home = 41, handover_us = 50,
-       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81, is_successor = 110);
+       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81, is_successor = 110,
+       dormant = 120);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -131,7 +131,7 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end()) continue;
     const auto terms = [](const Holding& one) {
-      return std::tie(one.spec, one.from_us, one.until_us, one.tenure, one.yields_turn);
+      return std::tie(one.spec, one.from_us, one.until_us, one.tenure, one.yields_turn, one.former_ends);
     };
     if (terms(*was) != terms(holding)) install(holding);
     if (was->phase == holding.phase) continue;

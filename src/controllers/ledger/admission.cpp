@@ -60,8 +60,7 @@ std::vector<ChainPtr> stalled_in(const Ledger& ledger, const Decide& decide, con
     if (put == nullptr || same[index] || !put->keeps.empty() || retired.contains(put->spec->id)) continue;
     const ChainPtr chain = ledger.find(put->spec->id);
     if (!chain || !has_stalled_trial(ledger.tables(), *chain)) continue;
-    const Roster old(ledger.tables(), *chain, chain->duty->generation);
-    if (*chain->earlier.value_or(old.grants.front().holding->spec) != *put->spec) chains.push_back(chain);
+    if (*spec_to_go_back_to(ledger.tables(), *chain) != *put->spec) chains.push_back(chain);
   }
   return chains;
 }
@@ -235,7 +234,11 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .hindrance = before->hindrance};
     tables_.has_rules_of(kRelease040) ? supersede(tables_, *before, chain) : drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
-    if (!interrupts && tables_.has_rules_of(kRelease040)) chain.earlier = spec_on_duty(*before);
+    if (!interrupts && tables_.has_rules_of(kRelease040)) {
+      chain.earlier = spec_on_duty(*before);
+      const bool is_own = before->duty && before->duty->generation == before->generation;
+      if (!chain.earlier) chain.dormant = is_own ? before->spec : before->dormant;
+    }
     // Its two seconds go on.
     if (chain.earlier && before->state == State::displaced)
       std::tie(chain.trouble, chain.displacement) = std::tie(before->trouble, before->displacement);

@@ -159,11 +159,12 @@ struct Repair {
     std::vector<Victim> preempts;   // they give way if the new ones do not fit beside them
     // Instead of grants. For a chain that is revoked already, it is a fuller account of the reason.
     std::optional<RefusalPtr> revocation;
-    bool promotes = false;    // failing the grants, the fallback that carries the chain becomes its grant
-    Revision generation = 0;  // Need::generation, as it was planned
-    bool gives_up = false;    // it must leave its grants, and there is no place beside them
+    bool promotes = false;            // failing the grants, the fallback that carries the chain becomes its grant
+    Revision generation = 0;          // Need::generation, as it was planned
+    bool gives_up = false;            // it must leave its grants, and there is no place beside them
+    std::optional<GrantPtr> remnant;  // what is left of a torn graph's grant
     TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8,
-         generation = 18, gives_up = 70);
+         generation = 18, gives_up = 70, remnant = 120);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;

@@ -4,12 +4,13 @@
 
 #include "analysis/proof.h"
 #include "ledger/lifecycle.h"
+#include "ledger/timed.h"
 #include "model/graph.h"
 
 namespace hollowmere::ledger {
 namespace {
 
-enum class Stake : std::uint8_t { none, starting, suspected, placeless };
+using Stake = Contenders::Stake;
 
 // No verdict comes on a link while no controller reaches either end, so a wait for it would have no end.
 bool has_no_witness(const Tables& tables, const Need& need) {
@@ -37,6 +38,14 @@ Stake stake_of(const Tables& tables, const Chain& chain, const Spec& spec) {
   return !need->is_waiting() ? Stake::none : need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 
+Stake stake_of_timed(const Tables& tables, const Chain& chain) {
+  const std::optional<Displacement> loss = loss_of_reservation(tables, chain);
+  if (!loss) return Stake::none;
+  const Need need{.verdict = tables.health_of(*loss).condition, .best = best_upcoming(chain)};
+  if (need.best == nullptr || need.is_final() || has_no_witness(tables, need)) return Stake::none;
+  return need.verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
+}
+
 bool has_lost_an_end(const Tables& tables, const Spec& spec) {
   const auto is_lost = [&](NodeIndex end) { return is_silent(tables.health[node_part(end)].condition); };
   return is_line(spec) && (is_lost(spec.source) || is_lost(spec.sink));
@@ -46,29 +55,39 @@ bool has_lost_an_end(const Tables& tables, const Spec& spec) {
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
   const SpecPtr& spec = leading_spec(chain);
-  const Stake stake = stake_of(tables, chain, *spec);
+  const bool has_left = displaced.update(*tables.plant, spec, stake_of(tables, chain, *spec));
+  const Stake stake = stake_of_timed(tables, chain);
+  return timed.update(*tables.plant, stake != Stake::none ? *chain.next().spec : spec, stake) || has_left;
+}
+
+void Contention::on_new_plant(const Plant& plant) {
+  displaced.on_new_plant(plant);
+  timed.on_new_plant(plant);
+}
+
+bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {
   const auto needs_memory = [](const Stage& stage) { return stage.memory_mb > 0; };
   if (stake == Stake::placeless || (stake == Stake::suspected && std::ranges::any_of(spec->stages, needs_memory))) {
-    placeless_[chain.id()] = spec;
+    placeless_[spec->id] = spec;
   } else if (!placeless_.empty()) {
-    placeless_.erase(chain.id());
+    placeless_.erase(spec->id);
   }
   const bool waits = stake != Stake::none;
-  const auto known = waiting_.empty() ? waiting_.end() : waiting_.find(chain.id());
+  const auto known = waiting_.empty() ? waiting_.end() : waiting_.find(spec->id);
   const bool waited = known != waiting_.end();
   if (waited && waits && known->second == spec) return false;
   if (waited) {
-    count(*tables.plant, *known->second, -1);
+    count(plant, *known->second, -1);
     waiting_.erase(known);
   }
   if (waits) {
-    count(*tables.plant, *spec, 1);
-    waiting_.emplace(chain.id(), spec);
+    count(plant, *spec, 1);
+    waiting_.emplace(spec->id, spec);
   }
   return waited && !waits;
 }
 
-bool Contention::is_claimed(const Tables& tables, const Grant& grant) const {
+bool Contenders::is_claimed(const Tables& tables, const Grant& grant) const {
   if (placeless_.empty() || !tables.has_rules_of(kRelease040)) return false;
   return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
     const auto may_run = [&](const Stage& stage) {
@@ -81,12 +100,12 @@ bool Contention::is_claimed(const Tables& tables, const Grant& grant) const {
 }
 
 // A device may have another home now.
-void Contention::on_new_plant(const Plant& plant) {
+void Contenders::on_new_plant(const Plant& plant) {
   scarcity_ = {};
   for (const auto& [id, spec] : waiting_) scarcity_.count(plant, *spec, 1);
 }
 
-void Contention::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
+void Contenders::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
   priorities_[spec.priority] += sign;
   if (priorities_[spec.priority] == 0) priorities_.erase(spec.priority);
   scarcity_.count(plant, spec, sign);

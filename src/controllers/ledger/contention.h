@@ -9,12 +9,13 @@
 
 namespace hollowmere::ledger {
 
-// The displaced chains that wait for a place or a verdict. Room that is scarce for them is contested, and only a repair
-// may take it. This is an index over the tables, so every replica gives the same answers.
-class Contention {
+// Specs that wait for a place or a verdict. Room that is scarce for them is contested, and only a repair may take it.
+class Contenders {
  public:
-  // After any change of the chain, or of the health of its path. True if it has stopped waiting.
-  bool update(const Tables& tables, const Chain& chain);
+  enum class Stake : std::uint8_t { none, starting, suspected, placeless };
+
+  // True if it has stopped waiting.
+  bool update(const Plant& plant, const SpecPtr& spec, Stake stake);
   void on_new_plant(const Plant& plant);
 
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
@@ -28,6 +29,9 @@ class Contention {
   // they help a chain that has found no place by the time that its path is down: it lacks a cable, a process or one
   // long gap.
   [[nodiscard]] bool is_claimed(const Tables& tables, const Grant& grant) const;
+  [[nodiscard]] bool want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
+    return is_contested(tables, occupancy, grant) || is_claimed(tables, grant);
+  }
 
  private:
   void count(const Plant& plant, const Spec& spec, std::int64_t sign);
@@ -36,6 +40,16 @@ class Contention {
   absl::flat_hash_map<std::string, SpecPtr> placeless_;  // those of them that claim every node
   absl::btree_map<int, std::int64_t> priorities_;        // how many have each
   Scarcity scarcity_;
+};
+
+// This is an index over the tables, so every replica gives the same answers.
+struct Contention {
+  Contenders displaced;
+  Contenders timed;  // changes whose reserved path is silent, until the verdict is final
+
+  // After any change of the chain, or of the health of its path. True if it has stopped waiting.
+  bool update(const Tables& tables, const Chain& chain);
+  void on_new_plant(const Plant& plant);
 };
 
 }  // namespace hollowmere::ledger

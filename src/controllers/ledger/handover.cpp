@@ -132,8 +132,10 @@ bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain) {
       !tables.has_rules_of(kRelease040))
     return false;
   const Roster old(tables, chain, chain.duty->generation);
-  if (old.kept == 0 || old.grants.front().should_move()) return false;
-  return is_on_trial(chain) ? old.grants.front().grade != Grade::failed : old.delivers() && old.works();
+  if (old.kept == 0) return false;
+  const Ranked& best = old.grants.front();
+  if (best.should_move() && best.own_grade != Grade::suspect) return false;
+  return is_on_trial(chain) ? best.grade != Grade::failed : old.delivers() && old.works();
 }
 
 std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, const Holding& tried) {
@@ -152,6 +154,12 @@ std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, c
   return std::nullopt;
 }
 
+SpecPtr spec_to_go_back_to(const Tables& tables, const Chain& chain) {
+  if (chain.earlier || chain.dormant) return chain.earlier ? *chain.earlier : *chain.dormant;
+  const Roster old(tables, chain, chain.duty->generation);
+  return old.works() ? old.grants.front().holding->spec : nullptr;
+}
+
 bool has_stalled_trial(const Tables& tables, const Chain& chain) {
   if (!is_on_trial(chain) || !chain.duty || !chain.spec->attached || !tables.has_rules_of(kRelease040) ||
       tables.time_us <= *chain.handover_us + trial_us(*chain.spec) + kSecond)
@@ -164,7 +172,7 @@ bool has_stalled_trial(const Tables& tables, const Chain& chain) {
            });
   };
   return chain.duty->generation != chain.generation && std::ranges::all_of(chain.grants, is_under_way) &&
-         Roster(tables, chain, chain.duty->generation).works();
+         (chain.dormant || Roster(tables, chain, chain.duty->generation).works());
 }
 
 bool may_pass_trials(const Ledger& ledger, const Decide& decide) {
@@ -219,8 +227,10 @@ void mark_instants(const Tables& tables, Chain& chain) {
                      : is_on_trial(chain)          ? Tenure::on_trial
                                                    : Tenure::in_line;
     if (is_new && back_us > tables.time_us && holding.from_us == 0) holding.from_us = back_us;
+    holding.former_ends.clear();
     if (!is_on_trial(chain)) continue;
     if (is_new) {
+      if (chain.dormant) std::ranges::copy(ends_of(**chain.dormant), std::back_inserter(holding.former_ends));
       holding.from_us = *chain.handover_us;
     } else if (!chain.awaits_source && hands_over(*holding.spec, *chain.spec)) {
       holding.until_us = std::min(*chain.handover_us, holding.until_us != 0 ? holding.until_us : kNever);
@@ -245,10 +255,10 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
 bool Ledger::take_back(const ChainPtr& before, RefusalPtr why) {
   if (!before->duty || before->duty->generation == before->generation || !tables_.has_rules_of(kRelease030))
     return false;
-  const Roster old(tables_, *before, before->duty->generation);
-  if (!before->earlier && !old.works()) return false;
+  SpecPtr spec = spec_to_go_back_to(tables_, *before);
+  if (!spec) return false;
   Chain chain = *before;
-  chain.spec = before->earlier ? *before->earlier : old.grants.front().holding->spec;
+  chain.spec = std::move(spec);
   chain.generation = before->duty->generation;
   chain.spec_revision = tables_.revision + 1;
   chain.handover_us.reset();

@@ -49,12 +49,14 @@ inline bool is_interrupted(const Chain& chain, Micros now_us) {
 std::optional<Duty> awaited_duty(const Chain& chain);
 // Whether a source's report on that grant changes anything.
 bool is_news(const Chain& chain, const Holding& holding, const Started& started);
+// For a chain whose duty is still that of an old spec. Null if it has no way back.
+SpecPtr spec_to_go_back_to(const Tables& tables, const Chain& chain);
 // Its trial is overdue though its ends are heard, so it waits for a frame. A put that is admitted takes it back.
 bool has_stalled_trial(const Tables& tables, const Chain& chain);
 // Whether trials keep it waiting, and only such ones.
 bool may_pass_trials(const Ledger& ledger, const Decide& decide);
-// The new spec lacks a source's or a sink's program, so an old one that does too is still its way back. That lasts
-// until the old path has failed or has to be left, and before the trial only while it works.
+// The new spec lacks a source's or a sink's program, so an old one that does too keeps its grants. That lasts
+// until the old path has failed or has to be left, and before the trial only while it works. Then it is `dormant`.
 bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain);
 // A source or a sink that the old spec still has a way for, and that this grant on trial is without.
 std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, const Holding& tried);

@@ -136,7 +136,7 @@ class Ledger {
   ChainPtr cancel(const ChainPtr& before);
   void add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants);
   void publish_revoked(const ChainPtr& before, Chain revoked);
-  [[nodiscard]] bool place_upcoming(const ChainPtr& before, const Repair::Item& item);
+  [[nodiscard]] bool place_upcoming(const ChainPtr& before, const Need& need, const Repair::Item& item);
   ChainPtr readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked);
   void switch_due();
   void switch_over(const ChainPtr& before);
@@ -153,7 +153,11 @@ class Ledger {
   void free_lost_grants(std::span<ChainPtr> chains);
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
-  [[nodiscard]] bool preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding);
+  enum class Booking : std::uint8_t { made, lost, waits };
+  [[nodiscard]] Booking book_reservation(const Chain& chain, const Need& need, const Repair::Item& item,
+                                         const std::vector<GrantPtr>& lost);
+  void keep_spared_sinks(Chain& chain, const Need& need, const Repair::Item& item);
+  [[nodiscard]] bool preempt(const Right& right, const Repair::Item& item, std::vector<GrantPtr> yielding);
   void promote(const ChainPtr& before, const Need& need);
   [[nodiscard]] bool book_from_reserve(const Standing& claim, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);

@@ -62,6 +62,13 @@ bool may_end_outage(const Roster& roster, const Ranked& ranked) {
                               [&](const Ranked& one) { return one.delivers() && one.lacks <= ranked.lacks; });
 }
 
+// If the best grant is taken back, the sinks that this one serves lose no cycle.
+bool stands_by_a_repair(const Tables& tables, const Roster& roster, const Ranked& ranked) {
+  const Holding& best = *roster.grants[0].holding;
+  return ranked.holding->stays_until_us != 0 && ranked.is_sound() && is_provisional(tables, best) &&
+         lasts(tables, *best.repairs);
+}
+
 // Of the present spec, or of the earlier one.
 void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster, std::vector<Holding>& grants) {
   const bool is_earlier = roster.kept > 0 && chain.is_earlier(roster.grants[0].holding->generation);
@@ -72,7 +79,7 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
     // A move that the put has cut short must not leave the earlier spec with less than it had.
     const bool is_left = is_earlier && ranked.is_sound() && ranked.active() && !holding.repairs &&
                          ranked.lacks <= roster.grants[0].lacks;
-    if (index >= roster.kept && !is_left) {
+    if (index >= roster.kept && !is_left && !stands_by_a_repair(tables, roster, ranked)) {
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       const bool is_awaited = !is_relieved && tables.has_rules_of(kRelease040) && may_end_outage(roster, ranked);
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) continue;
@@ -118,12 +125,16 @@ bool is_idle_either_way(const Tables& tables, const Chain& chain) {
 
 // The spec outlasts its grants, so that it can get new ones.
 void note_earlier(const Tables& tables, Chain& chain) {
-  if (!tables.has_rules_of(kRelease040) || !chain.duty || has_taken_over(chain)) return chain.earlier.reset();
+  if (!tables.has_rules_of(kRelease040) || !chain.duty || has_taken_over(chain)) {
+    chain.dormant.reset();
+    return chain.earlier.reset();
+  }
   for (const Holding& holding : chain.grants) {
     if (holding.generation == chain.duty->generation && holding.phase == Phase::active) chain.earlier = holding.spec;
   }
   if (chain.earlier && lacks_an_end(tables, **chain.earlier) && !awaits_ends_beside_old_spec(tables, chain))
-    chain.earlier.reset();
+    chain.dormant = std::exchange(chain.earlier, std::nullopt);
+  if (chain.earlier) chain.dormant.reset();
 }
 
 void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<Holding>& grants) {
@@ -235,7 +246,10 @@ void add_exposure(const Tables& tables, const Roster& roster, bool in_service, C
     if (roster.works()) expose(parts_on(*tables.plant, *grants[0].fallback->grant));
     return;
   }
-  const auto counts = [&](const Ranked& ranked) { return ranked.works() && (ranked.active() || !in_service); };
+  const auto counts = [&](const Ranked& ranked) {
+    const bool is_coming = ranked.holding->phase == Phase::installing || !tables.has_rules_of(kRelease040);
+    return ranked.works() && (ranked.active() || (!in_service && is_coming));
+  };
   const Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, grants, counts));
   expose(exposure.exposed);
   chain.gap_us = std::max(chain.gap_us, exposure.gap_us);
@@ -395,7 +409,10 @@ void explain_lost_sink(const Tables& tables, const Roster& roster, Chain& chain)
   const auto is_served = [&](const Sink& sink) { return std::ranges::count(chain.without, sink.node) == 0; };
   if (chain.without.empty() || std::ranges::all_of(sinks_of(*roster.grants[0].holding->spec), is_served))
     return chain.displacement.reset();
-  const Ranked& best = roster.grants[0];
+  // What stood by a repair ranks before it once that is torn too.
+  const auto torn = std::ranges::find(roster.grants, Grade::torn, &Ranked::grade);
+  const bool is_stand_in = roster.grants[0].holding->stays_until_us != 0 && torn != roster.grants.end();
+  const Ranked& best = is_stand_in && !chain.displacement ? *torn : roster.grants[0];
   if (best.grade == Grade::torn && !is_still_the_cause(tables, chain, best))
     chain.displacement = failure_of(tables, best);
 }
@@ -441,6 +458,33 @@ bool lacks_its_standby(const Chain& chain, const Roster& roster) {
                                  (is_in_service(chain) && !roster.complete()));
 }
 
+// A second copy or a fallback leaves a part that is being drained once the chain is protected without it.
+void shed_evacuated_spares(const Tables& tables, Chain& chain) {
+  if (tables.closed_parts == 0 || !is_protected(chain) || !tables.has_rules_of(kRelease040)) return;
+  const Roster roster(tables, chain);
+  const auto counts = [&](const Ranked& one) {
+    return one.is_sound() && (one.active() || (one.holding->phase == Phase::installing && is_idle(chain)));
+  };
+  if (roster.kept == 0 || !counts(roster.grants[0])) return;
+  std::vector<const Holding*> family;
+  std::vector<GrantId> spares;
+  for (const Holding& holding : chain.grants) {
+    const bool is_copy = roster.kept > 1 && roster.grants[1].holding == &holding && !chain.spec->standby;
+    if (!stays(holding) || !(is_copy || holding.grant->is_fallback()) || holding.superseded ||
+        rank(tables, chain, holding).grade != Grade::evacuated)
+      continue;
+    if (family.empty()) family = family_of(tables, chain, roster.kept_grants(), counts);
+    if (is_copy || std::ranges::count(family, holding.twin, &Holding::id) > 0) spares.push_back(holding.id);
+  }
+  if (spares.empty() || !exposure_of(tables, chain, family).missing.empty()) return;
+  const auto is_spare = [&](const Holding& holding) { return std::ranges::count(spares, holding.id) > 0; };
+  std::erase_if(chain.grants, [&](const Holding& one) { return is_spare(one) && one.phase == Phase::installing; });
+  for (Holding& holding : chain.grants) {
+    const Micros overlap_us = (holding.grant->is_fallback() ? 1 : 2) * Cycles(*holding.grant).length_us();
+    if (is_spare(holding)) holding = drained_from(holding, tables.time_us + overlap_us);
+  }
+}
+
 // The chain is without its upcoming grants.
 void settle_present(const Tables& tables, Chain& chain) {
   // If the grants that it was moving to are lost, it stays.
@@ -463,10 +507,12 @@ void settle_present(const Tables& tables, Chain& chain) {
   if (chain.over()) {
     chain.duty.reset();
     chain.earlier.reset();
+    chain.dormant.reset();
     chain.handover_us.reset();
     chain.displacement.reset();
     chain.standby_missing = false;
   } else if (!chain.is_waiting()) {
+    shed_evacuated_spares(tables, chain);
     const Roster roster(tables, chain);
     if (!has_taken_over(chain) && roster.complete()) {
       if (!chain.handover_us && !is_overtaken(tables, chain, *roster.grants[0].holding))
@@ -511,8 +557,8 @@ void settle_present(const Tables& tables, Chain& chain) {
 // A put of the very spec has done what the timed change was going to do, once it can no longer be taken back.
 bool is_forestalled(const Tables& tables, const Chain& chain) {
   const Revision put = std::max(chain.generation, chain.failed_change ? 0 : chain.spec_revision);
-  return chain.timed && chain.next().spec && put > chain.next().generation && !chain.earlier && !chain.is_waiting() &&
-         !chain.over() && tables.has_rules_of(kRelease040) && **chain.next().spec == *chain.spec;
+  return chain.timed && chain.next().spec && put > chain.next().generation && !chain.earlier && !chain.dormant &&
+         !chain.is_waiting() && !chain.over() && tables.has_rules_of(kRelease040) && **chain.next().spec == *chain.spec;
 }
 
 bool has_switched(const Chain& before, const Chain& after) {
@@ -601,6 +647,7 @@ void take_over(Chain& chain, const Holding& holding, Micros now) {
 void settle(const Tables& tables, Chain& chain) {
   for (Holding& holding : chain.grants) {
     if (holding.phase == Phase::draining || expiry_of(holding) > tables.time_us) continue;
+    if (std::exchange(holding.stays_until_us, 0) != 0 && expiry_of(holding) > tables.time_us) continue;
     holding.repairs->kept.clear();
     if (chain.displacement) chain.displacement->kept.clear();
   }
@@ -679,14 +726,15 @@ bool is_consistent(const Chain& chain) {
 bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) {
     return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks, holding.flaw,
-                    holding.yields_turn);
+                    holding.yields_turn, holding.stays_until_us, holding.former_ends);
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&
          a.handover_us == b.handover_us && a.awaits_source == b.awaits_source && a.hindrance == b.hindrance &&
          a.exposed == b.exposed && a.gap_us == b.gap_us && a.protection_missing == b.protection_missing &&
          a.source_missing == b.source_missing && a.sink_missing == b.sink_missing && a.without == b.without &&
-         a.earlier.has_value() == b.earlier.has_value() && std::ranges::equal(a.grants, b.grants, {}, look, look);
+         a.earlier.has_value() == b.earlier.has_value() && a.dormant.has_value() == b.dormant.has_value() &&
+         std::ranges::equal(a.grants, b.grants, {}, look, look);
 }
 
 }  // namespace hollowmere::ledger

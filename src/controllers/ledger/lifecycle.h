@@ -44,10 +44,11 @@ struct Need {
   Kind kind = path;
   // How far the verdict on a lost path has come: suspect, down or failed. Healthy if no verdict is on its way.
   Condition verdict = Condition::healthy;
-  const Holding* best = nullptr;      // into the chain; null if it has no grant left
-  const Holding* fallback = nullptr;  // that carries it, or on which it could escape
-  Revision generation = 0;            // of the grants that it needs, unless they are for the present spec
-  bool has_lost_a_sink = false;       // of a graph that runs on, in the two seconds after that failure
+  const Holding* best = nullptr;          // into the chain; null if it has no grant left
+  const Holding* fallback = nullptr;      // that carries it, or on which it could escape
+  Revision generation = 0;                // of the grants that it needs, unless they are for the present spec
+  bool has_lost_a_sink = false;           // of a graph that runs on, in the two seconds after that failure
+  bool has_lost_its_reservation = false;  // of a timed change, in the two seconds after that failure
   bool lacks_standby = false;
   bool is_move = false;     // it is the path of a spec that waits behind an earlier one, so no cycle depends on it
   bool must_leave = false;  // its best grant is unfit, and is given up if there is no place beside it
@@ -59,7 +60,7 @@ struct Need {
   [[nodiscard]] bool is_last_chance() const { return kind == path && is_final(); }
   // A sink gets nothing, so it has a displaced chain's turn, and its right to a lower priority's new place.
   [[nodiscard]] bool is_outage() const { return (kind == path && !is_move) || has_lost_a_sink; }
-  [[nodiscard]] bool has_last_resort() const { return is_outage() && is_final(); }
+  [[nodiscard]] bool has_last_resort() const { return (is_outage() || has_lost_its_reservation) && is_final(); }
   // Its fallback becomes its grant if there is no free room.
   [[nodiscard]] bool may_promote() const { return fallback != nullptr && (kind == escape || is_final()); }
   // Whatever else a graph that runs may need, what it lacks comes first.
@@ -88,6 +89,8 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain);
 // A chain may need something for its present spec, for an earlier one and for its timed change. These come after the
 // first need. Each has its turn if those before it find no place, and no two have one generation.
 std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain);
+// The standby or the protection that it lacks beside a grant which finds no way off its part.
+std::optional<Need> need_while_stuck(const Tables& tables, const Chain& chain, const Need& need);
 // The spec that its new grants are to prove.
 const Spec& spec_for(const Chain& chain, const Need& need);
 // Makes a grant that has just been added one of that spec.
@@ -124,12 +127,22 @@ bool is_forfeit(const Tables& tables, const Chain& chain, const Holding& holding
 // Whether the grant is a repair that is still within its own two seconds.
 bool is_provisional(const Tables& tables, const Holding& holding);
 // The one order for scarce room, lowest first: by priority, and then by the tighter deadline.
-inline std::pair<int, std::int32_t> turn_of(const Chain& chain) {
-  return {-leading_spec(chain)->priority, leading_spec(chain)->deadline_us};
-}
+using Turn = std::pair<int, std::int32_t>;
+inline Turn turn_of(const Spec& spec) { return {-spec.priority, spec.deadline_us}; }
+inline Turn turn_of(const Chain& chain) { return turn_of(*leading_spec(chain)); }
 inline int priority_of(const Chain& chain) { return leading_spec(chain)->priority; }
-// Whether `chain`, rather than be revoked, may take the room of that grant of `other`.
-bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding);
+// The silence that leaves its timed change no path.
+std::optional<Displacement> loss_of_reservation(const Tables& tables, const Chain& chain);
+
+// What a need brings to a contest for room.
+struct Right {
+  const Chain* chain = nullptr;
+  Turn turn;
+  std::optional<Displacement> failure;
+};
+Right right_of(const Tables& tables, const Chain& chain, const Need& need);
+// Whether its chain, rather than be revoked, may take the room of that grant of `other`.
+bool may_preempt(const Tables& tables, const Right& right, const Chain& other, const Holding& holding);
 
 // When a draining grant's last instance has passed its deadline.
 inline Micros drained_at(const Holding& holding) { return holding.stop_us + latest_deadline_us(*holding.spec); }
@@ -138,6 +151,7 @@ inline Micros drained_at(const Holding& holding) { return holding.stop_us + late
 // only so long to bring a result.
 inline Micros expiry_of(const Holding& holding) {
   if (holding.phase == Phase::draining) return drained_at(holding);
+  if (holding.stays_until_us != 0) return holding.stays_until_us;
   const bool is_trying =
       holding.phase == Phase::installing && holding.repairs && !holding.repairs->kept.empty() && holding.spec->attached;
   return is_trying ? holding.repairs->began_us() + micros(timers::kRecheckUntil) + startup_of(*holding.spec) : kNever;

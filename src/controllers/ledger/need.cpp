@@ -128,19 +128,7 @@ std::optional<Need> need_in_a_move(const Tables& tables, const Chain& chain) {
   return earlier && (earlier->kind <= Need::branch || is_slow_move(chain)) ? earlier : std::nullopt;
 }
 
-std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
-  if (waits_behind(chain)) {
-    if (std::optional<Need> need = need_in_a_move(tables, chain)) return need;
-  }
-  if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
-      !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
-      chain.grants.front().flaw == Flaw::none && std::ranges::none_of(chain.grants, &Holding::overbooks)) {
-    return std::nullopt;
-  }
-  const Roster roster(tables, chain);
-  if (std::optional<Need> need = need_of_path(tables, chain, roster)) return need;
-  const Ranked& first = roster.grants[0];
-  const Holding* best = first.holding;
+std::optional<Need> need_of_protection(const Tables& tables, const Chain& chain, const Roster& roster) {
   // Until a grant is down the alarm may be false, and other chains of the same failure may be unreported.
   const auto is_suspect = [&](const Holding& holding) {
     return holding.phase != Phase::draining && !chain.is_upcoming(holding) &&
@@ -155,9 +143,27 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
       (is_protected(chain) &&
        !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
             .missing.empty());
-  if (!lacks || std::ranges::any_of(chain.grants, is_suspect))
-    return first.lacks > 0 ? std::optional(need_of_graph(tables, chain, Need::regrowth, best)) : std::nullopt;
-  return Need{.kind = Need::protection, .best = best, .lacks_standby = lacks_standby};
+  if (!lacks || std::ranges::any_of(chain.grants, is_suspect)) return std::nullopt;
+  return Need{.kind = Need::protection, .best = roster.grants[0].holding, .lacks_standby = lacks_standby};
+}
+
+std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
+  if (waits_behind(chain)) {
+    if (std::optional<Need> need = need_in_a_move(tables, chain)) return need;
+  }
+  if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
+      !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
+      chain.grants.front().flaw == Flaw::none && std::ranges::none_of(chain.grants, &Holding::overbooks)) {
+    return std::nullopt;
+  }
+  const Roster roster(tables, chain);
+  if (std::optional<Need> need = need_of_path(tables, chain, roster)) return need;
+  const Ranked& first = roster.grants[0];
+  const Holding* best = first.holding;
+  // The repair beside it is gone, and its sink comes before its protection.
+  if (best->stays_until_us != 0) return need_of_graph(tables, chain, Need::regrowth, best);
+  if (std::optional<Need> need = need_of_protection(tables, chain, roster)) return need;
+  return first.lacks > 0 ? std::optional(need_of_graph(tables, chain, Need::regrowth, best)) : std::nullopt;
 }
 
 // The ends, the standby or the protection that the spec which has the frames lacks during a slow move.
@@ -175,8 +181,14 @@ std::optional<Need> lack_of_earlier(const Tables& tables, const Chain& chain) {
   return need;
 }
 
-Need upcoming_need(const Chain& chain) {
-  return {.kind = Need::upcoming, .best = best_upcoming(chain), .generation = chain.next().generation};
+Need upcoming_need(const Tables& tables, const Chain& chain) {
+  std::optional<Displacement> loss = loss_of_reservation(tables, chain);
+  if (loss && tables.time_us >= loss->since_us + micros(timers::kPromise)) loss.reset();
+  return {.kind = Need::upcoming,
+          .verdict = loss ? tables.health_of(*loss).condition : Condition::healthy,
+          .best = best_upcoming(chain),
+          .generation = chain.next().generation,
+          .has_lost_its_reservation = loss.has_value()};
 }
 
 // Apart from what its timed change needs.
@@ -198,9 +210,12 @@ std::optional<Need> need_for_now(const Tables& tables, const Chain& chain) {
 std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
   const std::optional<Need> present = need_for_now(tables, chain);
   if (!chain.hindrance) return present;
+  const Need upcoming = upcoming_need(tables, chain);
+  // It has a right to others' repairs only now.
+  if (upcoming.has_last_resort() && present && present->kind > Need::escape && !present->is_outage()) return upcoming;
   // An end can be away for long, and must not keep a timed change from the repair that it needs.
   if (present && (present->kind != Need::regrowth || is_hindered_by_an_end(chain))) return present;
-  return upcoming_need(chain);
+  return upcoming;
 }
 
 std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain) {
@@ -220,8 +235,14 @@ std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain) {
     add(lack_of_earlier(tables, chain));
     add(present_need(tables, chain));
   }
-  if (chain.hindrance) add(upcoming_need(chain));
+  if (chain.hindrance) add(upcoming_need(tables, chain));
   return later;
+}
+
+std::optional<Need> need_while_stuck(const Tables& tables, const Chain& chain, const Need& need) {
+  if (need.kind != Need::retreat || need.generation != 0 || need.must_leave || !tables.has_rules_of(kRelease040))
+    return std::nullopt;
+  return need_of_protection(tables, chain, Roster(tables, chain));
 }
 
 const Spec& spec_for(const Chain& chain, const Need& need) {
@@ -317,16 +338,39 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
          tables.time_us < holding.repairs->began_us() + micros(timers::kPromise);
 }
 
-bool may_preempt(const Tables& tables, const Chain& chain, const Chain& other, const Holding& holding) {
+std::optional<Displacement> loss_of_reservation(const Tables& tables, const Chain& chain) {
+  if (!chain.timed || !chain.next().spec || !tables.has_rules_of(kRelease040) || upcoming_works(tables, chain))
+    return std::nullopt;
+  Displacement loss;
+  if (const Holding* best = best_upcoming(chain)) {
+    const Ranked ranked = rank(tables, chain, *best);
+    std::tie(loss.cause, loss.program) = std::tie(ranked.worst_part, ranked.worst_program);
+  } else if (chain.hindrance && tables.plant->has_part(*chain.hindrance)) {
+    loss.cause = *chain.hindrance;
+  } else {
+    return std::nullopt;
+  }
+  loss.since_us = tables.health_of(loss).since_us;
+  return lasts(tables, loss) ? std::optional(loss) : std::nullopt;
+}
+
+Right right_of(const Tables& tables, const Chain& chain, const Need& need) {
+  if (need.has_lost_its_reservation) return {&chain, turn_of(**chain.next().spec), loss_of_reservation(tables, chain)};
+  return {&chain, turn_of(chain), chain.displacement};
+}
+
+bool may_preempt(const Tables& tables, const Right& right, const Chain& other, const Holding& holding) {
+  const Chain& chain = *right.chain;
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
-  if (!holding.repairs || !lasts(tables, *holding.repairs)) return false;
+  if (!holding.repairs || !lasts(tables, *holding.repairs) || other.id() == chain.id()) return false;
   // The failure may have spared some of its sinks, and those lose no cycle for a chain that runs.
-  if (!other.spec->other_sinks.empty() && chain.state == State::running && tables.has_rules_of(kRelease040))
+  if (!other.spec->other_sinks.empty() && chain.state == State::running && tables.has_rules_of(kRelease040) &&
+      std::ranges::none_of(other.grants, &Holding::stays_until_us))
     return false;
   const bool comes_first =
-      tables.has_rules_of(kRelease040) ? turn_of(chain) < turn_of(other) : other.spec->priority < chain.spec->priority;
-  return chain.displacement && comes_first && is_provisional(tables, holding) &&
-         came_no_later(tables, *chain.displacement, *holding.repairs);
+      tables.has_rules_of(kRelease040) ? right.turn < turn_of(other) : other.spec->priority < chain.spec->priority;
+  return right.failure && comes_first && is_provisional(tables, holding) &&
+         came_no_later(tables, *right.failure, *holding.repairs);
 }
 
 }  // namespace hollowmere::ledger

@@ -6,6 +6,7 @@
 #include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/roster.h"
 #include "ledger/timed.h"
 #include "model/protection.h"
 #include "model/timers.h"
@@ -14,12 +15,13 @@ namespace hollowmere::ledger {
 namespace {
 
 // The chain is displaced by its own failure again, and is then placed or revoked like any other.
-Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Chain& winner) {
+Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Right& winner) {
   const auto holding = std::ranges::find(chain.grants, grant, &Holding::id);
   Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
-  trouble.message = fmt::format(
-      "{} on its path has failed, and {}, {}, needed its new place", describe(plant, *chain.spec, *holding->repairs),
-      winner.id(), priority_of(winner) > priority_of(chain) ? "of a higher priority" : "with a tighter deadline");
+  trouble.message =
+      fmt::format("{} on its path has failed, and {}, {}, needed its new place",
+                  describe(plant, *chain.spec, *holding->repairs), winner.chain->id(),
+                  winner.turn.first < turn_of(chain).first ? "of a higher priority" : "with a tighter deadline");
   chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
   chain.displacement = holding->repairs;
   chain.grants.erase(holding);
@@ -37,11 +39,17 @@ bool is_what_is_left(const Chain& chain, const Spec& spec, const std::vector<Gra
   });
 }
 
+// A real sink takes the first copy, which must not be one that lacks an input.
+bool may_run_beside_a_repair(const Tables& tables, const Holding& rest) {
+  return !rest.spec->attached || remnant_of(tables, rest).spared.empty();
+}
+
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
   return std::ranges::any_of(grants, [&](const GrantPtr& grant) {
-    return contention_.is_contested(tables_, occupancy_, *grant) || contention_.is_claimed(tables_, *grant);
+    return contention_.displaced.want(tables_, occupancy_, *grant) ||
+           contention_.timed.want(tables_, occupancy_, *grant);
   });
 }
 
@@ -62,15 +70,16 @@ bool Ledger::must_wait(const Decide& decide) const {
 // Of a part, or of a grant that is about to be released.
 void Ledger::count_opening(const Grant* freed) {
   ++tables_.openings;
-  if (contention_.empty()) return;
+  if (contention_.displaced.empty()) return;
   // A failure frees thousands of grants at once, which are not worth weighing one by one.
-  if (freed == nullptr || !tables_.takes_grant(*freed) || contention_.is_contested(tables_, occupancy_, *freed))
+  if (freed == nullptr || !tables_.takes_grant(*freed) ||
+      contention_.displaced.is_contested(tables_, occupancy_, *freed))
     ++tables_.reliefs;
 }
 
 // While nobody waits for room they stay, and a chain that is still starting elsewhere can go back to its own.
 void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
-  if (contention_.empty()) return;
+  if (contention_.displaced.empty()) return;
   for (ChainPtr& present : chains) {
     const auto goes = [&](const Holding& holding) { return is_forfeit(tables_, *present, holding); };
     if (std::ranges::none_of(present->grants, goes)) continue;
@@ -97,6 +106,7 @@ Outcome Ledger::run(const Repair& repair) {
       for (const Need& later : later_needs_of(tables_, *before)) {
         if (item.generation == later.generation) need = later;
       }
+      if (item.twin != 0) need = need_while_stuck(tables_, *before, *need).value_or(*need);
       const bool waits = !place(before, *need, item);
       if (item.promotes && need->may_promote() && find(item.id) == before) {
         promote(before, *need);
@@ -160,7 +170,7 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
         return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
       }))
     return true;
-  if (need.kind == Need::upcoming) return place_upcoming(before, item);
+  if (need.kind == Need::upcoming) return place_upcoming(before, need, item);
   if (need.kind == Need::readmission) {
     if (!book_all(item.grants)) return true;
     if (yields(item.grants)) return false;
@@ -176,11 +186,12 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
-  if (!book_instead(item.grants, replaced) && !(need.has_last_resort() && preempt(*before, item, replaced)))
+  if (!book_instead(item.grants, replaced) &&
+      !(need.has_last_resort() && preempt(right_of(tables_, *before, need), item, replaced)))
     return true;
   const bool is_pruned = need.mends_a_graph() && is_what_is_left(*before, spec_for(*before, need), item.grants);
   const bool comes_first = (need.kind == Need::path && !need.is_move) || is_pruned ||
-                           (need.has_lost_a_sink && !contention_.has_priority_above(priority_of(*before)));
+                           (need.has_lost_a_sink && !contention_.displaced.has_priority_above(priority_of(*before)));
   if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : chain.grants)
     holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding) &&
@@ -188,6 +199,8 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   // With no duty and no grant, nothing would tell its sinks when to expect frames.
   if (!chain.duty && !chain.handover_us && need.best == nullptr && needs_handover(tables_, chain, *chain.spec))
     chain.handover_us = 0;
+  const bool regains_a_sink = need.has_lost_a_sink && !is_pruned && tables_.has_rules_of(kRelease040);
+  if (regains_a_sink) keep_spared_sinks(chain, need, item);
   add_grants(chain, item.grants, item.twin);
   if (moves_whole && tables_.has_rules_of(kRelease030))
     chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
@@ -201,14 +214,50 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   return true;
 }
 
+// Books the grants for a timed change that has lost its path. Of its own priority, a chain that is out comes first
+// until the verdict is final.
+Ledger::Booking Ledger::book_reservation(const Chain& chain, const Need& need, const Repair::Item& item,
+                                         const std::vector<GrantPtr>& lost) {
+  const int priority = (*chain.next().spec)->priority;
+  const auto comes_first = [&](const Contenders& others, int above) {
+    return others.has_priority_above(above) && std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
+             return others.want(tables_, occupancy_, *grant);
+           });
+  };
+  const bool fits = book_instead(item.grants, lost);
+  if (comes_first(contention_.displaced, need.is_final() ? priority : priority - 1) ||
+      comes_first(contention_.timed, priority)) {
+    if (fits) {
+      for (const GrantPtr& grant : item.grants) occupancy_.release(*grant);
+    }
+    return Booking::waits;
+  }
+  return fits || (need.has_last_resort() && preempt(right_of(tables_, chain, need), item, lost)) ? Booking::made
+                                                                                                 : Booking::lost;
+}
+
+// The graph's repair can be taken back, so what is left of its old grant runs beside that for so long.
+void Ledger::keep_spared_sinks(Chain& chain, const Need& need, const Repair::Item& item) {
+  auto rest = std::ranges::find(chain.grants, need.best->id, &Holding::id);
+  if (need.kind == Need::branch) {
+    if (!item.remnant || !is_what_is_left(chain, spec_for(chain, need), {*item.remnant}) || !book_all({*item.remnant}))
+      return;
+    add_grants(chain, {*item.remnant});
+    assign(chain.grants.back(), chain, need);
+    rest = chain.grants.end() - 1;
+  }
+  if (rest != chain.grants.end() && may_run_beside_a_repair(tables_, *rest))
+    rest->stays_until_us = chain.displacement->began_us() + micros(timers::kPromise);
+}
+
 // Books the item's grants if they fit without the yielding ones and without its victims, which then lose theirs.
-bool Ledger::preempt(const Chain& chain, const Repair::Item& item, std::vector<GrantPtr> yielding) {
+bool Ledger::preempt(const Right& right, const Repair::Item& item, std::vector<GrantPtr> yielding) {
   std::vector<const Repair::Victim*> victims;
   for (const Repair::Victim& victim : item.preempts) {
     const ChainPtr other = find(victim.id);
     if (!other) continue;
     const auto holding = std::ranges::find(other->grants, victim.grant, &Holding::id);
-    if (holding == other->grants.end() || !may_preempt(tables_, chain, *other, *holding)) continue;
+    if (holding == other->grants.end() || !may_preempt(tables_, right, *other, *holding)) continue;
     if (std::ranges::count(yielding, holding->grant) > 0) continue;
     yielding.push_back(holding->grant);
     victims.push_back(&victim);
@@ -218,7 +267,7 @@ bool Ledger::preempt(const Chain& chain, const Repair::Item& item, std::vector<G
   for (const Repair::Victim* victim : victims) {
     const ChainPtr other = find(victim->id);
     if (std::ranges::count(other->grants, victim->grant, &Holding::id) == 0) continue;  // it went with its twin
-    publish(other, without_repair(plant(), *other, victim->grant, chain));
+    publish(other, without_repair(plant(), *other, victim->grant, right));
   }
   return true;
 }

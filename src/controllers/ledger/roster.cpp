@@ -90,6 +90,17 @@ const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holdi
   return surest;
 }
 
+// An agent that is out of touch keeps it and a fallback around its failure from being reported, so that one may carry.
+bool may_be_carried(const Tables& tables, const Chain& chain, const Holding& holding) {
+  const auto strands = [&](PartIndex part) {
+    return grade_of(tables, tables.health[part], holding.phase) == Grade::stranded;
+  };
+  return tables.has_rules_of(kRelease040) && any_part(*tables.plant, *holding.grant, strands) &&
+         std::ranges::any_of(chain.grants, [&](const Holding& other) {
+           return trigger_of(tables, holding, other, true) != Trigger::none;
+         });
+}
+
 // Such a fallback cannot stand in for it.
 bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Holding& holding) {
   const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
@@ -103,7 +114,7 @@ bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Ho
 }  // namespace
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
-Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback) {
+Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback, bool may_be_stranded) {
   if (!fallback.grant->is_fallback() || fallback.twin != grant.id || !counts_for_protection(tables, fallback) ||
       (fallback.phase == Phase::draining && grant.phase != Phase::draining))
     return Trigger::none;
@@ -112,7 +123,10 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
     return is_silent(tables.health[part_of(hop.resource)].condition) ||
            is_silent_to(tables, *grant.grant, far_end(hop));
   });
-  if (broken == grant.grant->hops.end() || !rank_path(tables, fallback).works()) return Trigger::none;
+  if (broken == grant.grant->hops.end()) return Trigger::none;
+  if (const Ranked own = rank_path(tables, fallback);
+      !own.works() && !(may_be_stranded && own.grade == Grade::stranded))
+    return Trigger::none;
   const auto covers = [&](PartIndex part) { return std::ranges::binary_search(fallback.grant->covers, part); };
   const PartIndex near_end = node_part(tables.plant->from(broken->resource));
   for (const PartIndex end : {far_end(*broken), near_end}) {
@@ -143,7 +157,9 @@ Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   ranked.fallback = fallback_of(tables, chain, holding);
   if (ranked.fallback != nullptr) {
     ranked.grade = Grade::carried;
-  } else if (holding.phase != Phase::installing && !is_line(*holding.spec)) {
+  } else if (holding.phase == Phase::installing) {
+    if (may_be_carried(tables, chain, holding)) ranked.grade = Grade::stranded;
+  } else if (!is_line(*holding.spec)) {
     // One that has yet to start never will, since it waits for an answer from each branch.
     const Remnant remnant = remnant_of(tables, holding);
     if (!remnant.sinks.empty() && !lacks_more_than_its_twin(tables, chain, holding))

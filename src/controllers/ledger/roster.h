@@ -55,7 +55,7 @@ struct Ranked {
 // What a working fallback covers of its grant's first silent link, from the least sure cause to the surest. A dead
 // node's links are reported one by one, so either end may be the cause.
 enum class Trigger : std::uint8_t { none, near_end, far_end, link, silent_end };
-Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback);
+Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback, bool may_be_stranded = false);
 
 // What a graph's grant delivers while the silent parts carry nothing.
 Remnant remnant_of(const Tables& tables, const Holding& holding);

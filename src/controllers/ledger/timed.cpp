@@ -25,6 +25,23 @@ std::vector<GrantPtr> upcoming_grants(const Chain& chain) {
   return grants;
 }
 
+// Those of them that it can go on holding, also on a part that takes no new ones.
+std::vector<GrantPtr> unharmed_upcoming(const Tables& tables, const Chain& chain) {
+  const auto is_unharmed = [&](const Holding& holding) {
+    const Grade grade = rank(tables, chain, holding).own_grade;
+    return grade < Grade::carried || grade == Grade::stranded;
+  };
+  std::vector<GrantPtr> grants;
+  std::vector<GrantId> kept;
+  for (const Holding& holding : chain.grants) {
+    if (!chain.is_upcoming(holding) || !is_unharmed(holding)) continue;
+    if (holding.grant->is_fallback() && std::ranges::count(kept, holding.twin) == 0) continue;
+    kept.push_back(holding.id);
+    grants.push_back(holding.grant);
+  }
+  return grants;
+}
+
 // Those that have been told to stop at an instant.
 std::vector<NodeIndex> stopping_sources(const Chain& chain) {
   std::vector<NodeIndex> sources;
@@ -276,29 +293,37 @@ Outcome Ledger::run(const Retime& retime) {
 
 // A revoked chain holds nothing. If its next spec has a sound place, it then gets that back, and waits for its time.
 void Ledger::publish_revoked(const ChainPtr& before, Chain revoked) {
-  const std::vector<GrantPtr> grants = upcoming_grants(*before);
+  std::vector<GrantPtr> grants = upcoming_grants(*before);
   for (const GrantPtr& grant : grants) {
     any_part(plant(), *grant, [&](PartIndex part) {
       if (!revoked.hindrance && !tables_.health[part].takes_grants()) revoked.hindrance = part;
       return false;
     });
   }
-  const bool is_sound = std::ranges::all_of(grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); });
+  const bool is_sound = tables_.has_rules_of(kRelease040) ||
+                        std::ranges::all_of(grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); });
   if (!grants.empty() && !revoked.hindrance)
     revoked.hindrance = (*revoked.trouble)->part.value_or(node_part(revoked.spec->source));
+  if (tables_.has_rules_of(kRelease040)) grants = unharmed_upcoming(tables_, *before);
   const ChainPtr published = publish(before, std::move(revoked));
   // Booking fails if a program has lost some of its processes since they were made.
   if (!grants.empty() && is_sound && book_all(grants)) put_at(published, published->next(), grants);
 }
 
 // False if it has to wait for displaced chains, or stays where it is.
-bool Ledger::place_upcoming(const ChainPtr& before, const Repair::Item& item) {
+bool Ledger::place_upcoming(const ChainPtr& before, const Need& need, const Repair::Item& item) {
   const Timed& next = before->next();
   // New ones might not be ready in time, so those that work stay. Ones that have an end back come beside them.
   const bool keeps = !leaves_time(tables_, **next.spec, next.at.plant_us) && upcoming_works(tables_, *before);
   if (keeps && !is_hindered_by_an_end(*before)) return false;
-  if (!book_instead(item.grants, keeps ? std::vector<GrantPtr>() : upcoming_grants(*before))) return true;
-  if (yields(item.grants)) return false;
+  const std::vector<GrantPtr> replaced = keeps ? std::vector<GrantPtr>() : upcoming_grants(*before);
+  if (need.has_lost_its_reservation) {
+    const Booking booking = book_reservation(*before, need, item, replaced);
+    if (booking != Booking::made) return booking == Booking::lost;
+  } else {
+    if (!book_instead(item.grants, replaced)) return true;
+    if (yields(item.grants)) return false;
+  }
   if (before->over()) return put_at(before, next, item.grants) != nullptr;
   Chain chain = *before;
   if (!keeps) erase_upcoming(chain);
@@ -317,8 +342,9 @@ void Ledger::switch_over(const ChainPtr& before) {
                         needs_handover(tables_, *before, **next.spec);
   // So it is if that put's own trial is still open, or if the chain only lacks a source's or a sink's program.
   const bool waits = before->duty && (before->handover_us == 0 || tables_.has_rules_of(kRelease040));
-  const bool holds_old = is_tried && (before->state == State::running ||
-                                      (waits && Roster(tables_, *before, before->duty->generation).delivers()));
+  const bool holds_old =
+      is_tried && (before->state == State::running ||
+                   (waits && (before->dormant || Roster(tables_, *before, before->duty->generation).delivers())));
   chain.handover_us = is_tried ? std::optional(at_us) : std::nullopt;
   chain.awaits_source = false;
   for (Holding& holding : chain.grants) {

@@ -43,12 +43,19 @@ std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
   return parts;
 }
 
+// What ended when a spec became due is still draining, and its room is worth waiting for so long.
+Duration patience_with_drains(const ledger::Tables& tables, const Chain& chain, const Need& need) {
+  if (!need.is_last_chance() || need.is_move) return Duration::zero();
+  if (need.best == nullptr && !chain.displacement) return timers::kRecheckUntil;
+  return chain.due_us != 0 ? Duration(chain.due_us - tables.time_us) + timers::kRecheckUntil : Duration::zero();
+}
+
 // As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
 // A start-up comes on top of the two seconds, and a move has none.
 Duration patience_with_doubt(const ledger::Tables& tables, const Chain& chain, const Need& need) {
   const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : 0);
   if (is_loading_unheard(tables, chain, need))
-    return timers::kRecheckUntil + std::max(Duration(startup_of(*need.best->spec)) - silence, Duration::zero());
+    return std::max(timers::kRecheckUntil + Duration(startup_of(*need.best->spec)) - silence, timers::kDownAfter);
   if (need.is_move) return timers::kRecheckUntil;
   if (!chain.displacement) return timers::kDownAfter;
   return std::clamp(timers::kRecheckUntil - silence, timers::kDownAfter, timers::kRecheckUntil);
@@ -66,9 +73,8 @@ auto key_of(const Chain& chain, const Need& need, std::size_t later_needs) {
 
 }  // namespace
 
-Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain) {
-  const auto [priority, deadline_us] = ledger::turn_of(chain);
-  return {rank, priority, deadline_us, chain.id()};
+Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain, ledger::Turn turn) {
+  return {rank, turn.first, turn.second, chain.id()};
 }
 
 void Queue::reset(const ledger::Ledger& ledger) {
@@ -103,7 +109,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     }
     --explanations_left_;
     unexplained_.insert(chain.id());
-    return void(due_.insert((entries_[chain.id()] = {.urgency = urgency_of(Class::explanation, chain)}).urgency));
+    return void(due_.insert(
+        (entries_[chain.id()] = {.urgency = urgency_of(Class::explanation, chain, ledger::turn_of(chain))}).urgency));
   }
   std::optional<Need> need = need_of(tables, chain);
   if (need && can_wait_for_verdict(*need)) need.reset();
@@ -131,7 +138,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   } else if (need->is_outage() && refused && need->verdict == Condition::down) {
     rank = Class::second_try;
   }
-  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain),
+  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, right_of(tables, chain, *need).turn),
                                          .need = key_of(chain, *need, later_needs),
                                          .distant_cause = cause,
                                          .refused = refused};
@@ -245,10 +252,10 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
   }
 }
 
-std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, const Chain& first) {
+std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, const ledger::Right& first) {
   // Each deadline makes a round of its own, for which a chain near the end of its two seconds has no time.
   const bool has_time =
-      first.displacement && ledger.tables().time_us < first.displacement->began_us() + micros(timers::kRecheckUntil);
+      first.failure && ledger.tables().time_us < first.failure->began_us() + micros(timers::kRecheckUntil);
   std::vector<Victim> found;
   absl::erase_if(repaired_, [&](const std::string& id) {
     const ChainPtr chain = ledger.find(id);
@@ -256,8 +263,7 @@ std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, cons
     for (const Holding& holding : chain->grants) {
       if (!is_provisional(ledger.tables(), holding)) continue;
       is_over = false;
-      if (has_time ? ledger::turn_of(first) < ledger::turn_of(*chain)
-                   : ledger::priority_of(*chain) < ledger::priority_of(first))
+      if (has_time ? first.turn < ledger::turn_of(*chain) : first.turn.first < ledger::turn_of(*chain).first)
         found.push_back({chain, holding.id, holding.grant});
     }
     return is_over;
@@ -270,28 +276,32 @@ std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, cons
 std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now, Round::Options& options) {
   const ledger::Tables& tables = ledger.tables();
   const ChainPtr first = ledger.find(std::get<std::string>(*due_.begin()));
+  const auto need_in_turn = [&](const Chain& chain) {
+    return rank == Class::explanation ? std::nullopt : need_of(tables, chain);
+  };
+  const ledger::Right first_right = right_of(tables, *first, need_in_turn(*first).value_or(Need{}));
   std::vector<Victim> candidates;
   if (rank == Class::last_chance) {
-    candidates = provisional_grants(ledger, *first);
+    candidates = provisional_grants(ledger, first_right);
     options.held = parts_where(tables, &Health::is_last_resort);
   }
   if (time_passes_ && (rank == Class::last_chance || rank == Class::move))
     options.doubted = parts_where(tables, is_in_doubt);
-  const auto spares = [&](const Chain& chain) {
+  const auto spares = [&](const ledger::Right& right) {
     return [&](const Victim& victim) {
-      return !may_preempt(tables, chain, *victim.chain,
+      return !may_preempt(tables, right, *victim.chain,
                           *std::ranges::find(victim.chain->grants, victim.id, &Holding::id));
     };
   };
   options.victims = candidates;
-  const auto spared = static_cast<std::ptrdiff_t>(std::erase_if(options.victims, spares(*first)));
+  const auto spared = static_cast<std::ptrdiff_t>(std::erase_if(options.victims, spares(first_right)));
   // The chains of a round share their last resorts, so they must have the same right to them.
   absl::flat_hash_map<std::tuple<PartIndex, Micros, std::int32_t>, bool> alike;
-  const auto is_alike = [&](const Chain& chain) {
-    if (candidates.empty() || &chain == first.get()) return true;
-    const Displacement cause = chain.displacement.value_or(Displacement{});
-    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, ledger::turn_of(chain).second});
-    if (is_new) known->second = std::ranges::count_if(candidates, spares(chain)) == spared;
+  const auto is_alike = [&](const ledger::Right& right) {
+    if (candidates.empty() || right.chain == first.get()) return true;
+    const Displacement cause = right.failure.value_or(Displacement{});
+    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, right.turn.second});
+    if (is_new) known->second = std::ranges::count_if(candidates, spares(right)) == spared;
     return known->second;
   };
   const bool one_priority = !candidates.empty() || !options.held.empty();
@@ -308,24 +318,29 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   std::size_t stages = 0;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
-    if (one_priority && ledger::priority_of(*chain) != ledger::priority_of(*first)) break;
+    const std::optional<Need> need = need_in_turn(*chain);
+    const ledger::Right right = right_of(tables, *chain, need.value_or(Need{}));
+    if (one_priority && right.turn.first != first_right.turn.first) break;
     stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
     const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
     if (!options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages) break;
-    if (!is_alike(*chain)) {
+    if (!is_alike(right)) {
       ++next;
       continue;
     }
-    const std::optional<Need> need = rank == Class::explanation ? std::nullopt : need_of(tables, *chain);
     if (rank == Class::explanation ? !chain->over() : !need) {
       ++next;
       remove(chain->id());
       continue;
     }
     Entry& entry = entries_.at(chain->id());
-    if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
+    if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until) {
       entry.waits_until = now + patience_with_doubt(tables, *chain, *need);
-    tasks.push_back({chain, need.value_or(Need{}), now < entry.waits_until.value_or(now)});
+      if (time_passes_) entry.drains_until = now + patience_with_drains(tables, *chain, *need);
+    }
+    Task& task = tasks.emplace_back(Task{chain, need.value_or(Need{}), now < entry.waits_until.value_or(now)});
+    task.awaits_drains =
+        now < entry.drains_until && ledger.next_drained() - tables.time_us < micros(entry.drains_until - now);
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
   }
@@ -390,11 +405,12 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
     const bool was_held = task.result == Result::placed && (waits || was_in_vain);
     // It ends the need one way or the other.
-    const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final());
+    const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final()) ||
+                             (was_held && task.need.has_last_resort());
     if (task.result == Result::placed && chain != task.chain) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !round_->parts_changed) {
-      rest(id, *entry.waits_until);
+      rest(id, task.awaits_drains ? now + kRestInVain : *entry.waits_until);
     } else if (!task.only_explains() && !is_decisive && (refused || was_held)) {
       park(task);
     } else if (was_held || (refused && was_in_vain)) {

@@ -81,6 +81,7 @@ class Queue {
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
+    HostTime drains_until = kLongAgo;     // the same, for room that is about to be freed
   };
 
   // Chains that found no place, and a count of the openings that they have seen.
@@ -94,7 +95,7 @@ class Queue {
 
   // The search for several stages is not complete, and any change may steer it to a place that it has missed.
   static Counts counts_of(const ledger::Tables& tables) { return {tables.reliefs, tables.openings + tables.revision}; }
-  static Urgency urgency_of(Class rank, const Chain& chain);
+  static Urgency urgency_of(Class rank, const Chain& chain, ledger::Turn turn);
   void remove(const std::string& id);
   void park(const Task& task);
   void rest(const std::string& id, HostTime until);
@@ -102,7 +103,7 @@ class Queue {
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
-  [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, const Chain& first);
+  [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, const ledger::Right& first);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
                                              Round::Options& options);
 

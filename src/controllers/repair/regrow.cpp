@@ -87,6 +87,11 @@ planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, co
 
 }  // namespace
 
+GrantPtr remnant_for(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need) {
+  const Grants family = pruned_family(tables, chain, need);
+  return family.empty() ? nullptr : family.front();
+}
+
 planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                      const ledger::Need& need, planner::PlanOptions options) {
   planner::Plan plan = search(tables, planner, chain, need, options);

@@ -10,4 +10,7 @@ namespace hollowmere::repair {
 planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                      const ledger::Need& need, planner::PlanOptions options);
 
+// What is left of a torn graph's best grant. Null if that will not do.
+GrantPtr remnant_for(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need);
+
 }  // namespace hollowmere::repair

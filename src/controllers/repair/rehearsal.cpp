@@ -102,7 +102,7 @@ std::vector<ChainPtr> Rehearsal::fail(const std::vector<PartIndex>& parts) {
 void Rehearsal::pass_until(Micros time_us) {
   while (ledger_.tables().time_us < time_us) {
     ledger_.advance(std::min(time_us, ledger_.next_expiry()));
-    follow_changes();
+    drain();  // a leader waits for that before it revokes a timed change
     settle();
   }
 }

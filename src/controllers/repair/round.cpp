@@ -69,6 +69,10 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
     options.alone = true;
     return planner.plan(spec, options);
   }
+  if (const std::optional<Need> other = need_while_stuck(tables, chain, need);
+      other && !explain && std::holds_alternative<Refusal>(plan)) {
+    if (planner::Plan spares = protect_again(tables, planner, chain, *other, false, twin); twin != 0) return spares;
+  }
   // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
   if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
       !ledger::upcoming_works(tables, chain)) {
@@ -363,6 +367,7 @@ void Round::use_last_resort(job_pool::Workspace& workspace, Trial& trial, const 
 
 void Round::write_command(job_pool::Workspace& workspace) {
   for (Task& task : tasks_) {
+    if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
     if (task.result == Result::in_doubt) continue;
     const Chain& chain = *task.chain;
     ledger::Repair::Item item{
@@ -372,6 +377,9 @@ void Round::write_command(job_pool::Workspace& workspace) {
       item.grants = task.grants;
       item.replaces = task.replaces;
       item.twin = task.twin;
+      if (task.need.has_lost_a_sink && task.need.kind == Need::branch && workspace.view->has_rules_of(kRelease040)) {
+        if (GrantPtr rest = remnant_for(*workspace.view, chain, task.need)) item.remnant = std::move(rest);
+      }
       for (const Victim* victim : preempted_) {
         if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
       }

@@ -25,8 +25,9 @@ struct Task {
   };
 
   ChainPtr chain;
-  ledger::Need need;      // means nothing if the task is to explain a revocation
-  bool may_wait = false;  // for a doubt to be settled, rather than be revoked
+  ledger::Need need;           // means nothing if the task is to explain a revocation
+  bool may_wait = false;       // for a doubt to be settled, rather than be revoked
+  bool awaits_drains = false;  // or for grants that are about to be freed
 
   Result result = Result::untried;
   job_pool::Grants grants;
