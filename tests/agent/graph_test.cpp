@@ -219,6 +219,34 @@ TEST_P(RealJoins, ASkippedInputHidesNoFailureOfAnother) {
   EXPECT_EQ(carriers.heard.back().stage, 0);
 }
 
+// As while a graph that has done without a camera gets that back.
+TEST_P(RealJoins, AJoinThatTwoGrantsShareRunsOnTheInputsOfTheWholeOne) {
+  Install torn = install({.min_inputs = 1}, kEdge1);
+  Grant grant{0, kPeriod};
+  for (const HopIndex hop : {0, 2, 4, 7, 8}) {
+    const auto before = static_cast<HopIndex>(grant.hops.size() - 1);
+    grant.wiring.push_back(
+        {torn.holding.grant->wiring[hop].message, hop == 0 ? std::vector<HopIndex>() : std::vector{before}});
+    grant.hops.push_back(torn.holding.grant->hops[hop]);
+  }
+  grant.without = {kPlc};
+  bind_to_chain(grant, *torn.holding.spec);
+  torn.holding.phase = Phase::active;
+  torn.holding.grant = std::make_shared<Grant>(grant);
+  torn.path = feed::path_of(rig.plant(), grant);
+  rig.send(torn);
+  rig.run(10 * kPeriod);
+  Install whole = install({.min_inputs = 1}, kEdge1);
+  whole.holding.id = 3;
+  rig.send(whole);
+  rig.run(20 * kPeriod);
+  carriers.calls.clear();
+  rig.run(20 * kPeriod);
+  std::erase_if(carriers.calls, [](const Carriers::Called& call) { return call.program.name != "p"; });
+  EXPECT_EQ(carriers.calls.size(), 20);
+  EXPECT_THAT(carriers.calls, Each(testing::Field(&Carriers::Called::inputs, Each(Cause::none))));
+}
+
 // The sink's agent has heard of no instant, so it expects nothing.
 TEST_P(Graphs, AJoinThatLacksAnInputTellsTheSinkOfTheFramesThatCame) {
   rig.fault(kCam, {.nodes = {"cam"}});

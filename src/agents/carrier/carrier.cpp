@@ -87,6 +87,11 @@ bool is_of_former_camera(const Flow& flow, Micros release_us) {
          });
 }
 
+bool lacks_inputs(const Flow& flow, std::size_t hop) {
+  return !flow.legs[hop].is_link &&
+         flow.legs[hop].inputs < inputs_of(*flow.holding.spec, stage_of(flow.places[hop + 1].message)).size();
+}
+
 }  // namespace
 
 Carrier::Carrier(const Settings& settings, Host& host)
@@ -339,6 +344,9 @@ void Carrier::run(Depart task) {
   if (flow == nullptr) return;
   Frame& frame = task.message.label.frame;
   const Flow::Leg& leg = flow->legs[frame.hop];
+  // Grants that share a join get one turn, with the inputs of the first. So one that lacks some comes last.
+  if (leg.shared != nullptr && lacks_inputs(*flow, frame.hop) && !std::exchange(task.has_stood_back, true))
+    return schedule(now_.plant, std::move(task));
   if (task.sent == 0) {
     // Its source has had the turn, so the sink is told.
     if (leg.inputs == 0 ? frame.release_us >= flow->stop_us
