@@ -219,6 +219,27 @@ TEST_P(RealJoins, ASkippedInputHidesNoFailureOfAnother) {
   EXPECT_EQ(carriers.heard.back().stage, 0);
 }
 
+// As while a graph is repaired around a part that fails.
+TEST_P(RealJoins, AJoinThatTwoGrantsShareRunsOnTheInputsThatHaveComeOnEither) {
+  admit({.min_inputs = 1});
+  Install repair = install({.min_inputs = 1}, kEdge1);
+  Grant grant = *repair.holding.grant;
+  ++grant.hops[3].runs[0].first;
+  repair.holding.grant = std::make_shared<Grant>(grant);
+  repair.holding.id = 3;
+  rig.send(repair);
+  carriers.delays = [](const Carriers::Sent& parcel) {
+    const Frame& frame = parcel.head.label.frame;
+    return frame.grant == 1 && frame.hop == 4 ? std::vector<Micros>() : std::vector<Micros>{0};
+  };
+  rig.run(20 * kPeriod);
+  carriers.calls.clear();
+  rig.run(20 * kPeriod);
+  std::erase_if(carriers.calls, [](const Carriers::Called& call) { return call.program.name != "p"; });
+  EXPECT_EQ(carriers.calls.size(), 20);
+  EXPECT_THAT(carriers.calls, Each(testing::Field(&Carriers::Called::inputs, Each(Cause::none))));
+}
+
 // As while a graph that has done without a camera gets that back.
 TEST_P(RealJoins, AJoinThatTwoGrantsShareRunsOnTheInputsOfTheWholeOne) {
   Install torn = install({.min_inputs = 1}, kEdge1);

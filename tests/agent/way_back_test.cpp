@@ -378,6 +378,22 @@ TEST_F(WayBack, NorDoesItIfBothGrantsShareTheJoinsTurn) {
   EXPECT_EQ(chain().grants.size(), 2);
 }
 
+TEST_F(WayBack, NorToAModelThatOnlySkips) {
+  add_join();
+  spec.stages[0].on = {kEdge1};
+  spec.stages[1].on = spec.stages[2].on = {kEdge2};
+  begin();
+  spec.stages[0].on.clear();
+  put_model("v1", kSecond);
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0,
+                            call.program.name == "v1" && call.program.node == "edge2" ? Cause::nothing : Cause::none};
+  };
+  drain(kEdge1, chain().grants.at(0).grant->release_us);
+  run(3 * kSecond);
+  EXPECT_EQ(chain().grants.size(), 2);
+}
+
 TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {
   add_join();
   begin();

@@ -81,11 +81,12 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
   return count_of(taken_us);
 }
 
-// Who has skipped on the inputs' ways.
+// Who has skipped on the inputs' ways, and whether a source has failed.
 StageSet skips_in(const Flow& flow, std::span<const Message> inputs) {
   StageSet skips = 0;
   for (const Message& input : inputs) {
-    if (input.is_alive()) skips |= input.spared & kSkips;
+    if (input.is_alive()) skips |= input.spared & (kSkips | kSourceFailed);
+    if (input.culprit() == 0) skips |= kSourceFailed;
     const hollowmere::Message made = flow.places[input.label.frame.hop].message;
     if (input.is_nothing() && (is_from_source(made) || (stages_passed(flow, input) >> stage_of(made) & 1) != 0))
       skips |= skip_of(*flow.holding.spec, made);
@@ -211,7 +212,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   }
   if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
-  const Asker asker{frame, (message.spared & kIsMaimed) != 0};
+  const Asker asker{frame, is_source ? 0 : message.spared & kMarks};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
@@ -305,7 +306,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
   if (done.has_died && call.key.stage == 0) call.spared = kHasDied;
-  if (call.is_nothing) call.spared = call.passed | kIsKnown | (call.spared & kSkips);
+  if (call.is_nothing) call.spared = call.passed | kIsKnown;
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
@@ -332,7 +333,7 @@ void Calls::on_presence(const attachment::Presence& presence) {
 void Calls::answer(const Call& call, Asker asker) {
   asker.frame.fate = *call.fate;
   const Label label{asker.frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage};
-  const StageSet spared = (call.spared & ~kIsMaimed) | (asker.is_maimed ? kIsMaimed : 0);
+  const StageSet spared = call.key.stage == 0 ? call.spared : (call.spared & ~kMarks) | asker.marks;
   answered_.push_back({{label, call.output, spared}, call.key.stage == 0});
 }
 

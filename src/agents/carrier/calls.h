@@ -102,7 +102,7 @@ class Calls {
   // One grant's frame. Grants that share a turn share its output, but each answers for its own inputs.
   struct Asker {
     protocol::Frame frame;
-    bool is_maimed = false;
+    StageSet marks = 0;
   };
 
   struct Call {

@@ -87,9 +87,13 @@ bool is_of_former_camera(const Flow& flow, Micros release_us) {
          });
 }
 
-bool lacks_inputs(const Flow& flow, std::size_t hop) {
-  return !flow.legs[hop].is_link &&
-         flow.legs[hop].inputs < inputs_of(*flow.holding.spec, stage_of(flow.places[hop + 1].message)).size();
+// Of the hop that the frame names.
+std::size_t inputs_lacking(const Flow& flow, const Frame& frame, const dataplane::Joins<Message>& joins) {
+  const Flow::Leg& leg = flow.legs[frame.hop];
+  if (leg.is_link) return 0;
+  const auto is_usable = [](const Message& input) { return input.cause() == attachment::Cause::none; };
+  const std::size_t usable = leg.inputs > 1 ? joins.count(frame, is_usable) : 1;
+  return inputs_of(*flow.holding.spec, stage_of(flow.places[frame.hop + 1].message)).size() - usable;
 }
 
 }  // namespace
@@ -344,8 +348,9 @@ void Carrier::run(Depart task) {
   if (flow == nullptr) return;
   Frame& frame = task.message.label.frame;
   const Flow::Leg& leg = flow->legs[frame.hop];
-  // Grants that share a join get one turn, with the inputs of the first. So one that lacks some comes last.
-  if (leg.shared != nullptr && lacks_inputs(*flow, frame.hop) && !std::exchange(task.has_stood_back, true))
+  // Grants that share a join get one turn, with the inputs of the first. So each stands back once for each that it
+  // lacks.
+  if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(*flow, task.held.frame, forwarder_.joins()))
     return schedule(now_.plant, std::move(task));
   if (task.sent == 0) {
     // Its source has had the turn, so the sink is told.

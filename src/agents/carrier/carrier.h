@@ -69,7 +69,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     Micros until_us = 0;   // after which it is of no use to the next hop
     std::size_t sent = 0;  // pieces
     ParcelHead head;
-    bool has_stood_back = false;
+    std::size_t stood_back = 0;
   };
   // A join's slots have ended. If it still lacks an input, the sinks must hear of those that did come.
   struct GiveUp {

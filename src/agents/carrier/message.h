@@ -42,6 +42,10 @@ inline constexpr StageSet kSkips = kSourcesSkipped | kStageSkipped;
 inline constexpr StageSet kIsMaimed = StageSet{1} << 29;
 // With those of a source that is absent: it died in this turn.
 inline constexpr StageSet kHasDied = StageSet{1} << 30;
+// With those of a result, the same bit says that a source on its way was absent or has failed.
+inline constexpr StageSet kSourceFailed = kHasDied;
+// Why the grant's own joins have lacked inputs. It may have shared a stage's output with one that lacked more, or less.
+inline constexpr StageSet kMarks = kSkips | kIsMaimed | kSourceFailed;
 // With the stages of a skipped period, unless an agent of release 0.3.0 has made it or passed it on.
 inline constexpr StageSet kIsKnown = StageSet{1} << 31;
 

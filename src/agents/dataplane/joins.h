@@ -54,6 +54,13 @@ class Joins {
     return messages;
   }
 
+  // How many of those pass the test.
+  template <class Test>
+  [[nodiscard]] std::size_t count(const protocol::Frame& frame, Test test) const {
+    const auto found = open_.find({frame.grant, frame.hop, frame.release_us});
+    return found == open_.end() ? 0 : std::ranges::count_if(found->second.inputs, test, &Input<Message>::message);
+  }
+
   // Whether the hop that the frame names has some of its inputs, and waits for more.
   [[nodiscard]] bool waits(const protocol::Frame& frame) const {
     const auto found = open_.find({frame.grant, frame.hop, frame.release_us});
