@@ -66,6 +66,14 @@ class ExportTest(harness.TestCase):
         self.assertEqual([(row["start"], row["end"]) for row in gates if row["link"] == "(0, 2)"],
                          [("980000", "1020000"), ("1980000", "2020000"), ("0", "20000")])
 
+    def test_slots_that_are_held_whole_leave_others_the_share_that_is_not_reservable(self):
+        plant = {**PLANT, "links": [{**link, "mbps": 10_000, "reservable": 0.5} for link in PLANT["links"]]}
+        chains = [status("a", 24_000, [[[[49, 2, 12_500]], [[52, 2, 12_500]]]])]
+        files = self.write("plant.json", plant), self.write("ledger.json", {"chains": chains})
+        rows = rows_of(harness.run("export", *files, "--node", "cam").stdout)
+        self.assertEqual([(float(row["start_ns"]), float(row["end_ns"])) for row in rows],
+                         [(0, 11_233.6), (980e3, 990e3), (1000e3, 1_011_233.6), (1980e3, 1990e3)])
+
     def test_tsnkit_gets_a_stream_for_each_frame_on_each_stretch_of_one_speed(self):
         path = [[[0, 1, 1684]], [[2, 1, 1684]], [[5, 2, 1]], [[7, 1, 84]], [[9, 1, 84]]]
         chains = [status("a", 1600, [path], [{"wcet_us": 40, "out_bytes": 0}]),

@@ -61,12 +61,14 @@ class Builder {
     const Message message = walk(*holding.spec, *holding.grant)[hop].message;
     for (const Run& run : joined_runs(holding.grant->hops[hop], capacity)) {
       const bool unbroken = !is_link_resource(table_.resource) || run.amount == capacity;
-      room -= slots / period * (unbroken ? 1 : run.count);
+      room -= slots / period * (unbroken && !leaves_gaps(run) ? 1 : run.count);
       if (room < 0) throw TooLarge(fmt::format("the timetables have over {} windows", kMaxWindows));
       for (std::int64_t origin = 0; origin < slots; origin += period) {
         const Use use{(origin + run.first) % slots, run, &holding, hop, message};
         if (seat != seats.end()) {
           seated_[{use.slot, seat->program, seat->lengths}].push_back(use);
+        } else if (unbroken && leaves_gaps(run)) {
+          add_with_gaps(use);
         } else if (unbroken) {
           add_unbroken(use);
         }
@@ -102,6 +104,21 @@ class Builder {
     };
     const std::int64_t full_frames = bytes / kFullFrame;
     return static_cast<double>(full_frames) * frame_ns(kFullFrame) + frame_ns(bytes % kFullFrame);
+  }
+
+  // A link that is not all reservable keeps the rest of each slot for others, unless that is less than a frame.
+  // TSNKit's simulator has no others.
+  [[nodiscard]] bool leaves_gaps(const Run& run) const {
+    return is_link_resource(table_.resource) && tick_ns_ == 0 && wire_ns(run.amount + kFullFrame, 0) < slot_ns_;
+  }
+
+  // A frame that would lie across two slots goes into the second.
+  void add_with_gaps(const Use& use) {
+    for (std::int32_t index = 0; index < use.run.count; ++index) {
+      const double start = static_cast<double>((use.slot + index) % plant_.timing().slots()) * slot_ns_;
+      const double length = wire_ns(use.run.amount + (index > 0 ? kFullFrame : 0), 0);
+      table_.windows.push_back({start, start + length, use.holding, use.hop, use.run.amount});
+    }
   }
 
   void add_unbroken(const Use& use) {

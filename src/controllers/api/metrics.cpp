@@ -74,9 +74,10 @@ void add_api(Exposition& out, const Tally& tally) {
   }
   out.counter("decisions", "Requests to this controller to change chains, by outcome and reason.");
   out.sample(tally.accepted.load(), R"(outcome="accepted",reason="none")");
-  for (const Reason reason : {Reason::impossible, Reason::no_room, Reason::path_unhealthy, Reason::search_gave_up,
-                              Reason::key_reused, Reason::not_found, Reason::stale_revision, Reason::busy,
-                              Reason::no_quorum, Reason::timed_out, Reason::already_timed, Reason::too_late}) {
+  for (const Reason reason :
+       {Reason::impossible, Reason::no_room, Reason::path_unhealthy, Reason::search_gave_up, Reason::key_reused,
+        Reason::not_found, Reason::stale_revision, Reason::busy, Reason::no_quorum, Reason::timed_out,
+        Reason::already_timed, Reason::too_late, Reason::no_result, Reason::not_upgraded, Reason::undone}) {
     out.sample(
         tally.refused[static_cast<std::size_t>(reason)].load(),
         label("outcome", status_of(reason) == 503 ? "unknown" : "refused") + "," + label("reason", name_of(reason)));
