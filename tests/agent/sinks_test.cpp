@@ -45,6 +45,36 @@ TEST(ALinesSinks, EachHasARowOfItsOwn) {
   EXPECT_EQ(std::tuple(rows[1].id, rows[1].sink, rows[1].lost), std::tuple(row_id("c", 0, kCamera), kCamera, 100U));
 }
 
+// As when a timed change comes over an open trial, and is taken back.
+TEST(TrialsInARow, AllTheirCyclesCountForTheOldSpec) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  Holding holding{.generation = 1,
+                  .spec = share(Spec{.id = "c", .sink = kPlc, .period_us = kPeriod, .attached = true})};
+  Grant grant = *grant_on(kEdgeA);
+  grant.period_us = kPeriod;
+  holding.grant = std::make_shared<const Grant>(grant);
+  sinks.expect(holding, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond}}, 0);
+  Holding old = holding;
+  old.until_us = kSecond;
+  sinks.note_terms(old);
+  Micros now = kSecond;
+  holding.tenure = Tenure::on_trial;
+  for (const Revision generation : {5, 2, 6, 3, 4}) {
+    holding.generation = generation;
+    sinks.expect(holding, 0, now);
+    sinks.note_terms(holding);
+    for (const Micros until_us = now + 3 * kSecond; now < until_us; now += kPeriod)
+      sinks.arrive({generation, 0}, now, protocol::Fate::on_time, now);
+  }
+  old.until_us = 0;
+  sinks.note_terms(old);
+  const Delivery counted = sinks.tallies(now + kPeriod, kNever).at(0);
+  EXPECT_EQ(std::pair(counted.on_time, counted.lost), std::pair(1'500UL, 0UL));
+}
+
 // Each table is another backup's, and has one duty, whose frames then come for two seconds.
 Delivery after_restores(std::initializer_list<Duty> duties) {
   Sinks sinks;

@@ -89,8 +89,15 @@ void Sinks::note_terms(const Holding& holding) {
 void Sinks::take_back_trials(Key key) {
   std::optional<CycleLog>& log = accounts_.at(key).log;
   if (!log || !std::exchange(accounts_.at(key).has_trial, false)) return;
-  for (auto& [tried, account] : accounts_) {
-    if (account.tried_for == key && !std::exchange(account.is_taken_back, true)) record_early(account, *log, kNever);
+  // The earliest first, since a log closes its old periods as it goes.
+  std::vector<Key> trials = keys_where(accounts_, [&](const Account& one) { return one.tried_for == key; });
+  std::ranges::stable_sort(trials, {}, [&](Key tried) {
+    const std::vector<Arrivals>& early = accounts_.at(tried).early;
+    return early.empty() ? kNever : early.front().first_release_us;
+  });
+  for (const Key& tried : trials) {
+    Account& account = accounts_.at(tried);
+    if (!std::exchange(account.is_taken_back, true)) record_early(account, *log, kNever);
   }
 }
 
