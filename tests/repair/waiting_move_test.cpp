@@ -351,6 +351,56 @@ TEST_F(WaitingMove, AnAlarmThatIsOverDoesNotGetAStrandedChainRevoked) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
 }
 
+TEST_F(WaitingMove, AMoveWaitsForAStandbyWhoseAgentIsOutOfTouch) {
+  Spec old = spec_on({kEdgeA, kEdgeB});
+  Spec next = spec_on({kEdgeA, kEdgeC}, kSecond);
+  for (Spec* spec : {&old, &next}) std::tie(spec->standby, spec->stages[0].wcet_us) = std::tuple(true, 1'000);
+  put_anywhere(old);
+  start("c");
+  put_anywhere(next);
+  set(kEdgeC, Condition::unreachable);
+  const ChainPtr waiting = chain();
+  for (const Holding& holding : waiting->grants) {
+    if (edge_of(holding) == kEdgeA) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
+  }
+  wait(kSecond);
+  EXPECT_TRUE(chain()->earlier);
+  set(kEdgeC, Condition::healthy);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_FALSE(chain()->standby_missing);
+}
+
+TEST_F(WaitingMove, NoPutWaitsForADeadNodeWhoseSwitchIsOutOfTouch) {
+  run(spec_on({kEdgeA, kEdgeB}), kEdgeA);
+  Contention contention;
+  judge(kEdgeA, Condition::suspect);
+  leader.apply({SetHealth{{{node_part(kEdgeA), Condition::suspect}}}});
+  contention.update(ledger.tables(), *chain());
+  ASSERT_FALSE(contention.displaced.empty());
+  leader.apply({SetHealth{{{node_part(ledger.plant().ports(kEdgeA).front().to), Condition::unreachable}}}});
+  contention.update(ledger.tables(), *chain());
+  EXPECT_TRUE(contention.displaced.empty());
+}
+
+TEST_F(WaitingMove, AStallLeavesATimedChangeTheGrantThatItHasLoaded) {
+  put(spec_on({kEdgeA, kEdgeB}, 6 * kSecond), kEdgeA, kTomorrow);
+  start("c");
+  wait(kTomorrow.plant_us - 2 * kSecond);
+  for (const Condition condition : {Condition::down, Condition::healthy})
+    judge_and_mend(kEdgeA, condition, ledger.tables().time_us);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  fail(kEdgeA);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(WaitingMove, AChainThatLoadsSlowlyGoesBackAlsoIfTheFirstVerdictWasDown) {
+  run(spec_on({kEdgeA, kEdgeB}, 6 * kSecond), kEdgeA);
+  judge_and_mend(kEdgeA, Condition::down);
+  judge_and_mend(kEdgeA, Condition::healthy);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+}
+
 TEST_F(WaitingMove, AShortStartUpPutsOffARevocationByNoMoreThanItself) {
   run(spec_on({kEdgeA, kEdgeB}, 50 * kMillisecond), kEdgeA);
   judge_and_mend(kEdgeA, Condition::suspect);

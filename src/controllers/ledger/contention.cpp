@@ -19,10 +19,17 @@ bool has_no_witness(const Tables& tables, const Need& need) {
   const auto is_away = [&](NodeIndex end, NodeIndex other) {
     return tables.health[node_part(tables.plant->home(end) == other ? other : end)].condition == Condition::unreachable;
   };
+  // Nobody can speak of a silent node either, if all its neighbours are away.
+  const auto is_unwatched = [&](NodeIndex node) {
+    return is_silent(tables.health[node_part(node)].condition) &&
+           std::ranges::all_of(tables.plant->ports(node), [&](const Plant::Port& port) {
+             return tables.plant->home(port.to) == node || is_away(port.to, node);
+           });
+  };
   return any_part(*tables.plant, *need.best->grant, [&](PartIndex part) {
     if (!is_link_part(part) || !is_silent(tables.health[part].condition)) return false;
     const Link& link = tables.plant->links()[index_of_part(part)];
-    return is_away(link.a, link.b) && is_away(link.b, link.a);
+    return (is_away(link.a, link.b) && is_away(link.b, link.a)) || is_unwatched(link.a) || is_unwatched(link.b);
   });
 }
 

@@ -69,6 +69,22 @@ bool stands_by_a_repair(const Tables& tables, const Roster& roster, const Ranked
          lasts(tables, *best.repairs);
 }
 
+// Whether a stranded fallback or twin of this grant waits for its agent. It does as long as the grant does, and while
+// the grant is to take over from one whose protection works.
+bool awaits_agent(const Tables& tables, const Chain& chain, const Holding& twin) {
+  if (!tables.has_rules_of(kRelease040)) return false;
+  const auto protects_former = [&](const Holding& other) {
+    const auto former = std::ranges::find(chain.grants, other.twin, &Holding::id);
+    const bool is_former =
+        former != chain.grants.end() && former->id != twin.id && former->id != twin.twin && former->twin != twin.id &&
+        former->phase == Phase::active &&
+        (former->generation == twin.generation ? former->id < twin.id : chain.is_earlier(former->generation));
+    return is_former && other.phase == Phase::active && rank(tables, chain, other).works() &&
+           rank(tables, chain, *former).own_grade < Grade::degraded;
+  };
+  return rank(tables, chain, twin).grade == Grade::stranded || std::ranges::any_of(chain.grants, protects_former);
+}
+
 // Of the present spec, or of the earlier one.
 void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster, std::vector<Holding>& grants) {
   const bool is_earlier = roster.kept > 0 && chain.is_earlier(roster.grants[0].holding->generation);
@@ -81,7 +97,11 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
                          ranked.lacks <= roster.grants[0].lacks;
     if (index >= roster.kept && !is_left && !stands_by_a_repair(tables, roster, ranked)) {
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
-      const bool is_awaited = !is_relieved && tables.has_rules_of(kRelease040) && may_end_outage(roster, ranked);
+      const Holding& best = *roster.grants[0].holding;
+      const bool is_awaited =
+          !is_relieved && tables.has_rules_of(kRelease040) &&
+          (may_end_outage(roster, ranked) ||
+           (roster.kept == 1 && is_stranded_twin(tables, holding, best) && awaits_agent(tables, chain, best)));
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
@@ -174,22 +194,6 @@ bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallbac
   };
   return std::ranges::all_of(fallback.holding->grant->covers, is_covered) &&
          !is_carrying(tables, chain, *fallback.holding);
-}
-
-// Whether a stranded fallback of this grant waits for its agent. It does as long as the grant does, and while the
-// grant is to take over from one whose protection works.
-bool awaits_agent(const Tables& tables, const Chain& chain, const Holding& twin) {
-  if (!tables.has_rules_of(kRelease040)) return false;
-  const auto protects_former = [&](const Holding& other) {
-    const auto former = std::ranges::find(chain.grants, other.twin, &Holding::id);
-    const bool is_former =
-        former != chain.grants.end() && former->id != twin.id && former->id != twin.twin && former->twin != twin.id &&
-        former->phase == Phase::active &&
-        (former->generation == twin.generation ? former->id < twin.id : chain.is_earlier(former->generation));
-    return is_former && other.phase == Phase::active && rank(tables, chain, other).works() &&
-           rank(tables, chain, *former).own_grade < Grade::degraded;
-  };
-  return rank(tables, chain, twin).grade == Grade::stranded || std::ranges::any_of(chain.grants, protects_former);
 }
 
 // A fallback stays, drains and goes with the grant that it belongs to.
@@ -547,10 +551,11 @@ void settle_present(const Tables& tables, Chain& chain) {
   keep_fallbacks(tables, chain, grants);
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
   const bool has_shed =
-      grants.size() < chain.grants.size() && std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant);
+      grants.size() < chain.grants.size() && (std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant) ||
+                                              (has_twin(*chain.spec) && tables.has_rules_of(kRelease040)));
   chain.grants = std::move(grants);
   note_gap_of_draining(tables, chain);
-  // A fallback that it has let go may have held up a hand-over, or have counted as protection.
+  // A fallback or a twin that it has let go may have held up a hand-over, or have counted as protection.
   if (has_shed) settle_present(tables, chain);
 }
 

@@ -315,6 +315,10 @@ bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const 
   if (chain.is_earlier(holding.generation) && need.generation != holding.generation) return false;
   // A move gives its room to the spec that has the frames, rather than cost the chain its place.
   if (chain.is_earlier(need.generation) && holding.generation == chain.generation && !last_resort) return false;
+  // If the alarm is false, going back is far quicker than loading again.
+  if (need.kind == Need::path && !last_resort && !holding.grant->is_fallback() && startup_of(*holding.spec) > 0 &&
+      tables.has_rules_of(kRelease040) && rank(tables, chain, holding).awaits_verdict())
+    return false;
   // It had better go back to an old spec that works than be out while the new one starts again.
   const bool is_way_back = !chain.earlier && chain.spec->attached && chain.handover_us && chain.duty &&
                            holding.generation == chain.duty->generation && rank(tables, chain, holding).works();

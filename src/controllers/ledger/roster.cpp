@@ -172,6 +172,11 @@ std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked) 
   return ranked.grade == Grade::torn ? remnant_of(tables, *ranked.holding).without : ranked.holding->grant->without;
 }
 
+bool is_stranded_twin(const Tables& tables, const Holding& holding, const Holding& of) {
+  return !holding.grant->is_fallback() && (holding.twin == of.id || of.twin == holding.id) && has_twin(*of.spec) &&
+         tables.has_rules_of(kRelease040) && rank_path(tables, holding).grade == Grade::stranded;
+}
+
 Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   for (const Holding& holding : chain.grants) {
     if (holding.generation == generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
@@ -198,6 +203,7 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
     return fallback.works() || (fallback.grade == Grade::stranded && tables.has_rules_of(kRelease040));
   };
   fallbacks_ready = std::ranges::none_of(chain.grants, [&](const Holding& holding) {
+    if (holding.phase == Phase::installing && is_stranded_twin(tables, holding, best)) return kept == 1;
     return holding.phase == Phase::installing && holding.grant->is_fallback() &&
            (holding.twin == best.id || holding.twin == original || holding.twin == grants[kept - 1].holding->id) &&
            is_awaited(rank_path(tables, holding));

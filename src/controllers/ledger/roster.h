@@ -61,6 +61,8 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 Remnant remnant_of(const Tables& tables, const Holding& holding);
 
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
+// Whether it is the standby or the second copy of that grant, and waits for an agent that is out of touch.
+bool is_stranded_twin(const Tables& tables, const Holding& holding, const Holding& of);
 // The sources and sinks that a grant which works does without.
 std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked);
 
@@ -70,7 +72,7 @@ std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked);
 struct Roster {
   absl::InlinedVector<Ranked, 4> grants;
   std::size_t kept = 0;
-  bool fallbacks_ready = true;  // of the kept grants, as far as they work
+  bool fallbacks_ready = true;  // of the kept grants, as far as they work; and no twin is awaited
 
   Roster(const Tables& tables, const Chain& chain) : Roster(tables, chain, chain.generation) {}
   // Of an earlier spec.

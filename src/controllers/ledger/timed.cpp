@@ -8,6 +8,7 @@
 #include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -315,6 +316,10 @@ bool Ledger::place_upcoming(const ChainPtr& before, const Need& need, const Repa
   const Timed& next = before->next();
   // New ones might not be ready in time, so those that work stay. Ones that have an end back come beside them.
   const bool keeps = !leaves_time(tables_, **next.spec, next.at.plant_us) && upcoming_works(tables_, *before);
+  // So do ones that may come back sooner than new ones would have loaded.
+  if (need.verdict == Condition::down && need.best != nullptr && !leaves_time(tables_, **next.spec, next.at.plant_us) &&
+      startup_of(**next.spec) > micros(timers::kFailAfter - timers::kDownAfter))
+    return false;
   if (keeps && !is_hindered_by_an_end(*before)) return false;
   const std::vector<GrantPtr> replaced = keeps ? std::vector<GrantPtr>() : upcoming_grants(*before);
   if (need.has_lost_its_reservation) {
