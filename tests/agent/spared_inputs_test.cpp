@@ -56,6 +56,21 @@ TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
   expect_no_miss();
 }
 
+TEST_F(SparedInputs, NoResultWaitsForAStandbyWhoseOwnComeLate) {
+  spec.standby = true;
+  begin();
+  carriers.delays = [&, slow = Rig::address_of(rig.at(kEdge2))](const Carriers::Sent& parcel) {
+    return std::vector<Micros>{parcel.from == slow ? Micros{spec.deadline_us} : 0};
+  };
+  run(200 * kMs);
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.name == "v1" ? Cause::nothing : Cause::none};
+  };
+  run(200 * kMs);
+  ASSERT_EQ(heard("c").back().programs.size(), 2);
+  for (const Carriers::Heard& one : heard("c")) ASSERT_LT(one.at_us, one.instance_us + 2 * kPeriod);
+}
+
 TEST_F(SparedInputs, AResultThatWaitsForAGrantThatHasDiedIsStillOnTime) {
   spec.standby = true;
   begin();

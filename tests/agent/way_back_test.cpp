@@ -301,6 +301,72 @@ TEST_F(WayBack, NorAtASetTime) {
   expect_to_run("v1");
 }
 
+TEST_F(WayBack, NorByOneTurnThatItsSkippingCameraMisses) {
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  put_model("broken");
+  cameras["cam"].cause = Cause::failed;
+  run(2 * kPeriod);
+  cameras["cam"].cause = Cause::nothing;
+  run(kSecond);
+  EXPECT_TRUE(ledger::is_on_trial(chain()));
+}
+
+TEST_F(WayBack, ASpareCameraThatHasGoneHoldsUpNoChangeOfItsModel) {
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::absent;
+  put_model("v2");
+  expect_to_run("v2");
+}
+
+// The first stage is a gate, and the second the model behind it.
+class BehindAGate : public WayBack {
+ protected:
+  void SetUp() override {
+    add_join();
+    spec.stages[1].from = {made_by(0)};
+    spec.stages[2].from = {made_by(1), sent_by(kPlc)};
+    begin();
+  }
+  void put_second(const char* program) {
+    spec.stages[1].program = program;
+    ASSERT_TRUE(put(spec));
+    run(3 * kSecond);
+  }
+};
+
+TEST_F(BehindAGate, ABrokenModelPassesNoTrialUncalled) {
+  quiet = {"v1"};
+  put_second("broken");
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  quiet.clear();
+  run(kSecond);
+  EXPECT_EQ(chain().spec->stages[1].program, "v2");
+}
+
+TEST_F(BehindAGate, ASoundOneFailsNone) {
+  before_news = [&] {
+    if (ledger::is_on_trial(chain()) && rig.plant_time() >= *chain().handover_us) quiet = {"v1"};
+  };
+  put_second("v3");
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  before_news = [] {};
+  quiet.clear();
+  run(kSecond);
+  EXPECT_EQ(chain().state, State::running);
+  EXPECT_EQ(chain().spec->stages[1].program, "v3");
+}
+
+TEST_F(BehindAGate, AQuietOneReplacesAnotherAndNoResultNamesTheGate) {
+  quiet = {"v2", "broken"};
+  put_second("broken");
+  EXPECT_EQ(chain().state, State::running);
+  EXPECT_EQ(chain().spec->stages[1].program, "broken");
+  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v3"));
+}
+
 TEST_F(WayBack, ASoundModelPassesWithItsCamerasFirstFrame) {
   add_join();
   begin();

@@ -94,13 +94,25 @@ StageSet skips_in(const Flow& flow, std::span<const Message> inputs) {
   return skips;
 }
 
-// Those before the stage that none of its inputs has passed.
+// Of the stages that have had a skipped period's frame, those that made something for another of them.
+StageSet makers_among(const Spec& spec, StageSet passed) {
+  StageSet taken = 0;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    for (const hollowmere::Message input : inputs_of(spec, stage)) {
+      if ((passed >> stage & 1) != 0 && !is_from_source(input)) taken |= StageSet{1} << stage_of(input);
+    }
+  }
+  return taken & passed;
+}
+
+// Those before the stage that are not known to have made anything.
 StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
   const Spec& spec = *flow.holding.spec;
   StageSet passed = StageSet{1} << stage;
   bool is_maimed = inputs.size() < inputs_of(spec, stage).size();
   for (const Message& input : inputs) {
     if (input.cause() == Cause::none) passed |= stages_passed(flow, input);
+    if (input.is_nothing()) passed |= makers_among(spec, stages_passed(flow, input));
     is_maimed |= input.is_alive() ? (input.spared & kIsMaimed) != 0 : input.culprit() != 0;
   }
   return (stages_behind(spec, made_by(stage)) & ~passed) | (is_maimed ? kIsMaimed : 0) | skips_in(flow, inputs);

@@ -53,7 +53,8 @@ inline constexpr StageSet kIsKnown = StageSet{1} << 31;
 struct Message {
   Label label;
   attachment::Buffer payload;
-  // The stages that lead to it, and that a join has done without. Of a skipped period, those that did have its frame.
+  // The stages that lead to it, and of which a join has found no output. Of a skipped period, those that did have its
+  // frame.
   StageSet spared = 0;
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }

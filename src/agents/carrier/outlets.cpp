@@ -16,12 +16,21 @@ constexpr Micros kMostCatchUp = 2 * kSecond;
 // The chance that a result comes after the sink was told of its absence, if the last link keeps to its profile.
 constexpr double kNegligible = 1e-9;
 
+// Those whose output has gone into the message.
+StageSet stages_within(const Spec& spec, hollowmere::Message message, StageSet spared) {
+  if (is_from_source(message) || (spared >> stage_of(message) & 1) != 0) return 0;
+  StageSet stages = StageSet{1} << stage_of(message);
+  for (const hollowmere::Message input : inputs_of(spec, stage_of(message)))
+    stages |= stages_within(spec, input, spared);
+  return stages;
+}
+
 // The stages that a result has passed, up to the one at fault.
 std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& message) {
   std::vector<attachment::Origin> origins;
   const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
   const Spec& spec = *flow.holding.spec;
-  const StageSet behind = stages_behind(spec, flow.places[message.label.frame.hop].message) & ~message.spared;
+  const StageSet behind = stages_within(spec, flow.places[message.label.frame.hop].message, message.spared);
   for (std::size_t stage = 0; stage < std::min(passed, spec.stages.size()); ++stage) {
     const auto place = std::ranges::find(flow.places, made_by(stage), &Flow::Place::message);
     if (place == flow.places.end() || (behind >> stage & 1) == 0) continue;
@@ -125,7 +134,8 @@ bool Outlets::is_news(const Outlet& outlet, const Word& word, const Moment& now)
   return frame.follows(outlet.last) && !outlet.forecast.is_superseded(frame, outlet.serving);
 }
 
-// The other grant may have stopped, so half of the time that it has had to spare is left to tell this word.
+// The other grant may have stopped, so half of the time that it has had to spare is left to tell this word, and a
+// quarter of this one's at least.
 Micros Outlets::held_until(const Outlet& outlet, const Word& word, const Moment& now) {
   const Forecast::Frame& frame = word.frame;
   const bool is_skip = word.message.is_nothing();
@@ -134,13 +144,15 @@ Micros Outlets::held_until(const Outlet& outlet, const Word& word, const Moment&
   for (const auto& [grant, giver] : outlet.givers) {
     const Micros age_us = giver.came_us - giver.frame.name_us;
     if (giver.frame.generation != frame.generation || giver.came_us < now.plant - 2 * Micros{frame.period_us} ||
+        giver.came_us > giver.frame.deadline_us ||
         (!is_skip && (grant == frame.grant || !has_more(giver.used, word.used))))
       continue;
     if (!frame.follows(giver.frame)) return -kNever;
     until_us = std::max(until_us, std::midpoint(frame.name_us + age_us, frame.deadline_us));
   }
   if (until_us == -kNever) return until_us;
-  return std::min({until_us, frame.deadline_us - 1, outlet.forecast.chances_of(frame).until_us});
+  const Micros latest_us = frame.deadline_us - 1 - (frame.deadline_us - now.plant) / 4;
+  return std::min({until_us, latest_us, outlet.forecast.chances_of(frame).until_us});
 }
 
 void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
@@ -189,7 +201,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (message.is_alive() && passed != 0) word.held_until_us = held_until(outlet, word, now);
   if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant))) {
     Giver& giver = outlet.givers[frame.grant];
-    giver = {frame, now.plant, message.cause() == Cause::none ? word.used : giver.used};
+    giver = {frame, now.plant, message.is_nothing() ? giver.used : word.used};
   }
   const ReceiptPtr receipt = take(outlet, std::move(word), now);
   if (is_alive) receipt->copies.push_back(outcome);

@@ -35,17 +35,31 @@ bool StageUse::runs_as(const StageUse& other) const {
   return std::ranges::equal(stages_, other.stages_, {}, &Use::node, &Use::node);
 }
 
+// Only if it was called, and not if a camera or a stage before it had nothing for it.
+bool StageUse::may_have_skipped(std::size_t stage, const Outcome& outcome) const {
+  const std::size_t inputs = std::ranges::count_if(inputs_of(*spec_, stage), [&](hollowmere::Message input) {
+    return is_from_source(input) ? (outcome.marks & (skip_of(*spec_, input) | kSourceFailed)) == 0
+                                 : has(outcome.passed, stage_of(input));
+  });
+  return (outcome.marks & kStageSkipped) != 0 && inputs >= inputs_needed(*spec_, stage);
+}
+
 void StageUse::note(const Outcome& outcome) {
   seen_us_ = std::max(seen_us_, outcome.release_us);
   for (std::size_t stage = 0; stage < stages_.size(); ++stage) {
     Use& use = stages_[stage];
-    if (has(outcome.passed, stage)) {
+    const bool is_used = has(outcome.passed, stage);
+    const bool is_unfed = !is_used && (outcome.marks & (use.skips | kStageSkipped | kIsMaimed)) == 0;
+    use.unfed_since_us = is_unfed ? std::min(use.unfed_since_us, outcome.release_us) : kNever;
+    if (is_used) {
       use.used_us = std::max(use.used_us, outcome.release_us);
       use.missed_since_us = kNever;
-    } else if ((outcome.marks & use.skips) == 0 && (outcome.marks & (kStageSkipped | kIsMaimed)) != 0) {
-      use.missed_since_us = std::min(use.missed_since_us, outcome.release_us);
-      use.was_missed |= (outcome.marks & kStageSkipped) != 0;
+      continue;
     }
+    const bool has_skipped = may_have_skipped(stage, outcome);
+    use.was_missed |= has_skipped;
+    if (has_skipped || (outcome.marks & (use.skips | kIsMaimed)) == kIsMaimed)
+      use.missed_since_us = std::min(use.missed_since_us, outcome.release_us);
   }
 }
 
@@ -90,15 +104,14 @@ StageUse::Verdict StageUse::of_heirs(const StageUse& old, std::size_t stage, con
   for (const std::size_t heir : heirs_of(old, stage)) {
     const Use& use = stages_[heir];
     const bool is_new = work_of(*spec_, heir) != work_of(*old.spec_, stage) || (was_in_use && use.node != former.node);
-    Verdict verdict = Verdict::sound;
-    if (use.used_us != -kNever || !is_new) return verdict;
-    if ((outcome.marks & use.skips) != 0) {
-      verdict = Verdict::open;
-    } else if ((outcome.marks & kIsMaimed) != 0 && was_in_use) {
+    if (use.used_us != -kNever || !is_new || use.unfed_since_us <= outcome.release_us - lately_us)
+      return Verdict::sound;
+    Verdict verdict = Verdict::open;
+    if ((outcome.marks & (use.skips | kIsMaimed)) == kIsMaimed && was_in_use) {
       verdict = Verdict::worse;
-    } else if ((outcome.marks & kStageSkipped) != 0 && !was_quiet) {
+    } else if (may_have_skipped(heir, outcome)) {
       const bool is_mute = was_in_use && !former.was_missed && use.missed_since_us <= outcome.release_us - lately_us;
-      verdict = is_mute ? Verdict::worse : Verdict::open;
+      verdict = was_quiet ? Verdict::sound : is_mute ? Verdict::worse : Verdict::open;
     }
     best = std::min(best.value_or(verdict), verdict);
   }

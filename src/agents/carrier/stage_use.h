@@ -19,7 +19,7 @@ class StageUse {
 
   void note(const Outcome& outcome);
   // Of the frame that was noted last. Each stage that takes an old one's place, with other work or on another node,
-  // must have had a part too. That is waived if its camera is away, or if it skips and the old one had been quiet.
+  // must have had a part too. That is waived if its camera stays away, or if it skips and the old one had been quiet.
   // It is worse if it fails where the old one did not, or only skips where the old one never did.
   [[nodiscard]] Verdict against(const StageUse& old, const Outcome& outcome) const;
 
@@ -32,10 +32,12 @@ class StageUse {
     std::optional<ResourceIndex> node;
     StageSet skips = 0;  // the marks of the sources that lead to it
     Micros used_us = -kNever;
-    Micros missed_since_us = kNever;  // since then, though its cameras sent
+    Micros missed_since_us = kNever;  // since then, though it had frames
     bool was_missed = false;
+    Micros unfed_since_us = kNever;  // with no skip in between
   };
 
+  [[nodiscard]] bool may_have_skipped(std::size_t stage, const Outcome& outcome) const;
   [[nodiscard]] std::vector<std::size_t> heirs_of(const StageUse& old, std::size_t stage) const;
   [[nodiscard]] Verdict of_heirs(const StageUse& old, std::size_t stage, const Outcome& outcome) const;
 
