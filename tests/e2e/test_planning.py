@@ -134,6 +134,14 @@ class Planning(harness.TestCase):
             reduced = self.cluster.cli_json("what-if", *parts)["reduced"]
             self.assertEqual([graph["unavoidable"] for graph in reduced], [True] * 3, parts)
 
+    def test_a_join_that_needs_the_failed_nodes_stage_lacks_no_room(self):
+        stages = [{"name": "model", "wcet_us": 500, "out_bytes": 64, "on": ["edge-1"]},
+                  {"name": "join", "from": ["cam-1", "model"], "wcet_us": 500, "out_bytes": 64}]
+        self.apply([{"id": "g", "deadline_us": 30_000, "sources": [{"node": "cam-1", "bytes": 1000}], "stages": stages,
+                     "sinks": [{"node": "plc-1"}, {"node": "cam-2", "from": "cam-1"}]}])
+        self.assertEqual(self.cluster.cli_json("what-if", "edge-1")["reduced"],
+                         [{"id": "g", "unavoidable": True, "without": ["plc-1"]}])
+
     def test_a_switch_that_loses_only_its_cables_keeps_its_own_devices_chains(self):
         self.apply([chain("far"), chain("near", stages=[])])
         lost = self.cluster.cli_json("what-if", "sw-1", "sw-2", expect=1)["lost"]

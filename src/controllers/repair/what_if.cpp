@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "ledger/timed.h"
 #include "model/hosts.h"
@@ -57,13 +58,20 @@ Micros in_whole_periods(const Grant& grant, Micros us) {
 bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left) {
   const Spec& spec = *graph.chain->spec;
   Ends cut_off = ends_of(spec);
+  std::vector<StageInput> cut;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    for (const Message input : inputs_of(spec, stage)) cut.push_back({stage, input});
+  }
   for (const Line& line : lines_of(spec)) {
     if (left.why_cut_off(line.spec)) continue;
     const auto is_on_it = [&](NodeIndex end) { return end == line.spec.source || end == line.spec.sink; };
     cut_off.erase(std::remove_if(cut_off.begin(), cut_off.end(), is_on_it), cut_off.end());
+    Message input = sent_by(line.spec.source);
+    for (const std::size_t stage : line.stages)
+      std::erase(cut, StageInput{stage, std::exchange(input, made_by(stage))});
   }
   std::ranges::copy(graph.chain->without, std::back_inserter(cut_off));
-  const std::vector<NodeIndex> at_best = remnant_of(spec, cut_off).without;
+  const std::vector<NodeIndex> at_best = remnant_of(spec, cut_off, cut).without;
   return std::ranges::all_of(graph.without, [&](NodeIndex end) { return std::ranges::binary_search(at_best, end); });
 }
 
