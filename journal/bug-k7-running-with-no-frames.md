@@ -8,6 +8,6 @@
 
 **Fix.** The chain says `admitted` while a source is out of touch that was lost by the time of the way back.
 
-**Test.** `Programs.AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard`.
+**Test.** `Programs.AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard`, and on real processes `test_a_chain_whose_trial_is_taken_back_runs_only_once_its_camera_has_heard` in `tests/e2e/test_sick_programs.py`.
 
 **Limits.** The frames are still lost, since nobody can tell that source. The state is right only once the agent is missed, after 0.9 s. One that heard just before its cut has frames, and says `admitted` too.

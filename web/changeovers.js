@@ -38,7 +38,7 @@ async function findSetbacks(changeover, made) {
     const isRequest = ["added", "changed", "retired"].includes(kind);
     if (isRequest && at === made.at && !error) standing.add(chain);
     else if (!standing.has(chain)) continue;
-    else if (kind === "changed" && error && standing.delete(chain)) setbacks.push(`${chain} was taken back`);
+    else if (isRequest && error && standing.delete(chain)) setbacks.push(`${chain} was taken back`);
     else if (state === "revoked" && Date.parse(at) < Date.parse(made.at) + ON_TIME_MS) setbacks.push(`${chain} was revoked`);
     else if (isRequest) standing.delete(chain);
   }

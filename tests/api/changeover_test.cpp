@@ -42,6 +42,55 @@ TEST_F(Changeover, TellsItsProgressToAClientThatAsksForIt) {
   ASSERT_TRUE(eventually([&] { return client.read_head().status == 200; }));
 }
 
+// Its first change has been made at the revision that it names.
+class GuardedChangeover : public Changeover {
+ protected:
+  void post_after_first(const ChainPtr& present, const std::string& changes) {
+    ledger::Tables tables = ledger::genesis(small_plant(), 1, true);
+    tables.chains.push_back(present);
+    service.show(std::move(tables));
+    client.request("POST", "/v1/changeovers", R"({"changes": [{"op": "retire", "id": "first"},)" + changes + "]}",
+                   "If-Match: 5\r\n");
+    service.take_writes().at(0).done({.revision = 6});
+    for (const ScriptedService::Write& write : service.take_writes(2))
+      write.id() == "c" ? held.push_back(write) : write.admit();
+  }
+
+  ScriptedService::Write next_of_the_chain() {
+    return (held.empty() ? service.take_writes() : std::exchange(held, {})).at(0);
+  }
+
+  static const ledger::Put& put_in(const ScriptedService::Write& write) {
+    return std::get<ledger::Put>(std::get<ledger::Decide>(write.write.command.action).steps.at(0));
+  }
+
+  const std::string put = R"({"op": "put", "chain": )" + spec_text("c") + "}";
+  std::vector<ScriptedService::Write> held;
+};
+
+TEST_F(GuardedChangeover, DoesNotPutBackAChainThatWasRetiredSince) {
+  post_after_first(make_status("c", 9, State::retired), put);
+  const ScriptedService::Write write = next_of_the_chain();
+  EXPECT_EQ(put_in(write).if_match, 5);
+  write.refuse(Reason::stale_revision);
+  EXPECT_EQ(client.read_answer().status, 200);
+}
+
+TEST_F(GuardedChangeover, HoldsEachLaterChangeOfAChainToWhatItHasLeft) {
+  const ChainPtr present = make_status("c", 3);
+  const std::string retire = R"({"op": "retire", "id": "c"},)";
+  post_after_first(present, retire + put + "," + retire + put);
+  next_of_the_chain().refuse(Reason::stale_revision);
+  const ScriptedService::Write after_refusal = next_of_the_chain();
+  EXPECT_EQ(put_in(after_refusal).if_spec, present->spec);
+  after_refusal.admit();
+  next_of_the_chain().admit();
+  const ScriptedService::Write after_retire = next_of_the_chain();
+  EXPECT_EQ(put_in(after_retire).if_match, 0);
+  after_retire.admit();
+  EXPECT_EQ(client.read_answer().status, 200);
+}
+
 TEST_F(Changeover, ADryRunIsAbandonedWhenItsClientHasGone) {
   std::optional<Client> leaver(server);
   leaver->request("POST", "/v1/changeovers?dry_run=true", R"({"changes": [{"op": "retire", "id": "c"}]})",

@@ -48,6 +48,19 @@ class Files(Commands):
         self.cluster.cli("retire", "-f", self.write("retires.json", changes), expect=3)
         self.assertEqual(set(self.wishes()), {"a", "b"})
 
+    def test_a_files_time_does_not_postpone_the_other_files(self):
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
+        files = ["-f", self.write("today.json", chain("today")),
+                 "-f", self.write("night.json", {"at": at, "changes": [{"op": "put", "chain": chain("night")}]})]
+        self.assertIn("today", self.cluster.cli("apply", *files, expect=2).stderr)
+        self.assertEqual(self.wishes(), {})
+        self.cluster.cli("apply", *files, "--at", at)
+
+    def test_an_option_that_lacks_its_value_is_refused(self):
+        for options in ["-m", "--atomic"], ["--undo", ""]:
+            self.apply(chain("a"), *options, expect=2)
+        self.assertEqual(self.wishes(), {})
+
     def test_no_undo_or_plan_is_written_where_the_next_run_would_read_it(self):
         folder = self.folder / "chains"
         folder.mkdir()

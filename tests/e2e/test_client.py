@@ -72,8 +72,8 @@ class ClientTest(harness.TestCase):
 
     def test_the_outcome_stays_unknown_if_a_retry_finds_its_token_revoked(self):
         revoked = (401, {"reason": "unauthorized", "message": "revoked"})
-        for first in (503, {}), None:
-            outcomes = iter([first, revoked])
+        for answers in [(503, {}), revoked], [None, revoked], [None, (400, {"reason": "bad_input", "message": "no"})]:
+            outcomes = iter(answers)
             self.run_at([self.serve(lambda: next(outcomes))], expect=4)
 
     def test_does_not_retry_a_refusal(self):

@@ -90,6 +90,8 @@ class Conditions(harness.TestCase):
         for method, path in (("DELETE", "/v1/chains/a"), ("POST", "/v1/rebalance"), ("GET", "/v1/chains"),
                              ("DELETE", "/v1/changeovers/2099-01-01T00:00:00Z"), ("DELETE", "/v1/tokens/t")):
             self.assertIn("takes no body", cluster.call(method, path, {"dry_run": True}, expect=400)["message"])
+        since = {"If-Unmodified-Since": "Thu, 01 Jan 1970 00:00:00 GMT"}
+        self.assertEqual(cluster.request("DELETE", "/v1/chains/a", None, 0, since).status, 400)
         self.assertNotEqual(cluster.status("a")["state"], "retired")
         self.assertEqual(cluster.call("DELETE", "/v1/chains/a", {})["state"], "retired")
 

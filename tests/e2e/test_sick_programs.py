@@ -6,6 +6,7 @@ from pathlib import Path
 
 import harness
 from harness import edge_nodes, wait_for
+from test_agent import ask
 from test_real_frames import PERIOD_US, plant
 
 
@@ -66,8 +67,31 @@ class Programs(harness.TestCase):
         self.assertNotEqual(self.hear(None)[-1]["node"], node)
         self.assertEqual([entry for entry in self.story("displaced") if entry["state"] == "revoked"], [])
 
+    def fail_a_trial_behind_the_cameras_back(self):
+        """Its agent is cut off from the controllers once it has switched to the new spec."""
+        [new] = {"edge-1", "edge-2"} - {self.begin(edges=("edge-1", "edge-2"))}
+        self.set_mood("cam-1", "skips")  # which keeps the trial open
+        self.hear("nothing")
+        spec = chain()
+        spec["stages"][0]["on"] = [new]
+        self.cluster.put(spec)
+        self.hear("nothing", count=20)
+        ask(self.cluster.agent("cell"), '{"op": "cut"}')
+        self.cluster.kill(self.cluster.agent(new))
+        self.set_mood("cam-1", "")
+        wait_for(lambda: "failed_change" in self.cluster.status("c"), "the trial's end")
+        wait_for(lambda: self.cluster.get("/v1/nodes/cam-1")["condition"] != "healthy", "the agent to be missed")
+
 
 class SickPrograms(Programs):
+    def test_a_chain_whose_trial_is_taken_back_runs_only_once_its_camera_has_heard(self):
+        self.fail_a_trial_behind_the_cameras_back()
+        if self.cluster.status("c")["state"] == "running":
+            self.hear(None)
+        ask(self.cluster.agent("cell"), '{"op": "restore"}')
+        self.cluster.wait_state("c", "running")
+        self.hear(None)
+
     def test_a_trial_that_waits_for_a_frame_gives_way_to_a_newer_put(self):
         self.begin()
         self.set_mood("cam-1", "skips")

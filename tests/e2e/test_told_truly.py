@@ -16,7 +16,7 @@ class Trials(test_page_truth.Page, trials.Line):
                          "--at", "+20s" if harness.SANITIZED else "+8s")
         browser.wait_text("#changeovers", "weld")
         wait_for(lambda: "failed_change" in self.cluster.status("weld"), "the trial to fail", 3 * harness.PATIENCE_S)
-        browser.wait_text("#changeovers", ", but weld was taken back.")
+        browser.wait_text("#changeovers", ", but weld was taken back, new was taken back.")
 
 
 class Pages(test_page_truth.Page):

@@ -28,6 +28,20 @@ class Foresight(foresight.OneLane):
         demand(done.returncode == 0, done.stderr)
 
 
+class Undo(harness.TestCase):
+    @expected_failure("N206")
+    def test_a_chain_that_waited_to_be_readmitted_waits_again(self):
+        cluster = self.start(controllers=1, agents=6, traffic=0)
+        cluster.put(chain("c", on=["edge-3"], readmit=True), wait="running")
+        cluster.kill(cluster.agent("edge-3"))
+        cluster.wait_state("c", "revoked")
+        back = self.folder / "back.json"
+        cluster.cli("apply", "-f", self.write("retire.json", {"op": "retire", "id": "c"}), "--undo", back)
+        cluster.cli("apply", "-f", back, expect=None)
+        state = cluster.status("c")["state"]
+        demand(state == "revoked", f"it is {state}")
+
+
 class Retries(harness.TestCase):
     @expected_failure("N99")
     def test_a_retry_that_waits_is_told_that_its_spec_ran_also_after_a_restart(self):

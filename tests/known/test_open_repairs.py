@@ -37,6 +37,13 @@ class TimedChanges(harness.TestCase):
 
 
 class RealPrograms(test_sick_programs.Programs):
+    @expected_failure("K7", by_chance=True)
+    def test_a_chain_whose_trial_is_taken_back_has_frames_though_its_camera_is_out_of_touch(self):
+        self.fail_a_trial_behind_the_cameras_back()
+        before = len(self.heard())
+        time.sleep(2)
+        demand(any(one["cause"] is None for one in self.heard()[before:]), "no result comes")
+
     @expected_failure("K33", by_chance=True)
     def test_a_chain_whose_only_stage_fails_every_frame_does_not_say_that_it_runs(self):
         self.set_mood(self.begin(edges=("edge-1",)), "fails")

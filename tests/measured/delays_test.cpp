@@ -37,11 +37,12 @@ TEST(DelayFile, AHeadingOrAUnitMayBeInARemark) {
 
 TEST(DelayFile, AUnitInTheHeadingIsReadOrRefused) {
   const auto under = [](const std::string& heading) { return bins_of(heading + "\n2\n12\n"); };
-  for (const char* heading : {"latencyMs", "LatencyMS", "rttMillis", "delayMilliSeconds", "Delay (mS)", "delay=ms"})
+  for (const char* heading : {"latencyMs", "LatencyMS", "rttMillis", "delayMilliSeconds", "Delay (mS)", "delay=ms",
+                              "latency_ms\nnight shift"})
     EXPECT_EQ(under(heading), under("latency_ms")) << heading;
   for (const char* heading : {"latencyUs", "Camera's delay", "delays", "status"})
     EXPECT_EQ(under(heading), under("latency_us")) << heading;
-  for (const char* heading : {"latencyms", "LATENCYMS", "delay_ms_us"})
+  for (const char* heading : {"latencyms", "LATENCYMS", "delay_ms_us", "delay_100us"})
     EXPECT_THAT(complaint([&] { under(heading); }), HasSubstr("--unit")) << heading;
   EXPECT_EQ(bins_of("latencyms\n2\n12\n", {.unit = "ms"}), under("latency_ms"));
 }

@@ -17,7 +17,14 @@ using Effect = Changeover::Effect;
 client::Changes load_files(const Arguments& arguments, const Plant& plant) {
   client::Changes changes = load_chain_files(arguments, plant);
   changes.atomic = changes.atomic || arguments.has("--atomic");
-  if (!arguments.has("--at")) return changes;
+  if (!arguments.has("--at")) {
+    const auto now = std::ranges::find(changes.list, false, &client::Change::is_timed);
+    if (changes.at.empty() || now == changes.list.end()) return changes;
+    throw InputError(
+        harmless(fmt::format("some of these changes are set for {}, and others, such as that of {}, name no time. "
+                             "Apply them apart, or give --at to set them all",
+                             local_time_text(changes.at), now->id)));
+  }
   const std::string at = wall_time_of(arguments.text("--at"));
   if (!changes.at.empty() && instant_of(changes.at) != instant_of(at))
     throw InputError(fmt::format("--at differs from the file's own time, which is {}", local_time_text(changes.at)));
@@ -37,10 +44,12 @@ client::Changes asked_for(const Arguments& arguments, const Plant& plant) {
   return load_files(arguments, plant);
 }
 
-// The next run would take it for chains, and make its changes.
-void require_outside_the_folders(const Arguments& arguments, const char* option) {
+// In one of the folders, the next run would take it for chains, and make its changes.
+void require_a_file_apart(const Arguments& arguments, const char* option) {
+  if (!arguments.has(option)) return;
+  if (arguments.text(option).empty()) throw InputError(fmt::format("{}: name a file", option));
   for (const std::string& folder : arguments.list("--file")) {
-    if (!arguments.has(option) || !client::stands_for(folder, arguments.text(option))) continue;
+    if (!client::stands_for(folder, arguments.text(option))) continue;
     throw InputError(
         fmt::format("{}: {} would be read with the folder {} from now on; put it elsewhere, or start its "
                     "name with a dot",
@@ -94,7 +103,7 @@ bool finish_undo(const Arguments& arguments, UndoFile& file, const Changeover& c
 }
 
 int apply(const Arguments& arguments) {
-  require_outside_the_folders(arguments, "--undo");
+  require_a_file_apart(arguments, "--undo");
   const bool waits = !arguments.has("--no-wait");
   const Changeover::Patience patience{arguments.duration("--timeout"), waits};
   client::Client client(settings_of(arguments));
@@ -122,7 +131,7 @@ int apply(const Arguments& arguments) {
 
 int plan(const Arguments& arguments) {
   if (arguments.has("--plant")) return plan_on_plant(arguments);
-  require_outside_the_folders(arguments, "--save");
+  require_a_file_apart(arguments, "--save");
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = changes_of(arguments, client, *plant, asked_for(arguments, *plant));

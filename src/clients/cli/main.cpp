@@ -39,11 +39,18 @@ void declare(CLI::App& app, const Command& command) {
       ->type_name("text|json");
 }
 
+// As from a shell's variable that is not set. The option after it would be dropped.
+void require_a_value(const CLI::App& sub, const std::string& name, const std::string& value) {
+  if (name.starts_with('-') && value.starts_with("--") && sub.get_option_no_throw(value) != nullptr)
+    throw InputError(fmt::format("{} needs a value, and is followed by the option {}", name, value));
+}
+
 Arguments collect(const CLI::App& sub, const Command& command) {
   std::map<std::string, std::vector<std::string>> values{{"--output", sub.get_option("--output")->results()}};
   for (const Option& option : command.options) {
     const std::string name = option.names.substr(option.names.rfind(',') + 1);
     std::vector<std::string>& given = values[name] = sub.get_option(name)->results();
+    for (const std::string& value : given) require_a_value(sub, name, value);
     for (std::string& value : given) value.erase(0, value.starts_with(kShield) ? 1 : 0);
     if (given.empty() && !option.fallback.empty()) given = {option.fallback};
   }

@@ -201,8 +201,9 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     }
     changes.make_room = changes.make_room || changeover.flag("make_room");
     changes.atomic = changes.atomic || changeover.flag("atomic");
-    read_each(changeover.get("changes"),
-              [&](const Field& item) { changes.list.push_back(read_operation(item, plant)); });
+    read_each(changeover.get("changes"), [&](const Field& item) {
+      changes.list.emplace_back(read_operation(item, plant)).is_timed = changeover.find("at").has_value();
+    });
   } else if (members.find("chains") && !members.find("spec")) {
     const Fields list(field, {"chains", "revision", "total", "next", "cycle_us"});
     if (const auto page = list.find("next"); page && !page->value().is_null())

@@ -227,12 +227,9 @@ void Client::answered(Peer& peer, const CallPtr& call, Response response) {
     finish(call, std::move(call->failure));
     return dispatch();
   }
-  // The token is checked before the key, so this says nothing of an earlier attempt.
-  const bool is_locked_out = response.status == 401 || response.status == 403;
-  if (is_locked_out && call->changes && weight_of(call->failure) > 1) {
-    response = call->failure;
-    if (response.status == 0) response.body += ", and then the token was no longer accepted";
-  }
+  // The token and the input are checked before the key, so their refusal says nothing of an earlier attempt.
+  const bool skips_the_key = response.status == 400 || response.status == 401 || response.status == 403;
+  if (skips_the_key && call->changes && weight_of(call->failure) > 1) response.status = 503;
   again ? retry(call, std::move(response)) : finish(call, std::move(response));
   dispatch();
 }

@@ -77,9 +77,11 @@ std::string unit_in(const std::string& written) {
   return unit;
 }
 
-// Such as "latencyms", or a heading with two units.
+// Such as "latencyms" or "100us", or a heading with two units.
 bool may_name_a_unit(const std::string& heading) {
   return std::ranges::any_of(format::words_of(absl::AsciiStrToLower(heading)), [](std::string_view word) {
+    const std::size_t digits = std::min(word.find_first_not_of("0123456789"), word.size());
+    if (digits > 0 && format::microseconds_in(word.substr(digits))) return true;
     for (; word.size() >= 2; word.remove_prefix(1)) {
       if (format::microseconds_in(word).value_or(1) != 1) return true;
     }

@@ -107,6 +107,10 @@ std::string unit_in_remark(std::string_view remark) {
   return {};
 }
 
+bool names_a_unit(const std::string& heading) {
+  return std::ranges::any_of(words_of(heading), [](const auto& word) { return microseconds_in(word).has_value(); });
+}
+
 bool is_summary_label(std::string_view cell) {
   static constexpr std::array<std::string_view, 15> kWords{"total", "totals",  "subtotal", "grand",   "sum",
                                                            "count", "average", "avg",      "mean",    "median",
@@ -179,9 +183,6 @@ void Table::read_remarks(std::string_view text) {
                                          : !remark.empty() && trimmed(remark).find(' ') == std::string_view::npos;
     if (is_header) header_.assign(row.begin(), row.end());
   }
-  const auto names_a_unit = [](const std::string& heading) {
-    return std::ranges::any_of(words_of(heading), [](const auto& word) { return microseconds_in(word).has_value(); });
-  };
   if (unit.empty() || std::ranges::any_of(header_, names_a_unit)) return;
   for (std::string& heading : header_) heading.append(heading.empty() ? "" : " ").append(unit);
 }
@@ -227,7 +228,9 @@ void Table::read_header(const Row& data) {
     row.resize(columns());
     for (std::size_t column = 0; column < columns(); ++column) {
       const std::string cell(row[column]);
-      header_[column] = adds_units ? std::string(trimmed(header_[column] + " " + cell)) : cell;
+      // A title below the heading must not cost it its unit.
+      const bool adds = adds_units || (columns() == 1 && !names_a_unit(cell) && !unit_in_remark(header_[0]).empty());
+      header_[column] = adds ? std::string(trimmed(header_[column] + " " + cell)) : cell;
     }
   }
   if (width >= columns()) return;

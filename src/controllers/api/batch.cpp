@@ -31,6 +31,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
         plant_(std::move(plant)),
         then_(std::move(then)),
         follower_(steps_.size(), kNone),
+        earlier_(steps_.size(), kNone),
         waiting_(steps_.size()),
         passed_(steps_.size()),
         turns_(steps_.size()),
@@ -43,10 +44,10 @@ class Batch : public std::enable_shared_from_this<Batch> {
     for (std::size_t index = 0; index < steps_.size(); ++index) {
       const auto [last, first] = last_of.try_emplace(id_of(steps_[index]), index);
       if (first) continue;
-      follower_[std::exchange(last->second, index)] = index;
+      earlier_[index] = std::exchange(last->second, index);
+      follower_[earlier_[index]] = index;
       waiting_[index] = true;
     }
-    follows_ = waiting_;
   }
 
   void begin() {
@@ -92,8 +93,12 @@ class Batch : public std::enable_shared_from_this<Batch> {
     // No client can send such a key, since a header holds no line break.
     if (own.key) *own.key += fmt::format("\n{}", step);
     ledger::Decide decide{.steps = {steps_[step]}, .plant_version = plant_version_};
-    if (!before_.empty() && !follows_[step])
-      admission::require_spec_as_of(*options_.if_match, before_[step], decide.steps[0]);
+    if (!before_.empty()) {
+      std::size_t made = earlier_[step];
+      while (made != kNone && (!reply_.results[made].status || reply_.results[made].refusal)) made = earlier_[made];
+      made != kNone ? admission::require_outcome_of(steps_[made], decide.steps[0])
+                    : admission::require_spec_as_of(*options_.if_match, before_[step], decide.steps[0]);
+    }
     auto write = own.write(std::move(decide), [&] { return describe(steps_[step], plant_.get()); });
     write.bulk = true;
     return write;
@@ -228,8 +233,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   const Call::OnReply then_;
 
   std::vector<std::size_t> follower_;  // the next step on the same id
-  std::vector<bool> waiting_;          // for an earlier step on the same id
-  std::vector<bool> follows_;          // such a step, which may have been decided
+  std::vector<std::size_t> earlier_;   // and the one before
+  std::vector<bool> waiting_;          // for that
   std::vector<ChainPtr> before_;       // with If-Match: each step's chain when the call began
   std::deque<std::size_t> untested_;
   std::vector<bool> passed_;  // its turn has come

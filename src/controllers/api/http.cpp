@@ -257,6 +257,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     request.idempotency_key = header(message, "Idempotency-Key");
     request.if_match = header(message, "If-Match");
     request.if_none_match = header(message, "If-None-Match");
+    request.has_date_condition = header(message, "If-Unmodified-Since").has_value();
     request.client_left = client_left_;
     if (!parser_->chunked()) request.content_length = parser_->content_length().value_or(0);
     if (auto verdict = site_->handler.on_head(std::move(request), Exchange(loop_, weak_from_this())))

@@ -26,6 +26,7 @@ struct Request {
   std::optional<std::string> idempotency_key;
   std::optional<std::string> if_match;
   std::optional<std::string> if_none_match;
+  bool has_date_condition = false;
   std::optional<std::uint64_t> content_length;  // unknown for a body that comes in chunks
   // Set while the answer is awaited, if that takes long and the client has closed its end. It may still be reading.
   std::shared_ptr<const std::atomic<bool>> client_left;

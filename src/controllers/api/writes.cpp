@@ -28,6 +28,8 @@ Revision parse_if_match(std::string_view text) {
 // A condition that the ledger cannot test is refused, since to ignore it would make a change that was not wanted.
 std::optional<Revision> wanted_revision(const Call& call) {
   const http::Request& request = call.request;
+  if (request.has_date_condition)
+    throw InputError("If-Unmodified-Since: a change takes only a revision, in If-Match", "If-Unmodified-Since");
   if (!request.if_none_match) return request.if_match ? std::optional(parse_if_match(*request.if_match)) : std::nullopt;
   const bool names_a_thing = request.method != "POST";
   if (request.if_none_match == "*" && !request.if_match && names_a_thing) return 0;
