@@ -47,10 +47,12 @@ class GuardedChangeover : public Changeover {
  protected:
   void post_after_first(const ChainPtr& present, const std::string& changes) {
     ledger::Tables tables = ledger::genesis(small_plant(), 1, true);
-    tables.chains.push_back(present);
+    present->state == State::retired ? tables.retired.push_back(present->id(), present)
+                                     : tables.chains.push_back(present);
     service.show(std::move(tables));
     client.request("POST", "/v1/changeovers", R"({"changes": [{"op": "retire", "id": "first"},)" + changes + "]}",
                    "If-Match: 5\r\n");
+    service.take_writes().at(0).done({.revision = 5});
     service.take_writes().at(0).done({.revision = 6});
     for (const ScriptedService::Write& write : service.take_writes(2))
       write.id() == "c" ? held.push_back(write) : write.admit();

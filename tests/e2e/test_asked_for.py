@@ -61,6 +61,16 @@ class Files(Commands):
             self.apply(chain("a"), *options, expect=2)
         self.assertEqual(self.wishes(), {})
 
+    def test_a_cancel_leaves_another_changeover_of_its_time(self):
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
+        for name in "abc":
+            self.apply(chain(name), "--at", at)
+        for time_given in [], [at]:
+            self.assertIn("by admin: b", self.cluster.cli("cancel", *time_given, expect=2).stderr)
+        self.assertEqual(set(self.wishes()), {"a", "b", "c"})
+        self.cluster.cli("cancel", at, "--all")
+        self.assertEqual(self.wishes(), {})
+
     def test_no_undo_or_plan_is_written_where_the_next_run_would_read_it(self):
         folder = self.folder / "chains"
         folder.mkdir()

@@ -181,6 +181,27 @@ class WithNoCommandToWatch(Line):
         self.cluster.call("POST", "/v1/changeovers", {"at": at, "changes": [{"op": "put", "chain": other}]})
         self.await_specs({**before, "edited": self.cluster.status("edited")["next"]["spec"]})
 
+    def test_nobody_gets_a_retired_chains_room_during_the_trial(self):
+        before = self.specs()
+        slow = {**weld("bad"), "stages": [{**weld("bad")["stages"][0], "startup_us": 60_000_000}]}
+        self.send(slow)
+        wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
+        self.cluster.put(simulated("thief", self.large_us), expect=409)
+        self.cluster.put(weld("good"))
+        self.cluster.put(simulated("thief", self.large_us))
+        self.assertEqual(self.specs()["weld"], before["weld"])
+
+    def test_an_undo_moves_a_chain_that_has_taken_the_room(self):
+        (self.cluster.folder / "cam-1").write_text("skips")
+        before = self.specs()
+        self.send(weld("bad"))
+        thief = simulated("thief", self.large_us)
+        wait_for(lambda: self.cluster.request("PUT", "/v1/chains/thief", thief).status == 200, "the room")
+        thief["stages"][0]["on"].append("edge-2")
+        self.cluster.put(thief, wait="running")
+        (self.cluster.folder / "cam-1").unlink()
+        self.await_specs({**before, "thief": thief})
+
     def test_the_history_says_so_if_somebody_has_taken_the_room(self):
         (self.cluster.folder / "cam-1").write_text("skips")
         before = self.specs()

@@ -38,6 +38,7 @@ class Plans(OneLane):
     def test_two_chains_swap_only_in_an_atomic_changeover(self):
         self.changes("apply", [filling("a", "edge-1"), filling("b", "edge-2"), filling("c", "edge-3")])
         swap = [filling("a", "edge-2"), filling("b", "edge-1"), filling("c", "edge-3", source="cam-2")]
+        self.check(swap[:2], "--interrupt", "--make-room", a="refused", b="refused")
         self.check(swap, "--interrupt", a="refused", b="refused", c="moved")
         self.check(swap, "--interrupt", "--atomic", a="moved", b="moved", c="unchanged")
 

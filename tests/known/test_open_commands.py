@@ -9,13 +9,6 @@ from machines import NODES, Machines
 
 
 class Foresight(foresight.OneLane):
-    @expected_failure("N117")
-    def test_plan_promises_no_swap_that_apply_cannot_make(self):
-        self.changes("apply", [foresight.filling("a", "edge-1"), foresight.filling("b", "edge-2")])
-        swap = [foresight.filling("a", "edge-2"), foresight.filling("b", "edge-1")]
-        planned, made = (self.changes(command, swap, "--interrupt", "--make-room") for command in ("plan", "apply"))
-        demand(planned == made, f"it planned {planned}, and made {made}")
-
     @expected_failure("N120")
     def test_the_own_list_fits_the_own_plant_offline_after_a_spare_node_is_removed(self):
         self.changes("apply", [chain("a", on=["edge-1", "edge-3"])])

@@ -32,8 +32,19 @@ json::value set_for(const std::string& wanted, const json::array& changeovers, c
   throw InputError("several changeovers are set for that second, so give the exact time of one:" + exact);
 }
 
+void require_one_part(const json::value& changeover) {
+  if (list_of(changeover, "parts").size() < 2) return;
+  std::string parts;
+  for (const json::value& part : list_of(changeover, "parts")) {
+    parts += harmless(fmt::format("{} by {}: {}", text_of(part, "id"), text_of(part, "by"),
+                                  some_of(list_of(part, "chains"))))
+                 .insert(0, "\n  ");
+  }
+  throw InputError(fmt::format("several changeovers are set for {}, so give --all to cancel them all:{}",
+                               local_time_text(text_of(changeover, "at")), parts));
+}
+
 int cancel(const Arguments& arguments) {
-  if (arguments.has("TIME") && arguments.has("--all")) throw InputError("give a time or --all, not both");
   client::Client client(settings_of(arguments));
   json::array changeovers = list_of(client::get(client, "/v1/changeovers"), "changeovers");
   std::string known;
@@ -44,6 +55,7 @@ int cancel(const Arguments& arguments) {
   } else if (changeovers.size() > 1 && !arguments.has("--all")) {
     throw InputError("several changeovers are set, so give the time of one, or --all:" + known);
   }
+  if (!arguments.has("--all")) require_one_part(changeovers.front());
   for (const json::value& changeover : changeovers) {
     client::body_of(client.call({"DELETE", "/v1/changeovers/" + client::escape(text_of(changeover, "at"))}));
     if (!arguments.json()) say("Cancelled the changeover at {}.", local_time_text(text_of(changeover, "at")));
@@ -56,7 +68,9 @@ const Registration kCancel({
     "Chains",
     "cancel",
     "Take back a changeover that `apply --at` has set, and free what it has reserved",
-    with_connection({{"TIME", "Its time, if several are set"}, {"--all", "Every one", Option::flag}, kMessage}),
+    with_connection({{"TIME", "Its time, if several are set"},
+                     {"--all", "Every one, or every one of that time", Option::flag},
+                     kMessage}),
     cancel,
 });
 

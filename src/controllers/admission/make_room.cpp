@@ -37,7 +37,10 @@ Grants grants_of(const Chains& chains) {
 class Search {
  public:
   Search(planner::Planner& planner, const Holders& holders, const Request& request, job_pool::Progress& progress)
-      : planner_(planner), holders_(holders), progress_(progress), gone_(request.reusable) {
+      : planner_(planner),
+        holders_(holders),
+        progress_(progress),
+        gone_(request.reuses_apart() ? Grants() : request.reusable) {
     for (const ledger::Step& step : request.decide.steps) settled_.insert(ledger::id_of(step));
     book(admission::grants_of(request.decide));
   }
@@ -77,6 +80,13 @@ class Search {
       if (Grants grants = place_among(spec, candidates); !grants.empty()) return grants;
     }
     return {};
+  }
+
+  // What only the next put may reuse.
+  void set_own_room(Grants grants) {
+    for (const GrantPtr& grant : own_room_) std::erase(gone_, grant);
+    own_room_ = std::move(grants);
+    gone_.insert(gone_.end(), own_room_.begin(), own_room_.end());
   }
 
   std::vector<ledger::Move> take_moves() { return std::move(moves_); }
@@ -274,6 +284,7 @@ class Search {
   const Holders& holders_;
   job_pool::Progress& progress_;
   Grants gone_;
+  Grants own_room_;
   Grants booked_;
   std::vector<ledger::Move> moves_;
   absl::flat_hash_set<std::string_view> settled_;  // the request's own chains, and those that are moved already
@@ -329,7 +340,9 @@ bool make_room(planner::Planner& planner, const Holders& holders, Request& reque
   const Unbooked own_nominations(planner, request.nominated);
   Search search(planner, holders, request, progress);
   std::vector<Grants> places;
+  auto own_room = reusable_by_chain(request);
   for (const ledger::Put* put : refused) {
+    search.set_own_room(std::move(own_room[put->spec->id]));
     places.push_back(search.place(*put->spec, resource_at_fault(**put->refusal), plans));
     if (places.back().empty() && !request.dry_run) return false;
   }

@@ -73,7 +73,7 @@ class Attempt {
       booked_.insert(booked_.end(), puts[index]->grants.begin(), puts[index]->grants.end());
     }
     // The others are planned once more, now for the reason.
-    const auto own_room = reusable_by_chain();
+    const auto own_room = reusable_by_chain(request_);
     bool placed = true;
     for (ledger::Put* put : puts) {
       if (put->grants.empty() && !progress_.abandoned) {
@@ -89,11 +89,6 @@ class Attempt {
     return std::move(booked_);
   }
 
-  // The puts of a changeover that is not atomic are decided one by one, so none can count on another's old grants.
-  [[nodiscard]] bool reuses_apart() const {
-    return !request_.is_all_or_none() && request_.explain && !request_.make_room && request_.decide.steps.size() > 1;
-  }
-
  private:
   [[nodiscard]] std::int32_t random_phase(const Spec& spec) const {
     std::mt19937_64 random(*request_.scatter + booked_.size());
@@ -107,19 +102,7 @@ class Attempt {
     return fits;
   }
 
-  [[nodiscard]] absl::flat_hash_map<std::string_view, Grants> reusable_by_chain() const {
-    absl::flat_hash_map<std::string_view, Grants> grants;
-    if (!reuses_apart()) return grants;
-    const absl::flat_hash_set<GrantPtr> reusable(request_.reusable.begin(), request_.reusable.end());
-    for (const ChainPtr& chain : request_.present) {
-      for (const Holding& holding : chain ? chain->grants : std::span<const Holding>()) {
-        if (reusable.contains(holding.grant)) grants[chain->id()].push_back(holding.grant);
-      }
-    }
-    return grants;
-  }
-
-  [[nodiscard]] bool can_reuse() const { return !reused_ && !request_.reusable.empty() && !reuses_apart(); }
+  [[nodiscard]] bool can_reuse() const { return !reused_ && !request_.reusable.empty() && !request_.reuses_apart(); }
 
   // Reusing a grant stops its chain without draining, so that is tried last. False if it would free nothing more.
   bool reuse() {
@@ -173,8 +156,9 @@ void note_exposure(const Plant& plant, Chain& chain) {
 
 // A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
-  const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
+  std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
   request.nominated = ledger::grants_of(nominations);
+  std::erase_if(nominations, [](const ledger::NominationPtr& one) { return is_of_a_way_back(*one); });
   request.nomination = nominations.empty() ? nullptr : nominations.front();
   if (nominations.empty()) return;
   absl::flat_hash_map<std::string_view, const ledger::Put*> nominees;
@@ -193,6 +177,18 @@ void read_nominations(const ledger::Ledger& ledger, Request& request) {
 }
 
 }  // namespace
+
+absl::flat_hash_map<std::string_view, Grants> reusable_by_chain(const Request& request) {
+  absl::flat_hash_map<std::string_view, Grants> grants;
+  if (!request.reuses_apart()) return grants;
+  const absl::flat_hash_set<GrantPtr> reusable(request.reusable.begin(), request.reusable.end());
+  for (const ChainPtr& chain : request.present) {
+    for (const Holding& holding : chain ? chain->grants : std::span<const Holding>()) {
+      if (reusable.contains(holding.grant)) grants[chain->id()].push_back(holding.grant);
+    }
+  }
+  return grants;
+}
 
 void read_ledger(const ledger::Ledger& ledger, Request& request) {
   const ledger::Tables& tables = ledger.tables();
@@ -264,7 +260,7 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     puts.push_back(put);
   }
   const bool placed =
-      puts.size() == 1 && !attempt.reuses_apart() ? attempt.place(*puts.front()) : attempt.place_together(puts);
+      puts.size() == 1 && !request.reuses_apart() ? attempt.place(*puts.front()) : attempt.place_together(puts);
   for (std::size_t index = 0; !placed && index < steps.size(); ++index) {
     ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
     if (put == nullptr || !put->refusal || !request.present[index]) continue;

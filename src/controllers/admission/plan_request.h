@@ -2,6 +2,7 @@
 
 // The planning of one request, for the cluster and for `schedule` alike. It reads no clock and keeps no state.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <optional>
@@ -45,10 +46,14 @@ struct Request {
   bool fits_once_drained = false;
 
   [[nodiscard]] bool is_all_or_none() const { return !dry_run || decide.changeover; }
+  // The puts of a changeover that is not atomic are decided one by one, so none can count on another's old grants.
+  [[nodiscard]] bool reuses_apart() const { return !is_all_or_none() && explain && decide.steps.size() > 1; }
 };
 
 // Makes the request one for this ledger. Of an earlier planning it keeps the grants that the ledger could still take.
 void read_ledger(const ledger::Ledger& ledger, Request& request);
+// Empty unless the request reuses them apart.
+absl::flat_hash_map<std::string_view, std::vector<GrantPtr>> reusable_by_chain(const Request& request);
 
 // Plans the puts as a whole, and tries first the grants that they come with. The planner must mirror the ledger that
 // was read. If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.

@@ -65,12 +65,22 @@ class Batch : public std::enable_shared_from_this<Batch> {
     call_->with_ledger([self = shared_from_this()](Call&, const ledger::View& view) {
       absl::flat_hash_map<std::string_view, ChainPtr> chains;
       for (const ChainPtr& chain : view->sorted_chains()) chains.emplace(chain->id(), chain);
+      if (view->revision != *self->options_.if_match) self->add_retired(*view, chains);
       for (const ledger::Step& step : self->steps_) self->before_.push_back(chains[id_of(step)]);
       self->test_next();
     });
   }
 
  private:
+  // A retry must tell those that were retired meanwhile from those that were never there.
+  void add_retired(const ledger::Tables& tables, absl::flat_hash_map<std::string_view, ChainPtr>& chains) const {
+    for (const ledger::Step& step : steps_) chains.try_emplace(id_of(step));
+    for (std::size_t at = tables.retired.begin_position(); at < tables.retired.end_position(); ++at) {
+      const auto found = chains.find(tables.retired.label(at));
+      if (found != chains.end() && !found->second) found->second = tables.retired.item(at);
+    }
+  }
+
   // If-Match is tested where it takes effect: with each change in turn, until one has changed the ledger.
   void test_next() {
     if (untested_.empty()) return draft();

@@ -25,10 +25,29 @@ constexpr Micros kMostDrift = 3 * kSecond;
 
 constexpr std::array<std::string_view, 5> kLists{"add", "move", "retire", "not_ready", "without_program"};
 
+// Clients that chose the same time have each made a changeover of their own.
+struct Part {
+  std::optional<AuthorPtr> author;
+  std::vector<std::string_view> ids;
+};
+
 struct Changeover {
+  std::map<Revision, Part> parts;
   const Timed* last = nullptr;  // of the changes that were set for it
   std::array<std::vector<std::string_view>, kLists.size()> ids;
 };
+
+void add_author(Object& out, const std::optional<AuthorPtr>& author) {
+  out.add("by", format::author_of({.author = author}));
+  if (author && !(*author)->message.empty()) out.add("message", (*author)->message);
+}
+
+void add_ids(Object& out, std::string_view name, std::vector<std::string_view> ids, std::size_t most) {
+  out.add(fmt::format("{}_count", name), ids.size());
+  std::ranges::sort(ids);
+  ids.resize(std::min(ids.size(), most));
+  out.list(name, ids);
+}
 
 }  // namespace
 
@@ -90,6 +109,9 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Cens
     Changeover& changeover = by_time[chain.next().at.wall_us];
     if (changeover.last == nullptr || changeover.last->generation < chain.next().generation)
       changeover.last = &chain.next();
+    Part& part = changeover.parts[chain.next().changeover];
+    part.author = chain.next().author;
+    part.ids.push_back(chain.id());
     changeover.ids[chain.is_waiting() ? 0 : chain.next().spec ? 1 : 2].push_back(chain.id());
     const bool lacks_an_end = next_lacks_an_end(tables, chain);
     if (!is_ready_to_switch(chain) || lacks_an_end) changeover.ids[3].push_back(chain.id());
@@ -98,16 +120,14 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Cens
   out.objects("changeovers", by_time, [&](Object& one, const auto& entry) {
     format::write_time(one.key("at"), entry.first);
     const Timed& last = *entry.second.last;
-    one.add("at_us", last.at.plant_us).add("by", format::author_of({.author = last.author}));
-    if (last.author && !(*last.author)->message.empty()) one.add("message", (*last.author)->message);
+    add_author(one.add("at_us", last.at.plant_us), last.author);
     one.add("off_time", plant_us && is_off_time(last.at, *tables.plant, present_of(tables, plant_us)));
-    for (std::size_t kind = 0; kind < kLists.size(); ++kind) {
-      std::vector<std::string_view> ids = entry.second.ids[kind];
-      one.add(fmt::format("{}_count", kLists[kind]), ids.size());
-      std::ranges::sort(ids);
-      ids.resize(std::min(ids.size(), most_ids));
-      one.list(kLists[kind], ids);
-    }
+    for (std::size_t kind = 0; kind < kLists.size(); ++kind)
+      add_ids(one, kLists[kind], entry.second.ids[kind], most_ids);
+    one.objects("parts", entry.second.parts, [&](Object& each, const auto& part) {
+      add_author(each.add("id", part.first), part.second.author);
+      add_ids(each, "chains", part.second.ids, most_ids);
+    });
   });
 }
 

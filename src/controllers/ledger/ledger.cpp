@@ -56,6 +56,12 @@ Occupancy occupancy_of(const Tables& tables, bool is_mended) {
   return occupancy;
 }
 
+void renew_old_room(Tables& tables, NominationIndex& index, const Ledger& ledger) {
+  if (!hold_old_room(tables.nominations, ledger)) return;
+  index = NominationIndex(tables.nominations);
+  ++tables.openings;
+}
+
 }  // namespace
 
 Ledger::Ledger(Tables tables, std::size_t remembered)
@@ -96,11 +102,16 @@ void Ledger::advance(Micros now, Micros wall_us) {
     });
     publish(before, std::move(chain));
   }
-  if (tables_.has_rules_of(kRelease040)) note_switches(tables_.ways_back, *this, std::span(changes_).subspan(known));
+  if (!tables_.has_rules_of(kRelease040)) return;
+  const WaysBack ways = tables_.ways_back;
+  note_switches(tables_.ways_back, *this, std::span(changes_).subspan(known));
+  if (ways != tables_.ways_back) renew_old_room(tables_, nominated_, *this);
 }
 
 void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std::span<const PartIndex> parts) {
-  CHECK(changes_.empty() && tables_.nominations.empty());
+  CHECK(changes_.empty());
+  end_nominations([](const Nomination& nomination) { return is_of_a_way_back(nomination); });
+  CHECK(tables_.nominations.empty());
   for (const PartIndex part : parts) tables_.set_health(part, earlier.health[part]);
   tables_.revision = earlier.revision;
   tables_.time_us = earlier.time_us;
@@ -192,11 +203,16 @@ Outcome Ledger::apply(const Command& command) {
     if (!last_author_ || *last_author_ != **command.author) last_author_ = to_share(*command.author);
     stamp_.author = last_author_;
   }
+  const std::size_t nominations = tables_.nominations.size();
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
   outcome.revision = tables_.revision;
   if (outcome.refusal && !outcome.again) chronicle().record_refusal(command, outcome);
   if (tables_.has_rules_of(kRelease040)) {
+    const WaysBack ways = tables_.ways_back;
     note_command(tables_.ways_back, *this, command, outcome, std::span(changes_).subspan(known));
+    if (ways != tables_.ways_back || (!ways.empty() && nominations != tables_.nominations.size()) ||
+        outcome.nominated.value)
+      renew_old_room(tables_, nominated_, *this);
     if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
   }
   stamp_.author.reset();

@@ -8,11 +8,16 @@
 #include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/timed.h"
+#include "model/remnant.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
 
 using Member = WayBack::Member;
+
+// Beyond what the specs need: for a grant to be installed, and for the leader to act.
+constexpr Micros kHoldFor = micros(timers::kPromise) + kSecond;
 
 bool is_in_force(const ChainPtr& chain) { return chain && !chain->over() && !chain->is_waiting(); }
 
@@ -70,6 +75,11 @@ void open(WaysBack& ways, const Ledger& ledger, std::span<const Change> changes,
     Member& member = way.members.emplace_back(member_for(change));
     if (!has_trial(change) || is_edit(change) || !(retires || (change.before && change.before->duty))) continue;
     member.tried = change.after->generation;
+    // A trial that waits for a program or a frame may never end.
+    if (const Chain& tried = *change.after; !tried.source_missing && !tried.sink_missing) {
+      way.held_until_us =
+          std::max(way.held_until_us, tried.changed_us + startup_of(*tried.spec) + trial_us(*tried.spec) + kHoldFor);
+    }
     is_needed |= net.size() > 1 || (interrupts && !change.after->earlier);
   }
   if (is_needed) ways.push_back(std::make_shared<const WayBack>(std::move(way)));
@@ -199,6 +209,7 @@ void follow_trials(WaysBack& ways, const Ledger& ledger, std::span<const Change>
         WayBack due = *way;
         due.culprit = member->id;
         due.why = std::move(why);
+        due.held_until_us = change.after->changed_us + latest_deadline_us(*change.before->spec) + kHoldFor;
         way = std::make_shared<const WayBack>(std::move(due));
       }
     }
@@ -236,7 +247,37 @@ bool may_interrupt(const Decide& decide) {
          });
 }
 
+// Null if it holds nothing.
+NominationPtr old_room_of(const Ledger& ledger, const WayBack& way) {
+  if (way.held_until_us <= ledger.tables().time_us || way.plant_version != ledger.tables().plant_version)
+    return nullptr;
+  Nomination room{.until_us = way.held_until_us};
+  for (const Member& member : way.members) {
+    if (!member.spec || !stands(ledger, way, member)) continue;
+    const ChainPtr chain = ledger.find(member.id);
+    if (is_in_force(chain) && chain->generation < way.revision) continue;  // an edit has kept the grants
+    Put& put = room.puts.emplace_back(Put{.spec = *member.spec, .grants = member.grants});
+    if (member.earlier)
+      put.grants.insert(put.grants.end(), member.earlier->grants.begin(), member.earlier->grants.end());
+  }
+  return room.puts.empty() ? nullptr : std::make_shared<const Nomination>(std::move(room));
+}
+
 }  // namespace
+
+bool hold_old_room(std::vector<NominationPtr>& nominations, const Ledger& ledger) {
+  const std::size_t ended = std::erase_if(nominations, [](const NominationPtr& one) { return is_of_a_way_back(*one); });
+  const std::size_t others = nominations.size();
+  for (const WayBackPtr& way : ledger.tables().ways_back) {
+    // A chain is in one nomination at a time, and room that is being made for it comes first.
+    const auto names_a_member = [&](const NominationPtr& other) {
+      return std::ranges::any_of(other->puts, [&](const Put& put) { return way->find(put.spec->id) != nullptr; });
+    };
+    if (std::ranges::any_of(std::span(nominations).first(others), names_a_member)) continue;
+    if (NominationPtr room = old_room_of(ledger, *way)) nominations.push_back(std::move(room));
+  }
+  return ended > 0 || nominations.size() > others;
+}
 
 const Member* WayBack::find(std::string_view id) const {
   const auto found = std::ranges::lower_bound(members, id, std::less<>(), &Member::id);

@@ -50,7 +50,8 @@ struct WayBack {
   std::string culprit;              // whose trial has failed; empty while it is open
   std::optional<RefusalPtr> why;    // it failed
   bool is_made = false;             // the members hold only their sequels now
-  TAGS(revision = 1, plant_version = 2, members = 3, culprit = 4, why = 5, is_made = 6);
+  Micros held_until_us = 0;         // no other request gets the members' old room before then
+  TAGS(revision = 1, plant_version = 2, members = 3, culprit = 4, why = 5, is_made = 6, held_until_us = 7);
 
   [[nodiscard]] bool is_due() const { return why.has_value(); }
   // Null if the changeover left that chain alone.
@@ -75,5 +76,10 @@ RefusalPtr why_undone(const WayBack& way, std::string_view id);
 void note_command(WaysBack& ways, const Ledger& ledger, const Command& command, const Outcome& outcome,
                   std::span<const Change> changes);
 void note_switches(WaysBack& ways, const Ledger& ledger, std::span<const Change> changes);
+
+// The old room is nominated, like that which is being made for a request. Its grants are not plans.
+inline bool is_of_a_way_back(const Nomination& nomination) { return nomination.moved.empty(); }
+// Renews those nominations after the records, or the number of nominations, have changed. False if they are the same.
+bool hold_old_room(std::vector<NominationPtr>& nominations, const Ledger& ledger);
 
 }  // namespace hollowmere::ledger
