@@ -10,6 +10,6 @@ is an atomic dry run that carries what the earlier ones admitted, with their gra
 
 **Test.** `Plans` in `tests/e2e/test_foresight.py`.
 
-**What is left.** A dry run has at most 10,000 atomic steps, and `plan` tries at most 64 late interruptions. Past those it may refuse what `apply` admits. With both
-`--interrupt` and `--make-room` a dry run still takes all the old room as free.
-`tests/known/test_open_commands.py` shows the last.
+**What is left.** A dry run has at most 10,000 atomic steps, and `plan` tries at most 64 late interruptions. Past those it may refuse what `apply` admits.
+
+**With `--make-room`** a dry run still took all the old room as free. Its search now gets only each put's own. The test of the swap has that case.

@@ -10,3 +10,4 @@ If it is refused, the command says so and exits 3, and the same file puts it bac
 **Test.** `test_a_chain_that_waited_to_be_readmitted_is_put_back_once_it_has_a_place` in `tests/e2e/test_foresight.py`.
 
 **What is left.** The chain does not come back by itself, since no request can make a chain revoked.
+That would take a new kind of put, and was not tried. `tests/known/test_open_commands.py` shows it.

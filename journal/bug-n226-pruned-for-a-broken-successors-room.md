@@ -9,4 +9,8 @@ is away gives no verdict, since those may be started afterwards. `apply --no-wai
 
 **Test.** `test_a_chain_that_was_pruned_for_its_successors_room_comes_back` in `tests/e2e/test_failed_trials.py`.
 
-**What is left.** After a trial with no verdict the changeover stands, whatever the model does once those programs are there.
+**The second fix.** Such a trial now begins only once the sink's program is there too, so the camera has no turns until then. `AreTakenBackForABrokenSuccessorWhoseSinkComesLate` in
+`tests/agent/changeovers_test.cpp` shows it.
+
+**What is left.** A timed change begins its trial at its instant, whoever is there, and a program may leave during any trial. The changeover then stands, whatever the model does later. No fix was tried.
+The same file has a test of the first that is marked as expected to fail.

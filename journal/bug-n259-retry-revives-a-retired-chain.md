@@ -6,6 +6,8 @@
 
 **Fix.** A put is stale if its retired chain has a later revision than that. The same rule holds after a changeover's own moves.
 
+The first draft looked only at the chains that still hold grants, and passed the tester's script by luck of timing. A retry now reads the retired statuses too.
+
 **Test.** `DoesNotPutBackAChainThatWasRetiredSince` in `tests/api/changeover_test.cpp`.
 
 **Cost.** A status does not say when its chain was retired. So a retry also gets 412 for a chain that was still draining at the named revision.

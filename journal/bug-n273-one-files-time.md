@@ -9,4 +9,4 @@
 **Test.** `test_a_files_time_does_not_postpone_the_other_files` in `tests/e2e/test_asked_for.py`.
 
 **The same tester's leads** gave four small fixes. An option no longer takes the next one for its value, `--undo ""` is refused, and so is `If-Unmodified-Since` on a change.
-`profile` keeps a heading's unit above a title, and asks about one such as `delay_100us`.
+`profile` asks about a unit above a title, and about one such as `delay_100us`.

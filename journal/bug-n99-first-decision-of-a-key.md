@@ -17,3 +17,4 @@ makes room, and from feature version 3 its profiles are sorted for the key. A re
 **Zones.** The retry of a maintenance call got `key_reused` if its zone's parts had changed. From feature version 3 its key goes with the zone's name.
 
 **What is left.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. `tests/known/test_open_commands.py` shows it.
+No fix was tried. A key's decision never changes once it is stored, so the ledger would need a new table of the specs that have run.

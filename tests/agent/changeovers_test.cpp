@@ -5,6 +5,7 @@
 #include "admission/undoer.h"
 #include "changes.h"
 #include "ledger/handover.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -91,8 +92,8 @@ class Changeovers : public Changes {
     ASSERT_GT(heard("c").size(), before);
     EXPECT_TRUE(heard("c").back().is_intact);
   }
-  Instant set_for_later(std::vector<ledger::Step> steps) {
-    const Instant at{(ledger.tables().time_us / kSecond + 60) * kSecond, 3'600 * kSecond};
+  Instant set_for_later(std::vector<ledger::Step> steps, int seconds = 60) {
+    const Instant at{(ledger.tables().time_us / kSecond + seconds) * kSecond, 3'600 * kSecond};
     EXPECT_FALSE(decide({.steps = std::move(steps), .changeover = true, .at = at}).refusal);
     return at;
   }
@@ -249,6 +250,26 @@ TEST_F(Changeovers, BringBackWhatABrokenSuccessorHasReplaced) {
   run_and_undo();
   EXPECT_EQ(ledger.find("next")->state, State::retired);
   EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
+TEST_F(Changeovers, AreTakenBackForABrokenSuccessorWhoseSinkComesLate) {
+  attach(kCam, ProgramRole::source, "next");
+  change({Retire{"c"}, with("broken", false, "next")});
+  run(4 * kSecond);
+  attach(kPlc, ProgramRole::sink, "next");
+  run_and_undo();
+  EXPECT_EQ(ledger.find("next")->state, State::retired);
+  EXPECT_EQ(ledger.find("c")->state, State::running);
+}
+
+TEST_F(Changeovers, AreExpectedToFailToGoBackForATimedSuccessorWhoseSinkComesLate) {
+  attach(kCam, ProgramRole::source, "next");
+  set_for_later({Retire{"c"}, with("broken", false, "next")}, 3);
+  run(7 * kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::retired);
+  attach(kPlc, ProgramRole::sink, "next");
+  run_and_undo();
+  expected_failure("N226", ledger.find("c")->state == State::running);
 }
 
 TEST_F(Changeovers, WaitForASuccessorsPrograms) {

@@ -68,6 +68,9 @@ class Files(Commands):
         for time_given in [], [at]:
             self.assertIn("by admin: b", self.cluster.cli("cancel", *time_given, expect=2).stderr)
         self.assertEqual(set(self.wishes()), {"a", "b", "c"})
+        parts = self.cluster.get("/v1/changeovers")["changeovers"][0]["parts"]
+        self.cluster.cli("cancel", "--id", parts[1]["id"])
+        self.assertEqual(set(self.wishes()), {"a", "c"})
         self.cluster.cli("cancel", at, "--all")
         self.assertEqual(self.wishes(), {})
 

@@ -76,6 +76,11 @@ class ClientTest(harness.TestCase):
             outcomes = iter(answers)
             self.run_at([self.serve(lambda: next(outcomes))], expect=4)
 
+    def test_a_saved_list_takes_its_cycle_from_a_read_that_needs_a_quorum(self):
+        outcomes = iter([(200, {"revision": 1, "chains": []}), (200, {"cycle_us": 5000})])
+        saved = self.run_at([self.serve(lambda: next(outcomes))], "get", "-o", "json").stdout
+        self.assertEqual(json.loads(saved)["cycle_us"], 5000)
+
     def test_does_not_retry_a_refusal(self):
         self.run_at([self.serve(lambda: (409, {"reason": "no_room", "message": "full"}))], expect=3)
         self.assertEqual(len(self.keys), 1)

@@ -2,6 +2,7 @@
 import time
 
 import harness
+import test_failed_trials as trials
 import test_foresight as foresight
 from harness import chain, run, wait_for
 from known import demand, expected_failure
@@ -19,6 +20,20 @@ class Foresight(foresight.OneLane):
                    expect=None)
         self.assertTrue(done.returncode == 0 or "edge-3" in done.stderr, done.stderr)
         demand(done.returncode == 0, done.stderr)
+
+
+class Trials(trials.Line):
+    @expected_failure("N108")
+    def test_a_changeover_is_taken_back_after_a_trial_that_has_waited_for_frames(self):
+        (self.cluster.folder / "cam-1").write_text("skips")
+        changes = [{"op": "retire", "id": "old"}, {"op": "put", "chain": trials.weld("bad")}]
+        self.cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": changes})
+        thief = trials.simulated("thief", self.large_us)
+        wait_for(lambda: self.cluster.request("PUT", "/v1/chains/thief", thief).status == 200, "the room")
+        (self.cluster.folder / "cam-1").unlink()
+        wait_for(lambda: "failed_change" in self.cluster.status("weld"), "the trial to fail")
+        wait_for(lambda: "undoing" not in self.cluster.get("/v1/cluster"), "the undo's end")
+        demand("old" in self.specs(), "the retired chain is not back")
 
 
 class Undo(harness.TestCase):

@@ -28,17 +28,23 @@ TEST(DelayFile, SamplesMeanTheSameHoweverTheyAreSaved) {
   EXPECT_EQ(bins_of("1,7\n2,1100\n3,7", {.column = "2"}), expected);
 }
 
-TEST(DelayFile, AHeadingOrAUnitMayBeInARemark) {
-  for (const char* text : {"# latency_ms\n2\n12\n", "# seq,delay_ms\n1,2\n2,12\n",
-                           "# all in ms\n# the second run\n2\n12\n", "# seq delay (ms)\n# seq delay\n1 2\n2 12\n"})
+TEST(DelayFile, AHeadingMayBeInARemark) {
+  for (const char* text : {"# latency_ms\n2\n12\n", "# seq,delay_ms\n1,2\n2,12\n"})
     EXPECT_EQ(bins_of(text), bins_of("latency_ms\n2\n12\n")) << text;
-  EXPECT_EQ(bins_of("# over 60 ms, s/n 4\n2\n12\n"), bins_of("2\n12\n"));
+  EXPECT_EQ(bins_of("# over 60 ms, s/n 4\n# the second run, in us\n2\n12\n"), bins_of("2\n12\n"));
+}
+
+TEST(DelayFile, AnotherUnitAboveTheRowsIsAskedAbout) {
+  for (const std::string above : {"# all in ms", "# ns-cell4", "# timestamps in ns, delays in us", "# in ms\nlatency",
+                                  "latency_ms\nnight shift"}) {
+    EXPECT_THAT(complaint([&] { bins_of(above + "\n2\n12\n"); }), HasSubstr("--unit")) << above;
+    EXPECT_EQ(bins_of(above + "\n2\n12\n", {.unit = "us"}), bins_of("2\n12\n")) << above;
+  }
 }
 
 TEST(DelayFile, AUnitInTheHeadingIsReadOrRefused) {
   const auto under = [](const std::string& heading) { return bins_of(heading + "\n2\n12\n"); };
-  for (const char* heading : {"latencyMs", "LatencyMS", "rttMillis", "delayMilliSeconds", "Delay (mS)", "delay=ms",
-                              "latency_ms\nnight shift"})
+  for (const char* heading : {"latencyMs", "LatencyMS", "rttMillis", "delayMilliSeconds", "Delay (mS)", "delay=ms"})
     EXPECT_EQ(under(heading), under("latency_ms")) << heading;
   for (const char* heading : {"latencyUs", "Camera's delay", "delays", "status"})
     EXPECT_EQ(under(heading), under("latency_us")) << heading;

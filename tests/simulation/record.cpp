@@ -106,6 +106,12 @@ void Record::restore(const ledger::Tables& tables) {
   last_ = revision();
   boundaries_ = {last_};
   last_failed_trial_ = last_;
+  for (const ledger::WayBackPtr& way : tables.ways_back) {
+    for (const ledger::WayBack::Member& member : way->members) {
+      ChainPtr status = status_before_changeover(member.id, way->revision);
+      before_restores_[{way->revision, member.id}] = std::move(status);
+    }
+  }
   statuses_.clear();
   bookings_.clear();
   const auto keep = [this](const ChainPtr& status) {
@@ -223,7 +229,7 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
   if (is != nullptr) {
     world_.require(decide != nullptr && decide->at, "{} has a timed change unasked", after.id());
     if (decide->undoes != 0) {
-      const ChainPtr then = status_at(after.id(), decide->undoes - 1);
+      const ChainPtr then = status_before_changeover(after.id(), decide->undoes);
       const auto serial = [](const Timed& one) {
         return one.spec ? std::optional(serial_of(**one.spec)) : std::nullopt;
       };
@@ -257,7 +263,7 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
 void Record::check_undo(const ledger::Change& change, Revision undone, const ledger::Command& cause) {
   const Chain& after = *change.after;
   const auto& steps = std::get<ledger::Decide>(cause.action).steps;
-  const ChainPtr then = status_at(after.id(), undone - 1);
+  const ChainPtr then = status_before_changeover(after.id(), undone);
   const bool is_interrupted = std::ranges::count(steps, after.id(), ledger::id_of) > 1;
   const bool was_in_force = then && !then->over() && !then->is_waiting();
   // The spec that had the frames comes back first.
@@ -315,6 +321,11 @@ void Record::check_transition(const ledger::Change& change, const ledger::Comman
   const analysis::Audit audit = analysis::audit(ledger_.plant(), {&change.after, 1});
   world_.require(audit.faults.empty(), "revision {} fails its audit: {}", after.revision,
                  fmt::join(audit.faults, "; "));
+}
+
+ChainPtr Record::status_before_changeover(const std::string& id, Revision changeover) const {
+  const auto kept = before_restores_.find({changeover, id});
+  return kept != before_restores_.end() ? kept->second : status_at(id, changeover - 1);
 }
 
 ChainPtr Record::status_at(const std::string& id, Revision revision) const {

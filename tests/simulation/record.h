@@ -63,6 +63,7 @@ class Record {
   void take_changes(const ledger::Command* cause);
   void check_transition(const ledger::Change& change, const ledger::Command* cause);
   [[nodiscard]] bool check_timed(const ledger::Change& change, const ledger::Command* cause);
+  [[nodiscard]] ChainPtr status_before_changeover(const std::string& id, Revision changeover) const;
   void check_undo(const ledger::Change& change, Revision undone, const ledger::Command& cause);
   void apply(const ledger::Command& command);
   void note_features(const ledger::Change& change, const ledger::Command* cause);
@@ -76,6 +77,7 @@ class Record {
   Micros plant_began_at_ = 0;
   replica::Index applied_ = replica::kGenesisIndex;
   Revision last_ = 0;
+  std::map<std::pair<Revision, std::string>, ChainPtr> before_restores_;  // of changeovers that may yet be undone
   Revision last_failed_trial_ = 0;
   std::map<Revision, std::string> encoded_;
   std::set<Revision> boundaries_{0};

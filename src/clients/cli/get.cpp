@@ -31,13 +31,9 @@ std::string labels_of(const json::value& spec) {
   return labels.empty() ? "-" : fmt::format("{}", fmt::join(labels, ","));
 }
 
-std::int64_t fetch_cycle(client::Client& client) {
-  return client::integer_of(field_of(client::get(client, "/v1/cluster"), "plant"), "cycle_us");
-}
-
 // It may be applied when the plant has another default period.
 void print_to_keep(client::Client& client, json::value list) {
-  list.as_object()["cycle_us"] = fetch_cycle(client);
+  list.as_object()["cycle_us"] = client::integer_of(client::get(client, "/v1/plant"), "cycle_us");
   print_json(list);
 }
 
@@ -51,7 +47,7 @@ void print_chains(const Arguments& arguments, client::Client& client, const json
   constexpr std::size_t kListedMessage = 24;
   if (chains.empty()) return remark("No chains.");
   // A controller that is catching up does not know it.
-  const auto cycle_us = static_cast<double>(fetch_cycle(client));
+  const double cycle_us = client::number_of(field_of(client::get(client, "/v1/cluster"), "plant"), "cycle_us");
   const auto row = [&](std::vector<std::string> cells, std::string labels, std::string note) {
     if (arguments.has("--show-labels")) cells.push_back(std::move(labels));
     cells.push_back(std::move(note));

@@ -32,19 +32,33 @@ json::value set_for(const std::string& wanted, const json::array& changeovers, c
   throw InputError("several changeovers are set for that second, so give the exact time of one:" + exact);
 }
 
-void require_one_part(const json::value& changeover) {
-  if (list_of(changeover, "parts").size() < 2) return;
-  std::string parts;
-  for (const json::value& part : list_of(changeover, "parts")) {
-    parts += harmless(fmt::format("{} by {}: {}", text_of(part, "id"), text_of(part, "by"),
-                                  some_of(list_of(part, "chains"))))
-                 .insert(0, "\n  ");
+// Somebody may choose the same time at this very moment, so even a lone part is named, if it has an id.
+std::string query_for_part(const Arguments& arguments, const json::value& changeover) {
+  if (arguments.has("--id")) return fmt::format("?id={}", arguments.integer("--id", 0, INT64_MAX));
+  const json::array& parts = list_of(changeover, "parts");
+  if (arguments.has("--all") || parts.empty()) return {};
+  if (const std::int64_t id = integer_of(parts[0], "id"); parts.size() == 1)
+    return id != 0 ? fmt::format("?id={}", id) : "";
+  std::string known;
+  for (const json::value& part : parts) {
+    known += fmt::format("\n  {} by {}: {}", text_of(part, "id"), harmless(text_of(part, "by")),
+                         harmless(some_of(list_of(part, "chains"))));
   }
-  throw InputError(fmt::format("several changeovers are set for {}, so give --all to cancel them all:{}",
-                               local_time_text(text_of(changeover, "at")), parts));
+  throw InputError(fmt::format("several changeovers are set for {}, so give the --id of one, or --all:{}",
+                               local_time_text(text_of(changeover, "at")), known));
+}
+
+json::value part_of(const json::value& changeover, std::int64_t id) {
+  json::object named{{"id", id}};
+  for (const json::value& part : list_of(changeover, "parts")) {
+    if (integer_of(part, "id") == id) named = part.as_object();
+  }
+  named["at"] = field_of(changeover, "at");
+  return named;
 }
 
 int cancel(const Arguments& arguments) {
+  if (arguments.has("--id") && arguments.has("--all")) throw InputError("give --id or --all, not both");
   client::Client client(settings_of(arguments));
   json::array changeovers = list_of(client::get(client, "/v1/changeovers"), "changeovers");
   std::string known;
@@ -55,11 +69,12 @@ int cancel(const Arguments& arguments) {
   } else if (changeovers.size() > 1 && !arguments.has("--all")) {
     throw InputError("several changeovers are set, so give the time of one, or --all:" + known);
   }
-  if (!arguments.has("--all")) require_one_part(changeovers.front());
   for (const json::value& changeover : changeovers) {
-    client::body_of(client.call({"DELETE", "/v1/changeovers/" + client::escape(text_of(changeover, "at"))}));
+    client::body_of(client.call({"DELETE", "/v1/changeovers/" + client::escape(text_of(changeover, "at")) +
+                                               query_for_part(arguments, changeover)}));
     if (!arguments.json()) say("Cancelled the changeover at {}.", local_time_text(text_of(changeover, "at")));
   }
+  if (arguments.has("--id")) changeovers[0] = part_of(changeovers[0], arguments.integer("--id", 0, INT64_MAX));
   if (arguments.json()) print_json({{"cancelled", changeovers}});
   return kOk;
 }
@@ -69,6 +84,7 @@ const Registration kCancel({
     "cancel",
     "Take back a changeover that `apply --at` has set, and free what it has reserved",
     with_connection({{"TIME", "Its time, if several are set"},
+                     {"--id", "Its id, if several are set for one time"},
                      {"--all", "Every one, or every one of that time", Option::flag},
                      kMessage}),
     cancel,

@@ -97,6 +97,10 @@ std::string unit_of(const Table& table, std::size_t column, const DelayHints& hi
         fmt::format("--unit is {}, but the heading is {}", hints.unit, format::quote(table.heading(column))));
   }
   if (!hints.unit.empty() || !headed.empty()) return hints.unit.empty() ? headed : hints.unit;
+  if (!table.remark_with_unit().empty()) {
+    throw InputError(fmt::format("the line {} may give the unit; say which it is with --unit ns, us, ms or s",
+                                 format::quote(table.remark_with_unit())));
+  }
   // Milliseconds read as microseconds would give a profile that is no bound at all.
   if (may_name_a_unit(table.heading(column))) {
     throw InputError(fmt::format("the unit in the heading {} is not clear; give it with --unit ns, us, ms or s",

@@ -95,20 +95,16 @@ bool looks_like(const Table::Row& row, const Table::Row& data) {
   return false;
 }
 
-// Empty if it names none. The "60 s" of a remark is no unit of the samples.
-std::string unit_in_remark(std::string_view remark) {
+// Whether it names a unit that passes the test. The "60 s" of a remark is no unit of the samples.
+bool mentions_a_unit(std::string_view remark, bool (*test)(double microseconds)) {
   const std::vector<std::string> words = words_of(absl::StrReplaceAll(std::string(remark), {{"'", ""}}));
   for (std::size_t index = 0; index < words.size(); ++index) {
     const std::string before = index > 0 ? words[index - 1] : "";
     const bool is_also_a_word = words[index] == "s" || words[index] == "second";
-    if (microseconds_in(words[index]) && !starts_as_number(before) && (!is_also_a_word || before == "in"))
-      return words[index];
+    const std::optional<double> unit = microseconds_in(words[index]);
+    if (unit && test(*unit) && !starts_as_number(before) && (!is_also_a_word || before == "in")) return true;
   }
-  return {};
-}
-
-bool names_a_unit(const std::string& heading) {
-  return std::ranges::any_of(words_of(heading), [](const auto& word) { return microseconds_in(word).has_value(); });
+  return false;
 }
 
 bool is_summary_label(std::string_view cell) {
@@ -166,25 +162,23 @@ Table::Table(std::string_view text, DecimalMark mark) : mark_(mark), before_rows
 
   header_.resize(last.size());
   read_header(last);
-  if (std::ranges::all_of(header_, &std::string::empty)) read_remarks(text);
+  read_remarks(text);
 }
 
-// Some programs write the header behind a #. Any other remark above the rows counts only for the unit that it names.
+// Some programs write the header behind a #. A remark that passed for one must not make the samples shorter.
 void Table::read_remarks(std::string_view text) {
   Row row;
-  std::string unit;
+  const bool has_header = !std::ranges::all_of(header_, &std::string::empty);
   for (Lines lines(text); const auto line = lines.next();) {
-    if (is_row(*line)) break;
+    if (is_row(*line) && lines.number() > before_rows_.number()) break;
+    if (mentions_a_unit(*line, [](double us) { return us != 1; })) remark_with_unit_ = trimmed(*line);
+    if (has_header || mentions_a_unit(*line, [](double us) { return us < 1; })) continue;
     const std::string_view remark = trimmed(*line).substr(std::min<std::size_t>(1, trimmed(*line).size()));
     split(remark, separator_, row);
-    const std::string named = unit_in_remark(remark);
-    if (!named.empty()) unit = named;
     const bool is_header = columns() > 1 ? row.size() == columns() && std::ranges::none_of(row, starts_as_number)
                                          : !remark.empty() && trimmed(remark).find(' ') == std::string_view::npos;
     if (is_header) header_.assign(row.begin(), row.end());
   }
-  if (unit.empty() || std::ranges::any_of(header_, names_a_unit)) return;
-  for (std::string& heading : header_) heading.append(heading.empty() ? "" : " ").append(unit);
 }
 
 Table::Table(std::string_view text, std::string_view heading) : before_rows_(text) {
@@ -228,9 +222,7 @@ void Table::read_header(const Row& data) {
     row.resize(columns());
     for (std::size_t column = 0; column < columns(); ++column) {
       const std::string cell(row[column]);
-      // A title below the heading must not cost it its unit.
-      const bool adds = adds_units || (columns() == 1 && !names_a_unit(cell) && !unit_in_remark(header_[0]).empty());
-      header_[column] = adds ? std::string(trimmed(header_[column] + " " + cell)) : cell;
+      header_[column] = adds_units ? std::string(trimmed(header_[column] + " " + cell)) : cell;
     }
   }
   if (width >= columns()) return;

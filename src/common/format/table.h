@@ -81,6 +81,9 @@ class Table {
     for (Lines lines = before_rows_; next_record(lines, row);) visit(row, lines);
   }
 
+  // A line above the rows that names another unit than microseconds, or nothing.
+  [[nodiscard]] const std::string& remark_with_unit() const { return remark_with_unit_; }
+
  private:
   bool next_record(Lines& lines, Row& row) const;
   void read_header(const Row& data);
@@ -91,6 +94,7 @@ class Table {
   DecimalMark mark_ = DecimalMark::unstated;
   char separator_ = ',';
   std::vector<std::string> header_;
+  std::string remark_with_unit_;
   Lines before_rows_;
 };
 

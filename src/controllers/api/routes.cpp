@@ -33,7 +33,7 @@ std::span<const Route> routes() {
        {"state", "node", "link", "zone", "source", "sink", "prefix", "contains", "labels", "problem", "limit", "page"}},
       {"POST",   "/v1/changeovers",         post_changeover,  full,   light, {"wait", "dry_run", "make_room"}, kLarge, true},
       {"GET",    "/v1/changeovers",         list_changeovers, read,   heavy},
-      {"DELETE", "/v1/changeovers/{at}",    cancel_changeover, full,  light},
+      {"DELETE", "/v1/changeovers/{at}",    cancel_changeover, full,  light, {"id"}},
       {"POST",   "/v1/rebalance",           post_rebalance,   full,   search, {"dry_run"}, 0, true},
       {"GET",    "/v1/ledger",              get_ledger,       read,   heavy},
       {"GET",    "/v1/events",              get_events,       read,   light, {"after"}},

@@ -94,10 +94,15 @@ struct Nomination {
 
 using NominationPtr = std::shared_ptr<const Nomination>;
 
-// Takes back all changes that are set for that time.
+// Takes back the changes that are set for that time.
 struct Cancel {
   Micros wall_us = 0;
-  TAGS(wall_us = 1);
+  std::optional<Revision> changeover;  // only those with this Timed::changeover
+  TAGS(wall_us = 1, changeover = 110);
+
+  [[nodiscard]] bool names(const Timed& timed) const {
+    return timed.at.wall_us == wall_us && changeover.value_or(timed.changeover) == timed.changeover;
+  }
 };
 
 // A source is releasing on a grant, or will as soon as the grant allows it.

@@ -521,8 +521,10 @@ void settle_present(const Tables& tables, Chain& chain) {
     if (!has_taken_over(chain) && roster.complete()) {
       if (!chain.handover_us && !is_overtaken(tables, chain, *roster.grants[0].holding))
         take_over(chain, *roster.grants[0].holding, tables.time_us);
-      // A source has its turns also while there is no sink, unless that would stop an old spec that has one.
-      const bool can_begin = !chain.source_missing && (!chain.sink_missing || !chain.duty);
+      // A source has its turns also while there is no sink, unless that would stop an old spec that has one, or
+      // spend a trial that a changeover depends on.
+      const bool can_begin = !chain.source_missing &&
+                             (!chain.sink_missing || !(chain.duty || is_tried_for_others(tables.ways_back, chain)));
       if (chain.handover_us == 0 && (can_begin || is_idle_either_way(tables, chain))) begin_trial(tables, chain);
     }
     note_earlier(tables, chain);

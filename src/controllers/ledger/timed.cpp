@@ -76,6 +76,14 @@ Revision changeover_of(const Ledger& ledger, const Decide& decide, const std::ve
   return ledger.tables().revision + 1;
 }
 
+std::vector<std::string> named_by(const Cancel& request, const Ledger& ledger,
+                                  const absl::btree_set<std::string>& ids) {
+  std::vector<std::string> named;
+  std::ranges::copy_if(ids, std::back_inserter(named),
+                       [&](const std::string& id) { return request.names(ledger.find(id)->next()); });
+  return named;
+}
+
 void erase_upcoming(Chain& chain) {
   std::erase_if(chain.grants, [&](const Holding& holding) { return chain.is_upcoming(holding); });
 }
@@ -244,9 +252,11 @@ ChainPtr Ledger::cancel(const ChainPtr& before) {
 RefusalPtr Ledger::refusal_of(const Cancel& request) const {
   const auto found = switches_.find(request.wall_us);
   if (found == switches_.end()) return make_refusal(Reason::not_found, "no change is set for that time");
+  const std::vector<std::string> ids = named_by(request, *this, found->second.ids);
+  if (ids.empty()) return make_refusal(Reason::not_found, "no changeover with that id is set for that time");
   if (found->second.plant_us < tables_.time_us + kLeastNotice)
     return too_late("it switches within a second, so some sources might not hear of this in time");
-  for (const std::string& id : found->second.ids) {
+  for (const std::string& id : ids) {
     if (RefusalPtr refusal = unheard_source(tables_, *find(id))) return refusal;
   }
   return nullptr;
@@ -255,7 +265,7 @@ RefusalPtr Ledger::refusal_of(const Cancel& request) const {
 std::vector<NodeIndex> Ledger::sources_to_tell(const Cancel& request) const {
   std::vector<NodeIndex> sources;
   if (refusal_of(request) || !tables_.has_rules_of(kRelease030)) return sources;
-  for (const std::string& id : switches_.at(request.wall_us).ids)
+  for (const std::string& id : named_by(request, *this, switches_.at(request.wall_us).ids))
     std::ranges::copy(stopping_sources(*find(id)), std::back_inserter(sources));
   std::erase_if(sources, [&](NodeIndex source) { return is_silent(tables_.health[node_part(source)].condition); });
   return sources;
@@ -263,7 +273,7 @@ std::vector<NodeIndex> Ledger::sources_to_tell(const Cancel& request) const {
 
 Outcome Ledger::run(const Cancel& request) {
   if (RefusalPtr refusal = refusal_of(request)) return {.refusal = std::move(refusal)};
-  for (const std::string& id : absl::btree_set<std::string>(switches_.at(request.wall_us).ids)) cancel(find(id));
+  for (const std::string& id : named_by(request, *this, switches_.at(request.wall_us).ids)) cancel(find(id));
   return {};
 }
 

@@ -184,10 +184,8 @@ void drop_finished(WaysBack& ways, const Ledger& ledger) {
 }
 
 // A cancel also holds for the changes of that time which a changeover has ended.
-void leave_cancelled(WaysBack& ways, Micros wall_us) {
-  const auto is_cancelled = [&](const Member& member) {
-    return member.timed && (*member.timed)->at.wall_us == wall_us;
-  };
+void leave_cancelled(WaysBack& ways, const Cancel& cancel) {
+  const auto is_cancelled = [&](const Member& member) { return member.timed && cancel.names(**member.timed); };
   for (WayBackPtr& way : ways) {
     if (std::ranges::none_of(way->members, is_cancelled)) continue;
     WayBack rest = *way;
@@ -284,6 +282,13 @@ const Member* WayBack::find(std::string_view id) const {
   return found != members.end() && found->id == id ? &*found : nullptr;
 }
 
+bool is_tried_for_others(const WaysBack& ways, const Chain& chain) {
+  return std::ranges::any_of(ways, [&](const WayBackPtr& way) {
+    const Member* member = way->is_due() ? nullptr : way->find(chain.id());
+    return member != nullptr && member->tried == chain.generation;
+  });
+}
+
 WayBackPtr due_way_back(const WaysBack& ways, Revision revision) {
   const auto found = std::ranges::find(ways, revision, &WayBack::revision);
   return found != ways.end() && (*found)->is_due() ? *found : nullptr;
@@ -342,7 +347,7 @@ void note_command(WaysBack& ways, const Ledger& ledger, const Command& command, 
     WayBackPtr& way = *std::ranges::find(ways, undone, &WayBack::revision);
     way = std::make_shared<const WayBack>(after_undo(ledger, *way, command));
   } else if (const auto* cancel = std::get_if<Cancel>(&command.action)) {
-    if (!outcome.refusal || (*outcome.refusal)->reason == Reason::not_found) leave_cancelled(ways, cancel->wall_us);
+    if (!outcome.refusal || (*outcome.refusal)->reason == Reason::not_found) leave_cancelled(ways, *cancel);
   } else if (decide != nullptr && !decide->at && !decide->steps.empty()) {
     leave_named_chains(ways, *decide);
     open(ways, ledger, changes, may_interrupt(*decide));

@@ -61,6 +61,8 @@ struct WayBack {
 using WayBackPtr = std::shared_ptr<const WayBack>;
 using WaysBack = std::vector<WayBackPtr>;  // oldest first
 
+// Whether its changeover is taken back if its present spec fails.
+bool is_tried_for_others(const WaysBack& ways, const Chain& chain);
 // Null if there is no such record, or it is still open.
 WayBackPtr due_way_back(const WaysBack& ways, Revision revision);
 // The members that are as the changeover left them. Once the undo is made, those whose sequels can go together now.
