@@ -10,7 +10,9 @@ has the frames, since it would supersede it. If the first has no place for 3 s, 
 
 Putting both in one entry was dropped on paper: a model that has taken the frames meanwhile can give them up only by a handover, and a chain has one at a time.
 
-**Tests.** `BringBackTheSpecThatRanBehindAWaitingOne` and the three after it in `tests/agent/changeovers_test.cpp`.
+**The retest** by a second such tester found that a timed change to the older spec was lost (N300, in no release). It was set again while the chain had that very spec, and so was no change. It now comes after the waiting put.
+
+**Tests.** `BringBackTheSpecThatRanBehindAWaitingOne` and the three after it, and `KeepATimedChangeToTheSpecThatRanBehindAWaitingOne`, in `tests/agent/changeovers_test.cpp`.
 
 **Cost.** For the length of a trial the status shows the older spec, and `undoing` lasts that long. It lasts longer if the undone model would keep the frames and neither camera sends.
 The waiting spec's room is free meanwhile. If it is taken, `history` says that this spec is lost.

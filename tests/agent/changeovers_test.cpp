@@ -226,6 +226,16 @@ TEST_F(Changeovers, SetTheTimedChangesAgainThatTheyHaveEnded) {
   EXPECT_TRUE(ledger.find("added")->is_waiting());
 }
 
+TEST_F(Changeovers, KeepATimedChangeToTheSpecThatRanBehindAWaitingOne) {
+  const Spec waiting = put_a_waiting_spec();
+  set_for_later({with("v1")});
+  change({Retire{"c"}, with("broken", false, "next")});
+  run_and_undo();
+  expect_results_behind(waiting);
+  ASSERT_TRUE(ledger.find("c")->timed);
+  EXPECT_EQ(**ledger.find("c")->next().spec, spec_of("c"));
+}
+
 TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
   const Instant at = set_for_later({other(4), Retire{"c"}});
   change({Retire{"other"}, with("broken")});

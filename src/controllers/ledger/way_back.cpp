@@ -307,7 +307,10 @@ std::vector<const Member*> left_to_undo(const Ledger& ledger, const WayBack& way
 
 const Timed* timed_sequel(const Ledger& ledger, const WayBack& way, const Member& member) {
   const ChainPtr chain = ledger.find(member.id);
-  return way.is_made && member.timed && !(chain && chain->timed) ? member.timed->get() : nullptr;
+  if (!way.is_made || !member.timed || (chain && chain->timed)) return nullptr;
+  // One to the spec that has come back would be no change, until the put that was waiting has followed.
+  const std::optional<SpecPtr>& next = (*member.timed)->spec;
+  return member.spec && chain && next && **next == *chain->spec ? nullptr : member.timed->get();
 }
 
 bool is_outdated_undo(const Ledger& ledger, const Command& command) {
