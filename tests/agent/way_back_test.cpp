@@ -199,6 +199,40 @@ TEST_P(OldPathLost, BeforeAnotherPut) {
   expect_the_way_back();
 }
 
+class DormantSpec : public WayBack {
+ protected:
+  // The stopped line is put from its only node to the other, and the first is drained.
+  void SetUp() override {
+    spec.stages[0].on = {kEdge1};
+    begin();
+    set_end(ProgramRole::source, false);
+    spec.stages[0].on = {kEdge2};
+    put_model("broken", kSecond);
+    ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
+    run(kSecond);
+    ASSERT_TRUE(chain().dormant);
+  }
+};
+
+TEST_F(DormantSpec, WithNoNodeLeftDoesNotGetTheChainBack) {
+  set_end(ProgramRole::source, true);
+  cameras.clear();
+  run(2 * kSecond);
+  ASSERT_FALSE(ledger::is_on_trial(chain()));
+  EXPECT_FALSE(chain().failed_change);
+  EXPECT_EQ(*chain().spec, spec);
+}
+
+TEST_F(DormantSpec, IsNotTheOneThatARevokedChainIsLeftWith) {
+  ledger.apply({ledger::SetHealth{{{node_part(kEdge2), Condition::failed, rig.plant_time()}}}});
+  const ledger::Repair::Item item{.id = "c",
+                                  .spec_revision = chain().spec_revision,
+                                  .revocation = make_refusal(Reason::path_failed, "no other place")};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  EXPECT_EQ(chain().state, State::revoked);
+  EXPECT_EQ(*chain().spec, spec);
+}
+
 TEST_F(WayBack, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {
   spec.protection = Protection::edge;
   begin();

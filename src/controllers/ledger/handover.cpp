@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "analysis/proof.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
@@ -63,6 +64,29 @@ Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Mic
 Micros believed(const Tables& tables, Micros named_us, Micros switched_us) {
   const Micros latest_us = tables.time_us + 2 * Micros{tables.plant->timing().hyperperiod_us} + kSecond;
   return std::clamp(switched_us, named_us, std::max(named_us, latest_us));
+}
+
+// Whether the plant still has what the dormant spec needs, room apart. Otherwise the chain is better off with the new
+// one, which may yet recover. A program that both specs lack may be the new one's victim.
+bool can_wake(const Tables& tables, const Chain& chain) {
+  const Plant& plant = *tables.plant;
+  const Spec& spec = **chain.dormant;
+  const auto is_open = [&](NodeIndex node) {
+    return plant.has_part(node_part(node)) && tables.health[node_part(node)].takes_grants();
+  };
+  const Ends present = ends_of(*chain.spec);
+  const auto is_common = [&](NodeIndex end) { return std::ranges::count(present, end) > 0; };
+  const auto has_a_node = [&](const Stage& stage) {
+    for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+      if (!is_open(node) || !analysis::may_run(plant, stage, node)) continue;
+      const AttachedProgram* program = tables.programs->find(node, ProgramRole::stage, key_of_name(stage.program));
+      if (program != nullptr && program->processes > 0) return true;
+    }
+    return false;
+  };
+  return std::ranges::all_of(ends_of(spec), is_open) && std::ranges::all_of(spec.stages, has_a_node) &&
+         std::ranges::all_of(tables.programs->ends_without(spec, ProgramRole::source), is_common) &&
+         std::ranges::all_of(tables.programs->ends_without(spec, ProgramRole::sink), is_common);
 }
 
 }  // namespace
@@ -282,7 +306,7 @@ Outcome Ledger::run(const FailTrial& failure) {
   if (!before || !is_on_trial(*before)) return {};
   const auto tried = std::ranges::find(before->grants, failure.grant, &Holding::id);
   if (tried == before->grants.end() || tried->tenure != Tenure::on_trial) return {};
-  if (take_back(before, no_result(failure.cause))) return {};
+  if ((!before->dormant || can_wake(tables_, *before)) && take_back(before, no_result(failure.cause))) return {};
   // With nothing to go back to, it goes on releasing and stays admitted until a result comes, and takes puts again.
   Chain chain = *before;
   Holding started = *tried;

@@ -126,10 +126,11 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
     const bool has_time =
         before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
-    if (!before->is_earlier(need->generation)) {
+    const bool is_earlier = before->is_earlier(need->generation);
+    if (!is_earlier && !before->dormant) {
       // A new spec that loses its place before it has run must not cost the chain that the old one can still serve.
       if (take_back(before, no_result((need->is_move ? *item.revocation : *before->trouble)->message))) return;
-    } else if (!before->source_missing && !before->sink_missing) {
+    } else if (is_earlier && !before->source_missing && !before->sink_missing) {
       // The new spec is all that is left, and is displaced until it runs.
       Chain chain = *before;
       std::erase_if(chain.grants, [&](const Holding& holding) {
