@@ -55,10 +55,11 @@ TEST_F(TimedTest, OldGrantsEndWhereTheNewOnesBegin) {
 // Of the two other nodes, only kEdgeC has room.
 class LostReservation : public TimedTest {
  protected:
-  void reserve(std::uint8_t priority) {
+  void reserve(std::uint8_t priority, std::int32_t tighter_by_us = 0) {
     put_on(kEdgeB, "full", 5);
     Spec spec = spec_of("c", {}, priority);
     spec.stages[0].wcet_us = 6'000;
+    spec.deadline_us -= tighter_by_us;
     put(spec, kEdgeA, kSix);
   }
   // Beside the reservation, and with no room beside it on one node after the failure.
@@ -103,10 +104,24 @@ TEST_F(LostReservation, TakesTheRepairOfALowerPriority) {
 }
 
 TEST_F(LostReservation, ButNotThatOfItsOwn) {
-  reserve(5);
+  reserve(5, 1'000);
   run_rival(5);
   lose_both();
   EXPECT_EQ(state("rival"), State::running);
+}
+
+TEST_F(LostReservation, NorThatOfAChainWhichItsChangeoverRetires) {
+  reserve(9);
+  run_rival(0);
+  leader.apply({Decide{.steps = {Retire{"rival"}}, .plant_version = 1, .at = kSix}});
+  lose_both();
+  EXPECT_EQ(state("rival"), State::running);
+  pass_six();
+  for (int step = 0; step < 10; ++step) {
+    leader.mend();
+    leader.pass(20 * kMillisecond);
+  }
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
 TEST_F(LostReservation, GetsTheRoomThatItsChangeoverFrees) {

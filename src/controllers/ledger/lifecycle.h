@@ -139,6 +139,7 @@ struct Right {
   const Chain* chain = nullptr;
   Turn turn;
   std::optional<Displacement> failure;
+  Micros from_us = 0;  // when it needs the room, if not now
 };
 Right right_of(const Tables& tables, const Chain& chain, const Need& need);
 // Whether its chain, rather than be revoked, may take the room of that grant of `other`.

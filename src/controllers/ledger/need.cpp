@@ -359,7 +359,11 @@ std::optional<Displacement> loss_of_reservation(const Tables& tables, const Chai
 }
 
 Right right_of(const Tables& tables, const Chain& chain, const Need& need) {
-  if (need.has_lost_its_reservation) return {&chain, turn_of(**chain.next().spec), loss_of_reservation(tables, chain)};
+  if (need.has_lost_its_reservation) {
+    // It comes after every chain of its own priority that is out now.
+    const Turn turn(turn_of(**chain.next().spec).first, INT32_MAX);
+    return {&chain, turn, loss_of_reservation(tables, chain), chain.next().at.plant_us};
+  }
   return {&chain, turn_of(chain), chain.displacement};
 }
 
@@ -367,6 +371,8 @@ bool may_preempt(const Tables& tables, const Right& right, const Chain& other, c
   const Chain& chain = *right.chain;
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs) || other.id() == chain.id()) return false;
+  // It will have left that room by then.
+  if (other.timed && other.next().at.plant_us <= right.from_us) return false;
   // The failure may have spared some of its sinks, and those lose no cycle for a chain that runs.
   if (!other.spec->other_sinks.empty() && chain.state == State::running && tables.has_rules_of(kRelease040) &&
       std::ranges::none_of(other.grants, &Holding::stays_until_us))
