@@ -10,5 +10,5 @@
 
 **Test.** `test_planning.test_a_sink_that_lacks_only_room_is_a_loss_to_avoid`.
 
-**Limits.** The ways that are tried pass every part of the graph, but are not all its paths. So where a join is followed by a fork, and a camera is cut off, a sink's lack of room can pass for unavoidable.
+**Limits.** The first rule for "has a way" was wrong ([N303](bug-n303-roomy-graph-called-cramped.md)).
 The answer does not say which part is short. **Cost.** Two new fields in the API.

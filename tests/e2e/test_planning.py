@@ -141,6 +141,9 @@ class Planning(harness.TestCase):
                      "sinks": [{"node": "plc-1"}, {"node": "cam-2", "from": "cam-1"}]}])
         self.assertEqual(self.cluster.cli_json("what-if", "edge-1")["reduced"],
                          [{"id": "g", "unavoidable": True, "without": ["plc-1"]}])
+        self.apply([{"id": "g", "deadline_us": 30_000, "sources": [{"node": "cam-1", "bytes": 1000}], "stages": stages,
+                     "sinks": [{"node": "plc-1"}]}])
+        self.assertEqual(by_part(self.cluster.cli_json("what-if", "--all"))["edge-1"]["unavoidable"], ["g"])
 
     def test_a_switch_that_loses_only_its_cables_keeps_its_own_devices_chains(self):
         self.apply([chain("far"), chain("near", stages=[])])

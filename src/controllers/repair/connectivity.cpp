@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
-#include "model/remnant.h"
 
 namespace hollowmere::repair {
 
@@ -74,6 +73,36 @@ bool Connectivity::is_open(const Plant::Port& port) const {
   return is_open(link_part(port.link)) && is_open(node_part(port.to));
 }
 
+bool Connectivity::can_run_in(std::uint32_t island, const Stage& stage) const {
+  const auto may_run = [&](NodeIndex node) {
+    return island_of_[node] == island && analysis::has_labels(view_->plant->nodes()[node], stage);
+  };
+  return std::ranges::any_of(stage.on.empty() ? edges_[island] : stage.on, may_run);
+}
+
+bool Connectivity::reaches(std::uint32_t island, NodeIndex device) const {
+  const auto leads_there = [&](const Plant::Port& port) { return is_open(port) && island_of_[port.to] == island; };
+  return is_open(node_part(device)) && std::ranges::any_of(view_->plant->ports(device), leads_there);
+}
+
+// Devices do not forward, so all that leads to one result lies on one island.
+std::vector<Remnant> Connectivity::remnants_of(const Spec& spec, std::span<const NodeIndex> without) const {
+  std::call_once(surveyed_, [this] { survey(); });
+  std::vector<Remnant> remnants;
+  for (std::uint32_t island = 0; island < edges_.size(); ++island) {
+    std::vector<NodeIndex> lost;
+    std::ranges::copy_if(ends_of(spec), std::back_inserter(lost),
+                         [&](NodeIndex end) { return !reaches(island, end) || std::ranges::count(without, end) > 0; });
+    std::vector<StageInput> cut;
+    for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+      if (can_run_in(island, spec.stages[stage])) continue;
+      for (const Message input : inputs_of(spec, stage)) cut.push_back({stage, input});
+    }
+    if (Remnant remnant = remnant_of(spec, lost, cut); !remnant.sinks.empty()) remnants.push_back(std::move(remnant));
+  }
+  return remnants;
+}
+
 // It has no result left if the ends that are cut off from all others are too many.
 std::optional<std::string> Connectivity::why_graph_is_cut_off(const Spec& spec) const {
   Ends lost = ends_of(spec);
@@ -98,23 +127,13 @@ std::optional<std::string> Connectivity::why_cut_off(const Spec& spec) const {
   if (has_way_nearby(spec)) return std::nullopt;
   std::call_once(surveyed_, [this] { survey(); });
   const Plant& plant = *view_->plant;
-  const auto can_run_in = [&](std::uint32_t island, const Stage& stage) {
-    const auto may_run = [&](NodeIndex node) {
-      return island_of_[node] == island && analysis::has_labels(plant.nodes()[node], stage);
-    };
-    return std::ranges::any_of(stage.on.empty() ? edges_[island] : stage.on, may_run);
-  };
-  const auto reaches_sink = [&](std::uint32_t island) {
-    return std::ranges::any_of(plant.ports(spec.sink),
-                               [&](const Plant::Port& port) { return is_open(port) && island_of_[port.to] == island; });
-  };
   std::optional<std::size_t> homeless;  // stage
   if (is_open(node_part(spec.source)) && is_open(node_part(spec.sink))) {
     for (const Plant::Port& port : plant.ports(spec.source)) {
       if (!is_open(port)) continue;
       if (port.to == spec.sink && spec.stages.empty()) return std::nullopt;
       const std::uint32_t island = island_of_[port.to];
-      if (island == kNone || !reaches_sink(island)) continue;
+      if (island == kNone || !reaches(island, spec.sink)) continue;
       const auto stage =
           std::ranges::find_if_not(spec.stages, [&](const Stage& each) { return can_run_in(island, each); });
       if (stage == spec.stages.end()) return std::nullopt;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ledger/tables.h"
+#include "model/remnant.h"
 
 namespace hollowmere::repair {
 
@@ -22,12 +23,16 @@ class Connectivity {
 
   // Why the chain can have no path, whatever is booked; or nothing if it may have one. Any thread may ask.
   [[nodiscard]] std::optional<std::string> why_cut_off(const Spec& spec) const;
+  // What could be left of a graph that does without those ends, on each island that would give it a result.
+  [[nodiscard]] std::vector<Remnant> remnants_of(const Spec& spec, std::span<const NodeIndex> without) const;
 
  private:
   static constexpr std::uint32_t kNone = UINT32_MAX;
 
   [[nodiscard]] std::optional<std::string> why_graph_is_cut_off(const Spec& spec) const;
   [[nodiscard]] bool has_way_nearby(const Spec& spec) const;
+  [[nodiscard]] bool can_run_in(std::uint32_t island, const Stage& stage) const;
+  [[nodiscard]] bool reaches(std::uint32_t island, NodeIndex device) const;
   void survey() const;
   [[nodiscard]] bool is_open(PartIndex part) const;
   [[nodiscard]] bool is_open(const Plant::Port& port) const;

@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <optional>
-#include <utility>
 
 #include "ledger/timed.h"
 #include "model/hosts.h"
@@ -55,24 +54,14 @@ Micros in_whole_periods(const Grant& grant, Micros us) {
   return cycles.start_of(cycles.containing(us - 1) + 1);
 }
 
+bool is_unavoidable(const Forecast::Loss& loss, const Connectivity& left) {
+  const Spec& spec = *loss.chain->spec;
+  return is_line(spec) ? left.why_cut_off(spec).has_value() : left.remnants_of(spec, {}).empty();
+}
+
 bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left) {
-  const Spec& spec = *graph.chain->spec;
-  Ends cut_off = ends_of(spec);
-  std::vector<StageInput> cut;
-  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
-    for (const Message input : inputs_of(spec, stage)) cut.push_back({stage, input});
-  }
-  for (const Line& line : lines_of(spec)) {
-    if (left.why_cut_off(line.spec)) continue;
-    const auto is_on_it = [&](NodeIndex end) { return end == line.spec.source || end == line.spec.sink; };
-    cut_off.erase(std::remove_if(cut_off.begin(), cut_off.end(), is_on_it), cut_off.end());
-    Message input = sent_by(line.spec.source);
-    for (const std::size_t stage : line.stages)
-      std::erase(cut, StageInput{stage, std::exchange(input, made_by(stage))});
-  }
-  std::ranges::copy(graph.chain->without, std::back_inserter(cut_off));
-  const std::vector<NodeIndex> at_best = remnant_of(spec, cut_off, cut).without;
-  return std::ranges::all_of(graph.without, [&](NodeIndex end) { return std::ranges::binary_search(at_best, end); });
+  const auto lacks_less = [&](const Remnant& remnant) { return remnant.without.size() < graph.without.size(); };
+  return std::ranges::none_of(left.remnants_of(*graph.chain->spec, graph.chain->without), lacks_less);
 }
 
 void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, Forecast& forecast) {
@@ -80,7 +69,7 @@ void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silen
   const auto otherwise_sound = std::make_shared<ledger::Tables>(ledger::genesis(plant, 1, true));
   for (const PartIndex part : silent) otherwise_sound->set_health(part, {Condition::failed});
   const Connectivity left(otherwise_sound);
-  for (Forecast::Loss& loss : forecast.lost) loss.unavoidable = left.why_cut_off(*loss.chain->spec).has_value();
+  for (Forecast::Loss& loss : forecast.lost) loss.unavoidable = is_unavoidable(loss, left);
   for (Forecast::Reduced& graph : forecast.reduced) graph.unavoidable = is_unavoidable(graph, left);
 }
 
