@@ -4,6 +4,7 @@
 
 #include "ledger/fingerprint.h"
 #include "ledger/fixture.h"
+#include "ledger/forgetting.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -21,10 +22,10 @@ Command keyed(std::vector<Step> steps, int key) {
           make_claim(std::to_string(key), "")};
 }
 
-// Its spec has 100 KB that do not compress.
-Put made_large(Put put, unsigned seed) {
+// Its spec has so many bytes that do not compress.
+Put made_large(Put put, unsigned seed, std::size_t bytes = 100'000) {
   Spec spec = *put.spec;
-  spec.labels.push_back({"drawing", noise(100'000, seed)});
+  spec.labels.push_back({"drawing", noise(bytes, seed)});
   put.spec = std::make_shared<const Spec>(spec);
   return put;
 }
@@ -50,6 +51,38 @@ TEST(Encodings, GiveBackItemsOfAnySizeInAnyOrder) {
     loaded.append_to(item, at);
     EXPECT_TRUE(item == items[at]) << at;
   }
+}
+
+TEST_F(LedgerTest, LargeSpecsThatNeverRepeatAreForgottenSoonerAndTheirKeysAreNot) {
+  constexpr std::size_t kMostBytes = 2 << 20;
+  constexpr int kRounds = 3'000;
+  Ledger leader(genesis(small_plant(), 1, true));
+  Ledger follower(genesis(small_plant(), 1, true));  // it is behind with its chores
+  const auto put = [&](int round) {
+    return keyed({made_large(put_on("c" + std::to_string(round), kEdgeA), round, 1'000)}, round);
+  };
+  for (int round = 0; round < kRounds; ++round) {
+    const std::optional<Forget> forget = what_to_forget(leader.tables(), kMostBytes);
+    for (Ledger* one : {&leader, &follower}) {
+      if (forget) one->apply({*forget});
+      ASSERT_FALSE(one->apply(put(round)).refusal);
+      one->apply(keyed({Retire{"c" + std::to_string(round)}}, -round - 1));
+      one->advance((round + 1) * 10 * kSecond, (round + 1) * 10 * kSecond);
+    }
+    if (forget) ASSERT_FALSE(what_to_forget(leader.tables(), kMostBytes));
+    do_chores(leader);
+  }
+  do_chores(follower);
+  const std::string saved = save_tables(leader.tables());
+  EXPECT_LT(saved.size(), 4 * kMostBytes);
+  EXPECT_TRUE(encode_tables(follower.tables()) == encode_tables(leader.tables()));
+  Ledger loaded(decode_tables(saved));
+  EXPECT_FALSE(loaded.find("c0"));
+  EXPECT_TRUE(loaded.find("c" + std::to_string(kRounds - 500)));
+  EXPECT_GT(loaded.tables().history.forgotten_us[History::requests], 0);
+  EXPECT_EQ(loaded.apply(put(kRounds - 500)).statuses.size(), 1U);
+  EXPECT_EQ(loaded.apply(put(0)).refusal.value()->reason, Reason::history_gone);
+  EXPECT_EQ(loaded.tables().revision, leader.tables().revision);
 }
 
 TEST_F(LedgerTest, KeysThatRepeatLargeStatusesTakeLittleSpaceAndStillAnswer) {

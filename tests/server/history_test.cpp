@@ -1,6 +1,8 @@
 #include "server/history.h"
 
 #include <gtest/gtest.h>
+#include <algorithm>
+#include <random>
 #include <thread>
 
 namespace hollowmere::server {
@@ -28,6 +30,23 @@ TEST(History, LetsGoOfLargeStatusesSoon) {
   }
   EXPECT_LT(spec.use_count(), 1'100);
   EXPECT_EQ(*history.read(0, 1)->at(0)->spec, large);
+}
+
+TEST(History, KeepsFewerRevisionsIfTheyAreLargeAndDoNotCompress) {
+  History history(250'000, 4 << 20);
+  std::mt19937 random(1);
+  for (Revision revision = 1; revision <= 8'192; ++revision) {
+    Spec spec{.id = std::string(2'000, ' ')};
+    std::ranges::generate(spec.id, [&] { return static_cast<char>(random()); });
+    spec.stages.resize(1, {.needs = std::vector<std::string>(500)});
+    history.append(
+        {std::make_shared<const Chain>(Chain{.spec = std::make_shared<const Spec>(spec), .revision = revision})});
+    for (const ledger::Chore& chore : history.take_chores()) chore();
+  }
+  EXPECT_FALSE(history.read(4'096, 1));
+  const std::vector<ChainPtr> kept = history.read(6'500, 10'000).value();
+  EXPECT_EQ(kept.front()->revision, 6'501);
+  EXPECT_EQ(kept.back()->revision, 8'192);
 }
 
 TEST(History, KeepsWhatItPromisesAndSaysWhenMoreIsAsked) {

@@ -16,6 +16,7 @@
 #include "feed/feed.h"
 #include "health/monitor.h"
 #include "ledger/features.h"
+#include "ledger/forgetting.h"
 #include "model/timers.h"
 #include "repair/service.h"
 
@@ -25,6 +26,7 @@ namespace {
 constexpr Micros kTick = 10 * kMillisecond;
 constexpr Micros kRetimeWithin = 10 * kSecond;
 constexpr Micros kChoresEvery = 50 * kMillisecond;
+constexpr Micros kWeighPastEvery = kSecond;
 
 }  // namespace
 
@@ -388,6 +390,13 @@ class Controller::Parts final : private admission::Context {
       proposer.propose({ledger::Retime{{standing.plant_now() + at.wall_us - standing.wall_us, at.wall_us}}}, {});
   }
 
+  void bound_the_past() {
+    if (standing.now < next_weighing_) return;
+    next_weighing_ = standing.now + kWeighPastEvery;
+    if (auto forget = ledger::what_to_forget(standing.tables(), ledger::kMostPackedBytes))
+      proposer.propose({std::move(*forget)}, {});
+  }
+
   [[nodiscard]] std::vector<NodeIndex> nodes_below(std::uint32_t version) const {
     return feed.nodes_below(version, standing.tables(), [this](NodeIndex node) {
       const std::optional<PlantTime> absent_at = monitor.absent_at(node);
@@ -403,6 +412,7 @@ class Controller::Parts final : private admission::Context {
     }
     agreement.tend();
     if (standing.leading()) retime_changes();
+    if (standing.leading()) bound_the_past();
     admissions.tend();
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = standing.overdue(read.arrived);
@@ -418,6 +428,7 @@ class Controller::Parts final : private admission::Context {
   std::size_t log_bytes_ = 0;
   std::size_t log_entries_ = 0;
   Micros next_chores_ = 0;
+  Micros next_weighing_ = 0;
   Micros last_gossip_ = kNever;
   bool freeing_ = false;
   bool has_retimed_ = false;

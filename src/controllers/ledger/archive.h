@@ -38,6 +38,20 @@ class Archive {
     if (begin_position() % kPage == 0) pages_.pop_front();
   }
 
+  // How many of the newest items may stay, if the packed pages are to take no more than that. It depends on which
+  // chores have been done.
+  [[nodiscard]] std::size_t fitting_in(std::size_t bytes) const {
+    return std::min(size(), end_position() - (begin_position() / kPage + excess_pages(pages_, bytes)) * kPage);
+  }
+
+  // Gives all items the same value, in the pages that lie wholly before the position. Their labels stay.
+  void blank_before(std::size_t position, const Item& blank) {
+    const auto page = std::make_shared<Page>(
+        Encodings(kPage, [&](std::size_t /*at*/, std::string& out) { Encoder(out).put(blank); }));
+    std::fill_n(pages_.begin(), position / kPage - begin_position() / kPage, page);
+    next_to_pack_ = std::max(next_to_pack_, position / kPage);
+  }
+
   // Adds one for each page that has filled since the last call.
   void take_chores(std::vector<Chore>& chores) {
     const std::size_t first = begin_position() / kPage;

@@ -23,6 +23,8 @@ class ChainStore {
   Wave::List<const Chain*> prefetch(const Tables& tables, std::span<const std::string_view> ids) const;
   // Replaces the status with the same id, if there is one.
   void store(Tables& tables, const ChainPtr& chain);
+  // Of the retired statuses.
+  void forget_oldest(Tables& tables);
   // The chains with a grant on any marked link, in no order.
   [[nodiscard]] std::vector<ChainPtr> on_links(const Tables& tables, const std::vector<bool>& marked) const;
   // Makes that quick from now on, at a cost to every change. It pays where failures are many and changes few.
@@ -57,7 +59,6 @@ class ChainStore {
   static std::size_t shard_of(const Name& name) { return name.hash % kShards; }
   std::uint32_t make_live(Tables& tables, const Name& name);
   void note_links(const Plant& plant, std::size_t position, const Chain& chain);
-  void forget_oldest(Tables& tables);
 
   std::size_t remembered_;
   absl::flat_hash_set<Place, ByName, ByName> live_;

@@ -246,6 +246,15 @@ struct NoteGaps {
   TAGS(gaps = 1, below_promise = 60);
 };
 
+// The past has come to take too much memory (ledger/forgetting.h). Each number says how many of the newest items stay.
+struct Forget {
+  std::uint64_t retired = 0;
+  std::uint64_t results = 0;  // of keys. The keys themselves all stay.
+  std::uint64_t changeover_statuses = 0;
+  std::vector<std::uint64_t> history;  // by topic
+  TAGS(retired = 1, results = 2, changeover_statuses = 3, history = 4);
+};
+
 // An Idempotency-Key and the request that it came with, both hashed.
 struct Claim {
   std::uint64_t key_high = 0;
@@ -259,7 +268,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
-               RevokeToken, RevokeKey, NoteGaps, Cancel, FailTrial, Retime>
+               RevokeToken, RevokeKey, NoteGaps, Cancel, FailTrial, Retime, Forget>
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it

@@ -102,6 +102,12 @@ Encodings::Encodings(Decoder& in) : serial_(++last_serial), stored_(in.get<Store
   if (stored_.list_bytes.size() != size()) throw DecodeError("a page's lists differ in length");
 }
 
+std::size_t Encodings::compressed_bytes() const {
+  std::size_t bytes = 0;
+  for (const std::string& block : stored_.blocks) bytes += block.size();
+  return bytes;
+}
+
 void Encodings::append_to(std::string& out, std::size_t at) const {
   const std::uint64_t begin = at == 0 ? 0 : stored_.ends[at - 1];
   const std::uint64_t end = stored_.ends[at];

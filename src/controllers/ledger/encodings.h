@@ -23,6 +23,7 @@ class Encodings {
   void save(Encoder& out) const { out.put(stored_); }
 
   [[nodiscard]] std::size_t size() const { return stored_.ends.size(); }
+  [[nodiscard]] std::size_t compressed_bytes() const;
   void append_to(std::string& out, std::size_t at) const;
 
  private:

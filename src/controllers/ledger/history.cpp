@@ -18,12 +18,14 @@ History::Topic topic_of(HistoryEntry::Kind kind) {
 
 void History::add(HistoryEntry entry, std::size_t most) {
   const Topic topic = topic_of(entry.kind);
-  Archive<Label, HistoryEntry>& entries = topics[topic];
   const Label label{++count, entry.stamp.wall_us};
-  entries.push_back(label, std::move(entry));
-  if (entries.size() <= std::min(most, kKept[topic])) return;
-  forgotten_us[topic] = entries.label(entries.begin_position()).wall_us;
-  entries.pop_front();
+  topics[topic].push_back(label, std::move(entry));
+  keep_newest(topic, std::min(most, kKept[topic]));
+}
+
+void History::keep_newest(std::size_t topic, std::size_t most) {
+  for (auto& entries = topics[topic]; entries.size() > most; entries.pop_front())
+    forgotten_us[topic] = entries.label(entries.begin_position()).wall_us;
 }
 
 History History::freeze() {

@@ -91,6 +91,7 @@ struct History {
 
   // No topic keeps more than `most`.
   void add(HistoryEntry entry, std::size_t most);
+  void keep_newest(std::size_t topic, std::size_t most);
   [[nodiscard]] History freeze();
 };
 

@@ -100,6 +100,7 @@ class Ledger {
   Outcome run(const Started& started);
   Outcome run(const FailTrial& failure);
   Outcome run(const Retime& retime);
+  Outcome run(const Forget& forget);
   Outcome run(const SetHealth& set);
   Outcome run(const SetMode& set);
   Outcome run(const Repair& repair);

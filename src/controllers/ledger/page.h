@@ -20,6 +20,9 @@ using Chore = std::function<void()>;
 
 inline constexpr std::size_t kPage = 512;
 
+// For each list of the past. Only specs that are large, and neither repeat nor compress, reach it before their count.
+inline constexpr std::size_t kMostPackedBytes = 256 << 20;
+
 struct HistoryEntry;
 struct Outcome;
 
@@ -46,6 +49,12 @@ class Page {
     std::string bytes;
     packed_->append_to(bytes, at);
     return decode<Item>(bytes);
+  }
+
+  // 0 until it is packed.
+  [[nodiscard]] std::size_t packed_bytes() const {
+    const std::lock_guard lock(mutex_);
+    return packed_ ? packed_->compressed_bytes() : 0;
   }
 
   // Appends the item's encoding.
@@ -89,5 +98,19 @@ class Page {
   std::vector<Item> loose_ = std::vector<Item>(kPage);  // empty once packed
   std::unique_ptr<const Encodings> packed_;
 };
+
+// How many of the oldest pages must go if all together take more than that. It leaves some room, to be asked less
+// often.
+template <class Pages>
+std::size_t excess_pages(const Pages& pages, std::size_t most_bytes) {
+  std::size_t bytes = 0;
+  std::size_t fitting = 0;
+  for (auto page = pages.rbegin(); page != pages.rend(); ++page) {
+    bytes += (*page)->packed_bytes();
+    if (bytes > most_bytes) return pages.size() - fitting;
+    if (bytes <= most_bytes / 8 * 7) ++fitting;
+  }
+  return 0;
+}
 
 }  // namespace hollowmere::ledger

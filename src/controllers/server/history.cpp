@@ -31,6 +31,7 @@ void History::restart(Revision revision) {
 
 void History::append(std::vector<ChainPtr> events) {
   const std::lock_guard lock(mutex_);
+  const std::size_t full_before = size_ / kChunk;
   for (ChainPtr& event : events) {
     CHECK(event->revision == base_ + size_ + 1);
     if (size_ % kChunk == 0) {
@@ -47,7 +48,9 @@ void History::append(std::vector<ChainPtr> events) {
       chores_.push_back(std::move(loose_.front().first));
     }
   }
-  for (; size_ >= kept_ + kChunk; size_ -= kChunk, base_ += kChunk) chunks_.pop_front();
+  const std::size_t excess = size_ / kChunk > full_before ? ledger::excess_pages(chunks_, most_bytes_) : 0;
+  const std::size_t kept = std::min(kept_, size_ - excess * kChunk);
+  for (; size_ >= kept + kChunk; size_ -= kChunk, base_ += kChunk) chunks_.pop_front();
 }
 
 std::optional<std::vector<ChainPtr>> History::read(Revision after, std::size_t most) const {

@@ -16,7 +16,9 @@ namespace hollowmere::server {
 // chunks, so a thousand readers do not hold up the writer.
 class History {
  public:
-  explicit History(std::size_t kept) : kept_(kept) {}
+  // It keeps fewer if they would take more bytes than that.
+  explicit History(std::size_t kept, std::size_t most_bytes = ledger::kMostPackedBytes)
+      : kept_(kept), most_bytes_(most_bytes) {}
 
   // Forgets everything. The next event follows this revision.
   void restart(Revision revision);
@@ -37,6 +39,7 @@ class History {
   using Chunk = ledger::Page<ChainPtr>;
 
   std::size_t kept_;
+  std::size_t most_bytes_;
   std::vector<ledger::Chore> chores_;
   std::deque<std::pair<ledger::Chore, std::size_t>> loose_;  // for each unpacked chunk: its packing, and its weight
   mutable std::mutex mutex_;
