@@ -1,11 +1,13 @@
 """Renewing, replacing and revoking certificates while the cluster runs."""
 import datetime
+import shutil
 import signal
 import socket
 import ssl
+import time
 
-from harness import run, wait_for
-from machines import Machines
+from harness import chain, run, wait_for
+from machines import NODES, Machines
 
 
 class Certificates(Machines):
@@ -72,6 +74,32 @@ class Certificates(Machines):
 
         run("certs", "--dir", self.certs, "--renew")
         self.assertEqual(self.admit("second", 2)["state"], "running")
+
+    def test_neighbours_shut_out_a_revoked_agent_but_not_one_that_has_a_new_certificate(self):
+        groups = {"near": NODES[:-1], "far": NODES[-1:]}
+        self.certs = self.folder / "other-certs"
+        run("certs", "--dir", self.certs, "--controllers", ",".join(self.hosts),
+            *(f"--agent={name}={','.join(nodes)}" for name, nodes in groups.items()))
+        run("init", "--data-dir", self.data(0), "--plant", self.plant)
+        self.boot(0, 1, 2)
+        for name, nodes in groups.items():
+            self.spawn(name, "agent", "--credentials", self.certs / f"agent-{name}", "--controllers",
+                       ",".join(self.hosts), "--listen", "127.0.0.1:0", "--nodes", *nodes)
+        self.call(0, "PUT", "/v1/chains/a?wait=running", chain("a", on=groups["far"], readmit=True))
+
+        def state():
+            return self.call(0, "GET", "/v1/chains/a")["state"]
+        self.cli("certificate", "revoke", "agent-edge-3")
+        wait_for(lambda: state() == "revoked", "its links to fail")
+        run("certs", "--dir", self.certs, "--renew")
+        running = wait_for(lambda: state() == "running" and self.call(0, "GET", "/v1/chains/a"), "the new key")
+
+        old = shutil.copy(self.certs / "agent-far/cert.pem", self.folder / "old.pem")
+        run("certs", "--dir", self.certs, "--renew")
+        self.cli("certificate", "revoke", old)
+        time.sleep(4.5)  # past the time that it has to show the new one
+        self.assertEqual(self.call(0, "GET", "/v1/chains/a")["generation"], running["generation"])
+        self.assertEqual(state(), "running")
 
     def test_files_that_are_no_good_are_not_taken(self):
         self.found()

@@ -6,7 +6,6 @@ import test_failed_trials as trials
 import test_foresight as foresight
 from harness import chain, run, wait_for
 from known import demand, expected_failure
-from machines import NODES, Machines
 
 
 class Foresight(foresight.OneLane):
@@ -64,27 +63,3 @@ class Retries(harness.TestCase):
         cluster.up()
         state = put()["state"]
         demand(state == "running", f"the retry says {state}")
-
-
-class Certificates(Machines):
-    @expected_failure("K6")
-    def test_no_neighbour_takes_the_frames_of_a_revoked_agent(self):
-        groups = {"near": NODES[:-1], "far": NODES[-1:]}
-        self.certs = self.folder / "other-certs"
-        run("certs", "--dir", self.certs, "--controllers", ",".join(self.hosts),
-            *(f"--agent={name}={','.join(nodes)}" for name, nodes in groups.items()))
-        run("init", "--data-dir", self.data(0), "--plant", self.plant)
-        self.boot(0, 1, 2)
-        for name, nodes in groups.items():
-            self.spawn(name, "agent", "--credentials", self.certs / f"agent-{name}", "--controllers",
-                       ",".join(self.hosts), "--listen", "127.0.0.1:0", "--nodes", *nodes)
-        self.call(0, "PUT", "/v1/chains/a?wait=running", chain("a", on=groups["far"]))
-        run("certificate", "revoke", "agent-edge-3", "--credentials", self.certs / "client",
-            "--endpoints", f"https://{self.hosts[0]}:7401")
-        wait_for(lambda: self.call(0, "GET", "/v1/nodes/edge-3")["condition"] != "healthy", "its session to end")
-
-        def on_time_a_second_later():
-            time.sleep(1)
-            return sum(row["on_time"] for row in self.call(0, "GET", "/v1/delivery")["chains"])
-        first = on_time_a_second_later()
-        demand(on_time_a_second_later() == first, "its results still reach the sink")

@@ -13,6 +13,7 @@
 #include "agent/path_probe.h"
 #include "agent/program_watch.h"
 #include "agent/protection.h"
+#include "agent/shut_out.h"
 #include "agent/stopwatch.h"
 #include "base/codec.h"
 #include "carrier/mixed_dataplane.h"
@@ -131,6 +132,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   Output poll() {
     grants.end_batch(now_);
+    if (const protocol::Slice* slice = shut_out_.poll(now_.local)) dataplane.configure(*slice, now_);
     if (now_.local >= next_tick_) begin_tick();
     const bool tick = std::exchange(has_begun_tick_, false);
     notices.on_changes(grants.take_changed_twins());
@@ -274,7 +276,7 @@ class Agent::Parts final : private dataplane::Listener {
         port.far_address = found->second;
       if (!port.far_address.empty()) far_addresses_.emplace(port.link.id, port.far_address);
     }
-    dataplane.configure(slice, now_);
+    dataplane.configure(shut_out_.take(slice, now_.local), now_);
     grants.set_nodes(slice);
     programs_.set_nodes(slice);
     monitor.configure(slice, now_);
@@ -344,6 +346,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   ProgramWatch programs_;
+  ShutOut shut_out_;
   Stopwatch stopwatch_;
   PlantClock clock_;
   Moment now_;

@@ -33,6 +33,7 @@ struct Identity {
   bool controller = false;
   bool every_node = false;
   std::vector<std::string> nodes;  // sorted
+  std::string key_sha256;          // as in Certificate; empty without one
 
   [[nodiscard]] bool speaks_for(std::string_view node) const;
 };

@@ -127,6 +127,7 @@ void TcpConnection::secure(Continuation next) {
     const X509& shown = *SSL_get0_peer_certificate(tls_->native_handle());
     identity_ = identity_in(shown);
     certificate_ = describe(shown);
+    identity_.key_sha256 = certificate_.key_sha256;
     if (std::ranges::binary_search(credentials_.revoked(), certificate_.key_sha256)) return fail(kIsRevoked);
     if (dialer_ && !identity_.controller) return fail("its certificate is not a controller's");
     next();

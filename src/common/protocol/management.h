@@ -129,7 +129,8 @@ struct Slice {
     Link link;
     std::string far_address;    // empty while the far node's agent has never been heard
     bool is_inherited = false;  // the address is from a restored ledger, so one that the agent knows already is newer
-    TAGS(node = 1, index = 2, link = 3, far_address = 4, is_inherited = 5);
+    bool is_revoked = false;    // the certificate that has vouched for the address
+    TAGS(node = 1, index = 2, link = 3, far_address = 4, is_inherited = 5, is_revoked = 6);
   };
 
   Timing timing;

@@ -345,6 +345,8 @@ class Controller::Parts final : private admission::Context {
     repairs.on_parts(*standing.ledger, parts, host_time(standing.now));
     groomer.on_applied(standing.tables(), standing.now);
     if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
+    if (const auto* revoke = std::get_if<ledger::RevokeKey>(&command.action))
+      feed.on_revoked(standing.tables(), ledger::short_key(revoke->key.sha256));
     if (standing.tables().plant_version != plant_version) {
       pool.on_new_plant();
       on_new_plant();
@@ -465,9 +467,9 @@ std::int64_t Controller::room_for_puts() const { return parts_->admissions.room_
 
 void Controller::on_turned_away(std::uint64_t puts) { parts_->counters.turned_away += puts; }
 
-void Controller::on_agent(SessionId session, std::string_view bytes, Micros now) {
+void Controller::on_agent(SessionId session, std::string_view bytes, Micros now, ledger::ShortKey key) {
   parts_->standing.now = now;
-  parts_->feed.on_frame(session, bytes);
+  parts_->feed.on_frame(session, bytes, key);
 }
 
 void Controller::on_agent_closed(SessionId session, Micros now) {

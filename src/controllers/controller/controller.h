@@ -40,7 +40,7 @@ class Controller {
   [[nodiscard]] std::int64_t room_for_puts() const;
   void on_turned_away(std::uint64_t puts);
   // One frame. A session begins with its first frame; one that makes no sense is closed.
-  void on_agent(SessionId session, std::string_view bytes, Micros now);
+  void on_agent(SessionId session, std::string_view bytes, Micros now, ledger::ShortKey key = 0);
   void on_agent_closed(SessionId session, Micros now);
   void on_planned(job_pool::Finished finished, Micros now);
   // The notes from the poll at that time are on the disk. Reads of the delivery counts wait for this.

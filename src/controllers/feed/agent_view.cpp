@@ -27,8 +27,8 @@ protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeInde
     slice.nodes.push_back({node, plant.nodes()[node]});
     for (const Plant::Port& port : plant.ports(node)) {
       const NodeIndex far = plant.home(port.to);
-      slice.ports.push_back(
-          {node, port.link, plant.links()[port.link], tables.addresses[far], tables.is_inherited(far)});
+      slice.ports.push_back({node, port.link, plant.links()[port.link], tables.addresses[far], tables.is_inherited(far),
+                             tables.access->has_revoked(tables.agent_key(far))});
     }
   }
   return slice;

@@ -27,12 +27,12 @@ bool Feed::Session::is_registered(const ledger::Tables& tables) const {
       named, [&](NodeIndex node) { return tables.addresses[node] == hello.address && !tables.is_inherited(node); });
 }
 
-void Feed::on_frame(SessionId id, std::string_view bytes) try {
+void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) try {
   for (Decoder in(bytes); !in.done();) {
     auto message = in.get<protocol::ToController>();
     const auto found = sessions_.find(id);
     if (std::holds_alternative<protocol::Hello>(message) != (found == sessions_.end())) return close(id);
-    const Overloaded take{[&](protocol::Hello& hello) { greet(id, std::move(hello)); },
+    const Overloaded take{[&](protocol::Hello& hello) { greet(id, std::move(hello), key); },
                           [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
                           [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
                           [&](protocol::Unsubscribe) {
@@ -53,12 +53,12 @@ void Feed::on_frame(SessionId id, std::string_view bytes) try {
   close(id);
 }
 
-void Feed::greet(SessionId id, protocol::Hello hello) {
+void Feed::greet(SessionId id, protocol::Hello hello, ledger::ShortKey key) {
   if (hello.version != protocol::kVersion) {
     return reject(
         id, fmt::format("the agent speaks version {}, and this controller {}", hello.version, protocol::kVersion));
   }
-  Session& session = sessions_.emplace(id, Session{id, std::move(hello)}).first->second;
+  Session& session = sessions_.emplace(id, Session{id, std::move(hello), key}).first->second;
   look_up_nodes(session);
   reject_if_old(session);
 }
@@ -168,10 +168,17 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
   }
   if (yields(session, tables, now)) return;
   if (was_replaced(session, tables)) return reject(session.id, "another agent has served its nodes meanwhile", true);
-  log_.propose({ledger::Register{session.named, session.hello.address}},
+  log_.propose({ledger::Register{session.named, session.hello.address, session.key}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
                  admitting_.emplace_back(id, number);
                });
+}
+
+void Feed::register_key(const Session& session, const ledger::Tables& tables) {
+  const auto is_anothers = [&](NodeIndex node) { return tables.agent_key(node) != session.key; };
+  if (session.fed && tables.has_rules_of(kRelease040) && std::ranges::any_of(session.named, is_anothers) &&
+      !tables.access->has_revoked(session.key))
+    log_.propose({ledger::Register{session.named, session.hello.address, session.key, true}}, {});
 }
 
 // A node's agent keeps it for as long as it is heard. One that has just died is heard too, so only later words count.
@@ -210,6 +217,7 @@ bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) co
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
   if (std::exchange(feature_version_, ledger.tables().feature_version) != feature_version_) {
     for (auto next = sessions_.begin(); next != sessions_.end();) reject_if_old((next++)->second);
+    for (const auto& [id, session] : sessions_) register_key(session, ledger.tables());
   }
   for (Start& start : starts_) propose_start(ledger, std::move(start), plant_now);
   starts_.clear();
@@ -224,6 +232,7 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     Session& session = found->second;
     session.slice_is_old = false;
     if (!session.fed) continue;
+    register_key(session, ledger.tables());
     // A dead process's registration may have overtaken its successor's, which makes another when it comes back.
     session.is_registered(ledger.tables()) ? tell(session, slice_for(ledger.tables(), session.hosted)) : close(id);
   }
@@ -336,6 +345,7 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     joiners.push_back({id, session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
     tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}, cluster_});
     tell(session, slice_for(ledger.tables(), session.hosted));
+    register_key(session, ledger.tables());
   }
   if (!joiners.empty()) orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
 }
@@ -352,6 +362,14 @@ void Feed::on_registered(const std::vector<NodeIndex>& nodes) {
     renew(owners_[node]);
     for (const Plant::Port& port : plant_->ports(node)) renew(owners_[port.to]);
   }
+}
+
+void Feed::on_revoked(const ledger::Tables& tables, ledger::ShortKey key) {
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < tables.agent_keys.size(); ++node) {
+    if (tables.agent_keys[node] == key) nodes.push_back(node);
+  }
+  on_registered(nodes);
 }
 
 void Feed::start_over(const ledger::Tables& tables) {

@@ -33,13 +33,14 @@ class Feed {
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
 
-  // A session begins with its first frame. One that makes no sense is closed.
-  void on_frame(SessionId id, std::string_view bytes);
+  // A session begins with its first frame. One that makes no sense is closed. `key` is what its connection has proven.
+  void on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key = 0);
   void on_closed(SessionId id) { close(id); }
 
   void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
   void on_change(ledger::Change change);
   void on_registered(const std::vector<NodeIndex>& nodes);
+  void on_revoked(const ledger::Tables& tables, ledger::ShortKey key);
   // The plant has changed, or a snapshot has skipped revisions: every subscriber gets a new table.
   void start_over(const ledger::Tables& tables);
   // Query 0 goes only to agents that have devices.
@@ -63,6 +64,7 @@ class Feed {
   struct Session {
     SessionId id = 0;
     protocol::Hello hello;
+    ledger::ShortKey key = 0;
     std::vector<NodeIndex> named;   // those of the Hello that the plant has, ascending
     std::vector<NodeIndex> hosted;  // and their devices
     std::optional<protocol::Subscribe> subscription;
@@ -86,7 +88,7 @@ class Feed {
     std::map<NodeIndex, protocol::Started> by_source;
   };
 
-  void greet(SessionId id, protocol::Hello hello);
+  void greet(SessionId id, protocol::Hello hello, ledger::ShortKey key);
   void reject_if_old(const Session& session);
   void look_up_nodes(Session& session) const;
   void hear(Session& session, protocol::Heartbeat heartbeat);
@@ -95,6 +97,8 @@ class Feed {
   // Null if it has closed or subscribed afresh.
   Session* find_subscriber(SessionId id, std::uint64_t number);
   void admit(Session& session, const ledger::Tables& tables, PlantTime now);
+  // A renewed certificate takes the place of the old one, which can then be revoked without harm.
+  void register_key(const Session& session, const ledger::Tables& tables);
   // Whether the session must wait for another agent of one of its nodes, or has been rejected for it.
   bool yields(Session& session, const ledger::Tables& tables, PlantTime now);
   // Its clock, its grants and its counts are another cluster's.

@@ -39,12 +39,17 @@ struct RevokedKey {
   TAGS(sha256 = 1, name = 2, revoked = 3);
 };
 
+// The first 64 bits of such a hash. 0 for none.
+using ShortKey = std::uint64_t;
+ShortKey short_key(std::string_view sha256);
+
 struct Access {
   std::vector<Token> tokens;        // sorted by hash
   std::vector<RevokedKey> revoked;  // sorted by hash
 
   // A key of 0 stands for any token of that name.
   [[nodiscard]] bool knows(std::string_view author, std::uint64_t key) const;
+  [[nodiscard]] bool has_revoked(ShortKey key) const;
 
   TAGS(tokens = 1, revoked = 2);
 };

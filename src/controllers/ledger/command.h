@@ -200,7 +200,9 @@ struct SetPlant {
 struct Register {
   std::vector<NodeIndex> nodes;
   std::string address;
-  TAGS(nodes = 1, address = 2);
+  ShortKey key = 0;          // of its certificate, if it has one
+  bool is_only_key = false;  // for the nodes that have this address already
+  TAGS(nodes = 1, address = 2, key = 3, is_only_key = 4);
 };
 
 // A refusal that was worked out on a view of the ledger. It is logged so that it becomes its key's first decision.

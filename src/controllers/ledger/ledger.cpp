@@ -275,7 +275,8 @@ View Ledger::view() {
                                                tables_.below_promise,
                                                tables_.wall_us,
                                                tables_.ways_back,
-                                               tables_.past_their_condition});
+                                               tables_.past_their_condition,
+                                               tables_.agent_keys.freeze()});
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {

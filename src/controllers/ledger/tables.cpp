@@ -36,9 +36,10 @@ struct Head {
   Micros wall_us = 0;
   WaysBack ways_back;
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
+  std::vector<ShortKey> agent_keys;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
-       inherited = 100, in_pages = 101, ways_back = 110, past_their_condition = 111);
+       inherited = 100, in_pages = 101, ways_back = 110, past_their_condition = 111, agent_keys = 102);
 };
 
 // Of a Head or of Tables.
@@ -87,6 +88,7 @@ void do_chores(Tables& tables) {
 void put_front(Encoder& out, const Tables& tables, bool in_pages, std::optional<Micros> wall_us = std::nullopt) {
   Head head{.history_count = tables.history.count, .in_pages = in_pages};
   head_of(head) = head_of(tables);
+  tables.agent_keys.for_each([&](ShortKey key) { head.agent_keys.push_back(key); });
   head.wall_us = wall_us.value_or(tables.wall_us);
   out.put(kVersion);
   out.put(head);
@@ -382,6 +384,7 @@ Tables decode_tables(std::string_view bytes) {
   const auto head = in.get<Head>();
   require_support(head.feature_version);
   head_of(tables) = head_of(head);
+  for (const ShortKey key : head.agent_keys) tables.agent_keys.push_back(key);
   auto layout = in.get<Layout>();
   for (const Link& link : layout.links) {
     if (std::max(link.a, link.b) >= layout.nodes.size()) throw DecodeError("a link leads to no node");

@@ -70,6 +70,9 @@ struct Tables {
   WaysBack ways_back;
   // The last requests whose own moves have taken the ledger past the revision that they name; oldest first.
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
+  SharedVector<ShortKey> agent_keys;  // by node, as far as any has one: whose certificate has vouched for its address
+
+  [[nodiscard]] ShortKey agent_key(NodeIndex node) const { return node < agent_keys.size() ? agent_keys[node] : 0; }
 
   [[nodiscard]] bool has_rules_of(std::uint32_t release) const { return feature_version >= release; }
 

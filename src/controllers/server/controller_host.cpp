@@ -222,7 +222,7 @@ void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
 
 void ControllerHost::hear(const Sessions::Arrival& arrival) {
   if (arrival.frame) {
-    core_.on_agent(arrival.session, *arrival.frame, monotonic_now());
+    core_.on_agent(arrival.session, *arrival.frame, monotonic_now(), arrival.key);
   } else {
     core_.on_agent_closed(arrival.session, monotonic_now());
   }

@@ -88,7 +88,7 @@ class Sessions::Shard {
     }
     if (unread_bytes_ > kMostUnreadBytes) return end(session);
     unread_bytes_ += frame.size();
-    arrivals_.push_back({session, std::string(frame)});
+    arrivals_.push_back({session, std::string(frame), ledger::short_key(connection.identity().key_sha256)});
   }
 
   void end(SessionId session) {

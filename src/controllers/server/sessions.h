@@ -19,6 +19,7 @@ class Sessions {
   struct Arrival {
     controller::SessionId session = 0;
     std::optional<std::string> frame;  // nothing once it has closed, which is the last that is heard of it
+    ledger::ShortKey key = 0;          // of its certificate
   };
   // Called on `consumer`.
   using OnArrival = std::function<void(const Arrival&)>;
