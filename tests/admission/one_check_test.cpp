@@ -366,6 +366,22 @@ TEST(Planning, RefusesAStandbyThatWouldShareASwitchWhoseWayAroundIsClosed) {
   EXPECT_EQ(grants_through_near(bench), 1);
 }
 
+TEST(PlantChange, MovesAChainOffACordonedNodeThatIsToGo) {
+  Bench bench;
+  ASSERT_FALSE(bench.put(chain_spec("c", 2'000)));
+  bench.settle();
+  const NodeIndex node = index_of_resource(bench.ledger.find("c")->grants.front().grant->hops[2].resource);
+  bench.leader.apply({ledger::SetMode{{node_part(node)}, Mode::cordoned}});
+  Layout layout = small_layout();
+  layout.nodes[node].lanes = 0;
+  const auto moves = moves_for_plant(bench.ledger.tables(), layout);
+  ASSERT_TRUE(moves && moves->size() == 1);
+  bench.leader.apply({ledger::Decide{.plant_version = 1, .moves = *moves}});
+  bench.settle();
+  EXPECT_TRUE(std::holds_alternative<ledger::SetPlant>(change_plant(bench.ledger.tables(), layout)));
+  EXPECT_EQ(bench.ledger.find("c")->state, State::running);
+}
+
 // Both go through `near`.
 std::vector<GrantPtr> close_pair() {
   Layout layout = forked_layout();

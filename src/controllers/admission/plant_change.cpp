@@ -203,7 +203,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
       fits ? moves.push_back({spec.id, chain->revision, grants}) : release_all(now, grants);
       return fits;
     };
-    if (!is_movable(tables, *chain)) return std::nullopt;
+    if (!can_make_way(tables, *chain)) return std::nullopt;
     if (!take(try_plan(now, spec)) && !take(try_plan(then, spec)) && !take(plan_beside(then, *next, spec, chains)))
       return std::nullopt;
   }

@@ -15,6 +15,10 @@ bool is_at_rest(const Tables& tables, const Chain& chain) {
   return !chain.timed && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open);
 }
 
+bool runs_well(const Chain& chain, const std::optional<Need>& need) {
+  return chain.state == State::running && (!need || need->kind == Need::protection || need->kind == Need::regrowth);
+}
+
 bool heals(Purpose purpose) { return purpose == Purpose::heal || purpose == Purpose::yield; }
 
 }  // namespace
@@ -27,11 +31,21 @@ bool is_movable(const Tables& tables, const Chain& chain) {
   return chain.state == State::running && is_at_rest(tables, chain) && !need_of(tables, chain);
 }
 
+bool can_make_way(const Tables& tables, const Chain& chain) {
+  if (!tables.has_rules_of(kRelease040)) return is_movable(tables, chain);
+  const auto is_unwell = [&](PartIndex part) { return tables.health[part].condition != Condition::healthy; };
+  const auto is_well = [&](const Holding& holding) {
+    return tables.programs->can_run(*holding.grant) && !any_part(*tables.plant, *holding.grant, is_unwell);
+  };
+  return !chain.timed && !is_changing(chain) && std::ranges::all_of(chain.grants, is_well) &&
+         runs_well(chain, need_of(tables, chain));
+}
+
 bool can_be_healed(const Tables& tables, const Chain& chain) {
   if (!tables.has_rules_of(kRelease030) || !is_at_rest(tables, chain)) return false;
   const std::optional<Need> need = need_of(tables, chain);
   if (need && need->kind == Need::readmission) return true;
-  return chain.state == State::running && (!need || need->kind == Need::protection || need->kind == Need::regrowth);
+  return runs_well(chain, need);
 }
 
 // A new grant is installed as quickly as a repair. It then starts within a period or two, and overlaps the old one by
@@ -118,7 +132,7 @@ void Ledger::end_nominations_of(const Decide& decide) {
 bool Ledger::book_move(const Move& move, const Decide& decide) {
   const ChainPtr chain = find(move.id);
   if (!chain || chain->revision != move.revision || move.grants.empty()) return false;
-  if (!(heals(move.purpose) ? can_be_healed : is_movable)(tables_, *chain)) return false;
+  if (!(heals(move.purpose) ? can_be_healed : can_make_way)(tables_, *chain)) return false;
   if (!std::ranges::all_of(move.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }))
     return false;
   if (!spares_nominations(decide, move.grants, {}) || !book_all(move.grants)) return false;

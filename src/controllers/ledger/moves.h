@@ -15,6 +15,8 @@ namespace hollowmere::ledger {
 bool is_changing(const Chain& chain);
 // Only a chain that runs, lacks nothing, is not changing and has no timed change is moved.
 bool is_movable(const Tables& tables, const Chain& chain);
+// A change of the plant also moves one that is on cordoned parts, or lacks its standby, its protection or some ends.
+bool can_make_way(const Tables& tables, const Chain& chain);
 // Healing also moves one that lacks its standby, its protection or some ends, and readmits one that is revoked.
 bool can_be_healed(const Tables& tables, const Chain& chain);
 // How long the chain's move can take if nothing fails.
