@@ -251,6 +251,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (!ack.clock) return;
     take(*ack.clock);
     all_know_new_records_ = ack.feature_version >= kRelease030;
+    dataplane.set_neighbours_send_test_parcels(ack.feature_version >= kRelease040);
     has_hearsay_ = ack.feature_version >= kRelease040;
   }
 

@@ -162,6 +162,13 @@ void Carrier::take(const SwitchOver& order) {
   if (clock_.serving) forwarder_.switch_over(order.fallback, order.defect, order.avoids_far_node, now_);
 }
 
+// It is of no grant. A link may lose only large packets, so it is as long as the first packet of the last parcel.
+void Carrier::take(const SendTest& order) {
+  static constexpr std::array<std::byte, kFramePayload> kFilling{};
+  if (const Port* port = fabric_.port(order.link))
+    transmit(*port, {}, std::span(kFilling).first(std::min(traffic_[order.link].last_bytes, kFilling.size())));
+}
+
 void Carrier::take(const protocol::Remove& remove) {
   const Flow* flow = flows_.find(remove.grant);
   if (flow == nullptr) return;
@@ -451,7 +458,9 @@ void Carrier::pass_news(Flow& flow, Message message) {
 void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::byte> bytes) {
   if (port.channel == nullptr) return;
   head.link = port.out;
-  head.number = ++note_use({port.out, true}).parcels_sent;
+  Traffic& traffic = note_use({port.out, true});
+  head.number = ++traffic.parcels_sent;
+  traffic.last_bytes = bytes.size();
   head_.clear();
   Encoder encoder(head_);
   encoder.put(head);

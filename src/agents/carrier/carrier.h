@@ -79,6 +79,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
 
   struct Traffic {
     std::uint32_t parcels_sent = 0;
+    std::size_t last_bytes = 0;  // in the last of those
     LossMeter losses;
     std::array<Micros, 2> told_local{-kNever, -kNever};  // of those received, and of those sent
   };
@@ -97,6 +98,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const Start& start);
   void take(const Stop& stop) { flows_.stop(stop.grant, stop.stop_us); }
   void take(const SwitchOver& order);
+  void take(const SendTest& order);
   void take(const protocol::Remove& remove);
   void take(const protocol::BeginDuty& begin) { outlets_.begin(begin, now_); }
   void take(const protocol::EndDuty& end) { outlets_.end(end, now_); }

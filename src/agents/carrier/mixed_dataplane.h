@@ -42,6 +42,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
   void count(std::vector<Outcome>& outcomes, const Moment& now);
   void note(const PortUse& use, const Moment& now);
+  void set_neighbours_send_test_parcels(bool all_do) { neighbours_send_test_parcels_ = all_do; }
   // A real frame cannot be switched to its fallback after the event, so then no notice may wait for a tick.
   [[nodiscard]] bool protects_real_frames() const { return protected_ > 0; }
 
@@ -53,6 +54,13 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
     std::string chain;
   };
 
+  // Without such a grant, no carrier may be running to read them.
+  [[nodiscard]] bool may_ask_for_test_parcels() const override {
+    return neighbours_send_test_parcels_ && !grants_.empty();
+  }
+  void send_test_parcel(ResourceIndex link) override { orders_.emplace_back(SendTest{link}); }
+
+  bool neighbours_send_test_parcels_ = false;
   Proofs proofs_;
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;

@@ -39,8 +39,13 @@ struct SwitchOver {
   bool avoids_far_node = false;
 };
 
+// The far end has missed a parcel, and wants to know whether the link carries any.
+struct SendTest {
+  ResourceIndex link = 0;
+};
+
 using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, SwitchOver,
-                           protocol::Remove, protocol::BeginDuty, protocol::EndDuty>;
+                           protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
 
 // What the joins on a result's way have done without. The less the better.
 enum class Lack : std::uint8_t { none, skipped, failed };

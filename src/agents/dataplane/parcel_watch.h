@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/time.h"
@@ -31,13 +32,23 @@ class ParcelWatch {
     }
     return unanswered_ == kMostUnanswered;
   }
+  // Whether to ask for a test parcel now, and not wait for a slow chain's next frame. Each is reported like any other.
+  bool take_need_of_test(Micros now) {
+    if (unanswered_ == 0 || unanswered_ == kMostUnanswered || now - asked_us_ > kBearableOutage ||
+        now - std::max(asked_us_, tested_us_) < kTestAfter)
+      return false;
+    tested_us_ = now;
+    return true;
+  }
 
  private:
+  static constexpr Micros kTestAfter = 3 * kTellOfParcelsEvery / 2;
   static constexpr Micros kBearableOutage = 500 * kMillisecond;  // a single one is no reason to leave a link
   static constexpr int kMostUnanswered = 1 + kBearableOutage / kTellOfParcelsEvery;
 
   Micros received_us_ = -kNever;
   Micros asked_us_ = -kNever;
+  Micros tested_us_ = -kNever;
   Micros first_us_ = 0;  // of those that are unanswered
   int unanswered_ = 0;
 };

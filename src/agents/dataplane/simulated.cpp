@@ -39,6 +39,8 @@ bool SimulatedDataplane::send(PortIndex port, protocol::KeepAlive keep_alive, co
   keep_alive.sent_us = now.plant;
   keep_alive.age_us = -end.node->skew_us;
   if (fabric_.send(end, keep_alive, now.local)) hand_over(*end.twin, keep_alive, now.local, now);
+  if (end.parcels.take_need_of_test(now.local) && may_ask_for_test_parcels())
+    fabric_.send(end, protocol::ParcelsMissed{index_of_resource(end.out)}, now.local);
   return true;
 }
 
@@ -100,6 +102,11 @@ void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsSent& /*se
 void SimulatedDataplane::hand_over(Port& port, const protocol::Terms& terms, Micros /*arrived_local*/,
                                    const Moment& /*now*/) {
   if (!port.node->silent) listener_.on_terms(terms, port.out);
+}
+
+void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsMissed& /*missed*/, Micros /*arrived_local*/,
+                                   const Moment& /*now*/) {
+  if (!port.node->silent) send_test_parcel(port.out);
 }
 
 void SimulatedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {

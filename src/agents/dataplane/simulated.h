@@ -52,6 +52,9 @@ class SimulatedDataplane : public Dataplane {
  protected:
   [[nodiscard]] Sinks& sinks() { return sinks_; }
   [[nodiscard]] Fabric& fabric() { return fabric_; }
+  // These two are for real frames, which something else carries.
+  [[nodiscard]] virtual bool may_ask_for_test_parcels() const { return false; }
+  virtual void send_test_parcel(ResourceIndex /*link*/) {}
 
  private:
   // The record has crossed the link to this port.
@@ -63,6 +66,7 @@ class SimulatedDataplane : public Dataplane {
   void send_notice(ResourceIndex link, Notice notice, const Moment& now);
   void hand_over(Port& port, const protocol::ParcelsSent& sent, Micros arrived_local, const Moment& now);
   void hand_over(Port& port, const protocol::Terms& terms, Micros arrived_local, const Moment& now);
+  void hand_over(Port& port, const protocol::ParcelsMissed& missed, Micros arrived_local, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
   void take_in() { driver_.take_in(read_at_); }
 

@@ -129,6 +129,13 @@ struct Terms {
   PACKED_FIELDS;
 };
 
-using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms>;
+// None of them has come, and the next may be far off. It asks for a test parcel. From feature version 3 on.
+struct ParcelsMissed {
+  LinkIndex link = 0;
+  PACKED_FIELDS;
+};
+
+using Record =
+    std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms, ParcelsMissed>;
 
 }  // namespace hollowmere::protocol
