@@ -127,6 +127,14 @@ class SickPrograms(Programs):
         self.assertTrue(self.cluster.status("c")["protection_missing"])
         print("periods without a result:", sum(one["cause"] is not None for one in self.heard()[first:]))
 
+    def test_a_chain_finds_the_one_sound_stage_of_three(self):
+        node = self.begin()
+        tried_first, sound = sorted(set(self.stages) - {node})
+        for sick in (tried_first, node):
+            self.set_mood(sick, "fails")
+        wait_for(lambda: edge_nodes(self.cluster.status("c")) == [sound], "the move", timeout=20)
+        self.assertEqual(self.hear(None)[-1]["node"], sound)
+
     def test_frames_that_fail_everywhere_move_nothing(self):
         node = self.begin()
         self.set_mood("cam-1", "spoils")

@@ -117,14 +117,17 @@ class SickPrograms : public ::testing::Test {
   static constexpr Micros kPeriod = 100 * kMillisecond;
 
   SickPrograms() {
-    protocol::Slice slice;
-    for (const NodeIndex node : nodes) slice.nodes.push_back({node, plant->nodes()[node]});
-    watch.set_nodes(slice);
+    set_nodes();
     for (const NodeIndex node : {kEdgeA, kEdgeB}) set(node, 1);
     watch.set(ProgramRole::source, id_of(kCamera), "c", 1, now);
     run(1, {});
   }
 
+  void set_nodes() {
+    protocol::Slice slice;
+    for (const NodeIndex node : nodes) slice.nodes.push_back({node, plant->nodes()[node]});
+    watch.set_nodes(slice);
+  }
   [[nodiscard]] std::string id_of(NodeIndex node) const { return plant->nodes()[node].id; }
   void set(NodeIndex node, std::int32_t processes) {
     watch.set(ProgramRole::stage, id_of(node), "find", processes, now);
@@ -281,6 +284,19 @@ TEST_F(SickPrograms, FramesThatGoBadOnTwoNodesTogetherAreAtFault) {
   run(400, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
   EXPECT_EQ(word_on(kCamera), kSpoils);
   for (const NodeIndex node : {kEdgeA, kEdgeB}) EXPECT_EQ(word_on(node), kWell);
+}
+
+TEST_F(SickPrograms, AThirdNodeIsTriedForAMomentBeforeTheFramesAreBlamed) {
+  nodes.push_back(kEdgeC);
+  set_nodes();
+  set(kEdgeC, 1);
+  run(6, {{kEdgeA, Kind::bad}});
+  run(6, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
+  for (const NodeIndex node : {kEdgeA, kEdgeB}) EXPECT_EQ(word_on(node), kOnTrial);
+  EXPECT_EQ(word_on(kCamera), kWell);
+  run(15, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
+  for (const NodeIndex node : {kEdgeA, kEdgeB}) EXPECT_EQ(word_on(node), kWell);
+  EXPECT_EQ(word_on(kCamera), kSpoils);
 }
 
 TEST_F(SickPrograms, AnotherStageOfTheSameChainProvesNothing) {

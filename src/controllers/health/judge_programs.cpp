@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <concepts>
+#include <optional>
+#include <utility>
 
 #include "model/timers.h"
 
@@ -38,13 +40,13 @@ class Inquiry {
   void hear(const AttachedProgram& told) {
     if (told.role != ProgramRole::stage) return;
     const ProgramKey program = key_of_name(told.name);
-    if (told.processes > 0 && told.ailment == Ailment::none) ++sound_copies_[program];
+    if (told.processes > 0 && told.ailment == Ailment::none) sound_copies_[program].push_back(told.node);
     for (const Streak& streak : told.streaks) streaks_[{program, streak.chain}].push_back({told.node, streak});
   }
 
   // For a stage that has processes. `known` is the ledger's word on it.
   AttachedProgram judge_stage(const AttachedProgram& told, const AttachedProgram* known, Micros now_us) {
-    const bool has_way_out = sound_copies_[key_of_name(told.name)] > (told.ailment == Ailment::none ? 1 : 0);
+    const bool has_way_out = sound_copies_[key_of_name(told.name)].size() > (told.ailment == Ailment::none ? 1U : 0U);
     AttachedProgram verdict = told;
     verdict.streaks.clear();
     bool has_failures = false;
@@ -53,7 +55,7 @@ class Inquiry {
     for (const Streak& streak : told.streaks) {
       if (streak.is_good) continue;
       const bool is_of_illness = told.ailment == Ailment::fails && streak.until_us >= told.ailing_since_us;
-      const bool is_excused = has_excuse(told, streak);
+      const bool is_excused = has_excuse(told, streak, now_us);
       has_failures |= is_of_illness;
       if (is_of_illness && !is_excused) {
         is_blamed = true;
@@ -100,12 +102,28 @@ class Inquiry {
     });
   }
 
+  // Two nodes can be sick at once. So a third gets a moment to show it, if the program has one that is sound.
+  [[nodiscard]] bool awaits_third_node(const AttachedProgram& told, const Streak& own, Micros now_us) const {
+    const ProgramKey program = key_of_name(told.name);
+    std::optional<NodeIndex> second;
+    Micros latest_us = own.from_us;
+    for (const auto& [node, other] : streaks_.at({program, own.chain})) {
+      if (node == told.node || other.stage != own.stage || !fails_alike(own, other)) continue;
+      if (std::exchange(second, node).value_or(node) != node) return false;
+      latest_us = std::max(latest_us, other.from_us);
+    }
+    return now_us - latest_us < micros(timers::kPromise) &&
+           std::ranges::any_of(sound_copies_.at(program),
+                               [&](NodeIndex node) { return node != told.node && node != second; });
+  }
+
   // A graph that can spare the stage does move to the other node. There it stays, also once the first has forgotten.
-  [[nodiscard]] bool has_excuse(const AttachedProgram& told, const Streak& streak) const {
+  [[nodiscard]] bool has_excuse(const AttachedProgram& told, const Streak& streak, Micros now_us) const {
     const auto spoiled = was_spoiled_.find(streak.chain);
     const bool has_never_done_better =
         spoiled != was_spoiled_.end() && streak.good_until_us < spoiled->second && spoiled->second < streak.from_us;
-    return has_never_done_better || has_witness(told, streak, fails_alike);
+    return has_never_done_better ||
+           (has_witness(told, streak, fails_alike) && !awaits_third_node(told, streak, now_us));
   }
 
   // It began with the first node's failures.
@@ -117,7 +135,7 @@ class Inquiry {
   }
 
   absl::flat_hash_map<std::pair<ProgramKey, ChainKey>, std::vector<Witness>> streaks_;
-  absl::flat_hash_map<ProgramKey, int> sound_copies_;
+  absl::flat_hash_map<ProgramKey, std::vector<NodeIndex>> sound_copies_;
   // Since when their frames fail on a stage that is not to blame, by the ledger and by now.
   absl::flat_hash_map<ChainKey, Micros> was_spoiled_;
   absl::flat_hash_map<ChainKey, Micros> spoiled_;
