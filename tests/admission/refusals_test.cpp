@@ -5,6 +5,7 @@
 #include "admission/advice.h"
 #include "bench.h"
 #include "format/write.h"
+#include "support/known.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -180,6 +181,15 @@ TEST(Work, OfASeatDoesNotGrowWithASlowChainThatItDoesNotSitWith) {
   EXPECT_EQ(change.added.size(), 3);
   EXPECT_EQ(batches.all().size(), 3);
   EXPECT_EQ(batches.lane_slots(), 1 + 2 * 2'500);
+}
+
+TEST(Work, OfASeatDoesNotGrowWithASlowChainThatItSitsWith) {
+  const Seat seat{0, 1, {1, 2}};
+  Batches batches;
+  Batches::Change change;
+  batches.take({.period = 20'000, .seat = &seat}, 1, change);
+  batches.take({.period = 8, .seat = &seat}, 1, change);
+  expected_failure("N24", change.added.size() < 100);
 }
 
 // A frame in each slot, whose fallback could start in any of many periods and fits in none.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::health {
@@ -46,6 +47,10 @@ TEST(WallClocks, TellHowLongEverythingWasDownWhateverOneOfThemSays) {
 TEST(WallClocks, CountForNothingAloneOrAgainstAgentsThatKnowTheTime) {
   EXPECT_EQ(resumed({kTrue + 24h}), kLogged);
   EXPECT_EQ(resumed({kTrue, kTrue}, kTrue - 20s), kTrue - 20s);
+}
+
+TEST(WallClocks, PlantTimeDoesNotGoBackIfOnlyOneOfThemIsRight) {
+  expected_failure("N64", resumed({kTrue - 24h, kTrue + 24h}) >= kTrue);
 }
 
 TEST(WallClocks, CountAgainstAgentsWhoseTimeIsAnotherClusters) {
