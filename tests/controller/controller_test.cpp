@@ -208,6 +208,29 @@ TEST_F(WaitingPlantChanges, OneIsStaleIfAGrantMadeMeanwhileWouldLoseItsRoom) {
   EXPECT_EQ(change_while_admitting([](Link& link) { link.slot_bytes = 1; }), Reason::stale_revision);
 }
 
+TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
+  const auto judge_sink = [&](Condition condition) {
+    const Micros time_us = ledger().tables().time_us;
+    const ledger::SetHealth set{{{link_part(link_to(kPlc)), condition, time_us}}};
+    commit(std::make_shared<const std::string>(encode_entry(LogEntry{time_us, {{.commands = {{set}}}}})));
+  };
+  put(0, "a");
+  pass(100 * kMillisecond);
+  for (const bool is_mended : {true, false}) {
+    judge_sink(Condition::suspect);
+    ASSERT_EQ(ledger().find("a")->state, State::displaced);
+    auto layout = std::make_shared<Layout>(ledger().plant().layout());
+    layout->name += "'";
+    const RequestId request =
+        ask(1, Write{{ledger::SetPlant{layout, ledger().tables().plant_version, ledger().tables().next_grant}}});
+    pass(200 * kMillisecond);
+    EXPECT_FALSE(replies.contains(request));
+    if (is_mended) judge_sink(Condition::healthy);
+    pass(is_mended ? 100 * kMillisecond : 2 * kSecond);
+    EXPECT_EQ(refusal(request), std::nullopt);
+  }
+}
+
 TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
   const auto judge = [&](Condition condition) {
     const ledger::SetHealth set{{{link_part(link_to(kEdgeA)), condition}, {node_part(kEdgeA), condition}}};

@@ -135,6 +135,10 @@ void Admissions::start(Iterator entry) {
       return refuse(entry, std::move(refusal));
   }
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
+    // It may be what ends a run of failures, so its wait is bounded.
+    if (plant_changes_.would_delay_repairs(context_.plant_now()) &&
+        context_.now() < pending.since + micros(timers::kPromise))
+      return defer(entry, {context_.now()});
     if (plant_changes_.has(id)) {
       plant_changes_.end(id, context_.ledger(), *change);
     } else if (plant_changes_.begin(id, context_.ledger(), *change)) {

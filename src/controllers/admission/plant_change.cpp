@@ -10,6 +10,7 @@
 #include "model/graph.h"
 #include "model/plant_change.h"
 #include "model/protection.h"
+#include "model/timers.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -233,10 +234,18 @@ void PlantChanges::end(RequestId id, const ledger::Ledger& ledger, ledger::SetPl
 
 void PlantChanges::on_change(const ledger::Ledger& ledger, const Chain& chain) {
   for (auto& [id, waiting] : waiting_) waiting.check(ledger, chain);
+  if (chain.state == State::displaced && chain.displacement) {
+    displaced_.insert(chain.id());
+    repairs_due_us_ = std::max(repairs_due_us_, chain.displacement->began_us() + micros(timers::kPromise));
+  } else if (!displaced_.empty()) {
+    displaced_.erase(chain.id());
+  }
 }
 
 void PlantChanges::spoil_all() {
   for (auto& [id, waiting] : waiting_) waiting.spoilt = true;
+  displaced_.clear();
+  repairs_due_us_ = 0;
 }
 
 void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& chain) {

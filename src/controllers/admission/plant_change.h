@@ -2,6 +2,7 @@
 
 // Whether a change of the plant would break a grant.
 
+#include <absl/container/flat_hash_set.h>
 #include <map>
 #include <optional>
 #include <variant>
@@ -33,6 +34,11 @@ class PlantChanges {
   void end(RequestId id, const ledger::Ledger& ledger, ledger::SetPlant& change);
   void forget(RequestId id) { waiting_.erase(id); }
 
+  // Any change of the plant makes the repairs that are being planned begin again, so they come first.
+  [[nodiscard]] bool would_delay_repairs(Micros plant_now) const {
+    return !displaced_.empty() && plant_now < repairs_due_us_;
+  }
+
   void on_change(const ledger::Ledger& ledger, const Chain& chain);
   // When changes have been skipped.
   void spoil_all();
@@ -50,6 +56,8 @@ class PlantChanges {
   };
 
   std::map<RequestId, Waiting> waiting_;
+  absl::flat_hash_set<std::string> displaced_;
+  Micros repairs_due_us_ = 0;  // of the last of those
 };
 
 }  // namespace hollowmere::admission
