@@ -52,6 +52,20 @@ TEST_F(Quarantine, EmptyMembersNeverCreateACluster) {
   EXPECT_THAT(waiting_for(1), HasSubstr("empty"));
 }
 
+TEST_F(ThreeMembers, AMembersFormerMachineThatNobodyDialsDisturbsNobody) {
+  begin();
+  std::string bytes;
+  Encoder out(bytes);
+  out.put(replica::kWireVersion);
+  out.put(replica::Header{.lineage = group[0].replica->status().lineage, .members = 3, .from = 2, .from_boot = 7});
+  out.put(replica::Body());
+  for (int beat = 0; beat < 100; ++beat) {
+    group[0].process.give([&] { group[0].replica->receive(bytes, group[0].process.now()); });
+    world.run_for(7 * kMillisecond);
+    ASSERT_TRUE(group.whole()) << beat;
+  }
+}
+
 TEST_F(Quarantine, AColdStartWaitsForEveryMember) {
   begin();
   crash_all();

@@ -92,6 +92,10 @@ void Core::receive(std::string_view message, Micros now) {
     return complain(fmt::format("a peer's message is malformed: {}", error.what()));
   }
   if (!admit(header)) return;
+  // A member's former machine may run again, with nobody dialling it. One that has restarted soon shows that it hears.
+  const Peer& peer = peers_[header.from];
+  if (header.from_boot != peer.boot && header.to_boot != boot_ && clock_ - peer.heard_at < 3 * options_.heartbeat)
+    return;
   hear(header);
   if (header.to_boot == boot_ && header.term == consensus_->term()) dispatch(header, body);
 }
