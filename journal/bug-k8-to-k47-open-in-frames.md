@@ -14,7 +14,6 @@ written the arguments that some cannot be mended has read them again.
 | K15 | It did not hold: an agent can [hear from its neighbours](bug-k8-k10-k39-hearsay.md). | Mended |
 | K16 | It lasts until the old grant has gone. Only the ends hear that it drains, so a neighbour cannot tell of that. | Yes |
 | K17 | It did not hold, and is mended unless the trial changes the period or the sink. See [N165](bug-n165-quiet-sink.md). | Yes |
-| K19 | Two sick nodes look like bad frames until a third is tried, which could be done at once. Not tried. | Not marked: `SickPrograms.FramesThatWereBlamedForTwoSickNodesGetAnotherTry` shows it. |
 | K38 | It did not hold: the sink [waits for the whole result](bug-n240-n245-n244-results-that-lack.md). | Mended |
 | K39 | It did not hold: an agent can [hear from its neighbours](bug-k8-k10-k39-hearsay.md). | Mended |
 | K44 | It holds while results are told in order. A put could be refused for it, which would help nobody. | Yes |

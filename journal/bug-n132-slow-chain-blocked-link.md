@@ -4,9 +4,13 @@
 
 **Cause.** The receiver waited for six reports of sending with no parcel, which stood for half a second. A slow chain makes one report a period.
 
-**Fix, in part.** Two lost frames that are half a second apart are enough too. The second is known to be lost at the third report, since a report can overtake its parcels.
+**Fix.** Two lost frames that are half a second apart are enough too. But that still took three periods, and to judge by one lost frame would condemn links for a single packet.
+So a receiver that has missed a frame for 150 ms asks for a test parcel, and asks again until one comes or the link is `degraded`. A test parcel is as long as the
+frame's first packet, since a link may lose only large ones.
 
-**Test.** `tests/agent/parcel_watch_test.cpp`.
+**Tests.** `tests/agent/parcel_watch_test.cpp`.
 
-**What is left.** A chain with a period above about half a second is still out for more than two seconds. To judge by one lost frame would condemn links for a single packet.
-The carrier would have to send test packets between the frames. A test in that file shows it, and is expected to fail.
+**Not chosen.** Test parcels between all frames would need no new record, but would take room that is not booked from links that are well.
+
+**Cost.** One unbooked packet after a lost frame of a slow chain, and about four on a blocked link. A new record between agents, from feature version 3.
+A block shows only once a frame has met it, so that one frame is still lost.
