@@ -13,11 +13,12 @@
 **Tests.** `History.LetsGoOfLargeStatusesSoon`, `Encodings.GiveBackItemsOfAnySizeInAnyOrder`.
 
 **Specs that neither repeat nor compress** still took their size for each key, revision and history entry. No memory holds 250,000 of them: that is 32 GB for one list.
-So each list now also ends at 256 MiB, as it is packed. The leader measures once a second, and a command in the log makes all controllers forget the same.
+So each list now also ends at a size, as it is packed: 512 MiB for results, 256 for revisions, and 128 for retired statuses and each topic of the history.
+A protected line's status and history entry together took 0.4 KB, and a fully protected graph's 2.2 KB. The leader measures once a second, and a command in the log makes all controllers forget the same.
 A key outlives its result, and answers `history_gone`, so no request is made twice. The revisions for watchers are each controller's own, and need no command.
 The tests are `LedgerTest.LargeSpecsThatNeverRepeatAreForgottenSoonerAndTheirKeysAreNot` and `History.KeepsFewerRevisionsIfTheyAreLargeAndDoNotCompress`.
 
 **Not chosen.** Weighing each spec as it comes needs no command, but would forget the specs that repeat, which cost nothing. Pages on disk would make each snapshot as large.
 Refusing such a put would go on until 250,000 others had pushed the old ones out.
 
-**Cost.** After about 2,000 of the largest specs, older results, revisions, retired statuses and history entries are gone, those of ordinary chains too. One new command, from feature version 3.
+**Cost.** After 1,000 to 4,000 of the largest specs, older results, revisions, retired statuses and history entries are gone, those of ordinary chains too. One new command, from feature version 3.

@@ -6,8 +6,10 @@
 
 **Cause.** Nobody dialled the old process, but it dialled the others. They took each message of either process for a restart of the member, and addressed the next to that one.
 
-**Fix.** While a member is heard, another process of it is ignored until it shows that it hears the receiver. One that has really restarted does so after a heartbeat.
+**Fix.** While a member is heard, the process that it has displaced is ignored, unless that shows that it hears the receiver.
 
 **Test.** `ThreeMembers.AMembersFormerMachineThatNobodyDialsDisturbsNobody`.
 
-**Cost.** A restart within 60 ms is noticed up to a heartbeat later. Nothing names the second process.
+**What failed.** Ignoring every other process in that way also delayed the news of a real restart.
+
+**What is left.** The old process's first message still passes for a restart. Nothing names the second process.

@@ -31,7 +31,7 @@ TEST(ParcelWatch, OneLostFrameOfASlowChainDoesNotThoughReportsOvertakeTheirParce
 }
 
 // It has a frame every four seconds. The link into its edge node loses parcels as the test says.
-class SlowChain : public testing::Test, protected agent::Works {
+class RareFrames : public testing::Test, protected agent::Works {
  protected:
   void lose_next_frame_and(int more_parcels, std::uint32_t feature_version = kRelease040) {
     rig.feature_version = feature_version;
@@ -49,18 +49,18 @@ class SlowChain : public testing::Test, protected agent::Works {
   int parcels = 0;  // that were sent to that node
 };
 
-TEST_F(SlowChain, ShowsABlockedLinkWithinASecondOfItsFirstLostFrame) {
+TEST_F(RareFrames, ShowABlockedLinkWithinASecondOfTheFirstLoss) {
   lose_next_frame_and(100);
   EXPECT_THAT(degraded(), testing::ElementsAre(1));
 }
 
-TEST_F(SlowChain, CondemnsNoLinkForOneLostFrame) {
+TEST_F(RareFrames, CondemnNoLinkForOneLostFrame) {
   lose_next_frame_and(0);
   EXPECT_THAT(degraded(), testing::IsEmpty());
   EXPECT_EQ(parcels, 2);
 }
 
-TEST_F(SlowChain, AsksNoOlderNeighbourForATest) {
+TEST_F(RareFrames, AskNoOlderNeighbourForATest) {
   lose_next_frame_and(100, kRelease030);
   EXPECT_EQ(parcels, 1);
 }

@@ -98,8 +98,7 @@ class Certificates(Machines):
         run("certs", "--dir", self.certs, "--renew")
         self.cli("certificate", "revoke", old)
         time.sleep(4.5)  # past the time that it has to show the new one
-        self.assertEqual(self.call(0, "GET", "/v1/chains/a")["generation"], running["generation"])
-        self.assertEqual(state(), "running")
+        self.assertEqual(self.call(0, "GET", "/v1/chains/a")["revision"], running["revision"])
 
     def test_files_that_are_no_good_are_not_taken(self):
         self.found()

@@ -55,7 +55,7 @@ TEST(Encodings, GiveBackItemsOfAnySizeInAnyOrder) {
 
 TEST_F(LedgerTest, LargeSpecsThatNeverRepeatAreForgottenSoonerAndTheirKeysAreNot) {
   constexpr std::size_t kMostBytes = 2 << 20;
-  constexpr int kRounds = 3'000;
+  constexpr int kRounds = 5'000;
   Ledger leader(genesis(small_plant(), 1, true));
   Ledger follower(genesis(small_plant(), 1, true));  // it is behind with its chores
   const auto put = [&](int round) {
@@ -69,16 +69,16 @@ TEST_F(LedgerTest, LargeSpecsThatNeverRepeatAreForgottenSoonerAndTheirKeysAreNot
       one->apply(keyed({Retire{"c" + std::to_string(round)}}, -round - 1));
       one->advance((round + 1) * 10 * kSecond, (round + 1) * 10 * kSecond);
     }
-    if (forget) ASSERT_FALSE(what_to_forget(leader.tables(), kMostBytes));
+    ASSERT_FALSE(forget && what_to_forget(leader.tables(), kMostBytes));
     do_chores(leader);
   }
   do_chores(follower);
   const std::string saved = save_tables(leader.tables());
-  EXPECT_LT(saved.size(), 4 * kMostBytes);
+  EXPECT_LT(saved.size(), 5 * kMostBytes);
   EXPECT_TRUE(encode_tables(follower.tables()) == encode_tables(leader.tables()));
   Ledger loaded(decode_tables(saved));
   EXPECT_FALSE(loaded.find("c0"));
-  EXPECT_TRUE(loaded.find("c" + std::to_string(kRounds - 500)));
+  EXPECT_TRUE(loaded.find("c" + std::to_string(kRounds - 300)));
   EXPECT_GT(loaded.tables().history.forgotten_us[History::requests], 0);
   EXPECT_EQ(loaded.apply(put(kRounds - 500)).statuses.size(), 1U);
   EXPECT_EQ(loaded.apply(put(0)).refusal.value()->reason, Reason::history_gone);

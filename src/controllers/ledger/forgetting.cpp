@@ -12,15 +12,17 @@ std::optional<Forget> what_to_forget(const Tables& tables, std::size_t most_byte
   constexpr std::uint64_t kAll = std::numeric_limits<std::uint64_t>::max();
   bool is_needed = false;
   // A list that fits may have grown by the time that the command is applied.
-  const auto to_keep = [&](const auto& archive) {
-    const std::size_t fitting = archive.fitting_in(most_bytes);
+  const auto to_keep = [&](const auto& archive, std::size_t bytes) {
+    const std::size_t fitting = archive.fitting_in(bytes);
     is_needed |= fitting < archive.size();
     return fitting < archive.size() ? fitting : kAll;
   };
-  Forget forget{to_keep(tables.retired), to_keep(tables.decisions)};
+  // Each result has other grants, which take 2 KB for a protected graph. Retired statuses and the history have none.
+  Forget forget{to_keep(tables.retired, most_bytes / 2), to_keep(tables.decisions, 2 * most_bytes)};
   // The last changeover stays, however large it is.
-  forget.changeover_statuses = tables.changeovers.size() > 1 ? to_keep(tables.changeover_statuses) : kAll;
-  for (const auto& entries : tables.history.topics) forget.history.push_back(to_keep(entries));
+  forget.changeover_statuses =
+      tables.changeovers.size() > 1 ? to_keep(tables.changeover_statuses, 2 * most_bytes) : kAll;
+  for (const auto& entries : tables.history.topics) forget.history.push_back(to_keep(entries, most_bytes / 2));
   return is_needed ? std::optional(forget) : std::nullopt;
 }
 

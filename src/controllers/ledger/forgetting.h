@@ -11,7 +11,7 @@
 
 namespace hollowmere::ledger {
 
-// Nothing if each list fits in so many bytes.
+// Nothing if each list fits in its share, which is twice or half as many bytes.
 std::optional<Forget> what_to_forget(const Tables& tables, std::size_t most_bytes);
 
 }  // namespace hollowmere::ledger

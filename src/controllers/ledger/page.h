@@ -20,7 +20,7 @@ using Chore = std::function<void()>;
 
 inline constexpr std::size_t kPage = 512;
 
-// For each list of the past. Only specs that are large, and neither repeat nor compress, reach it before their count.
+// For a list of the past. Only specs that are large, and neither repeat nor compress, reach it before their count.
 inline constexpr std::size_t kMostPackedBytes = 256 << 20;
 
 struct HistoryEntry;

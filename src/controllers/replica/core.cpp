@@ -92,9 +92,10 @@ void Core::receive(std::string_view message, Micros now) {
     return complain(fmt::format("a peer's message is malformed: {}", error.what()));
   }
   if (!admit(header)) return;
-  // A member's former machine may run again, with nobody dialling it. One that has restarted soon shows that it hears.
+  // A member's former machine may run again, with nobody dialling it. It must not take turns with the present one.
   const Peer& peer = peers_[header.from];
-  if (header.from_boot != peer.boot && header.to_boot != boot_ && clock_ - peer.heard_at < 3 * options_.heartbeat)
+  if (header.from_boot == peer.former_boot && header.to_boot != boot_ &&
+      clock_ - peer.heard_at < options_.election_timeout)
     return;
   hear(header);
   if (header.to_boot == boot_ && header.term == consensus_->term()) dispatch(header, body);
@@ -133,7 +134,7 @@ bool Core::admit(const Header& header) {
 void Core::hear(const Header& header) {
   Peer& peer = peers_[header.from];
   if (peer.boot != header.from_boot) {
-    peer.boot = header.from_boot;
+    peer.former_boot = std::exchange(peer.boot, header.from_boot);
     peer.heartbeat_at = clock_;
     if (leads()) peer.progress.emplace(options_, log_.last() + 1);  // what the last boot confirmed may be gone
   }

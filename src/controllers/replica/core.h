@@ -42,6 +42,7 @@ class Core {
  private:
   struct Peer {
     Boot boot = 0;
+    Boot former_boot = 0;
     RecoveryStatus recovery;
     bool ails = false;
     Micros heard_at = -kNever;
