@@ -211,7 +211,7 @@ TEST_F(WaitingPlantChanges, OneIsStaleIfAGrantMadeMeanwhileWouldLoseItsRoom) {
 TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
   const auto judge_sink = [&](Condition condition) {
     const Micros time_us = ledger().tables().time_us;
-    const ledger::SetHealth set{{{link_part(link_to(kPlc)), condition, time_us}}};
+    const ledger::SetHealth set{{{link_part(link_to(kPlc)), condition, time_us}, {node_part(kPlc), condition, time_us}}};
     commit(std::make_shared<const std::string>(encode_entry(LogEntry{time_us, {{.commands = {{set}}}}})));
   };
   put(0, "a");
@@ -227,6 +227,7 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
     EXPECT_FALSE(replies.contains(request));
     if (is_mended) judge_sink(Condition::healthy);
     pass(is_mended ? 100 * kMillisecond : 2 * kSecond);
+    ASSERT_TRUE(replies.contains(request));
     EXPECT_EQ(refusal(request), std::nullopt);
   }
 }
