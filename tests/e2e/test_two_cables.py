@@ -3,6 +3,7 @@ import json
 
 import harness
 from harness import run, run_json, wait_for
+from test_agent import ask
 
 ENDS = {"edge-1": "edge", "edge-2": "edge", "cam-1": "device", "plc-1": "device"}
 
@@ -36,6 +37,18 @@ class TwoCables(harness.TestCase):
         self.assertEqual(progress["parts"][0]["chains"], ["c"])
         self.assertIn("lives in the agent of sw-1", progress["stuck"][0]["message"])
         cluster.cli("drain", "sw-1", expect=3)
+
+    def test_no_device_goes_to_an_agent_that_has_just_been_cut_off(self):
+        cluster = self.start(plant(), controllers=1, agents=4)
+        cluster.put(harness.chain("c", deadline_us=200_000), wait="running")
+        cluster.cli("drain", "plc-1:sw-1")
+        ask(cluster.agent("sw-2"), '{"op": "cut"}')
+        change = self.write("next.json", plant(without="plc-1:sw-1"))
+        refused = cluster.cli("plant", "-f", change, expect=None)
+        self.assertIn("plc-1 would go to the agent of sw-2, which is not heard", refused.stdout + refused.stderr)
+        ask(cluster.agent("sw-2"), '{"op": "restore"}')
+        wait_for(lambda: cluster.cli("plant", "-f", change, expect=None).returncode == 0, "the change")
+        cluster.wait_state("c", "running")
 
     def test_a_sink_that_changes_agents_is_not_counted_again(self):
         cluster = self.start(plant(), controllers=1, agents=4)

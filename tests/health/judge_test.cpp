@@ -113,6 +113,18 @@ TEST_F(Verdicts, ASilenceIsSuspectThenDownThenFailedByItsAgeAlone) {
   EXPECT_TRUE(all_is_well());
 }
 
+TEST_F(Verdicts, AnAgentThatHasYetToHearOfItsNewDeviceDoesNotFailItsCable) {
+  const LinkIndex cable = plant.ports(cam(0)).front().link;
+  evidence.hear(plant, 99, {.plant_us = micros(now), .links = {{cam(0)}}}, now);
+  out_of_touch = {sw(0)};
+  pass(2s);
+  const protocol::LinkReport missed{cable, sw(0), LinkState::silent, micros(now - 2s)};
+  evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {{sw(0)}, {missed}}}, now);
+  pass(10ms);
+  EXPECT_EQ(link(cable), Condition::healthy);
+  EXPECT_NE(node(cam(0)), Condition::failed);
+}
+
 TEST_F(Verdicts, AWitnessWhoseClockStepsMakesNoSilenceOlder) {
   dead[edge(0)] = now;
   pass(100ms);

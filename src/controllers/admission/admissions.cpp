@@ -140,6 +140,7 @@ void Admissions::start(Iterator entry) {
         context_.now() < pending.since + micros(timers::kPromise))
       return defer(entry, {context_.now()});
     if (plant_changes_.has(id)) {
+      if (plant_changes_.awaits_agents(id, context_)) return defer(entry, {context_.now()});
       plant_changes_.end(id, context_.ledger(), *change);
     } else if (plant_changes_.begin(id, context_.ledger(), *change)) {
       return defer(entry, {context_.now() + kWaitForFrames});

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <functional>
 
 #include "admission/booking.h"
 #include "analysis/service.h"
@@ -78,18 +79,38 @@ std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, 
   return std::nullopt;
 }
 
-// A device's program attaches to the agent in which the device lives, and cannot follow it to another.
+// The spec's sources and sinks that the next plant gives to another agent.
+std::vector<NodeIndex> ends_changing_agents(const ledger::Tables& tables, const Plant& next, const Spec& spec) {
+  const Plant& present = *tables.plant;
+  std::vector<NodeIndex> ends;
+  for (const NodeIndex end : ends_of(spec)) {
+    if (!present.has_part(node_part(end)) || !next.has_part(node_part(end))) continue;
+    const NodeIndex to = next.home(end);
+    if (to >= present.nodes().size() || tables.addresses[to] != tables.addresses[present.home(end)])
+      ends.push_back(end);
+  }
+  return ends;
+}
+
+bool is_heard(const ledger::Tables& tables, NodeIndex node) {
+  return tables.plant->has_part(node_part(node)) && tables.health[node_part(node)].condition == Condition::healthy;
+}
+
+// A device's program attaches to the agent in which the device lives, and cannot follow it to another. A simulated
+// device can, but stops until that agent has heard of it.
 std::optional<std::string> eviction_of(const ledger::Tables& tables, const Plant& next, const Chain& chain) {
   const Plant& present = *tables.plant;
   for (const Holding& holding : chain.grants) {
-    if (!holding.spec->attached || holding.phase == Phase::draining) continue;
-    for (const NodeIndex end : ends_of(*holding.spec)) {
-      if (!present.has_part(node_part(end)) || !next.has_part(node_part(end))) continue;
-      const NodeIndex from = present.home(end);
-      const NodeIndex to = next.home(end);
-      if (to < present.nodes().size() && tables.addresses[to] == tables.addresses[from]) continue;
-      return fmt::format("{} would leave the agent of {}, which has its program, for that of {}; retire the chain",
-                         present.nodes()[end].id, present.nodes()[from].id, next.nodes()[to].id);
+    if (holding.phase == Phase::draining) continue;
+    for (const NodeIndex end : ends_changing_agents(tables, next, *holding.spec)) {
+      const std::string& device = present.nodes()[end].id;
+      const std::string& to = next.nodes()[next.home(end)].id;
+      if (holding.spec->attached) {
+        return fmt::format("{} would leave the agent of {}, which has its program, for that of {}; retire the chain",
+                           device, present.nodes()[present.home(end)].id, to);
+      }
+      if (!is_heard(tables, next.home(end)))
+        return fmt::format("{} would go to the agent of {}, which is not heard; wait until it is", device, to);
     }
   }
   return std::nullopt;
@@ -229,7 +250,18 @@ bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledge
 void PlantChanges::end(RequestId id, const ledger::Ledger& ledger, ledger::SetPlant& change) {
   change.proven_below = ledger.tables().next_grant;
   change.proven_at = ledger.tables().revision;
-  if (waiting_.extract(id).mapped().spoilt) change.plant_version = kNoPlant;
+  const Waiting waiting = std::move(waiting_.extract(id).mapped());
+  if (waiting.spoilt || !std::ranges::all_of(waiting.hosts, std::bind_front(is_heard, std::cref(ledger.tables()))))
+    change.plant_version = kNoPlant;
+}
+
+// The ledger learns only after a lease that an agent is cut off.
+bool PlantChanges::awaits_agents(RequestId id, const Context& context) {
+  Waiting& waiting = waiting_.at(id);
+  waiting.ready_us = std::min(waiting.ready_us, context.plant_now());
+  return !waiting.spoilt && std::ranges::any_of(waiting.hosts, [&](NodeIndex host) {
+    return is_heard(context.ledger().tables(), host) && context.heard_us(host) < waiting.ready_us;
+  });
 }
 
 void PlantChanges::on_change(const ledger::Ledger& ledger, const Chain& chain) {
@@ -257,6 +289,12 @@ void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& cha
   spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks) ||
            (chain.revision > proven_at &&
             (slowdown_of(present, *next, chain) || eviction_of(ledger.tables(), *next, chain)));
+  if (spoilt) return;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase == Phase::draining) continue;
+    for (const NodeIndex end : ends_changing_agents(ledger.tables(), *next, *holding.spec))
+      hosts.insert(next->home(end));
+  }
 }
 
 }  // namespace hollowmere::admission

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "admission/context.h"
 #include "admission/write.h"
 #include "ledger/ledger.h"
 
@@ -30,6 +31,8 @@ class PlantChanges {
   // False if the change alters no part that a grant could be on, and need not wait.
   bool begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change);
   [[nodiscard]] bool has(RequestId id) const { return waiting_.contains(id); }
+  // Once it has waited: whether an agent that is to take over a chain's device has yet to be heard again.
+  [[nodiscard]] bool awaits_agents(RequestId id, const Context& context);
   // Vouches for the later grants too. If one would break, it marks the change as stale instead.
   void end(RequestId id, const ledger::Ledger& ledger, ledger::SetPlant& change);
   void forget(RequestId id) { waiting_.erase(id); }
@@ -51,6 +54,8 @@ class PlantChanges {
     GrantId proven_below = 0;
     Revision proven_at = 0;
     bool spoilt = false;
+    absl::flat_hash_set<NodeIndex> hosts;  // the switches whose agents take over a chain's device
+    Micros ready_us = kNever;              // when it had waited for the frames
 
     void check(const ledger::Ledger& ledger, const Chain& chain);
   };

@@ -139,8 +139,12 @@ class Evaluation {
     // It is from a backlog, in which the word that ends the alarm may come next.
     if (!is_silent(was.condition) && sent < evidence_.roll_called()) return std::nullopt;
     if (report != nullptr && report->state == LinkState::silent) {
-      // By now the other end knows of the silence too, so its word alone says whether that goes on.
       const NodeIndex other = plant_.links()[link].a == end ? plant_.links()[link].b : plant_.links()[link].a;
+      // It has yet to hear of the plant in which that device is its own, and misses the device's former agent.
+      if (plant_.home(other) == end && evidence_.of(other).exists() &&
+          evidence_.of(other).boot != evidence_.of(end).boot)
+        return std::nullopt;
+      // By now the other end knows of the silence too, so its word alone says whether that goes on.
       if (!is_heard(end) && is_heard(other) &&
           evidence_.of(other).sent() - plant_time(report->since_us) >= timers::kFailAfter)
         return std::nullopt;
