@@ -37,6 +37,17 @@ class TwoCables(harness.TestCase):
         self.assertEqual(progress["parts"][0]["chains"], ["c"])
         self.assertIn("lives in the agent of sw-1", progress["stuck"][0]["message"])
         cluster.cli("drain", "sw-1", expect=3)
+        refused = cluster.cli("apply", "-f", self.write("new.json", harness.chain("new")), expect=None)
+        self.assertIn("lives in the agent of sw-1, which is drained", refused.stdout + refused.stderr)
+        cluster.put(harness.chain("c", priority=7), wait="running")
+
+    def test_a_drained_link_stays_so_with_another_end(self):
+        layout = plant()
+        cluster = self.start(layout, controllers=1)
+        cluster.cli("drain", "edge-1:sw-2")
+        next(link for link in layout["links"] if link["id"] == "edge-1:sw-2")["b"] = "sw-1"
+        cluster.call("PUT", "/v1/plant", layout)
+        self.assertEqual([part["link"] for part in cluster.get("/v1/maintenance")["parts"]], ["edge-1:sw-2"])
 
     def test_no_device_goes_to_an_agent_that_has_just_been_cut_off(self):
         cluster = self.start(plant(), controllers=1, agents=4)

@@ -113,6 +113,10 @@ Outcome Ledger::run(const SetPlant& set) {
   }
   for (const PartIndex part : altered) {
     if (next->has_part(part)) continue;
+    // A link that gets another end is a new part, but the same cable to whoever has closed it.
+    const auto successor = is_link_part(part) ? next->find_link(previous->part_id(part)) : std::nullopt;
+    if (successor && tables_.has_rules_of(kRelease040))
+      tables_.set_health(link_part(*successor), {.mode = tables_.health[part].mode});
     tables_.set_health(part, {});
     if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
