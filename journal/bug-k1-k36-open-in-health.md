@@ -14,4 +14,4 @@ The simulation and the runs on separate machines found these before 0.3.0. No co
 | K23, K24, K25, K49 | Not run, and no fix was tried. | They need a flooded agent, 20,000 grants, 500 handshakes or a full link. Such a test takes more than a few seconds, and on a shared machine it measures the machine. |
 | K46 | Not run. It has no test. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |
 
-The rests of N24 and N91 have no test either. One needs many hundreds of batched chains and a quiet machine, and the other a table of 64 MiB for an agent of 0.3.0.
+The rest of N91 has no test either. It needs an agent of 0.3.0 and a table of 64 MiB, which takes 2,200 large chains and more than a few seconds, and it lies in that release's own code.

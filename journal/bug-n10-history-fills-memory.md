@@ -18,6 +18,8 @@ A protected line's status and history entry together took 0.4 KB, and a fully pr
 A key outlives its result, and answers `history_gone`, so no request is made twice. The revisions for watchers are each controller's own, and need no command.
 The tests are `LedgerTest.LargeSpecsThatNeverRepeatAreForgottenSoonerAndTheirKeysAreNot` and `History.KeepsFewerRevisionsIfTheyAreLargeAndDoNotCompress`.
 
+**Measured,** once, with 256 MiB for each list: one controller stayed between 1.1 and 1.6 GiB from the 2,000th to the 11,000th put of a random spec of 130 KB. It had grown by 600 KB with each.
+
 **Not chosen.** Weighing each spec as it comes needs no command, but would forget the specs that repeat, which cost nothing. Pages on disk would make each snapshot as large.
 Refusing such a put would go on until 250,000 others had pushed the old ones out.
 

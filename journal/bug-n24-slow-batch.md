@@ -15,3 +15,4 @@ where a slower chain sits in it. Those two repairs then took 0.6 and 0.4 s, in o
 
 **What is left.** The chains that share a slow chain's batch, with its program and in its slot, still book each repeat. So slow chains in every batch of a node would bring the delay back.
 The work is not counted against the search's bound, since a search that gives up for it would revoke a chain that has a place.
+`Work.OfASeatDoesNotGrowWithASlowChainThatItSitsWith` shows the repeats, and is expected to fail.

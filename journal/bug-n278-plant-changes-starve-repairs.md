@@ -10,4 +10,7 @@
 
 **Test.** `Controllers.AChangeOfThePlantWaitsForRepairsButNotForEver`.
 
+**Measured,** twice on four busy cores: 1.1 and 3.5 s. In the slow run the agents were starved, and chains were displaced before the fault. One run with no real change did the same, and took 3.3 s.
+Each change still sends every agent its whole table.
+
 **Cost.** That wait.

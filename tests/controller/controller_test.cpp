@@ -211,7 +211,8 @@ TEST_F(WaitingPlantChanges, OneIsStaleIfAGrantMadeMeanwhileWouldLoseItsRoom) {
 TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
   const auto judge_sink = [&](Condition condition) {
     const Micros time_us = ledger().tables().time_us;
-    const ledger::SetHealth set{{{link_part(link_to(kPlc)), condition, time_us}, {node_part(kPlc), condition, time_us}}};
+    const ledger::SetHealth set{
+        {{link_part(link_to(kPlc)), condition, time_us}, {node_part(kPlc), condition, time_us}}};
     commit(std::make_shared<const std::string>(encode_entry(LogEntry{time_us, {{.commands = {{set}}}}})));
   };
   put(0, "a");
