@@ -14,4 +14,4 @@ The first version missed a drain that moves only the model: both grants then sha
 
 K16's test had cut its camera off before the drain, which now waits for that camera's input. It cuts it off as the old grant begins to drain, and asserts the same.
 
-**Limit.** A branch whose camera skipped under the old spec too is not tried. An agent of 0.3.0 drops the marks, and a result then counts as whole.
+**Limit.** An agent of 0.3.0 drops the marks, and a result then counts as whole.

@@ -9,6 +9,6 @@
 
 **Fix.** Of the grants that share a join's slots, the one with the most inputs at hand has the turn. And a grant is judged by what its own joins have lacked, whoever's output it carries.
 
-**Tests.** `AJoinThatTwoGrantsShareRunsOnTheInputsThatHaveComeOnEither` and `WayBack.NorToAModelThatOnlySkips` in `agent_test`.
+**Tests.** `AJoinThatTwoGrantsShareRunsOnTheInputsThatHaveComeOnEither` and `WayBack.ADrainDoesNotHandASharedJoinToAModelThatOnlySkips` in `agent_test`.
 
 **Limit.** If the old grant has earlier slots on the join's node, it has the turn until the repair has started.

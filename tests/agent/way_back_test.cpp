@@ -401,6 +401,15 @@ TEST_F(BehindAGate, AQuietOneReplacesAnotherAndNoResultNamesTheGate) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v3"));
 }
 
+TEST_F(WayBack, NoTrialWaitsForAStageWhileNoPutCouldReplaceIt) {
+  rig.feature_version = kRelease030;
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  put_model("v2");
+  expect_to_run("v2");
+}
+
 TEST_F(WayBack, ASoundModelPassesWithItsCamerasFirstFrame) {
   add_join();
   begin();
@@ -478,7 +487,35 @@ TEST_F(WayBack, NorDoesItIfBothGrantsShareTheJoinsTurn) {
   EXPECT_EQ(chain().grants.size(), 2);
 }
 
-TEST_F(WayBack, NorToAModelThatOnlySkips) {
+TEST_F(WayBack, NorWhileThatModelsCameraSkips) {
+  add_join();
+  begin();
+  const NodeIndex first = edge();
+  sick = {Role::stage, first == kEdge1 ? "edge2" : "edge1", "v1"};
+  for (const Cause cause : {Cause::nothing, Cause::none, Cause::nothing}) {
+    cameras["cam"].cause = cause;
+    run(2 * kSecond);
+    if (ledger.tables().health[node_part(first)].mode != Mode::draining) drain(first);
+  }
+  ASSERT_EQ(chain().grants.size(), 2);
+  sick = {};
+  cameras.clear();
+  run(2 * kSecond);
+  EXPECT_EQ(chain().grants.size(), 1);
+}
+
+TEST_F(WayBack, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {
+  add_join();
+  begin();
+  const NodeIndex first = edge();
+  cameras["cam"].cause = Cause::nothing;
+  sick = {Role::stage, first == kEdge1 ? "edge1" : "edge2", "v2"};
+  drain(first);
+  run(2 * kSecond);
+  EXPECT_NE(edge(), first);
+}
+
+TEST_F(WayBack, ADrainDoesNotHandASharedJoinToAModelThatOnlySkips) {
   add_join();
   spec.stages[0].on = {kEdge1};
   spec.stages[1].on = spec.stages[2].on = {kEdge2};

@@ -294,6 +294,11 @@ TEST_F(Feeds, ANewGraphStartsOnlyOnceOneOfItsSourcesHasHadAFrame) {
   feed.on_frame(2, encode(ToController(
                        Hello{.nodes = {"edge-b"}, .address = "there", .feature_version = kSupportedFeatureVersion})));
   say(Subscribe{1});
+  // The other source has said that it is ready, and has then had a trial.
+  const GrantId id = ledger.find("a")->grants.at(0).id;
+  feed.on_frame(2, encode(ToController(Started{"a", id, micros(1s)})));
+  feed.on_frame(2, encode(ToController(Started{"a", id, micros(1s), micros(1s), false, true})));
+  say(Started{"a", id, micros(1s), std::nullopt, false, true});
   for (const Phase phase : {Phase::installing, Phase::active}) {
     Started started{"a", ledger.find("a")->grants.at(0).id, micros(1s)};
     started.has_no_frame = phase == Phase::installing;

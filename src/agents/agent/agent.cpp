@@ -253,6 +253,7 @@ class Agent::Parts final : private dataplane::Listener {
     all_know_new_records_ = ack.feature_version >= kRelease030;
     dataplane.set_neighbours_send_test_parcels(ack.feature_version >= kRelease040);
     has_hearsay_ = ack.feature_version >= kRelease040;
+    dataplane.set_feature_version(ack.feature_version);
   }
 
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }

@@ -38,6 +38,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void inject(const dataplane::Fault& fault);
   // Call it at each poll. It gives an order only if something has changed.
   void set_clock(const SetClock& clock);
+  void set_feature_version(std::uint32_t version) { proofs_.set_feature_version(version); }
 
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
   void count(std::vector<Outcome>& outcomes, const Moment& now);

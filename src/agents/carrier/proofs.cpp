@@ -85,18 +85,21 @@ Proofs::Before Proofs::before(const Held& held, NodeIndex sink) const {
   return before;
 }
 
-// Of the other spec's grant that has served the sink last, if that spec has had to stop for this one.
+// Of the grant that has served the sink last: one of a spec that has had to stop for this one, or one that this is to
+// move away from while it still works.
 const StageUse* Proofs::replaced_use(const Holding& holding, NodeIndex sink, Micros release_us) const {
   const StageUse* last = nullptr;
   const ChainKey chain = holding.grant->chain;
   for (auto one = grants_.lower_bound({chain, 0}); one != grants_.end() && one->first.first == chain; ++one) {
     const Holding& other = one->second.holding;
     const auto end = std::ranges::find(one->second.ends, sink, &End::node);
+    if (end == one->second.ends.end() || other.phase != Phase::active || other.from_us > release_us) continue;
     const bool has_stopped =
         holding.tenure == Tenure::on_trial || (other.until_us != 0 && other.until_us <= release_us);
-    if (end == one->second.ends.end() || other.generation == holding.generation || other.phase != Phase::active ||
-        other.from_us > release_us || !has_stopped)
-      continue;
+    const bool is_left = holding.tenure == Tenure::own && !holding.repairs && other.id < holding.id &&
+                         other.id != holding.twin && !other.grant->is_fallback() &&
+                         end->last_sound_us > release_us - trial_us(*holding.spec) / 2;
+    if (!(other.generation == holding.generation ? is_left : has_stopped)) continue;
     if (last == nullptr || end->use.seen_us() > last->seen_us()) last = &end->use;
   }
   return last;
@@ -160,11 +163,11 @@ void Proofs::note(Outcome& outcome, bool is_due) {
   StageUse::Verdict verdict = StageUse::Verdict::sound;
   if (outcome.passed != 0 && (!outcome.is_nothing || outcome.is_quiet)) {
     end.use.note(outcome);
-    const bool is_asked = !end.is_flowing && !held.is_rescue;
+    const bool is_asked = tries_stages_ && !end.is_flowing && !held.is_rescue;
     if (const StageUse* old = is_asked ? replaced_use(held.holding, end.node, outcome.release_us) : nullptr)
       verdict = end.use.against(*old, outcome);
   }
-  if (verdict == StageUse::Verdict::worse) outcome.lack = Lack::failed;
+  if (verdict == StageUse::Verdict::worse && held.holding.tenure == Tenure::on_trial) outcome.lack = Lack::failed;
   end.is_flowing = end.is_flowing || (verdict == StageUse::Verdict::sound && is_enough(held, end, outcome, is_due));
   if (outcome.is_nothing) {
     end.skipping_since_us = std::min(end.skipping_since_us, outcome.release_us);

@@ -16,11 +16,13 @@ namespace hollowmere::carrier {
 // or that has its stages on the same nodes.
 // But a last stage that skips has had a frame, and that is enough for a sink whose stage was quiet until then.
 // A result for which a join has done without an input is enough only if the older grants' results are no better,
-// and if the stages that a new spec changes have had their part (stage_use.h).
+// and if the stages that it changes or moves have had their part (stage_use.h).
 class Proofs {
  public:
   void install(const protocol::Install& install);
   void remove(GrantId grant);
+  // Until all have that release, no put can replace a trial that waits, so none waits for a stage.
+  void set_feature_version(std::uint32_t version) { tries_stages_ = version >= kRelease040; }
   // `is_due` if its spec is the one that the sink's cycles are counted for. Its lack becomes a failure if the old spec
   // did better.
   void note(Outcome& outcome, bool is_due);
@@ -70,6 +72,7 @@ class Proofs {
   static bool has_lacked_less(const Before& old, const Holding& holding, const Outcome& outcome);
   [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
 
+  bool tries_stages_ = false;
   absl::flat_hash_map<GrantId, ChainKey> chains_;
   absl::btree_map<std::pair<ChainKey, GrantId>, Held> grants_;
 };

@@ -23,7 +23,10 @@ auto work_of(const Spec& spec, std::size_t index) {
 }  // namespace
 
 StageUse::StageUse(const Holding& holding, std::size_t sink)
-    : spec_(holding.spec), behind_(stages_behind(*spec_, sinks_of(*spec_)[sink].from)), stages_(spec_->stages.size()) {
+    : generation_(holding.generation),
+      spec_(holding.spec),
+      behind_(stages_behind(*spec_, sinks_of(*spec_)[sink].from)),
+      stages_(spec_->stages.size()) {
   for (const WalkedHop& job : jobs_of(*holding.grant)) stages_[job.stage()].node = job.resource;
   for (std::size_t stage = 0; stage < stages_.size(); ++stage) {
     for (const hollowmere::Message input : inputs_of(*spec_, stage))
@@ -100,10 +103,12 @@ StageUse::Verdict StageUse::of_heirs(const StageUse& old, std::size_t stage, con
   const bool was_in_use = former.used_us != -kNever && former.used_us > old.seen_us_ - lately_us;
   const bool was_quiet = former.missed_since_us != kNever &&
                          (former.used_us == -kNever || former.missed_since_us <= old.seen_us_ - lately_us);
+  // A move can wait for a camera that has long been quiet, since the old grant goes on meanwhile.
+  const bool has_worked = generation_ == old.generation_ ? former.used_us != -kNever : was_in_use;
   std::optional<Verdict> best;
   for (const std::size_t heir : heirs_of(old, stage)) {
     const Use& use = stages_[heir];
-    const bool is_new = work_of(*spec_, heir) != work_of(*old.spec_, stage) || (was_in_use && use.node != former.node);
+    const bool is_new = work_of(*spec_, heir) != work_of(*old.spec_, stage) || (has_worked && use.node != former.node);
     if (use.used_us != -kNever || !is_new || use.unfed_since_us <= outcome.release_us - lately_us)
       return Verdict::sound;
     Verdict verdict = Verdict::open;

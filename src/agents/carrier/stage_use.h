@@ -41,6 +41,7 @@ class StageUse {
   [[nodiscard]] std::vector<std::size_t> heirs_of(const StageUse& old, std::size_t stage) const;
   [[nodiscard]] Verdict of_heirs(const StageUse& old, std::size_t stage, const Outcome& outcome) const;
 
+  Revision generation_;
   SpecPtr spec_;
   StageSet behind_;  // the sink
   std::vector<Use> stages_;

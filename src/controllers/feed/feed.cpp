@@ -280,6 +280,8 @@ bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
   while (!partial_starts_.empty() && partial_starts_.begin()->second.began + timers::kPromise < now)
     partial_starts_.erase(partial_starts_.begin());
   protocol::Started& started = start.started;
+  // One that is left from its time in line must not stand for a source that has sent nothing since.
+  if (started.switched_us) partial_starts_.erase({started.grant, false});
   const auto known =
       partial_starts_.try_emplace({started.grant, started.switched_us.has_value()}, PartialStart{now}).first;
   for (const NodeIndex node : sources) {
