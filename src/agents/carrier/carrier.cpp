@@ -393,6 +393,8 @@ void Carrier::run(Depart task) {
 }
 
 void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {
+  // A skip has no bytes to save.
+  if (task.message.is_nothing()) return;
   const Frame& frame = task.held.frame;
   const hollowmere::Message message = flow.places[frame.hop + 1].message;
   const auto has_same_bytes = [&](const Crossing& earlier) {
@@ -429,7 +431,10 @@ void Carrier::send_piece(Flow& flow, Depart task) {
   if (port.twin != nullptr)
     return cross(flow, {head.label, std::move(task.message.payload), task.message.spared},
                  now_.plant + head.injected_us);
-  if (head.same_as != 0) return transmit(port, head, {});
+  if (head.same_as != 0) {
+    add_own_marks(head.label, task.message.spared);
+    return transmit(port, head, {});
+  }
   head.same_hop = task.message.spared;
 
   const std::size_t end = task.pieces[task.sent++].end;

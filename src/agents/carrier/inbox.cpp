@@ -53,8 +53,10 @@ std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead
   for (const Flow* other : flow.siblings->flows) {
     if (other->holding.id != head.same_as) continue;
     const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
-    if (found != entries_.end() && found->second.missing == 0 && found->second.payload.size() == head.size)
-      return Message{head.label, found->second.payload, found->second.spared};
+    if (found == entries_.end() || found->second.missing > 0 || found->second.payload.size() != head.size) continue;
+    Message copy{head.label, found->second.payload, found->second.spared};
+    take_own_marks(copy);
+    return copy;
   }
   return std::nullopt;
 }

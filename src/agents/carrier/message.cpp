@@ -2,10 +2,30 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace hollowmere::carrier {
 
 using attachment::Cause;
+
+namespace {
+
+constexpr std::uint8_t kHasMarks = 128;
+constexpr StageSet kOwnMarks = kSkips | kIsMaimed;
+constexpr int kMarksAt = std::countr_zero(kOwnMarks);
+static_assert(kOwnMarks >> kMarksAt < kNothing - kHasMarks);
+
+}  // namespace
+
+void add_own_marks(Label& label, StageSet spared) {
+  label.culprit = static_cast<std::uint8_t>(kHasMarks | (spared & kOwnMarks) >> kMarksAt);
+}
+
+void take_own_marks(Message& copy) {
+  if (copy.label.culprit < kHasMarks || copy.label.culprit == kNothing) return;
+  const StageSet marks = StageSet{std::exchange(copy.label.culprit, 0)} << kMarksAt;
+  copy.spared = (copy.spared & ~kOwnMarks) | (marks & kOwnMarks);
+}
 
 Cause Message::cause() const {
   switch (label.frame.fate) {

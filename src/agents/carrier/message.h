@@ -85,6 +85,11 @@ struct ParcelHead {
   PACKED_FIELDS;
 };
 
+// One that names a sibling has no room for Message::spared. So its own marks take the place of its culprit, which a
+// message that is alive does not need.
+void add_own_marks(Label& label, StageSet spared);
+void take_own_marks(Message& copy);
+
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
 inline constexpr std::size_t kMostParcelHead = 106;
