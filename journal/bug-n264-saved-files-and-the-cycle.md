@@ -12,4 +12,6 @@ other way, but a chain's status would then have differed after an undo.
 **The retest** found that `get` saved a cycle of 0 if it asked a controller that was catching up (N296, in no release). It now reads the plant through the log.
 `test_a_saved_list_takes_its_cycle_from_a_read_that_needs_a_quorum` in `tests/e2e/test_client.py` shows it.
 
+It also found a list refused for a cycle that none of its specs used (N310). The cycle is now checked only if one does, which has a test in `test_asked_for.py`.
+
 **Limits.** Files from 0.3.0, and lists that were fetched straight from the API, lack the field. The commands and the API of 0.3.0 refuse a plan or an undo that has it.

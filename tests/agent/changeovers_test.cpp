@@ -236,6 +236,32 @@ TEST_F(Changeovers, KeepATimedChangeToTheSpecThatRanBehindAWaitingOne) {
   EXPECT_EQ(**ledger.find("c")->next().spec, spec_of("c"));
 }
 
+TEST_F(Changeovers, SetNoPartOfATimedChangeoverAgainIfAnotherIsGivenUp) {
+  Spec added = *other(1).spec;
+  added.id = "added";
+  set_for_later({Retire{"other"}, Put{std::make_shared<const Spec>(added)}});
+  change({Retire{"other"}, Retire{"added"}, with("broken")});
+  run(2 * kSecond);
+  const ledger::Decide undo = undos().at(0);
+  EXPECT_FALSE(decide(undo).refusal);
+  ledger.apply({ledger::Refuse{make_refusal(Reason::no_room, "taken"), undo.undoes, "added"}});
+  run_and_undo();
+  EXPECT_EQ(ledger.find("other")->state, State::running);
+  EXPECT_FALSE(ledger.find("other")->timed);
+}
+
+TEST_F(Changeovers, MakeAChainWaitAgainThatTheyHaveStartedEarly) {
+  Spec added = *other(1).spec;
+  added.id = "added";
+  Spec early = added;
+  ++early.priority;
+  set_for_later({Put{std::make_shared<const Spec>(added)}});
+  change({Put{std::make_shared<const Spec>(early)}, with("broken")});
+  run_and_undo();
+  EXPECT_TRUE(ledger.find("added")->is_waiting());
+  EXPECT_EQ(*ledger.find("added")->spec, added);
+}
+
 TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
   const Instant at = set_for_later({other(4), Retire{"c"}});
   change({Retire{"other"}, with("broken")});

@@ -74,6 +74,12 @@ class Files(Commands):
         self.cluster.cli("cancel", at, "--all")
         self.assertEqual(self.wishes(), {})
 
+    def test_a_cycle_that_the_plant_does_not_allow_matters_only_to_a_spec_that_needs_it(self):
+        def saved(**fields):
+            return {"cycle_us": 7, "chains": [chain("a", **fields)]}
+        self.assertIn("cycle_us", self.apply(saved(), expect=2).stderr)
+        self.apply(saved(period_us=harness.plant()["cycle_us"]))
+
     def test_no_undo_or_plan_is_written_where_the_next_run_would_read_it(self):
         folder = self.folder / "chains"
         folder.mkdir()

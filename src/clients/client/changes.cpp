@@ -180,11 +180,9 @@ void read_each(const Field& list, Read read) {
   mistakes.raise();
 }
 
-void set_cycle(Changes& changes, const Field& field, const Plant& plant) {
+void set_cycle(Changes& changes, const Field& field) {
   const auto us = field.integer<std::int32_t>(1, INT32_MAX);
   if (changes.cycle_us != 0 && changes.cycle_us != us) field.fail("differs from an earlier one in this file");
-  if (us % plant.timing().slot_us != 0 || plant.timing().hyperperiod_us % us != 0)
-    field.fail("is the period of the specs that name none, and this plant's slots do not allow it");
   changes.cycle_us = us;
 }
 
@@ -192,7 +190,7 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
   const auto read_item = [&](const Field& item) { read_any(item, plant, changes); };
   if (field.value().is_array()) return read_each(field, read_item);
   const Fields members(field);
-  if (const auto cycle = members.find("cycle_us"); cycle && !members.find("nodes")) set_cycle(changes, *cycle, plant);
+  if (const auto cycle = members.find("cycle_us"); cycle && !members.find("nodes")) set_cycle(changes, *cycle);
   if (members.find("changes")) {
     const Fields changeover(field, {"changes", "atomic", "make_room", "at", "cycle_us"});
     if (const auto at = changeover.find("at")) {
@@ -268,6 +266,11 @@ std::vector<std::string> files_under(const std::string& directory) try {
       fmt::format("{}: {}", error.path1().empty() ? directory : error.path1().string(), error.code().message()));
 }
 
+bool needs_the_cycle(const Change& change) {
+  const auto needs = [](const SpecPtr& spec) { return spec && !spec->rate && !spec->written.has(Written::period); };
+  return needs(change.spec) || needs(change.if_spec) || (change.next && needs(change.next->spec));
+}
+
 void parse_text(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
   // What a failed export leaves behind must not pass for "no chains", which would prune them.
   if (!format::Lines(text).next()) throw InputError("is empty; a file with no chains is written as []");
@@ -298,9 +301,14 @@ void parse_changes(std::string_view text, std::string_view path, const Plant& pl
   const std::size_t first = changes.list.size();
   changes.cycle_us = 0;
   parse_text(text, path, plant, changes);
-  if (changes.cycle_us != 0 && changes.cycle_us != plant.timing().cycle_us) {
+  const std::int32_t us = changes.cycle_us;
+  if (us != 0 && us != plant.timing().cycle_us &&
+      std::ranges::any_of(std::span(changes.list).subspan(first), needs_the_cycle)) {
+    if (us % plant.timing().slot_us != 0 || plant.timing().hyperperiod_us % us != 0)
+      throw InputError("cycle_us: is the period of the specs that name none, and this plant's slots do not allow it",
+                       "cycle_us");
     Layout layout = plant.layout();
-    layout.timing.cycle_us = changes.cycle_us;
+    layout.timing.cycle_us = us;
     changes.list.resize(first);
     parse_text(text, path, Plant(std::move(layout)), changes);
   }

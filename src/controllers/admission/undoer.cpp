@@ -50,7 +50,7 @@ ledger::Command giving_up(const ledger::Ledger& ledger, const WayBack& way, Reas
   }
   const std::string message =
       fmt::format("{} failed its trial, and its changeover is undone, but {} cannot have its {} back: {}", way.culprit,
-                  id, timed_sequel(ledger, way, *way.find(id)) != nullptr ? "timed change" : "waiting spec", why);
+                  id, timed_sequel(ledger, way, *way.find(id)) != nullptr ? "timed changeover" : "waiting spec", why);
   return {ledger::Refuse{make_refusal(reason, message), way.revision, id}};
 }
 

@@ -150,6 +150,24 @@ std::vector<const Member*> next_sequels(const Ledger& ledger, const WayBack& way
   return timed.empty() ? puts : timed;
 }
 
+bool names(const Cancel& cancel, const Member& member) { return member.timed && cancel.names(**member.timed); }
+
+WayBack without(WayBack way, const Cancel& timed_changes) {
+  for (Member& member : way.members) {
+    if (names(timed_changes, member)) member.timed.reset();
+  }
+  return way;
+}
+
+// A retire also ends a timed change. That must be the one which the chain was waiting for, with time to set it again.
+bool can_be_retired(const Ledger& ledger, const Member& member) {
+  const ChainPtr chain = ledger.find(member.id);
+  if (!chain->timed) return true;
+  const Timed& next = chain->next();
+  return member.timed && (*member.timed)->generation == next.generation && next.spec && !next.revoked &&
+         leaves_time(ledger.tables(), **next.spec, next.at.plant_us - 2 * kHoldFor);
+}
+
 // What is left to do after the undo, or a sequel, has been admitted or given up.
 WayBack after_undo(const Ledger& ledger, WayBack way, const Command& command) {
   const auto* undo = std::get_if<Decide>(&command.action);
@@ -157,11 +175,16 @@ WayBack after_undo(const Ledger& ledger, WayBack way, const Command& command) {
   if (undo == nullptr) named.insert(std::get<Refuse>(command.action).sequel_of);
   for (const Step& step : undo != nullptr ? undo->steps : std::span<const Step>()) named.insert(id_of(step));
   if (undo == nullptr && !way.is_made) way.members.clear();
+  // A timed changeover is all or none too.
+  if (const Member* refused = undo == nullptr ? way.find(*named.begin()) : nullptr) {
+    if (const Timed* lost = timed_sequel(ledger, way, *refused))
+      return without(way, {lost->at.wall_us, lost->changeover});
+  }
   for (Member& member : way.members) {
     const ChainPtr chain = ledger.find(member.id);
     if (!named.contains(member.id)) {
       if (!way.is_made && !member.earlier) member.spec.reset();
-    } else if (undo != nullptr ? undo->at.has_value() : timed_sequel(ledger, way, member) != nullptr) {
+    } else if (undo != nullptr && undo->at) {
       member.timed.reset();
     } else if (undo == nullptr) {
       member.spec.reset();
@@ -185,14 +208,9 @@ void drop_finished(WaysBack& ways, const Ledger& ledger) {
 
 // A cancel also holds for the changes of that time which a changeover has ended.
 void leave_cancelled(WaysBack& ways, const Cancel& cancel) {
-  const auto is_cancelled = [&](const Member& member) { return member.timed && cancel.names(**member.timed); };
   for (WayBackPtr& way : ways) {
-    if (std::ranges::none_of(way->members, is_cancelled)) continue;
-    WayBack rest = *way;
-    for (Member& member : rest.members) {
-      if (is_cancelled(member)) member.timed.reset();
-    }
-    way = std::make_shared<const WayBack>(std::move(rest));
+    if (std::ranges::any_of(way->members, [&](const Member& member) { return names(cancel, member); }))
+      way = std::make_shared<const WayBack>(without(*way, cancel));
   }
 }
 
@@ -298,8 +316,7 @@ std::vector<const Member*> left_to_undo(const Ledger& ledger, const WayBack& way
   if (way.is_made) return next_sequels(ledger, way);
   std::vector<const Member*> left;
   for (const Member& member : way.members) {
-    // A retire would also end a timed change that somebody has set for it.
-    if (stands(ledger, way, member) && (member.spec || (!member.was_retired && !ledger.find(member.id)->timed)))
+    if (stands(ledger, way, member) && (member.spec || (!member.was_retired && can_be_retired(ledger, member))))
       left.push_back(&member);
   }
   return left;
