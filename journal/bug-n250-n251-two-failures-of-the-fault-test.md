@@ -28,4 +28,4 @@ such a grant gives way like any other chain.
 **Cost.** Such a graph has one more grant for up to two seconds. If the repair moves the spared branch too, both ways hold room for so long.
 
 **What is left.** An attached graph that has lost both a sink and an input of a join gets no such grant, since a sink would take its results for the whole ones. It gives way only to a chain that is out,
-and its spared sinks then lose a few cycles. So do those of a graph whose old grant cannot be pruned.
+and its spared sinks then lose a few cycles. So do those of a graph whose old grant cannot be pruned. A test in `TornGraph` that is expected to fail shows the first case.

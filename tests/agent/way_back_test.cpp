@@ -6,6 +6,7 @@
 
 #include "changes.h"
 #include "ledger/handover.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -231,6 +232,21 @@ TEST_F(DormantSpec, IsNotTheOneThatARevokedChainIsLeftWith) {
   ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
   EXPECT_EQ(chain().state, State::revoked);
   EXPECT_EQ(*chain().spec, spec);
+}
+
+TEST_F(WayBack, AJoinWithADormantOldSpecDoesNotKeepABrokenModel) {
+  add_join();
+  for (Stage& stage : spec.stages) stage.on = {kEdge1};
+  begin();
+  set_end(ProgramRole::sink, false);
+  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
+  for (Stage& stage : spec.stages) stage.on = {kEdge2};
+  put_model("broken");
+  ASSERT_TRUE(chain().dormant);
+  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::open}});
+  set_end(ProgramRole::sink, true);
+  run(2 * kSecond);
+  expected_failure("N316", chain().spec->stages[0].program == "v1");
 }
 
 TEST_F(WayBack, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {

@@ -6,6 +6,7 @@
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "repair/what_if.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -461,6 +462,23 @@ TEST_F(MendedFork, HoldsOneGrantOnceItsRepairStands) {
   for (int second = 0; second < 3; ++second) leader.pass(kSecond);
   ASSERT_EQ(ledger.find("other")->grants.size(), 1U);
   EXPECT_THAT(ledger.find("other")->without, IsEmpty());
+}
+
+TEST_F(TornGraph, WithRealProgramsAndAJoinThatLacksAnInputAlsoKeepsWhatServesItsSparedSink) {
+  Spec spec = chain_spec("strip", 3'000);
+  spec.attached = true;
+  spec.stages[0].program = "model";
+  spec.stages.push_back({.wcet_us = 1'000, .program = "join", .from = {sent_by(kCamera), made_by(0)}, .min_inputs = 1});
+  spec.other_sinks = {{kDisplay, made_by(0)}};
+  Spec placed = spec;
+  placed.stages[0].on = {kEdgeA};
+  placed.stages[1].on = {kEdgeB};
+  run(spec, placed);
+  judge_all({kEdgeA}, Condition::down);
+  leader.pass(300 * kMillisecond);
+  ASSERT_THAT(without(), IsEmpty());
+  ASSERT_TRUE(ledger.find("strip")->grants.front().repairs);
+  expected_failure("N251", ledger.find("strip")->grants.size() > 1);
 }
 
 TEST_F(TornGraph, IsAsItWasAfterAFalseAlarm) {
