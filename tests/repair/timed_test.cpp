@@ -3,6 +3,7 @@
 #include "ledger/timed.h"
 
 #include "fixture.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -175,6 +176,41 @@ TEST_F(TimedTest, AndOneWhoseFallbackHasDied) {
   leader.commit();
   ASSERT_TRUE(chain()->is_waiting());
   EXPECT_EQ(chain()->grants.at(0).grant, plan.front());
+}
+
+// A sink that has missed the retire learns of it from there.
+TEST_F(TimedTest, ASpecThatWasDueAndNeverStartedIsAmongTheEndedDuties) {
+  const Spec spec = spec_of("c", {kEdgeA});
+  const planner::Plan plan = job_pool::planner_for(ledger.tables()).plan(spec);
+  const Put step{.spec = share(spec), .grants = std::get<job_pool::Grants>(plan)};
+  leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = kSix}});
+  pass_six();
+  leader.pass(kSecond);
+  ASSERT_FALSE(chain()->duty);
+  leader.apply({Decide{.steps = {Retire{"c"}}, .plant_version = 1}});
+  const auto& ended = ledger.tables().ended;
+  ASSERT_EQ(ended.size(), 1U);
+  EXPECT_EQ(ended[0].duty.from_us, kSix.plant_us);
+  EXPECT_EQ(ended[0].until_us, kSix.plant_us + kSecond);
+}
+
+TEST_F(TimedTest, N284AChainGetsTheRoomThatADeadTimedGrantOfAnotherRevokedChainHeld) {
+  const auto filler = [](Spec spec) { return spec.stages.back().wcet_us = 6'000, spec; };
+  Spec next = spec_of("c", {kEdgeA});
+  next.stages.push_back(next.stages[0]);
+  next.stages[0].wcet_us = 500;
+  next.stages[1].on = {kEdgeB};
+  next.deadline_us = 40'000;
+  Spec present = spec_of("c", {kEdgeA}, 9);
+  present.stages[0].wcet_us = 500;
+  put(present, kEdgeA);
+  put(filler(spec_of("d", {kEdgeA, kEdgeB})), kEdgeA);
+  const planner::Plan plan = job_pool::planner_for(ledger.tables()).plan(next = filler(next));
+  const Put step{.spec = share(next), .grants = std::get<job_pool::Grants>(plan)};
+  ASSERT_FALSE(leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = kSix}}).refusal);
+  fail(kEdgeA);
+  ASSERT_TRUE(chain()->grants.empty());
+  expected_failure("N284", state("d") != State::revoked);
 }
 
 TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {

@@ -62,6 +62,19 @@ void renew_old_room(Tables& tables, NominationIndex& index, const Ledger& ledger
   ++tables.openings;
 }
 
+// Sinks count a spec that is due from an instant, whether or not it has started. So they must hear of its end too.
+std::optional<EndedDuty> duty_ended_by(const Tables& tables, const Chain& before, const Chain& after) {
+  if (before.duty) {
+    if (after.duty && after.duty->generation == before.duty->generation) return std::nullopt;
+    return EndedDuty{before.id(), *before.duty, end_of_duty(before, after), after.changed_us};
+  }
+  const std::optional<Duty> was = tables.has_rules_of(kRelease040) ? awaited_duty(before) : std::nullopt;
+  if (!was) return std::nullopt;
+  const std::optional<Duty> is = after.duty ? after.duty : awaited_duty(after);
+  if (is && is->generation == was->generation) return std::nullopt;
+  return EndedDuty{before.id(), *was, after.changed_us, after.changed_us};
+}
+
 }  // namespace
 
 Ledger::Ledger(Tables tables, std::size_t remembered)
@@ -363,8 +376,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
   chronicle().record_revision(before.get(), after);
-  if (before && before->duty && (!after.duty || after.duty->generation != before->duty->generation)) {
-    tables_.ended.push_back({before->id(), *before->duty, end_of_duty(*before, after), after.changed_us});
+  if (std::optional<EndedDuty> ended = before ? duty_ended_by(tables_, *before, after) : std::nullopt) {
+    tables_.ended.push_back(std::move(*ended));
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
   }
   ChainPtr published = std::make_shared<const Chain>(std::move(after));
