@@ -301,6 +301,7 @@ void Round::merge(job_pool::Workspace& workspace) {
   Trial trial(workspace.planner);
   const std::vector<Task*> desperate = merge_drafts(workspace, trial);
   if (!desperate.empty()) use_last_resort(workspace, trial, desperate);
+  if (options_.explains) explain_or_place(workspace, trial);
   for (const GrantPtr& grant : options_.opened.grants) {
     if (const std::size_t before = trial.mark(); !workspace.view->takes_grant(*grant) || !trial.book(grant))
       trial.undo_to(before);
@@ -365,6 +366,15 @@ void Round::use_last_resort(job_pool::Workspace& workspace, Trial& trial, const 
   }
 }
 
+// The search is a heuristic. It can fail with the victims' room, as the draft had it, and succeed without.
+void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial) {
+  for (Task& task : tasks_) {
+    if (task.result != Result::no_room || task.only_explains() || !task.need.is_last_chance()) continue;
+    task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
+    if (!task.why && place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
+  }
+}
+
 void Round::write_command(job_pool::Workspace& workspace) {
   for (Task& task : tasks_) {
     if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
@@ -385,7 +395,7 @@ void Round::write_command(job_pool::Workspace& workspace) {
       }
     } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
       if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
-      if (task.result == Result::no_room && options_.explains)
+      if (task.result == Result::no_room && options_.explains && task.only_explains())
         task.why = explain(*workspace.view, workspace.planner, chain, task.need);
       if (chain.over() && task.result == Result::untried) continue;
       if (chain.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");

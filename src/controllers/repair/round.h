@@ -100,6 +100,7 @@ class Round {
   std::vector<Task*> merge_drafts(job_pool::Workspace& workspace, Trial& trial);
   void use_last_resort(job_pool::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks);
   static bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
+  void explain_or_place(job_pool::Workspace& workspace, Trial& trial);
   void write_command(job_pool::Workspace& workspace);
 
   std::vector<Task> tasks_;
