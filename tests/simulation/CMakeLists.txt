@@ -25,7 +25,7 @@ add_test(NAME simulation.promises
                  "fault: empty disk" "requests that room was made for" "edits that kept their grants"
                  "grants that avoided a dead node" "delivery counts held against earlier ones" "gaps held against gap_us"
                  "seats beside another frame" "timed changes made" "chains admitted again by themselves"
-                 "moves that healed a chain")
+                 "moves that healed a chain" "revocations held against the order of room" "ends of timed changes checked")
 if(NOT SANITIZE)
   set(all_pairs --all-pairs)
 endif()
@@ -65,6 +65,9 @@ add_test(NAME simulation.readmissions
                  "revoked chains that had no use for a lower priority's room")
 add_test(NAME simulation.attrition
          COMMAND simulation --attrition --runs ${scenes} --reach "timed changes that outlived a revocation")
+add_test(NAME simulation.waiting_moves
+         COMMAND simulation --waiting-moves --runs ${scenes} --reach "changes that were taken back"
+                 "moving chains checked two seconds after a failure")
 add_test(NAME simulation.haste
          COMMAND simulation --haste --runs ${scenes} --threads 4 --reach "gaps held against gap_us"
                  "edits that kept their grants" "moves that healed a chain" "timed changes made")
@@ -98,6 +101,18 @@ if(NOT SANITIZE)
   plant_bug(sure_booking ledger/timed.cpp "is_sound && book_all(grants))"
             "is_sound && (book_all(grants) || (check_failed(__func__, __FILE__, __LINE__), false)))" "check failed"
             --attrition)
+  plant_bug(costly_move ledger/repair.cpp "if (take_back(" "if (false && take_back(" "is revoked for its move"
+            --waiting-moves)
+  plant_bug(forgotten_spec ledger/need.cpp "if (waits_behind(chain)) {" "if (false) {" "the spec that has the frames"
+            --waiting-moves)
+  plant_bug(fresh_seconds ledger/lifecycle.cpp "return is_running_out ||" "return (is_running_out && false) ||"
+            "have begun again" --with link_silent node_silent agent_killed loading)
+  plant_bug(endless_need ledger/repair.cpp "has_time && !is_current" "has_time || is_current" "again and again in vain"
+            --readmissions)
+  plant_bug(first_served ledger/need.cpp "&& comes_first &&" "&& comes_first && false &&" "it comes before the repair"
+            --readmissions)
+  plant_bug(lost_time ledger/admission.cpp ".timed = before->timed," "" "for no reason that the manual"
+            --with timed_change move)
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${sound} protection)
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"

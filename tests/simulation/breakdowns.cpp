@@ -254,7 +254,7 @@ Breakdowns::Breakdown& Breakdowns::begin(Breakdown breakdown) {
                breakdown.program ? breakdown.program->name : "", breakdown.fault.offset_us);
   for (Breakdown* earlier : present_) earlier->is_brief = false;
   Breakdown& kept = breakdowns_.emplace_back(std::move(breakdown));
-  kept.struck_at = world_.now();
+  kept.struck_at = changed_at_ = world_.now();
   present_.push_back(&kept);
   on_begin(kept);
   std::vector<ChainPtr> hit;
@@ -270,6 +270,7 @@ Breakdowns::Breakdown& Breakdowns::begin(Breakdown breakdown) {
 
 void Breakdowns::mend(Breakdown& breakdown) {
   if (std::exchange(breakdown.mended, true)) return;
+  changed_at_ = world_.now();
   Agents::Host& host = *breakdown.host;
   world_.trace("mended: {} {}", name_of(feature_of(breakdown.kind)), plant_->nodes()[host.node].id);
   // One that was sick is restarted, since nothing else would give it chains again soon.
@@ -463,20 +464,37 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
 
 // Until another node has succeeded, a stage that answers badly cannot be told from bad frames. So it is only marked,
 // and its chains stay if they have no other place.
-bool Breakdowns::may_stay(const Chain& chain, const Breakdown& breakdown) const {
+bool Breakdowns::may_stay(const Spec& spec, const Breakdown& breakdown) const {
   if (breakdown.kind != Kind::program_fails && breakdown.kind != Kind::program_overruns) return false;
   const ledger::Tables& tables = record_.tables();
   const NodeIndex node = index_of_part(breakdown.parts.front());
   const ProgramKey key = key_of_name(breakdown.program->name);
   const AttachedProgram* program = tables.programs->find(node, ProgramRole::stage, key);
-  if (program->ailment == Ailment::none && !tables.programs->is_in_doubt(node, key, chain_key(chain.id())))
-    return false;
+  if (program->ailment == Ailment::none && !tables.programs->is_in_doubt(node, key, chain_key(spec.id))) return false;
   // The last node that has the program takes chains, however it does.
   const bool is_the_last = std::ranges::none_of(tables.programs->all, [&](const AttachedProgram& other) {
     return other.role == ProgramRole::stage && other.node != node && other.name == program->name && other.processes > 0;
   });
-  return is_the_last ||
-         std::holds_alternative<Refusal>(job_pool::planner_for(tables).plan(*chain.spec, {.explain = false}));
+  return is_the_last || std::holds_alternative<Refusal>(job_pool::planner_for(tables).plan(spec, {.explain = false}));
+}
+
+// The spec that has the frames is the one to repair, whatever waits behind it.
+void Breakdowns::require_frames_off_the_path(const Breakdown& breakdown) const {
+  for (const ChainPtr& chain : record_.tables().sorted_chains()) {
+    if (!chain->duty || chain->source_missing || chain->sink_missing) continue;
+    std::vector<Holding> own = chain->grants;
+    std::erase_if(own, [&](const Holding& holding) {
+      return holding.generation != chain->duty->generation || holding.phase == Phase::draining;
+    });
+    const auto ran_then = [&](const Holding& holding) {
+      return holding.phase == Phase::active && holding.start_us < record_.plant_now() - kPromise;
+    };
+    const bool is_stuck = std::ranges::any_of(own, ran_then) &&
+                          std::ranges::all_of(own, [&](const Holding& holding) { return harms(breakdown, holding); });
+    world_.require(!is_stuck || may_stay(*own.front().spec, breakdown),
+                   "the spec that has the frames of {} is on a failed path after two seconds", chain->id());
+    if (chain->duty->generation != chain->generation) world_.count("moving chains checked two seconds after a failure");
+  }
 }
 
 void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit) {
@@ -485,9 +503,10 @@ void Breakdowns::check_two_seconds(const Breakdown& breakdown, std::vector<Chain
   for (const ChainPtr& chain : hit) {
     if (is_dealt_with(*chain, breakdown)) continue;
     took_ = age + kWatchEvery;
-    world_.require(age < kPromise || may_stay(*chain, breakdown), "{} is on a failed path after two seconds: {}",
+    world_.require(age < kPromise || may_stay(*chain->spec, breakdown), "{} is on a failed path after two seconds: {}",
                    chain->id(), name_of(feature_of(breakdown.kind)));
   }
+  if (age >= kPromise) require_frames_off_the_path(breakdown);
   if (age >= kPromise) return world_.count("chains checked two seconds after their path failed", hit.size());
   world_.after(kWatchEvery, [this, &breakdown, hit = std::move(hit)] { check_two_seconds(breakdown, hit); });
 }

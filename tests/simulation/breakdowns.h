@@ -86,6 +86,8 @@ class Breakdowns {
   // The last time, up to `at`, at which the node's agent surely followed the ledger.
   [[nodiscard]] Micros last_in_touch(NodeIndex node, Micros at) const;
   [[nodiscard]] Micros first_struck_at() const { return breakdowns_.empty() ? 0 : breakdowns_.front().struck_at; }
+  // Since then no breakdown has begun or been mended, and a majority has worked.
+  [[nodiscard]] Micros unchanged_since() const { return std::max(changed_at_, no_majority_at_); }
   // When the clock of the node's agent first stepped, or never.
   [[nodiscard]] Micros stepped_at(NodeIndex node) const;
   [[nodiscard]] bool has_stepped_a_clock(Micros since) const;
@@ -118,7 +120,8 @@ class Breakdowns {
   [[nodiscard]] bool is_cleared(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_promised(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_dealt_with(const Chain& before, const Breakdown& breakdown) const;
-  [[nodiscard]] bool may_stay(const Chain& chain, const Breakdown& breakdown) const;
+  [[nodiscard]] bool may_stay(const Spec& spec, const Breakdown& breakdown) const;
+  void require_frames_off_the_path(const Breakdown& breakdown) const;
   void check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit);
 
   World& world_;
@@ -132,6 +135,7 @@ class Breakdowns {
   std::map<NodeIndex, std::vector<Span>> out_of_touch_;  // by agent
   Dues dues_{record_.tables().plant};
   Micros no_majority_at_ = 0;  // the last time
+  Micros changed_at_ = 0;
   Micros straight_until_ = 0;
   Micros took_ = 0;
   const Agents::Host* stepped_ = nullptr;

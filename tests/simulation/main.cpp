@@ -27,7 +27,7 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 11> kFlags{{
+constexpr std::array<Flag, 12> kFlags{{
     {"--mix", "A random subset of all features and faults; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
@@ -39,6 +39,7 @@ constexpr std::array<Flag, 11> kFlags{{
     {"--readmissions", "Room is freed while revoked chains of several priorities wait for it"},
     {"--haste", "Changes, moves and a breakdown hit one chain within a few periods"},
     {"--attrition", "The processes of one program die one by one, under timed moves"},
+    {"--waiting-moves", "An edge node fails while new specs are loading"},
 }};
 
 struct Plan {

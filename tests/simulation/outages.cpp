@@ -272,7 +272,6 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
   // The gap is stated for the set detection time, which busy agents stretch.
   const Micros patience_us = mix_.has(Feature::busy_agents) ? kBusyPatience : 0;
   std::int64_t most_lost = 0;
-  std::int64_t last_frames = 0;  // of earlier specs that drain, and are exposed
   for (const Revision generation : generations_of(chain)) {
     std::vector<const Grant*> grants;
     SpecPtr spec;
@@ -287,11 +286,8 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
     if (!spec) return std::nullopt;
     const Exposure exposure = exposure_of(*record_.tables().plant, *spec, grants);
     const bool is_exposed = spec->protection == Protection::none || has_any(exposure.exposed, breakdown.parts);
-    if (is_exposed && generation != chain.generation && !is_due && stop_us != kNever) {
-      const Micros left_us = std::max<Micros>(0, stop_us - record_.plant_now()) + latest_deadline_us(*spec);
-      last_frames += ceil_div(left_us + kWatchEvery, Micros{spec->period_us});
-      continue;
-    }
+    // The status counts the last frames of an earlier spec.
+    if (generation != chain.generation && !is_due && stop_us != kNever) continue;
     if (is_exposed && generation != chain.generation && !is_due && chain.timed) {
       cover.until_plant_us = chain.next().at.plant_us;
       continue;
@@ -300,7 +296,7 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
     const Micros gap_us = generation == chain.generation ? chain.gap_us : exposure.gap_us;
     most_lost = std::max(most_lost, hollowmere::Cycles(*spec).containing(gap_us + patience_us + 1));
   }
-  if (has_gap) cover.most_lost = most_lost + last_frames;
+  if (has_gap) cover.most_lost = most_lost;
   return cover;
 }
 

@@ -93,7 +93,12 @@ void Record::apply(const ledger::Command& command) {
     for (const PartIndex part : set->parts)
       world_.trace("  {} is {}", ledger_.plant().part_id(part), name_of(set->mode));
   }
+  if (const auto* repair = std::get_if<ledger::Repair>(&command.action); repair != nullptr && world_.tracing()) {
+    for (const ledger::Repair::Item& item : repair->items)
+      world_.trace("  a round would {} {}", item.revocation ? "revoke" : "mend", item.id);
+  }
   take_changes(&command);
+  on_command(command);
 }
 
 std::string Record::recorded_as(std::string name) const {
@@ -187,6 +192,7 @@ void Record::trace(const Chain& chain) const {
 
 void Record::take_changes(const ledger::Command* cause) {
   const Revision first = last_;
+  cause_ = cause;
   for (const ledger::Change& change : ledger_.take_changes()) {
     const Chain& after = *change.after;
     world_.require(after.revision == ++last_, "revision {} is out of order", after.revision);

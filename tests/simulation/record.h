@@ -57,6 +57,10 @@ class Record {
 
   // Called for each revision.
   std::vector<std::function<void(const ledger::Change&)>> on_change;
+  // Called after each command's revisions.
+  std::function<void(const ledger::Command&)> on_command;
+  // During those calls: the command, or null if it is the passing of time.
+  [[nodiscard]] const ledger::Command* cause() const { return cause_; }
 
  private:
   void note(const ChainPtr& status);
@@ -82,6 +86,7 @@ class Record {
   std::map<Revision, std::string> encoded_;
   std::set<Revision> boundaries_{0};
   std::map<std::string, std::vector<Status>> statuses_;  // by id, oldest first
+  const ledger::Command* cause_ = nullptr;
   std::set<std::uint32_t> admitted_;
   std::map<std::string, SpecPtr> in_force_;
   Bookings bookings_{world_};

@@ -8,6 +8,7 @@
 #include "simulation/accounting.h"
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
+#include "simulation/rules.h"
 #include "simulation/scenes.h"
 #include "simulation/storm.h"
 
@@ -57,6 +58,7 @@ class Run {
     if (kind == Kind::shifts) return play_three_shifts(scene);
     if (kind == Kind::attrition) return play_attrition(scene);
     if (kind == Kind::readmissions) return play_readmissions(scene);
+    if (kind == Kind::waiting_moves) return play_waiting_moves(scene);
     if (kind == Kind::haste) return play_haste(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
@@ -186,8 +188,12 @@ class Run {
     if (!fits(alone, spec)) return;
     retire_all_but(spec.id);
     const auto is_protected = [&] { return !record_.status_at(spec.id, record_.revision())->protection_missing; };
-    world_.require(world_.run_until(kProtectedAgainWithin + startup_of(spec), is_protected),
-                   "{} is not protected again, though the plant is empty", spec.id);
+    // A link that was mended a moment ago may be judged only now. The time runs from when it is open again.
+    const auto is_open = [&] { return record_.tables().closed_parts == 0; };
+    const Micros limit = kProtectedAgainWithin + startup_of(spec);
+    if (!world_.run_until(limit, is_protected) && !is_open() && world_.run_until(30 * kSecond, is_open))
+      world_.run_until(limit, is_protected);
+    world_.require(is_protected(), "{} is not protected again, though the plant is empty", spec.id);
     world_.count("chains protected again when there was room");
   }
 
@@ -236,6 +242,7 @@ class Run {
   Havoc havoc_{world_, controllers_.group};
   Breakdowns breakdowns_{world_, mix_, record_, controllers_, agents_};
   Outages outages_{world_, mix_, record_, agents_, breakdowns_};
+  Rules rules_{world_, record_, breakdowns_};
   Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};
   Storm storm_{world_, mix_, record_, controllers_, breakdowns_, havoc_};
   Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};

@@ -20,7 +20,8 @@ enum class Kind : std::uint8_t {
   shifts,
   readmissions,
   haste,
-  attrition
+  attrition,
+  waiting_moves
 };
 
 // Features that every mix has, and that none has.

@@ -54,5 +54,7 @@ void play_haste(const Scene& scene);
 // The processes of a program die one by one, so grants that were booked for them no longer fit. No entry may count on
 // booking those again.
 void play_attrition(const Scene& scene);
+// An edge node fails while new specs are loading. A chain's old spec is repaired, and no move costs a chain its place.
+void play_waiting_moves(const Scene& scene);
 
 }  // namespace hollowmere::simulation

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulation/breakdowns.h"
+
+namespace hollowmere::simulation {
+
+// Holds each revision against the rules of a chain's life: the spec that has the frames comes first, every need ends,
+// scarce room goes by one order, and a timed change ends only as the manual says.
+class Rules {
+ public:
+  Rules(World& world, Record& record, Breakdowns& breakdowns);
+
+ private:
+  struct Outage {
+    Micros began_at = 0;     // or when its chain last got another spec
+    GrantId next_grant = 0;  // when its failure was reported
+  };
+
+  struct Revocation {
+    ChainPtr before;
+    GrantId next_grant = 0;  // of its outage
+  };
+
+  void on_change(const ledger::Change& change);
+  void on_command(const ledger::Command& command);
+  void watch();
+  void require_earlier_spec_kept(const Chain& before) const;
+  void require_same_two_seconds(const Chain& before, const Chain& after) const;
+  void require_no_right_to_room(const Revocation& revocation) const;
+  void require_no_tries_in_vain(const ledger::Command& command);
+  void require_end_of_timed_change(const Chain& before, const Chain& after) const;
+
+  World& world_;
+  Record& record_;
+  Breakdowns& breakdowns_;
+  std::map<std::string, Outage> outages_;    // of the chains that are displaced
+  std::map<GrantId, const char*> can_wait_;  // grants that ended no outage, and what they were made for
+  std::vector<Revocation> revocations_;      // by the present command
+  std::uint64_t reliefs_ = 0;                // of the tables, before it
+  Revision tried_at_ = 0;
+  std::map<std::string, int> tries_;  // of each chain's repair, since anything last changed
+};
+
+}  // namespace hollowmere::simulation
