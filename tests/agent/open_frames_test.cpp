@@ -24,6 +24,18 @@ TEST_F(OpenFrames, ATimedSpecThatARetireHasEndedGivesNoResult) {
                    }));
 }
 
+// As when the controllers lose their majority while the entry that ends the move is on its way.
+TEST_F(OpenFrames, AMoveToAnotherPhaseLosesNoFrameThoughItsEndIsToldLate) {
+  spec.release_us = 9'000;
+  begin();
+  drain(edge(), 5'000);
+  news_takes_us = 700 * kMs;
+  run(3 * kSecond);
+  ASSERT_EQ(ledger.find("c")->grants.size(), 1);
+  ASSERT_EQ(ledger.find("c")->grants[0].grant->release_us, 5'000);
+  expected_failure("N253", all_are_good() && rig.delivery().on_time == rig.delivery().cycles());
+}
+
 TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
   begin();
   drain(edge(), 5'000);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "model/delivery.h"
+#include "support/known.h"
 
 namespace hollowmere {
 namespace {
@@ -57,6 +58,16 @@ TEST_F(Rows, ThoseOfAnEarlierReleaseAreReadByTheLedgersIds) {
   put("cam 0", kPlc);
   count("my fan", 1, kDisplay, 10);
   EXPECT_EQ(read(), (Lost{{"cam", {1}}, {"cam 0", {2}}, {"my fan", {3, 3, 14}}, {"weld check", {5}}}));
+}
+
+// Release 0.3.0 has added the graph's 1 and the line's 2 in one row.
+TEST_F(Rows, N70AGraphKeepsWhatAnEarlierReleaseCountedUnderALinesId) {
+  rows = {{.id = "cam 0", .lost = 3}, {.id = "cam 1", .lost = 4}};
+  put("cam", kPlc, {{kDisplay}});
+  put("cam 0", kPlc);
+  Lost lost = read();
+  ASSERT_EQ(lost["cam"].back(), 4);
+  expected_failure("N70", lost["cam 0"] == std::vector<std::uint64_t>{2});
 }
 
 TEST_F(Rows, ASinkKeepsItsCountsInAnyPlaceAndTheChainsOwnNeverFall) {

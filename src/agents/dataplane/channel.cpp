@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMaxRecordBytes = 50;
 constexpr std::size_t kMaxHeaderBytes = 20;
 constexpr Micros kKeepSent = micros(timers::kMaxLag) / 2;
+constexpr std::uint64_t kShortGap = 8;  // datagrams
 
 }  // namespace
 
@@ -56,9 +57,14 @@ void Channel::flush(Micros now, std::vector<Datagram>& out) {
 }
 
 void Channel::resend(const protocol::Resend& request) {
+  const auto is_wanted = [&](const Sent& sent) {
+    return sent.number >= request.first && sent.number - request.first < request.count;
+  };
+  // The repeats of a request may all come within a tick. After an outage, a copy for each would swamp the far end.
+  const auto first = std::ranges::find_if(sent_, is_wanted);
+  if (first == sent_.end() || (request.count > kShortGap && std::ranges::count(sealed_, first->bytes) > 0)) return;
   for (const Sent& sent : sent_) {
-    const bool wanted = sent.number >= request.first && sent.number - request.first < request.count;
-    if (wanted && sealed_.size() < kWindow) sealed_.push_back(sent.bytes);
+    if (is_wanted(sent) && sealed_.size() < kWindow) sealed_.push_back(sent.bytes);
   }
 }
 
