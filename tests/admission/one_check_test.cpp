@@ -421,6 +421,23 @@ TEST(Planning, SaysThatAStandbyIsMissingAfterARepairThatLeavesTheFirstGrantInIts
   EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
 }
 
+TEST(Planning, TakesAPairThatIsTooCloseRatherThanNoStandbyAndThenRests) {
+  Bench bench(forked_layout());
+  const PartIndex far = node_part(*bench.ledger.plant().find_node("far"));
+  ASSERT_FALSE(bench.put(spec_on({kEdgeA, kEdgeB}, true)));
+  bench.settle();
+  bench.judge(far, Condition::failed);
+  const ChainPtr chain = bench.ledger.find("c");
+  EXPECT_TRUE(has_standby_apart(*chain));
+  EXPECT_TRUE(chain->standby_missing);
+  bench.leader.apply({ledger::SetMode{{node_part(kEdgeC)}, Mode::open}});
+  bench.settle();
+  EXPECT_EQ(bench.ledger.find("c")->revision, chain->revision);
+  bench.judge(far, Condition::healthy);
+  EXPECT_EQ(grants_through_near(bench), 1);
+  EXPECT_FALSE(bench.ledger.find("c")->standby_missing);
+}
+
 // Each link of a ring has a way around, but two grants that visit two of its switches cannot take them all.
 TEST(Copies, OfAPairThatNoPlanWouldPartAreKeptAndLackNothing) {
   Layout layout = small_layout();

@@ -244,10 +244,13 @@ class Planner::Impl {
 
   Plan plan_as(const Spec& spec, const PlanOptions& options, Detail detail) {
     Plan plan = search_as(spec, options, detail);
-    const auto* pair = spec.standby ? std::get_if<Grants>(&plan) : nullptr;
+    auto* pair = spec.standby ? std::get_if<Grants>(&plan) : nullptr;
     const std::optional<PartIndex> part =
         pair != nullptr ? too_close_at(spec, *pair->at(1), *pair->front()) : std::nullopt;
-    return part ? Plan(refuse_to_share(search_, spec, *part, detail)) : plan;
+    if (!part) return plan;
+    if (!options.may_be_close) return refuse_to_share(search_, spec, *part, detail);
+    pair->at(1) = marked_too_close(*pair->at(1));
+    return plan;
   }
 
   Plan search_as(const Spec& spec, const PlanOptions& options, Detail detail) {

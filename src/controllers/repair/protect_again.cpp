@@ -204,8 +204,14 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
   if (added != nullptr && added->empty()) added = nullptr;
   const Exposure left = added != nullptr ? exposure_with(*tables.plant, spec, kept, *added) : Exposure{};
   if (need.lacks_standby || added == nullptr || !left.missing.empty()) {
-    planner::Plan moved = planner.plan(
-        spec, {.release_us = need.best->grant->release_us, .may_lack = need.best->grant->without, .explain = explain});
+    // A standby that is too close is better than none, but no better than another such.
+    const ledger::Roster roster(tables, chain);
+    const bool may_be_close =
+        need.lacks_standby && (roster.kept < 2 || roster.grants[1].grade != ledger::Grade::outdated);
+    planner::Plan moved = planner.plan(spec, {.release_us = need.best->grant->release_us,
+                                              .may_lack = need.best->grant->without,
+                                              .may_be_close = may_be_close,
+                                              .explain = explain});
     if (std::holds_alternative<Grants>(moved)) return moved;
     if (Grants grants = by_example(tables, planner, chain); !grants.empty()) return grants;
     if (!need.lacks_standby) {

@@ -38,6 +38,7 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
   options.must_gain = need.kind == Need::upcoming && ledger::is_hindered_by_an_end(chain);
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried;
+  options.may_be_close = need.kind != Need::upcoming;  // the mark would hinder a timed change again
   return options;
 }
 
