@@ -262,6 +262,12 @@ TEST_F(Changeovers, MakeAChainWaitAgainThatTheyHaveStartedEarly) {
   EXPECT_EQ(*ledger.find("added")->spec, added);
 }
 
+TEST_F(Changeovers, StayOneWhenTheyAreSetAgainWithACorrection) {
+  set_for_later({Retire{"other"}, with("v2")});
+  set_for_later({Retire{"other"}, with("v3")});
+  EXPECT_EQ(ledger.find("c")->next().changeover, ledger.find("other")->next().changeover);
+}
+
 TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
   const Instant at = set_for_later({other(4), Retire{"c"}});
   change({Retire{"other"}, with("broken")});

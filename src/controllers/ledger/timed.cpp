@@ -67,11 +67,13 @@ RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
   return nullptr;
 }
 
-// One that is sent again with more in it stays the same changeover.
+// One that is sent again with more in it, or with a correction, stays the same changeover.
 Revision changeover_of(const Ledger& ledger, const Decide& decide, const std::vector<bool>& same) {
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
-    const ChainPtr chain = same[index] ? ledger.find(id_of(decide.steps[index])) : nullptr;
-    if (chain && chain->timed && chain->next().changeover != 0) return chain->next().changeover;
+    const ChainPtr chain = ledger.find(id_of(decide.steps[index]));
+    if (!chain || !chain->timed || chain->next().changeover == 0) continue;
+    const bool is_set = std::holds_alternative<Retire>(decide.steps[index]) ? !chain->next().spec : same[index];
+    if (is_set) return chain->next().changeover;
   }
   return ledger.tables().revision + 1;
 }
