@@ -29,7 +29,7 @@ been displaced, and perhaps revoked, though it ran well on its new spec. It also
 **The third fix.** The old room is nominated, as room that is being made is, for as long as the trial should take and 3 s more. An undo that finds no room moves other chains.
 The timed changes that the changeover ended follow the undo, like [a waiting put](bug-n247-undo-behind-a-waiting-put.md). Their tests are in the same two files.
 
-**What is left.** A trial that waits for a frame or a program may never end, so its room is not kept beyond that time, and a repair may take it at any time. If a chain then has no place for 3 s,
+**What is left.** A trial that waits for a frame or a program may never end, so its room is not kept beyond that time, and a repair or a drain may take it at any time. If a chain then has no place for 3 s,
 the undo is given up whole, and `history` says so. `tests/known/test_open_commands.py` shows it. Keeping the room for good was not tried: one camera that skips would refuse others' chains, with no holder to name.
 A read between the failure and the undo sees the changeover half taken back. Only the command brings back a chain that was waiting to be readmitted. A timed change that is less than a second away
 by then is lost, and `history` says so. A changeover of simulated chains has no trial, so one of its moves that loses its place is taken back alone.
