@@ -1,5 +1,4 @@
 """Open bugs of the commands, the API and its guards."""
-
 import harness
 import test_failed_trials as trials
 import test_foresight as foresight
