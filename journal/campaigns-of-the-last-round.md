@@ -7,6 +7,9 @@
 | bf917283 | 9,000 from 60000001 | 4 |
 | bf917283 | From 60009001, stopped before its end | 1 |
 | 1bed1fa7, with the narrower checks | 1,500 from 70000001 | 1 |
+| a3bfc72d | 3,000 from 80000001 | 5 |
+| 5e09dba5 | From 80003001, stopped after at least 5,500 | 6 |
+| dc14c461, with the checks of the rules of repairs | 2,000 from 90000001 | 2 |
 
 That is far from the aim of 200,000, and too few to tell the last rate from the first.
 
@@ -15,8 +18,18 @@ That is far from the aim of 200,000, and too few to tell the last rate from the 
 | 60008185, 60010169 | A torn or silent grant kept a camera's turn. | Mended: [N164](bug-n164-whose-turn.md#protected-chains). |
 | 60003382 | A timed spec's first frame was withheld. | Mended: [N230](bug-n230-instant-moves-earlier.md). |
 | 70000263 | A status did not say that protection was missing. | Open: [N246](bug-n246-draining-fallback-counts.md). |
-| 60005497 | Agents were busy. A healthy link became suspect 55 ms after two others of its switch came back, and a chain was displaced. | Open, with no cause found and no test. |
-| 60007525 | A sink counted 75 cycles where 74 were due. Its chain passed a trial on another camera, made a timed change 0.1 s later while its new path was silent, and was retired. | Open, with no cause found and no test. |
+| 60005497 | Agents were busy. A healthy link became suspect 55 ms after two others of its switch came back, and a chain was displaced. | Mended: [N254](bug-n254-resent-three-times.md). |
+| 60007525 | A sink counted 75 cycles where 74 were due. Its chain passed a trial on another camera, made a timed change 0.1 s later while its new path was silent, and was retired. | Mended: [N275](bug-n275-awaited-duty-ends.md). |
+| 80000102 | A move to another phase lost a frame while the controllers had no majority. | Open: [N253](bug-n253-end-of-a-move-told-late.md). |
+| 80000439 | Two grants of one phase carried different frames. | Mended: [N252](bug-n252-one-phase-two-frames.md). |
+| 80006139 | A graph's standby never started. | Mended: [N276](bug-n276-shared-join.md). |
+| 80002032 | A chain whose stage failed every frame had no other place for 1.9 s, and had not finished its move at 2 s. | It is K33. The check excuses that only if there is no place at 2 s, and was left so. |
+| 80003423 | All controllers restarted with useless wall clocks. The two agents that knew the time were heard only after the vote, and plant time went back by 2.5 s. | Open, a rest of N64. No fix was tried. |
+| 80008401, 90000595 | The first frame of a spec was sent onto a dead path, and its sink heard nothing of it. | Open. They look like K11, and were not traced further. |
+| 80000261, 80007906 | A chain of five stages was not protected again on an empty plant. | Open. They look like K37, and were not traced further. |
+| 80005146 | A link was degraded just after the check had found all parts open. | The check was wrong. Its time now runs from when the link is open again. |
+| 80002945, 80008518 | An undo after a restore. | The check was wrong: it had forgotten the history before the backup. |
+| 90000003 | An undo moved a chain to make room. | The check was wrong: it took the move for the undo itself. |
 
 | Excuse | In the 9,000 | In the 1,500 |
 |---|---|---|
@@ -25,6 +38,18 @@ That is far from the aim of 200,000, and too few to tell the last rate from the 
 | Backdated cycles that a sink may lack | 413 | 74 |
 | Runs whose frames were judged only until plant time was bent | 397 | 56 |
 | A result of a timed spec whose withdrawal may be unheard, counted wherever it applies and not only where it was needed | 66,208 | 10,393 |
+
+| Excuse | In the 3,000 | In the 2,000 |
+|---|---|---|
+| A frame of a camera that was out of phase | 0 | 0 |
+| A frame of a former camera that heard late | 29 | 24 |
+| Backdated cycles that a sink may lack | 159 | 87 |
+| Runs whose frames were judged only until plant time was bent | 117 | 79 |
+| A result of a timed spec whose withdrawal may be unheard | 19,507 | 12,293 |
+| A revocation for room that another of the same round freed ([N284](bug-n284-room-freed-by-a-revocation.md)) | Not checked | 0, but 2 in seeds 1 to 1,500 |
+| A revocation after 1.5 s, beside room that opened while it was planned | Not checked | 0, but 3 in seeds 1 to 1,500 |
+
+The allowance for the last frames of an earlier spec is gone, since `gap_us` now counts them.
 
 ## Tries to repeat K72 to K78
 

@@ -19,9 +19,10 @@ bool retires(const ledger::Command* command, const std::string& id) {
          });
 }
 
+// One with moves only makes room, and puts nothing back yet.
 Revision undone_by(const ledger::Command* command) {
   const auto* decide = command != nullptr ? std::get_if<ledger::Decide>(&command->action) : nullptr;
-  return decide != nullptr ? decide->undoes : 0;
+  return decide != nullptr && decide->moves.empty() ? decide->undoes : 0;
 }
 
 // Such as " s0(cam0 cam1)/1@edge2 plc0(s0)", for a stage that needs one input and is bound to a node.
