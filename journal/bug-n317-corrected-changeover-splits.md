@@ -4,6 +4,8 @@
 
 **Cause.** A request kept its changeover's id only through a put that was unchanged. A retire that was set already kept the old id, while the corrected put got a new one.
 
-**Fix.** Such a retire keeps the id for the whole request.
+**Fix.** A request that names any chain of a changeover joins that changeover. The first fix asked for an unchanged step, and the tester then split one by sending only the correction.
 
-**Test.** `StayOneWhenTheyAreSetAgainWithACorrection` in `tests/agent/changeovers_test.cpp`.
+**Test.** `StayOneWhenTheyAreSetAgainWithACorrection` and `StayOneWhenOnlyTheCorrectionIsSent` in `tests/agent/changeovers_test.cpp`.
+
+**Cost.** Two clients whose requests for one time share a chain have one changeover, which `cancel` takes back whole.

@@ -268,6 +268,12 @@ TEST_F(Changeovers, StayOneWhenTheyAreSetAgainWithACorrection) {
   EXPECT_EQ(ledger.find("c")->next().changeover, ledger.find("other")->next().changeover);
 }
 
+TEST_F(Changeovers, StayOneWhenOnlyTheCorrectionIsSent) {
+  set_for_later({Retire{"other"}, with("v2")});
+  set_for_later({with("v3")});
+  EXPECT_EQ(ledger.find("c")->next().changeover, ledger.find("other")->next().changeover);
+}
+
 TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
   const Instant at = set_for_later({other(4), Retire{"c"}});
   change({Retire{"other"}, with("broken")});

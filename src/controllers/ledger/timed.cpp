@@ -68,12 +68,10 @@ RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
 }
 
 // One that is sent again with more in it, or with a correction, stays the same changeover.
-Revision changeover_of(const Ledger& ledger, const Decide& decide, const std::vector<bool>& same) {
-  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
-    const ChainPtr chain = ledger.find(id_of(decide.steps[index]));
-    if (!chain || !chain->timed || chain->next().changeover == 0) continue;
-    const bool is_set = std::holds_alternative<Retire>(decide.steps[index]) ? !chain->next().spec : same[index];
-    if (is_set) return chain->next().changeover;
+Revision changeover_of(const Ledger& ledger, const Decide& decide) {
+  for (const Step& step : decide.steps) {
+    const ChainPtr chain = ledger.find(id_of(step));
+    if (chain && chain->timed && chain->next().changeover != 0) return chain->next().changeover;
   }
   return ledger.tables().revision + 1;
 }
@@ -217,7 +215,7 @@ ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
 // Nothing is freed before the instant, so the new grants must fit beside all that is there.
 Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
   Timed timed{.at = instant_of(decide), .author = stamp_.author, .is_aligned = tables_.has_rules_of(kRelease030)};
-  if (tables_.has_rules_of(kRelease040)) timed.changeover = changeover_of(*this, decide, same);
+  if (tables_.has_rules_of(kRelease040)) timed.changeover = changeover_of(*this, decide);
   Outcome outcome;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     ChainPtr status = find(id_of(decide.steps[index]));
