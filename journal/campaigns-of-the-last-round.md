@@ -51,6 +51,14 @@ That is far from the aim of 200,000, and too few to tell the last rate from the 
 
 The allowance for the last frames of an earlier spec is gone, since `gap_us` now counts them.
 
+## Seeds that are not traced
+
+At f509ede0, 6 of 4,000 seeds from 91000001 broke a rule. In three, a new chain stayed `displaced` for over 2 s while an agent of its path was out of touch, which the new check of the two seconds
+does not allow. In 91002408 a sink counted 141 of 247 due cycles, and no cause was found. Nobody has looked at 91001021 and 91002280.
+
+With `--controllers 3 --with attached changeover`, seeds 54 and 857 (also with `timed_change`) failed before and after these fixes. Seed 2242 (also with `program_dies`) passes at a3bfc72d and fails at 18b0ec74: a trial that
+changes the sink and is then retired counts 128 cycles as lost. Whether a fix caused that or only shifted the run is not known.
+
 ## Tries to repeat K72 to K78
 
 None showed again. That does not show that they are gone: each was rare, and old seeds no longer give the same runs.
