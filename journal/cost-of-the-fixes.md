@@ -20,3 +20,20 @@ The host kept the processors waiting for 20 to 82 s in a run of 52 s, and five o
 
 Only one row has moved by more than its spread, and that barely. During a failure more puts wait, since they may no longer take room while an alarm lasts. The longest wait
 is about 250 ms in both. The outage of 10 ms is as `bench` reported it, and was not traced. The other costs are in each bug's own page.
+
+## With the later fixes
+
+The same, at eab1138 and 1abeaa0f. Every run passed its checks and revoked nothing. The host happened to keep the later build waiting much longer, so this cannot tell the two apart.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The host's waits, s | 1; 9; 23 | 65; 92; 14 |
+| Chains held: tree | 4,477; 4,483; 4,519 | 4,504; 4,490; 4,512 |
+| Outage p99, ms: a switch | 150; 140; 140 | 170; 140; 150 |
+| Forty nodes | 150; 160; 160 | 150; 580; 170 |
+| Chains displaced by false alarms | 0; 0; 0 | 0; 815; 0 |
+| p99 to `admitted`, ms | 3.5; 5.0; 4.2 | 2.7; 14.2; 5.0 |
+| The same during the failures | 5; 13; 8 | 31; 247; 12 |
+| Decisions a second, 512 clients | 40,760; 32,517; 31,826 | 25,440; 30,818; 29,149 |
+
+All three rates are below 0.3.0's, also that of the quiet run, and the median by 10%. That may be a real cost. The 815 false displacements came in the run with the longest waits, and were not traced.

@@ -42,6 +42,10 @@ class Schedule(unittest.TestCase):
             (self.dir / name).write_text(text)
             self.assertEqual(run_json("schedule", self.plant, self.dir / name)["chains"], 1, name)
 
+    def test_an_option_does_not_take_the_next_for_its_value(self):
+        said = run("schedule", self.plant, self.scenario, "--ledger", "--together", expect=2).stderr
+        self.assertIn("--ledger needs a value", said)
+
     def test_chains_that_are_cut_off_are_revoked_with_the_cause(self):
         run_json("generate", self.dir, "--topology", "line", "--edge-nodes", 80, "--chains", 300, "--seconds", 0)
         with self.scenario.open("a") as scenario:

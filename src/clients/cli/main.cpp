@@ -3,6 +3,7 @@
 #include <array>
 #include <csignal>
 #include <iostream>
+#include <span>
 
 #include "base/error.h"
 #include "cli/command.h"
@@ -39,18 +40,19 @@ void declare(CLI::App& app, const Command& command) {
       ->type_name("text|json");
 }
 
-// As from a shell's variable that is not set. The option after it would be dropped.
-void require_a_value(const CLI::App& sub, const std::string& name, const std::string& value) {
-  if (name.starts_with('-') && value.starts_with("--") && sub.get_option_no_throw(value) != nullptr)
+// As from a shell's variable that is not set. The option after it would be dropped. After `=` any value is meant.
+void require_a_value(const CLI::App& sub, const std::string& name, const std::string& value, std::span<char*> words) {
+  const bool is_a_word = value.starts_with("--") && std::ranges::count(words, value) > 0;
+  if (name.starts_with('-') && is_a_word && sub.get_option_no_throw(value) != nullptr)
     throw InputError(fmt::format("{} needs a value, and is followed by the option {}", name, value));
 }
 
-Arguments collect(const CLI::App& sub, const Command& command) {
+Arguments collect(const CLI::App& sub, const Command& command, std::span<char*> words) {
   std::map<std::string, std::vector<std::string>> values{{"--output", sub.get_option("--output")->results()}};
   for (const Option& option : command.options) {
     const std::string name = option.names.substr(option.names.rfind(',') + 1);
     std::vector<std::string>& given = values[name] = sub.get_option(name)->results();
-    for (const std::string& value : given) require_a_value(sub, name, value);
+    for (const std::string& value : given) require_a_value(sub, name, value, words);
     for (std::string& value : given) value.erase(0, value.starts_with(kShield) ? 1 : 0);
     if (given.empty() && !option.fallback.empty()) given = {option.fallback};
   }
@@ -92,7 +94,7 @@ int run(int argc, char** argv) {
   }
   const CLI::App& sub = *app.get_subcommands().front();
   const Command& command = *std::ranges::find(commands(), sub.get_name(), &Command::name);
-  const Arguments arguments = collect(sub, command);
+  const Arguments arguments = collect(sub, command, {argv, argv + argc});
   try {
     return command.run(arguments);
   } catch (const client::ApiError& error) {
