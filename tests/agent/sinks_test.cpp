@@ -102,6 +102,20 @@ TEST(RestoredDuty, NeitherCountsCyclesAgainNorTakesAnyBack) {
   }
 }
 
+// A controller of 0.3.0 tells of no duty that is only awaited.
+TEST(AwaitedDuty, IsCountedAgainWhenItStartsThoughATableHasLeftItOut) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  const Duty duty{1, kPlc, kPeriod, kPeriod, kSecond};
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", duty}, kSecond);
+  sinks.keep_only({}, 2 * kSecond, 2 * kSecond);
+  sinks.begin({"c", duty}, 3 * kSecond);
+  for (Micros now = 3 * kSecond; now < 5 * kSecond; now += kPeriod)
+    sinks.arrive({1, 0}, now, protocol::Fate::on_time, now);
+  EXPECT_EQ(sinks.tallies(5 * kSecond + kPeriod, kNever).at(0).on_time, 200);
+}
+
 // The ledger dates a switch by the last camera, and a join that can spare that one has given results long before.
 TEST(TrialThatPasses, ItsResultsFromBeforeItsDutyCountAsTheyCame) {
   constexpr Micros kPeriod = 10 * kMillisecond;

@@ -139,6 +139,25 @@ TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
   EXPECT_EQ(told<Install>(), 0);
 }
 
+TEST_F(Feeds, ATableHasTheDutyOfASpecThatIsDueAndHasNoGrant) {
+  const ledger::Put put{.spec = share(chain_spec("a")), .grants = {grant_on(kEdgeA)}};
+  propose({ledger::Decide{.steps = {put}, .plant_version = 1, .at = Instant{2 * kSecond, 2 * kSecond}}}, {});
+  ledger.advance(2 * kSecond);
+  const auto duties_in_a_table = [&] {
+    const Welcome welcome(ledger, {{.session = 1, .hosted = {kSwitch, kCamera, kPlc}}}, counts);
+    const std::string bytes = welcome.tables([](SessionId) { return true; }).at(0).second;
+    return std::get<Table>(Decoder(bytes).get<ToAgent>()).duties.size();
+  };
+  EXPECT_EQ(duties_in_a_table(), 1);
+  ledger.apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed, 2 * kSecond}}}});
+  ASSERT_TRUE(ledger.find("a")->grants.empty());
+  EXPECT_EQ(duties_in_a_table(), 1);
+  ledger = ledger::Ledger(ledger::decode_tables(ledger::save_tables(ledger.tables())));
+  EXPECT_EQ(duties_in_a_table(), 1);
+  ledger.apply({ledger::Decide{.steps = {ledger::Retire{"a"}}, .plant_version = 1}});
+  EXPECT_EQ(duties_in_a_table(), 0);
+}
+
 TEST_F(Feeds, AGrantProtectsOnlyAChainThatRunsAlready) {
   Spec spec = chain_spec("a");
   spec.protection = Protection::edge;

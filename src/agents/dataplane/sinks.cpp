@@ -131,8 +131,9 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of({message.duty.generation, message.duty.index.value_or(0)}, now);
-  // A restored ledger may come to a generation again that it had ended for being ahead of the backup.
-  if (!message.is_tentative && std::exchange(account.is_inherited, false) && account.log && account.log->ended())
+  // A restored ledger may come to a generation again that it had ended for being ahead of the backup. And a
+  // controller of 0.3.0 leaves a duty out of its tables until it has started.
+  if (!message.is_tentative && std::exchange(account.is_in_doubt, false) && account.log && account.log->ended())
     close(account, now);
   if (account.log) return account.log->follow(message.duty);
   account.row = row_of(message.chain, message.duty);
@@ -179,7 +180,7 @@ void Sinks::end(const protocol::EndDuty& message) {
   for (std::size_t sink = 0; sink < kMaxSinks; ++sink) {
     const auto found = accounts_.find({message.generation, sink});
     if (found == accounts_.end()) continue;
-    found->second.is_inherited = false;
+    found->second.is_in_doubt = false;
     found->second.tentative_until_us = message.until_us;
     if (found->second.log) found->second.log->end(message.until_us);
   }
@@ -188,7 +189,7 @@ void Sinks::end(const protocol::EndDuty& message) {
 void Sinks::set_epoch(std::uint64_t epoch, Micros now) {
   if (std::exchange(epoch_, epoch) == epoch) return;
   if (watching_since_ != kNever) restored_us_ = now;
-  for (auto& [key, account] : accounts_) account.is_inherited = account.log.has_value();
+  for (auto& [key, account] : accounts_) account.is_in_doubt = account.log.has_value();
 }
 
 void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now) {
@@ -211,8 +212,9 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     const auto found = kept.find(account.row);
     if (found != kept.end() && found->second->generation == key.first) continue;
     // A later generation from a backup may date from before this one was taken up again.
-    const bool succeeded = found != kept.end() && found->second->generation > key.first && !account.is_inherited;
+    const bool succeeded = found != kept.end() && found->second->generation > key.first && !account.is_in_doubt;
     account.log->end_unknown(succeeded ? found->second->from_us : at_us);
+    account.is_in_doubt = true;
   }
 }
 

@@ -58,7 +58,7 @@ class Sinks {
     std::vector<Arrivals> early;  // while there is no log
     std::string row;
     std::uint32_t sink_key = 0;
-    bool is_inherited = false;  // its log is from an earlier epoch, and this one has not spoken of it
+    bool is_in_doubt = false;  // a new epoch or table has not spoken of its log's duty
     std::optional<CycleLog> log;
     Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
     std::optional<Duty> tentative;  // it begins with the first frame

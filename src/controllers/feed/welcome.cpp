@@ -72,6 +72,11 @@ Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const de
     }
   }
   chains = ledger.chains_on(parts);
+  if (const std::vector<ChainPtr> awaited = ledger.awaited_chains(); !awaited.empty()) {
+    chains.insert(chains.end(), awaited.begin(), awaited.end());
+    std::ranges::sort(chains, {}, [](const ChainPtr& chain) { return chain->revision; });
+    chains.erase(std::ranges::unique(chains).begin(), chains.end());
+  }
   ledger.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
     for (const Duty& duty : duties_of(ended.duty)) {
       Joiner* sink = by_node.at(duty.sink);

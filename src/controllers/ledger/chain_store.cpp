@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/handover.h"
+
 namespace hollowmere::ledger {
 namespace {
 
@@ -27,6 +29,7 @@ ChainStore::ChainStore(const Tables& tables, std::size_t remembered)
     if (const ChainPtr& chain = tables.chains[position]) {
       live_.insert(Place{Name(&tables, chain->id()).hash, position});
       note_links(*tables.plant, position, *chain);
+      if (awaited_duty(*chain)) awaited_.insert(position);
     } else {
       gaps_.push_back(position);
     }
@@ -86,6 +89,7 @@ void ChainStore::store(Tables& tables, const ChainPtr& chain) {
     const std::uint32_t position = live != live_.end() ? live->position : make_live(tables, name);
     const ChainPtr before = std::exchange(tables.chains.edit(position), chain);
     if (!before || !has_same_links(*before, *chain)) note_links(*tables.plant, position, *chain);
+    awaited_duty(*chain) ? void(awaited_.insert(position)) : void(awaited_.erase(position));
     return;
   }
   if (live != live_.end()) {
@@ -93,6 +97,7 @@ void ChainStore::store(Tables& tables, const ChainPtr& chain) {
     live_.erase(live);
     tables.chains.edit(gaps_.back()) = nullptr;
     links_[gaps_.back()].clear();
+    awaited_.erase(gaps_.back());
   }
   retired[chain->id()] = tables.retired.end_position();
   tables.retired.push_back(chain->id(), chain);
@@ -135,6 +140,12 @@ void ChainStore::index_by_link(const Plant& plant) {
   for (std::size_t position = 0; position < links_.size(); ++position) {
     for (const LinkIndex link : links_[position]) by_link_[link].insert(position);
   }
+}
+
+std::vector<ChainPtr> ChainStore::awaited(const Tables& tables) const {
+  std::vector<ChainPtr> found;
+  for (const std::uint32_t position : awaited_) found.push_back(tables.chains[position]);
+  return found;
 }
 
 void ChainStore::note_links(const Plant& plant, std::size_t position, const Chain& chain) {

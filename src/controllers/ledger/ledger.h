@@ -61,6 +61,8 @@ class Ledger {
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }
   // The chains with a grant on any of these parts, or a duty at one, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> chains_on(const std::vector<PartIndex>& parts) const;
+  // The chains that are due and have yet to start, in no order. They may have no grant, and so be on no part.
+  [[nodiscard]] std::vector<ChainPtr> awaited_chains() const { return store_.awaited(tables_); }
   // Why a step can never take effect as things stand: its condition is stale, or it retires an unknown id.
   [[nodiscard]] RefusalPtr mismatch(const Step& step) const;
   // Why that step of a timed request cannot be set for its instant, if it cannot.
