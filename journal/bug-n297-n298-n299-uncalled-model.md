@@ -10,6 +10,4 @@
 
 **Tests.** `BehindAGate` and `WayBack.NorByOneTurnThatItsSkippingCameraMisses` in `agent_test`.
 
-**N315 (open).** The same tester found this cost of the fix. A result does not say which camera has failed. So while one is away and any stage skips, a changed model that has had no part stays on trial. Its spec runs
-meanwhile, and a put can replace it. The parcel has no bits left, and each other use of them that was weighed either lets a broken model pass or holds up another case; none was built. Undoing the fix would bring back N297
-and N298, which are worse. `DeadSpareCamera` in `agent_test` has a marked test of it, and one of the rest of N240: a model whose camera stays away passes uncalled.
+**Cost.** The fix brought [N315](bug-n315-dead-spare-camera.md).

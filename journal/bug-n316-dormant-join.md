@@ -1,11 +1,16 @@
-# N316 (open): with a dormant old spec, a broken model before a join passes its trial
+# N316: with a dormant old spec, a broken model before a join passed its trial
 
 **Found by** an independent tester that is a model, in the retest of the [dormant way back](bug-n167-restart-passes-trial.md). It showed before that fix too.
 
 **How it showed.** The cameras' programs were off, a model before a join with `min_inputs` was replaced by a broken one, and the old node was drained. The chain then ran, and every result lacked that input.
 
-**Cause.** A result that lacks an input counts against a trial only if the old grant's results had it. With no old grant the sink's agent has nothing to compare with.
+**Cause.** A result that lacks an input counted against a trial only if the old grant's results had it. With no old grant the sink's agent has nothing to compare with.
 
-**Not fixed, and not tried.** Counting every failed input against such a trial would take back a sound upgrade beside a camera that fails anyway.
+**Fix.** Then every stage counts as changed: each must have answered once, if only by a skip, unless its camera stays away. One that fails takes the spec back.
+It had been feared that a camera which fails anyway would take back a sound spec. It does not, since a result tells a camera's failure from a stage's.
 
-**Test.** `WayBack.AJoinWithADormantOldSpecDoesNotKeepABrokenModel`, which is expected to fail.
+**Tests.** `DormantJoin` in `agent_test`. Two of its five cases fail without the fix.
+
+**Cost.** Such a trial also waits for an unchanged model whose camera skips. It fails beside a model that was broken under the old spec too; a second put then passes, since the old spec has run again.
+
+**What is left.** A new grant that is itself without a camera or a sink is not held to this, since it lacks inputs by no fault of its spec.

@@ -3,13 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "one_chain.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
-
-void expected_failure(const char* bug, bool promise_holds) {
-  EXPECT_FALSE(promise_holds) << bug << " no longer shows, so take its mark off";
-}
 
 using OpenFrames = OneChain;
 
@@ -118,40 +115,27 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   expected_failure("K17", rig.delivery().cycles() > counted);
 }
 
-// The first camera has a model, and the second a quiet one. The join also takes the second's picture.
-class DeadSpareCamera : public OpenFrames {
+class OpenJoins : public OpenFrames {
  protected:
-  DeadSpareCamera() : OpenFrames(kSupportedFeatureVersion, true) {
-    run_us = 800;
-    spec = spec_of("c");
-    spec.other_sources = {{kPlc, 500}};
-    spec.stages.resize(3, spec.stages[0]);
-    spec.stages[0].from = {sent_by(kCam)};
-    spec.stages[1].program = "v2";
-    spec.stages[1].from = {sent_by(kPlc)};
-    spec.stages[2].program = "v3";
-    spec.stages[2].from = {made_by(0), made_by(1), sent_by(kPlc)};
-    spec.stages[2].min_inputs = 1;
-  }
-  void put_first_model(const char* program, bool is_second_quiet) {
-    begin();
-    carriers.answer = [=](const Carriers::Called& call) {
-      if (call.program.node == "cam") return Carriers::Answer{0, Cause::absent};
-      return Carriers::Answer{0, is_second_quiet && call.program.name == "v2" ? Cause::nothing : Cause::none};
-    };
-    spec.stages[0].program = program;
-    ASSERT_TRUE(put(spec));
-    run(3 * kSecond);
-  }
+  OpenJoins() : OpenFrames(kSupportedFeatureVersion, true) {}
 };
 
-TEST_F(DeadSpareCamera, ItHoldsUpNoTrialWhileAnotherStageSkips) {
-  put_first_model("v3", true);
-  expected_failure("N315", ledger.find("c")->state == State::running);
-}
-
-TEST_F(DeadSpareCamera, ItsModelPassesNoTrialUncalled) {
-  put_first_model("broken", false);
+TEST_F(OpenJoins, AModelWhoseCameraIsAwayPassesNoTrialUncalled) {
+  run_us = 800;
+  spec = spec_of("c");
+  spec.other_sources = {{kPlc, 500}};
+  spec.stages.resize(2, spec.stages[0]);
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.stages[1].program = "v2";
+  spec.stages[1].from = {made_by(0), sent_by(kPlc)};
+  spec.stages[1].min_inputs = 1;
+  begin();
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == "cam" ? Cause::absent : Cause::none};
+  };
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  run(3 * kSecond);
   expected_failure("N240", ledger.find("c")->state != State::running);
 }
 

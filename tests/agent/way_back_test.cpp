@@ -6,7 +6,6 @@
 
 #include "changes.h"
 #include "ledger/handover.h"
-#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -234,19 +233,55 @@ TEST_F(DormantSpec, IsNotTheOneThatARevokedChainIsLeftWith) {
   EXPECT_EQ(*chain().spec, spec);
 }
 
-TEST_F(WayBack, AJoinWithADormantOldSpecDoesNotKeepABrokenModel) {
-  add_join();
-  for (Stage& stage : spec.stages) stage.on = {kEdge1};
-  begin();
-  set_end(ProgramRole::sink, false);
-  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
-  for (Stage& stage : spec.stages) stage.on = {kEdge2};
-  put_model("broken");
-  ASSERT_TRUE(chain().dormant);
-  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::open}});
-  set_end(ProgramRole::sink, true);
-  run(2 * kSecond);
-  expected_failure("N316", chain().spec->stages[0].program == "v1");
+// The graph is changed while its sink is away, and its old node is drained.
+class DormantJoin : public WayBack {
+ protected:
+  void SetUp() override {
+    add_join();
+    for (Stage& stage : spec.stages) stage.on = {kEdge1};
+    begin();
+    set_end(ProgramRole::sink, false);
+    ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
+    for (Stage& stage : spec.stages) stage.on = {kEdge2};
+  }
+  void try_model(const char* program) {
+    put_model(program);
+    ASSERT_TRUE(chain().dormant);
+    ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::open}});
+    set_end(ProgramRole::sink, true);
+    run(2 * kSecond);
+  }
+};
+
+TEST_F(DormantJoin, DoesNotKeepABrokenModel) {
+  try_model("broken");
+  EXPECT_EQ(chain().spec->stages[0].program, "v1");
+}
+
+TEST_F(DormantJoin, NorOneWhoseCameraSkipsAtFirst) {
+  cameras["cam"].cause = Cause::nothing;
+  try_model("broken");
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  cameras.clear();
+  run(kSecond);
+  EXPECT_EQ(chain().spec->stages[0].program, "v1");
+}
+
+TEST_F(DormantJoin, KeepsASoundOne) {
+  try_model("v2");
+  expect_to_run("v2");
+}
+
+TEST_F(DormantJoin, AlsoBesideAModelThatIsQuiet) {
+  quiet = {"v2"};
+  try_model("v3");
+  expect_to_run("v3");
+}
+
+TEST_F(DormantJoin, OrACameraThatFails) {
+  cameras["plc"].cause = Cause::failed;
+  try_model("v2");
+  expect_to_run("v2");
 }
 
 TEST_F(WayBack, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {
@@ -369,6 +404,64 @@ TEST_F(WayBack, ASpareCameraThatHasGoneHoldsUpNoChangeOfItsModel) {
   cameras["cam"].cause = Cause::absent;
   put_model("v2");
   expect_to_run("v2");
+}
+
+// The first camera is away. The second has a model that skips, and the join also takes its picture.
+class DeadSpareCamera : public WayBack, public testing::WithParamInterface<Cause> {
+ protected:
+  void SetUp() override {
+    add_join();
+    spec.stages[2].from.push_back(sent_by(kPlc));
+    begin();
+    cameras["cam"].cause = GetParam();
+  }
+  void put_second(const char* program) {
+    run(kSecond);
+    spec.stages[1].program = program;
+    ASSERT_TRUE(put(spec));
+    run(3 * kSecond);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(AbsentOrFailing, DeadSpareCamera, testing::Values(Cause::absent, Cause::failed));
+
+TEST_P(DeadSpareCamera, HoldsUpNoChangeOfItsModelWhileAnotherStageSkips) {
+  quiet = {"v2"};
+  put_model("v3");
+  expect_to_run("v3");
+}
+
+TEST_P(DeadSpareCamera, NorWhileTheJoinDoes) {
+  quiet = {"v3"};
+  run(kSecond);
+  put_model("v2");
+  expect_to_run("v2");
+}
+
+TEST_P(DeadSpareCamera, NorADrain) {
+  quiet = {"v2"};
+  run(kSecond);
+  const NodeIndex first = edge();
+  drain(first);
+  run(3 * kSecond);
+  EXPECT_NE(edge(), first);
+}
+
+TEST_P(DeadSpareCamera, NorAChangeOfAnotherModelThatIsQuiet) {
+  quiet = {"v2", "v1"};
+  put_second("v1");
+  EXPECT_EQ(chain().state, State::running);
+  EXPECT_EQ(chain().spec->stages[1].program, "v1");
+}
+
+TEST_P(DeadSpareCamera, ExcusesNoOtherModelThatIsBroken) {
+  put_second("broken");
+  EXPECT_EQ(chain().spec->stages[1].program, "v2");
+}
+
+TEST_P(DeadSpareCamera, NorOneThatOnlySkips) {
+  quiet = {"broken"};
+  put_second("broken");
+  EXPECT_EQ(chain().spec->stages[1].program, "v2");
 }
 
 // The first stage is a gate, and the second the model behind it.

@@ -81,15 +81,19 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
   return count_of(taken_us);
 }
 
-// Who has skipped on the inputs' ways, and whether a source has failed.
+// Who has skipped on the inputs' ways, and which sources have failed.
 StageSet skips_in(const Flow& flow, std::span<const Message> inputs) {
+  const Spec& spec = *flow.holding.spec;
   StageSet skips = 0;
   for (const Message& input : inputs) {
-    if (input.is_alive()) skips |= input.spared & (kSkips | kSourceFailed);
-    if (input.culprit() == 0) skips |= kSourceFailed;
+    if (input.is_alive()) skips |= input.spared & marks_of(spec) & ~kIsMaimed;
     const hollowmere::Message made = flow.places[input.label.frame.hop].message;
+    if (input.culprit() == 0) {
+      const Ends sources = sources_behind(spec, made);
+      skips |= sources.size() == 1 ? failure_of(spec, sources.front()) : kSourceFailed;
+    }
     if (input.is_nothing() && (is_from_source(made) || (stages_passed(flow, input) >> stage_of(made) & 1) != 0))
-      skips |= skip_of(*flow.holding.spec, made);
+      skips |= skip_of(spec, made);
   }
   return skips;
 }
@@ -224,7 +228,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   }
   if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
-  const Asker asker{frame, is_source ? 0 : message.spared & kMarks};
+  const Asker asker{frame, is_source ? 0 : message.spared & marks_of(spec)};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);

@@ -15,6 +15,11 @@ constexpr StageSet kOwnMarks = kSkips | kIsMaimed;
 constexpr int kMarksAt = std::countr_zero(kOwnMarks);
 static_assert(kOwnMarks >> kMarksAt < kNothing - kHasMarks);
 
+std::size_t index_of_source(const Spec& spec, NodeIndex source) {
+  const auto sources = sources_of(spec);
+  return std::ranges::find(sources, source, &Source::node) - sources.begin();
+}
+
 }  // namespace
 
 void add_own_marks(Label& label, StageSet spared) {
@@ -75,14 +80,19 @@ Ends sources_behind(const Spec& spec, hollowmere::Message message) {
 
 StageSet skip_of(const Spec& spec, hollowmere::Message message) {
   if (!is_from_source(message)) return kStageSkipped;
-  const auto sources = sources_of(spec);
-  const auto index = std::ranges::find(sources, source_of(message), &Source::node) - sources.begin();
+  const std::size_t index = index_of_source(spec, source_of(message));
   return StageSet{1} << (std::countr_zero(kSourcesSkipped) + index % std::popcount(kSourcesSkipped));
+}
+
+StageSet failure_of(const Spec& spec, NodeIndex source) {
+  const std::size_t bit = spec.stages.size() + index_of_source(spec, source);
+  return std::cmp_less(bit, std::popcount(kAllStages)) ? StageSet{1} << bit : kSourceFailed;
 }
 
 StageSet stages_passed(const Flow& flow, const Message& message) {
   if (!message.is_alive()) return 0;
-  if (message.is_nothing() && (message.spared & kIsKnown) != 0) return message.spared & kAllStages;
+  if (message.is_nothing() && (message.spared & kIsKnown) != 0)
+    return message.spared & kAllStages & ~marks_of(*flow.holding.spec);
   return stages_behind(*flow.holding.spec, flow.places[message.label.frame.hop].message) & ~message.spared;
 }
 

@@ -42,7 +42,7 @@ inline constexpr StageSet kSkips = kSourcesSkipped | kStageSkipped;
 inline constexpr StageSet kIsMaimed = StageSet{1} << 29;
 // With those of a source that is absent: it died in this turn.
 inline constexpr StageSet kHasDied = StageSet{1} << 30;
-// With those of a result, the same bit says that a source on its way was absent or has failed.
+// With those of a result, the same bit says that a source on its way was absent or has failed, and not which.
 inline constexpr StageSet kSourceFailed = kHasDied;
 // Why the grant's own joins have lacked inputs. It may have shared a stage's output with one that lacked more, or less.
 inline constexpr StageSet kMarks = kSkips | kIsMaimed | kSourceFailed;
@@ -112,6 +112,12 @@ Ends sources_behind(const Spec& spec, hollowmere::Message message);
 
 // The mark of the program that sends or makes it, for when that skips.
 StageSet skip_of(const Spec& spec, hollowmere::Message message);
+
+// The mark for when that source is absent or fails: a stage's bit that the spec has no use for, or else kSourceFailed.
+StageSet failure_of(const Spec& spec, NodeIndex source);
+
+// With those of its sources' failures.
+inline StageSet marks_of(const Spec& spec) { return kMarks | (kAllStages >> spec.stages.size() << spec.stages.size()); }
 
 // Those that have answered for the frame of a message that is alive. Where that is not known, all are taken to have.
 StageSet stages_passed(const Flow& flow, const Message& message);

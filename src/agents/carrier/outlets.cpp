@@ -42,10 +42,11 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
 
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
-Lack lack_of(const Message& message) {
+Lack lack_of(const Spec& spec, const Message& message) {
   if (message.cause() != Cause::none) return Lack::none;
   if ((message.spared & kIsMaimed) != 0) return Lack::failed;
-  const bool has_lost_stage = (message.spared & kAllStages) != 0 && (message.spared & kMarks) != 0;
+  const StageSet marks = message.spared & marks_of(spec);
+  const bool has_lost_stage = (message.spared & kAllStages & ~marks) != 0 && marks != 0;
   return has_lost_stage || (message.spared & kStageSkipped) != 0 ? Lack::skipped : Lack::none;
 }
 
@@ -181,8 +182,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
       .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
       .is_quiet = message.is_nothing() && !is_from_source(last) && (passed >> stage_of(last) & 1) != 0,
       .passed = passed,
-      .marks = message.spared & kMarks,
-      .lack = lack_of(message),
+      .marks = message.spared & marks_of(*flow.holding.spec),
+      .lack = lack_of(*flow.holding.spec, message),
       .has_died = message.cause() == Cause::absent && message.culprit() == 0 && (message.spared & kHasDied) != 0};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;

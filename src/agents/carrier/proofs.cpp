@@ -37,6 +37,11 @@ bool can_starve_alone(const Spec& spec, std::size_t sink) {
          });
 }
 
+// A grant that is without an end lacks inputs by no fault of its spec.
+bool replaces_dormant_spec(const Holding& holding, NodeIndex sink) {
+  return std::ranges::count(holding.former_ends, sink) > 0 && holding.grant->without.empty();
+}
+
 }  // namespace
 
 void Proofs::install(const protocol::Install& install) {
@@ -164,8 +169,11 @@ void Proofs::note(Outcome& outcome, bool is_due) {
   if (outcome.passed != 0 && (!outcome.is_nothing || outcome.is_quiet)) {
     end.use.note(outcome);
     const bool is_asked = tries_stages_ && !end.is_flowing && !held.is_rescue;
-    if (const StageUse* old = is_asked ? replaced_use(held.holding, end.node, outcome.release_us) : nullptr)
+    if (const StageUse* old = is_asked ? replaced_use(held.holding, end.node, outcome.release_us) : nullptr) {
       verdict = end.use.against(*old, outcome);
+    } else if (is_asked && replaces_dormant_spec(held.holding, end.node)) {
+      verdict = end.use.against_unknown(outcome);
+    }
   }
   if (verdict == StageUse::Verdict::worse && held.holding.tenure == Tenure::on_trial) outcome.lack = Lack::failed;
   end.is_flowing = end.is_flowing || (verdict == StageUse::Verdict::sound && is_enough(held, end, outcome, is_due));

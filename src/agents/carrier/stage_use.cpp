@@ -41,10 +41,28 @@ bool StageUse::runs_as(const StageUse& other) const {
 // Only if it was called, and not if a camera or a stage before it had nothing for it.
 bool StageUse::may_have_skipped(std::size_t stage, const Outcome& outcome) const {
   const std::size_t inputs = std::ranges::count_if(inputs_of(*spec_, stage), [&](hollowmere::Message input) {
-    return is_from_source(input) ? (outcome.marks & (skip_of(*spec_, input) | kSourceFailed)) == 0
-                                 : has(outcome.passed, stage_of(input));
+    if (!is_from_source(input)) return has(outcome.passed, stage_of(input));
+    return (outcome.marks & (skip_of(*spec_, input) | failure_of(*spec_, source_of(input)) | kSourceFailed)) == 0;
   });
   return (outcome.marks & kStageSkipped) != 0 && inputs >= inputs_needed(*spec_, stage);
+}
+
+// By cameras that are known to have failed, whatever else has happened to the frame.
+bool StageUse::is_starved(std::size_t stage, const Outcome& outcome) const {
+  const std::size_t inputs = std::ranges::count_if(inputs_of(*spec_, stage), [&](hollowmere::Message input) {
+    if (!is_from_source(input)) return !is_starved(stage_of(input), outcome);
+    return (outcome.marks & failure_of(*spec_, source_of(input)) & ~kSourceFailed) == 0;
+  });
+  return inputs < inputs_needed(*spec_, stage);
+}
+
+bool StageUse::may_have_failed(std::size_t stage, const Outcome& outcome) const {
+  return (outcome.marks & (stages_[stage].skips | kIsMaimed)) == kIsMaimed && !is_starved(stage, outcome);
+}
+
+bool StageUse::is_excused(std::size_t stage, const Outcome& outcome) const {
+  const Use& use = stages_[stage];
+  return use.used_us != -kNever || use.unfed_since_us <= outcome.release_us - trial_us(*spec_);
 }
 
 void StageUse::note(const Outcome& outcome) {
@@ -52,7 +70,8 @@ void StageUse::note(const Outcome& outcome) {
   for (std::size_t stage = 0; stage < stages_.size(); ++stage) {
     Use& use = stages_[stage];
     const bool is_used = has(outcome.passed, stage);
-    const bool is_unfed = !is_used && (outcome.marks & (use.skips | kStageSkipped | kIsMaimed)) == 0;
+    const bool is_unfed =
+        !is_used && ((outcome.marks & (use.skips | kStageSkipped | kIsMaimed)) == 0 || is_starved(stage, outcome));
     use.unfed_since_us = is_unfed ? std::min(use.unfed_since_us, outcome.release_us) : kNever;
     if (is_used) {
       use.used_us = std::max(use.used_us, outcome.release_us);
@@ -61,7 +80,7 @@ void StageUse::note(const Outcome& outcome) {
     }
     const bool has_skipped = may_have_skipped(stage, outcome);
     use.was_missed |= has_skipped;
-    if (has_skipped || (outcome.marks & (use.skips | kIsMaimed)) == kIsMaimed)
+    if (has_skipped || may_have_failed(stage, outcome))
       use.missed_since_us = std::min(use.missed_since_us, outcome.release_us);
   }
 }
@@ -109,10 +128,9 @@ StageUse::Verdict StageUse::of_heirs(const StageUse& old, std::size_t stage, con
   for (const std::size_t heir : heirs_of(old, stage)) {
     const Use& use = stages_[heir];
     const bool is_new = work_of(*spec_, heir) != work_of(*old.spec_, stage) || (has_worked && use.node != former.node);
-    if (use.used_us != -kNever || !is_new || use.unfed_since_us <= outcome.release_us - lately_us)
-      return Verdict::sound;
+    if (!is_new || is_excused(heir, outcome)) return Verdict::sound;
     Verdict verdict = Verdict::open;
-    if ((outcome.marks & (use.skips | kIsMaimed)) == kIsMaimed && was_in_use) {
+    if (may_have_failed(heir, outcome) && was_in_use) {
       verdict = Verdict::worse;
     } else if (may_have_skipped(heir, outcome)) {
       const bool is_mute = was_in_use && !former.was_missed && use.missed_since_us <= outcome.release_us - lately_us;
@@ -128,6 +146,16 @@ StageUse::Verdict StageUse::against(const StageUse& old, const Outcome& outcome)
   if ((behind_ & ~outcome.passed) == 0) return worst;
   for (std::size_t stage = 0; stage < old.stages_.size(); ++stage) {
     if (has(old.behind_, stage)) worst = std::max(worst, of_heirs(old, stage, outcome));
+  }
+  return worst;
+}
+
+StageUse::Verdict StageUse::against_unknown(const Outcome& outcome) const {
+  Verdict worst = Verdict::sound;
+  for (std::size_t stage = 0; stage < stages_.size(); ++stage) {
+    if (!has(behind_, stage) || is_excused(stage, outcome)) continue;
+    if (may_have_failed(stage, outcome)) return Verdict::worse;
+    if (!may_have_skipped(stage, outcome)) worst = Verdict::open;
   }
   return worst;
 }

@@ -22,6 +22,8 @@ class StageUse {
   // must have had a part too. That is waived if its camera stays away, or if it skips and the old one had been quiet.
   // It is worse if it fails where the old one did not, or only skips where the old one never did.
   [[nodiscard]] Verdict against(const StageUse& old, const Outcome& outcome) const;
+  // The old spec has no grant left, so any stage may be a changed one. Each must have answered, if only by a skip.
+  [[nodiscard]] Verdict against_unknown(const Outcome& outcome) const;
 
   [[nodiscard]] Micros seen_us() const { return seen_us_; }
   [[nodiscard]] bool runs_as(const StageUse& other) const;
@@ -38,6 +40,10 @@ class StageUse {
   };
 
   [[nodiscard]] bool may_have_skipped(std::size_t stage, const Outcome& outcome) const;
+  [[nodiscard]] bool is_starved(std::size_t stage, const Outcome& outcome) const;
+  [[nodiscard]] bool may_have_failed(std::size_t stage, const Outcome& outcome) const;
+  // It has had its part, or its camera has stayed away.
+  [[nodiscard]] bool is_excused(std::size_t stage, const Outcome& outcome) const;
   [[nodiscard]] std::vector<std::size_t> heirs_of(const StageUse& old, std::size_t stage) const;
   [[nodiscard]] Verdict of_heirs(const StageUse& old, std::size_t stage, const Outcome& outcome) const;
 
