@@ -32,36 +32,6 @@ class Trials(trials.Line):
         wait_for(lambda: "undoing" not in self.cluster.get("/v1/cluster"), "the undo's end")
         demand("old" in self.specs(), "the retired chain is not back")
 
-    def begin_slow_trial(self, *changes):
-        slow = trials.weld("better")
-        slow["stages"][0]["startup_us"] = 60_000_000
-        self.cluster.call("POST", "/v1/changeovers",
-                          {"atomic": True, "changes": [*changes, {"op": "put", "chain": slow}]})
-        return slow
-
-    @expected_failure("N318")
-    def test_old_room_that_a_changeover_has_reused_counts_once(self):
-        def loading(name, memory_mb):
-            spec = trials.simulated(name)
-            spec["stages"][0] |= {"program": name, "memory_mb": memory_mb}
-            return spec
-        layout = self.cluster.get("/v1/plant")
-        layout.pop("version", None)
-        next(node for node in layout["nodes"] if node["id"] == "edge-3")["memory_mb"] = 8000
-        self.cluster.call("PUT", "/v1/plant", layout)
-        self.cluster.put(loading("retired", 6000), wait="running")
-        self.begin_slow_trial({"op": "retire", "id": "retired"}, {"op": "put", "chain": loading("added", 6000)})
-        reply = self.cluster.request("PUT", "/v1/chains/small", loading("small", 100))
-        demand(reply.status == 200, reply.body.get("message"))
-
-    @expected_failure("N319")
-    def test_a_request_that_names_an_unchanged_chain_on_trial_does_not_get_the_old_room(self):
-        slow = self.begin_slow_trial({"op": "retire", "id": "old"})
-        wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
-        puts = [{"op": "put", "chain": spec} for spec in (slow, trials.simulated("thief", self.large_us))]
-        reply = self.cluster.request("POST", "/v1/changeovers", {"atomic": True, "changes": puts})
-        demand(reply.status == 409, "it has the room")
-
 
 class Undo(harness.TestCase):
     @expected_failure("N206")

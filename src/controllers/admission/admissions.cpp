@@ -50,6 +50,10 @@ bool takes_room(const Decide& decide) {
   });
 }
 
+bool keeps_old_room(const ledger::Tables& tables) {
+  return std::ranges::any_of(tables.nominations, [](const auto& one) { return is_of_a_way_back(*one); });
+}
+
 // A controller of 0.2.0 cannot name the reason not_upgraded, so the log has it as `impossible`, with this field.
 constexpr const char* kFeatureVersion = "feature_version";
 
@@ -275,6 +279,8 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
     if (const auto deferral = deferrals_.of(*pending.request, pending.arrived)) return defer(entry, *deferral);
   }
   if (const Request& request = *pending.request; request.explain && lacks_room(request)) {
+    if (keeps_old_room(context_.ledger().tables()) && !std::exchange(pending.request->weighs_old_room, true))
+      return requeue(entry);
     if (request.make_room && !pending.is_long()) {
       pending.lacked_room = true;
       return requeue(entry);

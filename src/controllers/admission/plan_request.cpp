@@ -7,6 +7,7 @@
 #include <random>
 
 #include "admission/edit.h"
+#include "admission/either_way.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "model/hosts.h"
@@ -43,6 +44,9 @@ class Attempt {
     planner::Plan plan = planner_.plan(*put.spec, options);
     if (std::holds_alternative<Refusal>(plan) && reuse())
       plan = planner_.plan(*put.spec, {.is_new_spec = true, .explain = request_.explain});
+    if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
+      if (Grants grants = either_way_.place(*put.spec, *refusal); !grants.empty()) plan = std::move(grants);
+    }
     if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
       put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
       return false;
@@ -116,6 +120,7 @@ class Attempt {
   job_pool::Progress& progress_;
   Unbooked own_nominations_;
   std::optional<Unbooked> reused_;
+  EitherWay either_way_{planner_, request_.old_rooms};
   Grants booked_;
 };
 
@@ -157,7 +162,8 @@ void note_exposure(const Plant& plant, Chain& chain) {
 // A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
   std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
-  request.nominated = ledger::grants_of(nominations);
+  request.nominated = room_of(ledger, request.decide);
+  if (request.weighs_old_room) request.old_rooms = old_rooms(ledger, request.decide);
   std::erase_if(nominations, [](const ledger::NominationPtr& one) { return is_of_a_way_back(*one); });
   request.nomination = nominations.empty() ? nullptr : nominations.front();
   if (nominations.empty()) return;

@@ -5,6 +5,7 @@
 
 #include "ledger/home.h"
 #include "ledger/ledger.h"
+#include "ledger/old_room.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -20,6 +21,12 @@ bool runs_well(const Chain& chain, const std::optional<Need>& need) {
 }
 
 bool heals(Purpose purpose) { return purpose == Purpose::heal || purpose == Purpose::yield; }
+
+std::vector<GrantPtr> without(std::vector<GrantPtr> grants, const std::vector<GrantPtr>& others) {
+  const absl::flat_hash_set<GrantPtr> gone(others.begin(), others.end());
+  std::erase_if(grants, [&](const GrantPtr& grant) { return gone.contains(grant); });
+  return grants;
+}
 
 }  // namespace
 
@@ -69,7 +76,7 @@ NominationIndex::NominationIndex(std::span<const NominationPtr> nominations) {
     first_end_ = std::min(first_end_, nomination->until_us);
     for (const Put& put : nomination->puts) by_id_.emplace(put.spec->id, nomination);
     for (const GrantPtr& grant : grants_of({&nomination, 1})) {
-      for (const Hop& hop : grant->hops) by_resource_[hop.resource].emplace_back(nomination, grant);
+      for (const Hop& hop : grant->hops) by_resource_[hop.resource].push_back(grant);
     }
   }
 }
@@ -84,16 +91,15 @@ std::vector<NominationPtr> NominationIndex::of(const Decide& decide) const {
   return own;
 }
 
-std::vector<GrantPtr> NominationIndex::rivals(const Decide& decide, std::span<const GrantPtr> grants) const {
-  const std::vector<NominationPtr> own = of(decide);
+std::vector<GrantPtr> NominationIndex::rivals(std::span<const GrantPtr> grants) const {
   std::vector<GrantPtr> rivals;
   absl::flat_hash_set<const Grant*> seen;
   for (const GrantPtr& grant : grants) {
     for (const Hop& hop : grant->hops) {
       const auto found = by_resource_.find(hop.resource);
       if (found == by_resource_.end()) continue;
-      for (const auto& [nomination, rival] : found->second) {
-        if (std::ranges::count(own, nomination) == 0 && seen.insert(rival.get()).second) rivals.push_back(rival);
+      for (const GrantPtr& rival : found->second) {
+        if (seen.insert(rival.get()).second) rivals.push_back(rival);
       }
     }
   }
@@ -103,17 +109,25 @@ std::vector<GrantPtr> NominationIndex::rivals(const Decide& decide, std::span<co
 // Whether the grants fit without the yielding ones, and beside what is nominated for others. Books nothing.
 bool Ledger::spares_nominations(const Decide& decide, const std::vector<GrantPtr>& grants,
                                 const std::vector<GrantPtr>& yielding) {
-  std::vector<GrantPtr> rivals = nominated_.rivals(decide, grants);
+  const std::vector<GrantPtr> own = room_of(*this, decide);
+  const std::vector<GrantPtr> rivals = without(nominated_.rivals(grants), own);
   // Its own nominated grants were checked when they were made. Later nominations may overlap the chains that are
   // still leaving, which would count that room twice.
-  const std::vector<GrantPtr> own = grants_of(nominated_.of(decide));
   if (rivals.empty() || std::ranges::equal(own, grants, [](const auto& a, const auto& b) { return *a == *b; }))
     return true;
-  for (const GrantPtr& grant : rivals) occupancy_.book(grant);
-  const bool fits = book_instead(grants, yielding);
-  if (fits) rivals.insert(rivals.end(), grants.begin(), grants.end());
-  for (const GrantPtr& grant : rivals) occupancy_.release(*grant);
-  return fits;
+  const auto fits = [&](const std::vector<GrantPtr>& beside, const std::vector<GrantPtr>& gone) {
+    for (const GrantPtr& grant : beside) occupancy_.book(grant);
+    const bool is_booked = book_instead(grants, gone);
+    for (const GrantPtr& grant : is_booked ? grants : std::span<const GrantPtr>()) occupancy_.release(*grant);
+    for (const GrantPtr& grant : beside) occupancy_.release(*grant);
+    return is_booked;
+  };
+  return fits(rivals, yielding) || std::ranges::any_of(old_rooms(*this, decide), [&](const OldRoom& room) {
+           std::vector<GrantPtr> gone = yielding;
+           std::ranges::copy(without(room.added, yielding), std::back_inserter(gone));
+           std::ranges::copy(without(room.changed, yielding), std::back_inserter(gone));
+           return fits(without(rivals, room.kept), yielding) && fits(rivals, gone);
+         });
 }
 
 void Ledger::end_nominations(absl::FunctionRef<bool(const Nomination&)> ends) {

@@ -32,13 +32,13 @@ class NominationIndex {
 
   // Those that name one of the request's ids.
   [[nodiscard]] std::vector<NominationPtr> of(const Decide& decide) const;
-  // The grants that are nominated for other requests, on resources that these grants use.
-  [[nodiscard]] std::vector<GrantPtr> rivals(const Decide& decide, std::span<const GrantPtr> grants) const;
+  // The nominated grants on resources that these grants use.
+  [[nodiscard]] std::vector<GrantPtr> rivals(std::span<const GrantPtr> grants) const;
   [[nodiscard]] Micros first_end() const { return first_end_; }
 
  private:
   absl::flat_hash_map<std::string_view, NominationPtr> by_id_;
-  absl::flat_hash_map<ResourceIndex, std::vector<std::pair<NominationPtr, GrantPtr>>> by_resource_;
+  absl::flat_hash_map<ResourceIndex, std::vector<GrantPtr>> by_resource_;
   Micros first_end_ = kNever;
 };
 

@@ -179,8 +179,9 @@ float CostModel::misfit(NodeIndex node, const Gaps& gaps, std::int32_t home_peri
 float CostModel::load_cost(NodeIndex node) const {
   const std::optional<std::int32_t> loaded_mb = bookings_.programs().find(node, program_);
   const std::optional<std::int32_t> limit_mb = plant_.nodes()[node].memory_mb;
-  const std::int64_t more_mb = stage_->memory_mb - loaded_mb.value_or(0);
-  if (limit_mb && more_mb > 0 && bookings_.programs().used_mb(node) + more_mb > *limit_mb) return kUnusable;
+  // Kept room can overbook a node's memory, and then the ledger takes not even a stage that adds none.
+  const std::int64_t more_mb = std::max(0, stage_->memory_mb - loaded_mb.value_or(0));
+  if (limit_mb && bookings_.programs().used_mb(node) + more_mb > *limit_mb) return kUnusable;
   return filter_.prefers_loaded && !loaded_mb && stage_->startup_us > 0 ? kColdStart : 0;
 }
 
