@@ -1,10 +1,14 @@
-# N284: a chain is revoked for room that the same round frees
+# N284: a chain was revoked for room that the same round freed
 
-**Found by** the simulation's new check of each revocation (seed 125 of 41d23fb6).
+**Found by** the simulation's check of each revocation (seed 125 of 41d23fb6).
 
-**Cause.** A timed change keeps its grants on a dead path until it has new ones, or its chain is revoked. Their room on healthy nodes is then still booked while a round plans. If that round revokes
-this chain and another that could have used the room, both revocations stand.
+**Cause.** A timed change kept its grants on a dead path until it had new ones, or its chain was revoked. Their room on healthy nodes was still booked while the last tries were planned.
 
-It is **open**, and no fix was tried. A round could put off the revocations behind one that frees room, but a failure under thousands of timed changes would then take a round for each.
+**Fix.** The verdict that gives a chain its last try also frees its timed grants, if they have all failed. Its revocation would have done that a moment later. The timed change stays, and gets new grants when there is room.
+A chain that runs on keeps them, in case their path comes back.
 
-**Test.** `N284AChainGetsTheRoom…` in `repair_test` is expected to fail. The simulation counts each case as an excuse.
+**Tests.** `DeadReservation` in `repair_test`. The first two fail without the fix.
+
+**Not built.** A round could put off the revocations behind one that frees room. That takes a round for each timed change, and does nothing for a chain that has its turn first.
+
+**Cost.** If the last try does find a place, the timed change has to be placed afresh, also if its path comes back.

@@ -194,23 +194,72 @@ TEST_F(TimedTest, ASpecThatWasDueAndNeverStartedIsAmongTheEndedDuties) {
   EXPECT_EQ(ended[0].until_us, kSix.plant_us + kSecond);
 }
 
-TEST_F(TimedTest, N284AChainGetsTheRoomThatADeadTimedGrantOfAnotherRevokedChainHeld) {
-  const auto filler = [](Spec spec) { return spec.stages.back().wcet_us = 6'000, spec; };
-  Spec next = spec_of("c", {kEdgeA});
-  next.stages.push_back(next.stages[0]);
-  next.stages[0].wcet_us = 500;
-  next.stages[1].on = {kEdgeB};
-  next.deadline_us = 40'000;
-  Spec present = spec_of("c", {kEdgeA}, 9);
-  present.stages[0].wcet_us = 500;
-  put(present, kEdgeA);
-  put(filler(spec_of("d", {kEdgeA, kEdgeB})), kEdgeA);
-  const planner::Plan plan = job_pool::planner_for(ledger.tables()).plan(next = filler(next));
-  const Put step{.spec = share(next), .grants = std::get<job_pool::Grants>(plan)};
-  ASSERT_FALSE(leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = kSix}}).refusal);
+// The timed change of "c" has a stage on kEdgeA, and fills kEdgeB. "d" runs on kEdgeA, and could on kEdgeB.
+class DeadReservation : public TimedTest {
+ protected:
+  void set_up(std::uint8_t priority, const std::vector<NodeIndex>& on, bool readmit = false) {
+    Spec next = spec_of("c", {kEdgeA});
+    next.stages.push_back(next.stages[0]);
+    next.stages[0].wcet_us = 500;
+    next.stages[1].on = {kEdgeB};
+    Spec present = spec_of("c", on, priority, readmit);
+    present.stages[0].wcet_us = 500;
+    put(present, on.front());
+    put(spec_of("d", {kEdgeA, kEdgeB}), kEdgeA);
+    const planner::Plan plan = job_pool::planner_for(ledger.tables()).plan(next);
+    const Put step{.spec = share(next), .grants = std::get<job_pool::Grants>(plan)};
+    ASSERT_FALSE(leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = kSix}}).refusal);
+  }
+  void lose_edge() {
+    for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed})
+      judge_and_mend(kEdgeA, condition);
+  }
+  std::ptrdiff_t reserved() {
+    return std::ranges::count_if(chain()->grants, [&](const Holding& one) { return chain()->is_upcoming(one); });
+  }
+};
+
+TEST_F(DeadReservation, OfAChainThatIsRevokedIsRoomForAnother) {
+  set_up(9, {kEdgeA});
   fail(kEdgeA);
-  ASSERT_TRUE(chain()->grants.empty());
-  expected_failure("N284", state("d") != State::revoked);
+  EXPECT_EQ(state("c"), State::revoked);
+  EXPECT_EQ(grants("d"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(DeadReservation, AlsoForOneThatHasItsLastTryFirst) {
+  set_up(0, {kEdgeA});
+  lose_edge();
+  EXPECT_EQ(state("c"), State::revoked);
+  EXPECT_EQ(grants("d"), (Grants{{kEdgeB, Phase::installing}}));
+}
+
+TEST_F(DeadReservation, IsMadeAgainOnceThereIsRoom) {
+  set_up(0, {kEdgeA}, true);
+  lose_edge();
+  retire("d");
+  judge_and_mend(kEdgeA, Condition::healthy);
+  start("c");
+  leader.mend();
+  start("c");
+  EXPECT_EQ(reserved(), 1);
+  pass_six();
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(chain()->spec->stages.size(), 2U);
+}
+
+TEST_F(DeadReservation, StaysUntilTheVerdict) {
+  set_up(0, {kEdgeA});
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::healthy}) {
+    judge(kEdgeA, condition);
+    EXPECT_EQ(reserved(), 1);
+  }
+}
+
+TEST_F(DeadReservation, StaysWithAChainThatRunsOn) {
+  set_up(0, {kEdgeC});
+  lose_edge();
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(reserved(), 1);
 }
 
 TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {

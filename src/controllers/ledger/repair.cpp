@@ -44,6 +44,16 @@ bool may_run_beside_a_repair(const Tables& tables, const Holding& rest) {
   return !rest.spec->attached || remnant_of(tables, rest).spared.empty();
 }
 
+// Its revocation would free those grants, but too late for the other chains that have their last try now.
+bool forfeits_its_reservation(const Tables& tables, const Chain& chain) {
+  const std::optional<Displacement> loss =
+      chain.state == State::displaced ? loss_of_reservation(tables, chain) : std::nullopt;
+  const std::optional<Need> need = loss ? need_of(tables, chain) : std::nullopt;
+  return need && need->is_last_chance() && !need->is_move && std::ranges::all_of(chain.grants, [&](const Holding& one) {
+           return !chain.is_upcoming(one) || rank(tables, chain, one).own_grade == Grade::failed;
+         });
+}
+
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
@@ -81,7 +91,10 @@ void Ledger::count_opening(const Grant* freed) {
 void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
   if (contention_.displaced.empty()) return;
   for (ChainPtr& present : chains) {
-    const auto goes = [&](const Holding& holding) { return is_forfeit(tables_, *present, holding); };
+    const bool with_upcoming = forfeits_its_reservation(tables_, *present);
+    const auto goes = [&](const Holding& holding) {
+      return is_forfeit(tables_, *present, holding) || (with_upcoming && present->is_upcoming(holding));
+    };
     if (std::ranges::none_of(present->grants, goes)) continue;
     Chain chain = *present;
     std::erase_if(chain.grants, goes);
