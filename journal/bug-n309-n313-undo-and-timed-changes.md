@@ -6,6 +6,8 @@
 It gave up only the refused chain's change. Now it gives up all of that timed changeover, and `history` says so.
 
 **N309.** A chain was set to begin later, and a changeover started it at once. The undo left it running, since a retire would have ended its timed change. Now it is retired, and that change is set again.
-If its time is less than about 7 s away, or the chain had been revoked, it still runs on.
+That holds for a chain that had been revoked, too, which is then `retired` and not `revoked` if that change is cancelled.
+If its time is less than about 7 s away, it still runs on until then. No fix was tried for that: the undo and the setting are two requests, and the second must come a second before the time.
 
-**Tests.** `SetNoPartOfATimedChangeoverAgainIfAnotherIsGivenUp` and `MakeAChainWaitAgainThatTheyHaveStartedEarly` in `tests/agent/changeovers_test.cpp`.
+**Tests.** `SetNoPartOfATimedChangeoverAgainIfAnotherIsGivenUp`, `MakeAChainWaitAgainThatTheyHaveStartedEarly` and `AlsoOneThatHadBeenRevoked` in `tests/agent/changeovers_test.cpp`.
+`AlsoOneWhoseTimeIsNear` is expected to fail.

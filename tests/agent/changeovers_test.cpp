@@ -262,6 +262,40 @@ TEST_F(Changeovers, MakeAChainWaitAgainThatTheyHaveStartedEarly) {
   EXPECT_EQ(*ledger.find("added")->spec, added);
 }
 
+TEST_F(Changeovers, AlsoOneThatHadBeenRevoked) {
+  const NodeIndex lost = edge() == kEdge1 ? kEdge2 : kEdge1;
+  Spec pinned = *other(1).spec;
+  pinned.stages[0].on = {lost};
+  change({Put{std::make_shared<const Spec>(pinned)}});
+  run(kSecond);
+  ledger.apply({ledger::SetHealth{{{node_part(lost), Condition::failed, rig.plant_time()}}}});
+  const ledger::Repair::Item item{.id = "other",
+                                  .spec_revision = ledger.find("other")->spec_revision,
+                                  .revocation = make_refusal(Reason::path_failed, "no other place")};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  ASSERT_EQ(ledger.find("other")->state, State::revoked);
+  ledger.apply({ledger::SetHealth{{{node_part(lost), Condition::healthy, rig.plant_time()}}}});
+  set_for_later({other(4)});
+  run(kSecond);
+  change({other(2), with("broken")});
+  run_and_undo();
+  EXPECT_TRUE(ledger.find("other")->is_waiting());
+  EXPECT_EQ(priority(), 4);
+}
+
+TEST_F(Changeovers, AlsoOneWhoseTimeIsNear) {
+  Spec added = *other(1).spec;
+  added.id = "added";
+  Spec early = added;
+  ++early.priority;
+  const Instant at = set_for_later({Put{std::make_shared<const Spec>(added)}}, 7);
+  change({Put{std::make_shared<const Spec>(early)}, with("broken")});
+  run_and_undo();
+  ASSERT_EQ(program(), "v1");
+  ASSERT_LT(ledger.tables().time_us, at.plant_us);
+  expected_failure("N309", ledger.find("added")->is_waiting());
+}
+
 TEST_F(Changeovers, StayOneWhenTheyAreSetAgainWithACorrection) {
   set_for_later({Retire{"other"}, with("v2")});
   set_for_later({Retire{"other"}, with("v3")});

@@ -164,7 +164,7 @@ bool can_be_retired(const Ledger& ledger, const Member& member) {
   const ChainPtr chain = ledger.find(member.id);
   if (!chain->timed) return true;
   const Timed& next = chain->next();
-  return member.timed && (*member.timed)->generation == next.generation && next.spec && !next.revoked &&
+  return member.timed && (*member.timed)->generation == next.generation && next.spec &&
          leaves_time(ledger.tables(), **next.spec, next.at.plant_us - 2 * kHoldFor);
 }
 
