@@ -1,0 +1,76 @@
+// Changes of a spec that the README's known issues tell of. Each test's last check is expected to fail.
+
+#include "changes.h"
+#include "ledger/handover.h"
+#include "support/known.h"
+
+namespace hollowmere::agent {
+namespace {
+
+// "c" runs on kEdge1, and its next spec is for kEdge2.
+class OpenMoves : public Changes {
+ protected:
+  OpenMoves() {
+    spec.stages[0].on = {kEdge1};
+    EXPECT_TRUE(put(spec));
+    run(2 * kSecond);
+    spec.stages[0].on = {kEdge2};
+  }
+  [[nodiscard]] const Chain& chain() const { return *ledger.find("c"); }
+  void set_camera(bool is_there) {
+    ledger.apply({ledger::SetHealth{.programs = {{kCam, ProgramRole::source, "c", is_there}}}});
+  }
+
+  Spec spec = spec_of("c");
+};
+
+TEST_F(OpenMoves, AChainGoesBackOnlyToASpecThatHasRoom) {
+  const auto usual = carriers.answer;
+  carriers.answer = [](const Carriers::Called& /*call*/) { return Carriers::Answer{0, Cause::absent}; };
+  set_camera(false);
+  spec.stages[0].program = "broken";
+  ASSERT_TRUE(put(spec));
+  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
+  run(2 * kSecond);
+  ASSERT_TRUE(chain().dormant);
+  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::open}});
+  Spec other = spec_of("other");
+  other.attached = false;
+  other.stages = {{.wcet_us = 9'000, .out_bytes = 64, .on = {kEdge1}}};
+  put(other);
+
+  carriers.answer = usual;
+  set_camera(true);
+  run(2 * kSecond);
+  ASSERT_FALSE(ledger::is_on_trial(chain()));
+  const planner::Plan plan = job_pool::planner_for(ledger.tables()).plan(*chain().spec);
+  expected_failure("N304", chain().state != State::displaced || !std::holds_alternative<Refusal>(plan));
+}
+
+TEST_F(OpenMoves, NoFrameTakesANewPathThatDiedBeforeItsReportWasCommitted) {
+  spec.stages[0].program = "v2";
+  ASSERT_TRUE(put(spec));
+  for (int step = 0; step < 1'000 && rig.started.empty(); ++step) run(kMs);
+  ASSERT_FALSE(rig.started.empty());
+  // The report is in the log when the majority goes, and the verdict follows it by 20 ms once that is back.
+  news_takes_us = 2 * kSecond;
+  const Micros died_us = rig.plant_time();
+  rig.fault(kEdge2, {Fault::Kind::silence, {"edge2"}});
+  run(20 * kMs);
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ledger.apply({ledger::SetHealth{{{node_part(kEdge2), Condition::failed, died_us}}}});
+  const ledger::Repair::Item item{
+      .id = "c", .spec_revision = chain().spec_revision, .revocation = make_refusal(Reason::path_failed, "no place")};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  const auto lost = [&] { return std::ranges::count(heard("c"), false, &Carriers::Heard::is_intact); };
+  run(1'900 * kMs);
+  ASSERT_EQ(lost(), 0);
+  run(kSecond);
+  ASSERT_EQ(chain().spec->stages[0].program, "v1");
+  ASSERT_TRUE(heard("c").back().is_intact);
+  EXPECT_LE(lost(), 3);
+  expected_failure("K42", lost() == 0);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
