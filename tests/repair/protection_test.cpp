@@ -3,6 +3,7 @@
 #include "admission/plant_change.h"
 #include "analysis/suggested.h"
 #include "fixture.h"
+#include "model/protection.h"
 #include "repair/protect_again.h"
 #include "repair/what_if.h"
 #include "workload/plan_put.h"
@@ -327,6 +328,36 @@ TEST_F(RepairTest, TheGapCountsTheLastFramesOfASpecThatHadNoProtection) {
   EXPECT_LE(ledger.find("c")->gap_us, spec.survival_us);
   EXPECT_FALSE(ledger.find("c")->protection_missing);
   EXPECT_EQ(std::ranges::count(ledger.find("c")->exposed, link_part(link_to(kEdgeA))), 0);
+}
+
+// The loss of the link into a node is noticed a tick later than that of the node.
+TEST_F(RepairTest, AFallbackThatIsTooSlowOnlyForTheLinkIsReplaced) {
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});  // so that it holds the only room for a better one
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  spec.deadline_us = 60'000;
+  auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  const auto gap_for = [&](PartIndex part) { return gap_us(ledger.plant(), *planned[0], *planned[1], part); };
+  const NodeIndex edge = edge_of({.grant = planned[0]});
+  for (int slots = 0; gap_for(link_part(link_to(edge))) <= gap_for(node_part(edge)); ++slots) {
+    ASSERT_LT(slots, 40);
+    Grant earlier = *planned[1];
+    for (Hop& hop : std::span(earlier.hops).subspan(earlier.kept_at)) {
+      for (hollowmere::Run& run : hop.runs) --run.first;
+    }
+    planned[1] = std::make_shared<const Grant>(std::move(earlier));
+  }
+  spec.survival_us = static_cast<std::int32_t>(gap_for(node_part(edge)));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+  start("c");
+  ASSERT_TRUE(ledger.find("c")->protection_missing);
+  for (int second = 0; second < 3; ++second) {
+    leader.mend();
+    start("c");
+    leader.pass(kSecond);
+  }
+  EXPECT_FALSE(ledger.find("c")->protection_missing);
+  EXPECT_LE(ledger.find("c")->gap_us, spec.survival_us);
 }
 
 TEST_F(RepairTest, ItCountsThoseOnAPartThatOnlyTheOldSpecCouldNotAvoid) {

@@ -20,8 +20,8 @@ bool is_too_slow(const Tables& tables, const Chain& chain, const Holding& fallba
   const auto twin = std::ranges::find(chain.grants, fallback.twin, &Holding::id);
   if (chain.gap_us <= most_us || twin == chain.grants.end() || is_carrying(tables, chain, fallback)) return false;
   return std::ranges::any_of(fallback.grant->covers, [&](PartIndex part) {
-    return is_named_by(chain.spec->protection, plant, part) && uses(plant, *twin->grant, part) &&
-           gap_us(plant, *twin->grant, *fallback.grant, part) > most_us;
+    const bool is_bound = tables.has_rules_of(kRelease040) || is_named_by(chain.spec->protection, plant, part);
+    return is_bound && uses(plant, *twin->grant, part) && gap_us(plant, *twin->grant, *fallback.grant, part) > most_us;
   });
 }
 
