@@ -19,10 +19,9 @@ bool retires(const ledger::Command* command, const std::string& id) {
          });
 }
 
-// One with moves only makes room, and puts nothing back yet.
 Revision undone_by(const ledger::Command* command) {
   const auto* decide = command != nullptr ? std::get_if<ledger::Decide>(&command->action) : nullptr;
-  return decide != nullptr && decide->moves.empty() ? decide->undoes : 0;
+  return decide != nullptr ? decide->undoes : 0;
 }
 
 // Such as " s0(cam0 cam1)/1@edge2 plc0(s0)", for a stage that needs one input and is bound to a node.
@@ -270,6 +269,16 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
 void Record::check_undo(const ledger::Change& change, Revision undone, const ledger::Command& cause) {
   const Chain& after = *change.after;
   const auto& steps = std::get<ledger::Decide>(cause.action).steps;
+  world_.require(last_failed_trial_ > undone, "the changeover of {} is undone, though no trial has failed", after.id());
+  // One with moves only makes room, and puts nothing back yet.
+  if (const auto& moves = std::get<ledger::Decide>(cause.action).moves; !moves.empty()) {
+    const ChainPtr& before = change.before;
+    world_.require(std::ranges::count(moves, after.id(), &ledger::Move::id) > 0 && before && !before->over() &&
+                       !after.over() && after.spec_revision == before->spec_revision &&
+                       after.generation == before->generation,
+                   "{} is changed by an undo that only makes room", after.id());
+    return world_.count("chains that made room for an undo");
+  }
   const ChainPtr then = status_before_changeover(after.id(), undone);
   const bool is_interrupted = std::ranges::count(steps, after.id(), ledger::id_of) > 1;
   const bool was_in_force = then && !then->over() && !then->is_waiting();
@@ -279,7 +288,6 @@ void Record::check_undo(const ledger::Change& change, Revision undone, const led
   world_.require(after.state == State::retired ? is_interrupted || !was_in_force
                                                : is_earlier || (was_in_force && *after.spec == *then->spec),
                  "{} is not put back as it was before revision {}", after.id(), undone);
-  world_.require(last_failed_trial_ > undone, "the changeover of {} is undone, though no trial has failed", after.id());
   world_.count("chains that an undo put back");
 }
 
