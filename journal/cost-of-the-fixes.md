@@ -37,3 +37,25 @@ The same, at eab1138 and 1abeaa0f. Every run passed its checks and revoked nothi
 | Decisions a second, 512 clients | 40,760; 32,517; 31,826 | 25,440; 30,818; 29,149 |
 
 All three rates are below 0.3.0's, also that of the quiet run, and the median by 10%. That may be a real cost. The 815 false displacements came in the run with the longest waits, and were not traced.
+
+## On a quiet host
+
+The commands of [Figures](../docs/figures.md), alternately at eab1138 and 61fe3286. The first pair of runs met a busy host, and the other two a quiet one. All of `bench`'s checks passed.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The host's waits, s, in a run of 105 s | 148; 1; 1 | 131; 1; 1 |
+| Chains held: tree | 4,526; 4,554; 4,525 | 4,530; 4,532; 4,534 |
+| Outage p99, ms: a node | 80; 80; 70 | 80; 80; 80 |
+| Eight and the leader | 110; 100; 120 | 110; 100; 110 |
+| A switch | 140; 140; 140 | 140; 130; 130 |
+| Forty nodes | 160; 140; 150 | 150; 140; 140 |
+| False alarms in those storms | 0; 0; 0 | 0; 0; 0 |
+| p99 to `admitted`, ms | 3.3; 2.7; 2.7 | 15.8; 2.6; 2.7 |
+| Decisions a second, 512 clients | 38,133; 40,930; 42,486 | 37,271; 39,689; 40,113 |
+| With 2,048 clients | 35,176; 47,180; 47,894 | 41,826; 43,391; 43,607 |
+| The site's burst: p99 to `admitted`, ms | 14,033; 41; 39 | 119; 74; 67 |
+| Chains that false alarms displaced in it | 2,510; 0; 0 | 0; 0; 0 |
+
+So the fixes cost 2 to 6% of the rate with 512 clients, and 8 to 9% with 2,048. The burst's p99 rose by about 30 ms. We did not look for which fix that is.
+Chains held, outages and one client's waits have not moved. The collapse of 0.3.0's first burst is K2. It was one run, so it does not show that 0.4.0 is free of that.
