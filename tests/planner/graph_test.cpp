@@ -178,6 +178,38 @@ TEST(Graph, ANodeThatIsLeftOutAsASinkIsStillHeardAsASource) {
   }
 }
 
+// One stage can run only on a node that is closed, and the other anywhere.
+Spec half_stranded(const Station& station, Desk& desk) {
+  Spec spec = chain(station.cameras[0], station.sinks[0], 40'000, {500, 500}, kRoomy.cycle_us);
+  spec.stages[0].on = {station.edges[0]};
+  spec.stages[1].from = {sent_by(spec.source)};
+  desk.planner.set_open(node_part(station.edges[0]), false);
+  return spec;
+}
+
+TEST(Graph, GoesWithoutASinkThatIsAlsoItsOnlyCamera) {
+  const Station station;
+  Desk desk(station.sketch.plant());
+  Spec spec = half_stranded(station, desk);
+  spec.other_sinks = {{spec.source, made_by(0)}};
+  EXPECT_THAT(desk.admit(spec, {.may_lack = {spec.source, spec.sink}}).front()->without, ElementsAre(spec.source));
+}
+
+TEST(Graph, GoesWithoutAJoinThatLacksAnInputAndBothItsSinks) {
+  const Station station;
+  Desk desk(station.sketch.plant());
+  Spec spec = half_stranded(station, desk);
+  // The join gets its place with the longer path.
+  spec.stages.push_back({.wcet_us = 500, .out_bytes = 64, .from = {made_by(1)}});
+  spec.stages.push_back({.wcet_us = 500, .out_bytes = 64, .from = {made_by(0), made_by(2)}});
+  spec.sink_from = made_by(1);
+  spec.other_sinks = {{station.sinks[1], made_by(3)}, {station.sinks[2], made_by(3)}};
+  desk.refuse(spec, {.may_lack = {station.sinks[1]}});
+  const Ends ends = ends_of(spec);
+  EXPECT_THAT(desk.admit(spec, {.may_lack = {ends.begin(), ends.end()}}).front()->without,
+              ElementsAre(station.sinks[1], station.sinks[2]));
+}
+
 TEST(Graph, CannotGoWithoutMoreCamerasThanItsJoinCanSpare) {
   const Station station;
   const Spec spec = station.spec();

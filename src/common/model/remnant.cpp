@@ -70,6 +70,8 @@ Line line_through(const Spec& spec, std::span<const Edge> edges, Edge first, abs
 
 }  // namespace
 
+StageInput input_of(const Spec& spec, const Sink& sink) { return {spec.stages.size() + sink.node, sink.from}; }
+
 Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost, std::span<const StageInput> cut) {
   Messages made;
   for (const Source& source : sources_of(spec)) {
@@ -82,7 +84,7 @@ Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost, std::span<
   }
   Remnant remnant{.without = {lost.begin(), lost.end()}};
   for (const Sink& sink : sinks_of(spec)) {
-    if (!contains(lost, sink.node) && contains(made, sink.from)) remnant.sinks.push_back(sink);
+    if (!contains(lost, sink.node) && comes(input_of(spec, sink))) remnant.sinks.push_back(sink);
   }
   complete(spec, remnant, comes);
   return remnant;

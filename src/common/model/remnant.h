@@ -32,6 +32,9 @@ struct Remnant {
   }
 };
 
+// A sink's input, whose number follows those of the stages. To cut it leaves a device that is also a source its frames.
+StageInput input_of(const Spec& spec, const Sink& sink);
+
 // `cut` are inputs that have no way, though their messages may reach others.
 Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost = {}, std::span<const StageInput> cut = {});
 

@@ -300,7 +300,20 @@ std::optional<Losses> spare_more(GrantSearch& search, const Spec& spec, const Re
       weigh(std::move(more), std::nullopt);
     }
   }
+  for (const Sink& sink : remnant.sinks) {
+    if (!remnant.has(sent_by(sink.node))) continue;
+    Losses more = lost;
+    more.inputs.push_back(input_of(spec, sink));
+    weigh(std::move(more), std::nullopt);
+  }
   return best;
+}
+
+// Without the join at which the failed branch ends. No single end frees that branch if the join feeds several sinks.
+std::optional<Losses> spare_join(const Spec& spec, const Mending& mending, Losses lost, const Branch& failed) {
+  if (!failed.join) return std::nullopt;
+  for (const Message input : inputs_of(spec, *failed.join)) lost.inputs.push_back({*failed.join, input});
+  return mending.allows(remnant_of(spec, lost.ends, lost.inputs)) ? std::optional(std::move(lost)) : std::nullopt;
 }
 
 }  // namespace
@@ -333,6 +346,8 @@ SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filt
     } else if (lost.ends.size() < mending.may_lack.size() && mending.allows(remnant_of(spec, mending.may_lack))) {
       // The way to one of those can be what leaves another branch no place.
       lost.ends.assign(mending.may_lack.begin(), mending.may_lack.end());
+    } else if (auto less = outcome.failed ? spare_join(spec, mending, lost, *outcome.failed) : std::nullopt) {
+      lost = std::move(*less);
     } else {
       return outcome.result;
     }
