@@ -145,6 +145,31 @@ class Planning(harness.TestCase):
                      "sinks": [{"node": "plc-1"}]}])
         self.assertEqual(by_part(self.cluster.cli_json("what-if", "--all"))["edge-1"]["unavoidable"], ["g"])
 
+    def test_no_room_is_blamed_where_only_an_edge_node_could_pass_the_frame_on(self):
+        self.layout["links"].append({"id": "direct", "a": "cam-2", "b": "edge-1", "mbps": 1000})
+        self.cluster.cli("plant", "-f", self.write("plant.json", self.layout))
+        self.apply([{"id": "g", "deadline_us": 30_000, "sources": [{"node": "cam-2", "bytes": 1000}],
+                     "stages": [{"name": "model", "wcet_us": 500, "out_bytes": 64}],
+                     "sinks": [{"node": "plc-1"}, {"node": "cam-1", "from": "cam-2"}]},
+                    chain("line", on=["edge-2"], source="cam-2")])
+        cut = by_part(self.cluster.cli_json("what-if", "--all"))["cam-2:cell"]
+        self.assertEqual([cut[fate] for fate in ("reduced", "cramped", "lost", "unavoidable")],
+                         [["g"], [], [], ["line"]])
+
+    def test_a_dead_camera_does_not_hide_that_another_sink_lacks_only_room(self):
+        self.layout["nodes"].append({"id": "plc-2", "kind": "device"})
+        self.layout["links"].append({"id": "plc-2:cell", "a": "plc-2", "b": "cell", "mbps": 1000})
+        self.cluster.cli("plant", "-f", self.write("plant.json", self.layout))
+        self.apply([{"id": "g", "deadline_us": 30_000,
+                     "sources": [{"node": "cam-1", "bytes": 1000}, {"node": "cam-2", "bytes": 1000}],
+                     "stages": [{"name": "model", "from": ["cam-1"], "wcet_us": 7000, "out_bytes": 64}],
+                     "sinks": [{"node": "plc-1"}, {"node": "plc-2", "from": "cam-2"},
+                               {"node": "cam-1", "from": "cam-1"}]},
+                    chain("a", 7000), chain("b", 7000)])
+        [node] = edge_nodes(self.cluster.status("g"))
+        [graph] = self.cluster.cli_json("what-if", "cam-2", node, expect=1)["reduced"]
+        self.assertFalse(graph["unavoidable"])
+
     def test_a_switch_that_loses_only_its_cables_keeps_its_own_devices_chains(self):
         self.apply([chain("far"), chain("near", stages=[])])
         lost = self.cluster.cli_json("what-if", "sw-1", "sw-2", expect=1)["lost"]

@@ -12,6 +12,7 @@
 #include "model/walk.h"
 #include "repair/connectivity.h"
 #include "repair/rehearsal.h"
+#include "repair/wiring.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -54,14 +55,27 @@ Micros in_whole_periods(const Grant& grant, Micros us) {
   return cycles.start_of(cycles.containing(us - 1) + 1);
 }
 
-bool is_unavoidable(const Forecast::Loss& loss, const Connectivity& left) {
+// Each of the two sees obstacles that the other overlooks.
+bool is_unavoidable(const Forecast::Loss& loss, const Connectivity& left, const Wiring& wiring) {
   const Spec& spec = *loss.chain->spec;
-  return is_line(spec) ? left.why_cut_off(spec).has_value() : left.remnants_of(spec, {}).empty();
+  return (is_line(spec) ? left.why_cut_off(spec).has_value() : left.remnants_of(spec, {}).empty()) ||
+         wiring.most_of(spec, {}).sinks.empty();
 }
 
-bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left) {
-  const auto lacks_less = [&](const Remnant& remnant) { return remnant.without.size() < graph.without.size(); };
-  return std::ranges::none_of(left.remnants_of(*graph.chain->spec, graph.chain->without), lacks_less);
+// How many of the ends that `lacked` lists count for a result in `other`. A source that leads to none is no gain.
+std::ptrdiff_t gains(const Remnant& other, std::span<const NodeIndex> lacked) {
+  return std::ranges::count_if(lacked, [&](NodeIndex end) {
+    return std::ranges::count(other.without, end) == 0 &&
+           (other.has(sent_by(end)) || std::ranges::count(other.sinks, end, &Sink::node) > 0);
+  });
+}
+
+bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left, const Wiring& wiring) {
+  const Chain& chain = *graph.chain;
+  const Remnant kept = remnant_of(*chain.spec, graph.without);
+  const auto is_more = [&](const Remnant& other) { return gains(other, graph.without) > gains(kept, other.without); };
+  return std::ranges::none_of(left.remnants_of(*chain.spec, chain.without), is_more) ||
+         gains(wiring.most_of(*chain.spec, chain.without), graph.without) == 0;
 }
 
 void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, Forecast& forecast) {
@@ -69,8 +83,9 @@ void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silen
   const auto otherwise_sound = std::make_shared<ledger::Tables>(ledger::genesis(plant, 1, true));
   for (const PartIndex part : silent) otherwise_sound->set_health(part, {Condition::failed});
   const Connectivity left(otherwise_sound);
-  for (Forecast::Loss& loss : forecast.lost) loss.unavoidable = is_unavoidable(loss, left);
-  for (Forecast::Reduced& graph : forecast.reduced) graph.unavoidable = is_unavoidable(graph, left);
+  const Wiring wiring(*plant, silent);
+  for (Forecast::Loss& loss : forecast.lost) loss.unavoidable = is_unavoidable(loss, left, wiring);
+  for (Forecast::Reduced& graph : forecast.reduced) graph.unavoidable = is_unavoidable(graph, left, wiring);
 }
 
 // Why no move can free the chain of these parts, although its path avoids them.

@@ -1,0 +1,87 @@
+#include "repair/wiring.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+
+#include "analysis/proof.h"
+
+namespace hollowmere::repair {
+
+// Of one message.
+struct Wiring::Spread {
+  absl::flat_hash_set<NodeIndex> makers;
+  absl::flat_hash_set<NodeIndex> fabrics;
+};
+
+Wiring::Wiring(const Plant& plant, std::span<const PartIndex> silent)
+    : plant_(plant), silent_(silent), fabric_of_(plant.nodes().size(), kNone) {
+  const auto is_new_switch = [&](NodeIndex node) {
+    return plant.nodes()[node].kind == NodeKind::network_switch && fabric_of_[node] == kNone;
+  };
+  for (NodeIndex start = 0; start < plant.nodes().size(); ++start) {
+    if (!is_open(node_part(start))) continue;
+    if (plant.nodes()[start].kind == NodeKind::edge) edges_.push_back(start);
+    if (!is_new_switch(start)) continue;
+    fabric_of_[start] = start;
+    for (std::vector<NodeIndex> reached{start}; !reached.empty();) {
+      const NodeIndex node = reached.back();
+      reached.pop_back();
+      for (const Plant::Port& port : plant.ports(node)) {
+        if (!is_new_switch(port.to) || !is_open(port)) continue;
+        fabric_of_[port.to] = start;
+        reached.push_back(port.to);
+      }
+    }
+  }
+}
+
+bool Wiring::is_open(PartIndex part) const { return !std::ranges::binary_search(silent_, part); }
+
+bool Wiring::is_open(const Plant::Port& port) const {
+  return is_open(link_part(port.link)) && is_open(node_part(port.to));
+}
+
+void Wiring::send_from(NodeIndex node, Spread& spread) const {
+  spread.makers.insert(node);
+  for (const Plant::Port& port : plant_.ports(node)) {
+    if (fabric_of_[port.to] != kNone && is_open(port)) spread.fabrics.insert(fabric_of_[port.to]);
+  }
+}
+
+bool Wiring::arrives(const Spread& spread, NodeIndex node) const {
+  // A device gets even its own message only from a switch.
+  if (plant_.nodes()[node].kind == NodeKind::edge && spread.makers.contains(node)) return true;
+  return std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& port) {
+    return (spread.fabrics.contains(fabric_of_[port.to]) || spread.makers.contains(port.to)) && is_open(port);
+  });
+}
+
+Remnant Wiring::most_of(const Spec& spec, std::span<const NodeIndex> without) const {
+  std::vector<NodeIndex> lost;
+  std::ranges::copy_if(ends_of(spec), std::back_inserter(lost),
+                       [&](NodeIndex end) { return !is_open(node_part(end)) || std::ranges::count(without, end) > 0; });
+  absl::flat_hash_map<Message, Spread> spreads;
+  for (const Source& source : sources_of(spec)) {
+    if (std::ranges::count(lost, source.node) == 0) send_from(source.node, spreads[sent_by(source.node)]);
+  }
+  std::vector<StageInput> cut;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    const Messages inputs = inputs_of(spec, stage);
+    Messages missing = inputs;
+    for (const NodeIndex node : edges_) {
+      if (!analysis::may_run(plant_, spec.stages[stage], node)) continue;
+      const auto comes = [&](Message input) { return arrives(spreads[input], node); };
+      if (std::cmp_less(std::ranges::count_if(inputs, comes), inputs_needed(spec, stage))) continue;
+      missing.erase(std::remove_if(missing.begin(), missing.end(), comes), missing.end());
+      send_from(node, spreads[made_by(stage)]);
+    }
+    for (const Message input : missing) cut.push_back({stage, input});
+  }
+  for (const Sink& sink : sinks_of(spec)) {
+    if (!arrives(spreads[sink.from], sink.node)) cut.push_back(input_of(spec, sink));
+  }
+  return remnant_of(spec, lost, cut);
+}
+
+}  // namespace hollowmere::repair

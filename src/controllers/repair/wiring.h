@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "model/plant.h"
+#include "model/remnant.h"
+
+namespace hollowmere::repair {
+
+// Where each message of a chain could get if room and time were endless. Unlike Connectivity, it heeds that an edge
+// node passes on only what its stages make. So it is slower, and is asked about few chains.
+class Wiring {
+ public:
+  // `silent` is in ascending order. Both must outlive this.
+  Wiring(const Plant& plant, std::span<const PartIndex> silent);
+
+  // The most that could be left of a chain that does without those ends. It may be more than any one grant has, since
+  // each taker of a stage's result may count on another node for that stage.
+  [[nodiscard]] Remnant most_of(const Spec& spec, std::span<const NodeIndex> without) const;
+
+ private:
+  struct Spread;
+  static constexpr NodeIndex kNone = UINT32_MAX;
+
+  [[nodiscard]] bool is_open(PartIndex part) const;
+  [[nodiscard]] bool is_open(const Plant::Port& port) const;
+  void send_from(NodeIndex node, Spread& spread) const;
+  [[nodiscard]] bool arrives(const Spread& spread, NodeIndex node) const;
+
+  const Plant& plant_;
+  std::span<const PartIndex> silent_;
+  std::vector<NodeIndex> fabric_of_;  // by node: the first of the open switches that it reaches, or kNone for others
+  std::vector<NodeIndex> edges_;      // that are open
+};
+
+}  // namespace hollowmere::repair
