@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <functional>
 #include <map>
 
 #include "model/delivery.h"
@@ -26,7 +27,8 @@ class Rows : public testing::Test {
     specs[id] = std::make_shared<const Spec>(spec);
   }
   Lost read() {
-    const std::vector<Delivery> chains = by_chain(rows, [&](std::string_view id) { return specs[std::string(id)]; });
+    const std::vector<Delivery> chains = by_chain(
+        rows, [&](std::string_view id) { return specs[std::string(id)]; }, can_be_of);
     EXPECT_TRUE(std::ranges::is_sorted(chains, {}, &Delivery::id));
     Lost lost;
     for (const Delivery& chain : chains) {
@@ -37,6 +39,7 @@ class Rows : public testing::Test {
   }
 
   std::vector<Delivery> rows;
+  std::function<bool(const Delivery&, NodeIndex)> can_be_of = [](const Delivery&, NodeIndex) { return true; };
   std::map<std::string, SpecPtr> specs;
 };
 
@@ -79,6 +82,20 @@ TEST_F(Rows, ASinkKeepsItsCountsInAnyPlaceAndTheChainsOwnNeverFall) {
   EXPECT_EQ(read(), (Lost{{"fan", {101, 20, 101}}}));
   put("fan", kDisplay);
   EXPECT_EQ(read(), (Lost{{"fan", {101, 20}}}));
+}
+
+TEST_F(Rows, ASinkWhoseAgentIsNotYetUpgradedKeepsItsCountsInAnotherOrder) {
+  rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 0}, {.id = "fan 1", .lost = 2'000}};
+  can_be_of = [&](const Delivery& row, NodeIndex sink) { return sink == (&row == &rows[2] ? kDisplay : kPlc); };
+  count("fan", 1, kDisplay, 30);
+  put("fan", kPlc, {{kDisplay}});
+  EXPECT_EQ(read(), (Lost{{"fan", {100, 100, 2'030}}}));
+  put("fan", kDisplay, {{kPlc}});
+  rows[1].lost = 4;
+  count("fan", 0, kDisplay, 5);
+  EXPECT_EQ(read(), (Lost{{"fan", {105, 2'035, 104}}}));
+  count("fan", 1, kPlc, 1);
+  EXPECT_EQ(read(), (Lost{{"fan", {105, 2'035, 105}}}));
 }
 
 TEST_F(Rows, WhatALineCountedAtEachOfItsSinksStaysThere) {

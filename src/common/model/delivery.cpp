@@ -31,16 +31,33 @@ std::vector<std::optional<NodeIndex>> order_of(const SpecPtr& spec, const std::v
   return order;
 }
 
-void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec) {
+// For a row that names none. Nothing if it is of whichever has its place.
+std::optional<NodeIndex> sink_of(const SinkRow& row, const std::vector<SinkRow>& rows,
+                                 const std::vector<Delivery>& sinks, CanBeOf can_be_of) {
+  if (row.index >= sinks.size()) return std::nullopt;
+  // It is mostly older than those that name theirs. So it is of the one that has left its place since, if any.
+  const std::optional<NodeIndex> present = sinks[row.index].sink;
+  const auto left = std::ranges::find_if(rows, [&](const SinkRow& other) {
+    return other.index == row.index && other.counts.sink && other.counts.sink != present;
+  });
+  const std::optional<NodeIndex> node = left != rows.end() ? left->counts.sink : present;
+  if (!node || can_be_of(row.counts, *node)) return node;
+  // During an upgrade it may be newer. If only the order has changed, its process tells more than its place.
+  if (std::ranges::any_of(rows, [&](const SinkRow& other) { return other.index >= sinks.size(); })) return node;
+  const auto was_elsewhere = [&](const SinkRow& other) {
+    return other.counts.sink == node && other.index != row.index;
+  };
+  const auto is_there = [&](const Delivery& sink) { return sink.sink && can_be_of(row.counts, *sink.sink); };
+  if (std::ranges::none_of(rows, was_elsewhere) || std::ranges::count_if(sinks, is_there) != 1) return node;
+  return std::ranges::find_if(sinks, is_there)->sink;
+}
+
+void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec, CanBeOf can_be_of) {
   std::vector<Delivery>& sinks = chain.sinks.value;
   std::vector<Delivery>& former = chain.former_sinks.value;
   for (const std::optional<NodeIndex> node : order_of(spec, rows)) sinks.push_back({.id = chain.id, .sink = node});
   for (const SinkRow& row : rows) {
-    // A row that names no sink is older than those that do. So it is of the one that has left its place since, if any.
-    std::optional<NodeIndex> node = row.counts.sink;
-    for (const auto& [index, counts] : rows) {
-      if (!node && index == row.index && index < sinks.size() && counts.sink != sinks[index].sink) node = counts.sink;
-    }
+    const std::optional<NodeIndex> node = row.counts.sink ? row.counts.sink : sink_of(row, rows, sinks, can_be_of);
     const std::size_t index = node ? std::ranges::find(sinks, node, &Delivery::sink) - sinks.begin() : row.index;
     index < sinks.size() ? sinks[index].add(row.counts) : former.push_back(row.counts);
   }
@@ -72,7 +89,7 @@ std::string_view chain_of(const Delivery& row, FindSpec find_spec) {
   return is_former ? id.substr(0, id.size() - 2) : id;
 }
 
-std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec) {
+std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec, CanBeOf can_be_of) {
   std::vector<std::pair<std::string_view, const Delivery*>> sorted;
   sorted.reserve(rows.size());
   for (const Delivery& row : rows) sorted.emplace_back(chain_of(row, find_spec), &row);
@@ -89,7 +106,7 @@ std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_
       if (own.back().index == 0) chain.add(row);
       has_sinks |= is_placed;
     }
-    if (has_sinks) add_sinks(chain, own, find_spec(chain.id));
+    if (has_sinks) add_sinks(chain, own, find_spec(chain.id), can_be_of);
   }
   return chains;
 }

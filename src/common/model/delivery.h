@@ -60,8 +60,12 @@ std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> in
 // Null if there is no such chain, live or retired.
 using FindSpec = absl::FunctionRef<SpecPtr(std::string_view id)>;
 std::string_view chain_of(const Delivery& row, FindSpec find_spec);
+// Whether that sink can have lived in the process that has counted the row.
+using CanBeOf = absl::FunctionRef<bool(const Delivery& row, NodeIndex sink)>;
 // Adds up the rows of any number of processes. Sorted by id.
-std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec);
+std::vector<Delivery> by_chain(
+    const std::vector<Delivery>& rows, FindSpec find_spec,
+    CanBeOf can_be_of = [](const Delivery& /*row*/, NodeIndex /*sink*/) { return true; });
 // Of a graph's counts, or the line's own. Nothing counted if it has no such sink.
 Delivery counts_at(const Delivery& chain, NodeIndex sink);
 

@@ -9,15 +9,15 @@
 
 namespace hollowmere::delivery {
 
+bool can_live_in(const Plant& plant, NodeIndex device, std::span<const NodeIndex> nodes) {
+  const auto is_here = [&](NodeIndex node) { return std::ranges::binary_search(nodes, node); };
+  return device < plant.nodes().size() &&
+         (is_here(device) || std::ranges::any_of(plant.ports(device), is_here, &Plant::Port::to));
+}
+
 void keep_own_rows(const ledger::Ledger& ledger, const Store& store, std::uint64_t boot,
                    std::span<const NodeIndex> nodes, std::vector<Delivery>& rows) {
-  const Plant& plant = ledger.plant();
-  const auto is_here = [&](NodeIndex node) { return std::ranges::binary_search(nodes, node); };
-  // A device with two cables may have lived in the agent at either end.
-  const auto is_own = [&](NodeIndex sink) {
-    return sink < plant.nodes().size() &&
-           (is_here(sink) || std::ranges::any_of(plant.ports(sink), is_here, &Plant::Port::to));
-  };
+  const auto is_own = [&](NodeIndex sink) { return can_live_in(ledger.plant(), sink, nodes); };
   const auto ends_here = [&](const SpecPtr& spec) { return std::ranges::any_of(sinks_of(*spec), is_own, &Sink::node); };
   std::optional<absl::flat_hash_set<std::string_view>> ended;
   const auto has_ended_here = [&](std::string_view id) {

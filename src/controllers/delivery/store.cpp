@@ -221,7 +221,10 @@ std::vector<SinkRecord> Store::records_other_than(std::span<const Digest> digest
 
 Counts Store::counts() const {
   Counts counts;
-  for (const auto& [boot, entry] : entries_) counts.tallies.push_back(entry.record.chains);
+  for (const auto& [boot, entry] : entries_) {
+    counts.tallies.push_back(entry.record.chains);
+    counts.nodes.push_back(entry.record.nodes);
+  }
   return counts;
 }
 
