@@ -27,8 +27,8 @@ inline constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
 class Changes : public testing::Test {
  protected:
   explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion, bool one_process = false,
-                   double traffic = 0)
-      : rig(one_process, traffic, {}, 1) {
+                   double traffic = 0, std::int32_t hyperperiod_us = 2 * kPeriod)
+      : rig(one_process, traffic, {}, 1, hyperperiod_us) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
     tables.feature_version = rig.feature_version = feature_version;

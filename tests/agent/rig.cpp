@@ -17,8 +17,8 @@ constexpr Micros kStep = 100;
 constexpr std::int32_t kSlot = 125;
 constexpr std::int32_t kSlotBytes = 1500;
 
-Layout small_plant(Jitter link_jitter, std::int32_t lanes) {
-  Layout layout{.timing = {kPeriod, kSlot, 2 * kPeriod, 1, true}, .profiles = {std::move(link_jitter)}};
+Layout small_plant(Jitter link_jitter, std::int32_t lanes, std::int32_t hyperperiod_us) {
+  Layout layout{.timing = {kPeriod, kSlot, hyperperiod_us, 1, true}, .profiles = {std::move(link_jitter)}};
   layout.nodes = {{"cam"},
                   {"sw1", NodeKind::network_switch},
                   {"edge1", NodeKind::edge, "", lanes},
@@ -69,8 +69,8 @@ BeginDuty Way::duty(Micros from_us) const {
   return {chain, {generation, sink, period_us, deadline_us, from_us}, attached};
 }
 
-Rig::Rig(bool one_process, double traffic, Jitter link_jitter, std::int32_t lanes)
-    : layout_(small_plant(std::move(link_jitter), lanes)), traffic_(traffic) {
+Rig::Rig(bool one_process, double traffic, Jitter link_jitter, std::int32_t lanes, std::int32_t hyperperiod_us)
+    : layout_(small_plant(std::move(link_jitter), lanes, hyperperiod_us)), traffic_(traffic) {
   using Groups = std::vector<std::vector<NodeIndex>>;
   for (const auto& nodes : one_process ? Groups{{kSw1, kCam, kEdge1, kEdge2, kSw2, kPlc}}
                                        : Groups{{kSw1, kCam}, {kEdge1}, {kEdge2}, {kSw2, kPlc}}) {

@@ -56,7 +56,8 @@ class Rig {
   };
 
   // By default each switch and edge node has a process.
-  explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {}, std::int32_t lanes = 2);
+  explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {}, std::int32_t lanes = 2,
+               std::int32_t hyperperiod_us = 2 * kPeriod);
 
   [[nodiscard]] Micros plant_time() const { return now_ + plant_offset; }
   [[nodiscard]] Micros now() const { return now_; }

@@ -101,6 +101,10 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
     // A controller must hear from all sources, whichever controllers their agents follow.
     return has_all_sources ? session_.send(started) : session_.send_to_all(started);
   }
+  // The sink times a trial by its probes, and a camera that is still in the old spec's cycle switches late.
+  if (launch.is_trial && entry.holding.phase == Phase::active &&
+      entry.from_us > std::max(entry.holding.from_us, now.plant))
+    return;
   launch.answers.resize(entry.branches.size());
   for (std::uint32_t branch = 0; branch < entry.branches.size(); ++branch) {
     if (!is_here(entry.branches[branch].source)) launch.answers[branch] = Answer::flowing;
@@ -135,7 +139,7 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
       probe.answer = true;
       const NodeIndex end = node_after(behind);
       probe.flowing = !branch.ends_at_sink || counts_as_flowing(entry, end, grants_, dataplane_);
-      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, end, now.plant))
+      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, end, grants_, now.plant))
         session_.send(std::move(*report));
     }
     if (probe.answer && behind == 0) return start(entry, number, probe.flowing ? Answer::flowing : Answer::ready, now);
@@ -168,7 +172,8 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
   const bool flowing = least == Answer::flowing;
   if (entry.may_release()) dataplane_.start(entry.holding.id, entry.release_from(now.plant));
   // While it is in line, or before its set time, nothing can flow, and the report says only that the path is ready.
-  const bool is_early = entry.holding.tenure == Tenure::in_line || (!launch.is_trial && entry.from_us > now.plant);
+  const bool is_early = entry.holding.tenure == Tenure::in_line ||
+                        (!launch.is_trial && std::min(entry.from_us, entry.holding.from_us) > now.plant);
   if (!flowing && !is_early) return;
   launch.first_release_us = entry.release_from(now.plant);
   // The report goes out at this poll.

@@ -22,7 +22,8 @@ class Trials {
   // a controller that hears from all of them can tell that none works.
   [[nodiscard]] bool has_frame(GrantId grant) const { return with_frames_.contains(grant); }
   // For each probe that finds no result. Once the grant has had its time, it gives the report for the controller.
-  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now);
+  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, NodeIndex sink, const GrantTable& grants,
+                                        Micros now);
   // Forgets those that are over.
   void sweep(const GrantTable& grants);
 
@@ -30,6 +31,7 @@ class Trials {
   struct Trial {
     Micros began_us = 0;
     Micros asked_us = -kNever;
+    Micros behind_us = 0;                        // how much longer than its own an older spec's results may take
     protocol::Fate fate = protocol::Fate::lost;  // of its last frame
     std::optional<std::uint8_t> culprit;
     std::int64_t failures = 0;
