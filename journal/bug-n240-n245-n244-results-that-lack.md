@@ -12,6 +12,9 @@ one had to match them. Now a trial's length of results that lack only what was s
 A result now waits, as a [skip](bug-n188-skip-hides-result.md) does, for a grant whose last result had more stages. It waits for half of that grant's spare time at most, so never until the deadline.
 `SparedInputs` in `agent_test` shows both.
 
-**N244 (open).** In one run of three, one frame's `made_by` named the wrong node for a model, just after that model had hung. The bytes were right. Two grants shared the join's turn, and the sink's agent names
-the nodes of the grant that brought the result, whichever one's inputs the join had. A result would have to carry its nodes, and a parcel that release 0.3.0 can read has no room for them. That was not tried.
-`OpenFrames.AResultNamesTheNodeThatItsInputCameFrom` is expected to fail.
+**N244 (mended in part).** In one run of three, one frame's `made_by` named the wrong node for a model, just after that model had hung. The bytes were right. Two grants shared the join's turn, and the sink's agent named
+the nodes of the grant that brought the result, whichever one's inputs the join had. A result that has got from a sibling what its own grant lacked is now [marked](bug-n324-borrowed-stage.md), and names no node
+for a stage that the two run in different places. So a node that has failed on a frame is no longer named.
+
+If both nodes have answered, either may still be named. A result would have to carry its nodes, and a parcel that release 0.3.0 can read has no room for them. To mark those results too would take the node
+out of the results of ordinary moves. Neither was built. `SharedTurn` in `agent_test` has a test of the mended part, and one of the rest that is expected to fail.

@@ -20,5 +20,9 @@
 
 **Cost.** Five spare bits of a parcel, which release 0.3.0 ignores.
 
-**Limits.** The last row lets a broken model pass. To wait there was N240's first form, in which a spare camera that had died held up every change. A model that speaks rarely cannot replace one that has never skipped,
+**The rest of N240 (open).** The last row lets a broken model pass. Waiting there was tried. It mends the marked test, `OpenJoins.AModelWhoseCameraIsAwayPassesNoTrialUncalled`, and breaks six others, in which a sound
+change never ends beside a spare camera that has died. That was N240's first form, and [N315](bug-n315-dead-spare-camera.md). No rule can have both, since a model that is never called looks the same
+whether it is sound or broken. It passes because the sink loses nothing by it: results lack that input as they did before, and say so.
+
+**Limits.** A model that speaks rarely cannot replace one that has never skipped,
 unless it speaks in its trial or the stage is new beside it. Every fourth camera has the same mark, so with more than four a trial can wait longer than it must.

@@ -65,7 +65,10 @@ class Carriers::Machine final : public carrier::Host {
   void call(const attachment::Program& program, attachment::Turn turn) override {
     const Micros instance_us = micros(turn.instance.name);
     all_.calls.push_back({program, instance_us, all_.rig_.plant_time(), turn.instance.chain, turn.frames_after});
-    for (const attachment::Origin& origin : turn.origins) all_.calls.back().inputs.push_back(origin.cause);
+    for (const attachment::Origin& origin : turn.origins) {
+      all_.calls.back().inputs.push_back(origin.cause);
+      all_.calls.back().makers.push_back(origin.node);
+    }
     all_.calls.back().allowed_us = micros(turn.finish_by) - all_.rig_.now();
     const Answer answer = all_.answer(all_.calls.back());
     const Micros at = all_.rig_.now() + answer.after_us;

@@ -28,7 +28,8 @@ class Carriers {
     std::string chain;
     std::uint32_t frames_after = 0;
     std::vector<attachment::Cause> inputs;
-    Micros allowed_us = 0;  // until its `finish_by`
+    Micros allowed_us = 0;            // until its `finish_by`
+    std::vector<std::string> makers;  // the nodes of its inputs
   };
   struct Sent {
     std::string from;

@@ -139,36 +139,54 @@ TEST_F(OpenJoins, AModelWhoseCameraIsAwayPassesNoTrialUncalled) {
   expected_failure("N240", ledger.find("c")->state != State::running);
 }
 
-// The second stage's turn is shared, so the new grant brings what it has made of the old grant's input.
-TEST_F(OpenFrames, AResultNamesTheNodeThatItsInputCameFrom) {
-  run_us = 800;
-  spec = spec_of("c");
-  spec.stages.resize(3, spec.stages[0]);
-  spec.stages[0].on = {kEdge1};
-  spec.stages[1] = {.wcet_us = 1'000, .out_bytes = 64, .on = {kEdge2}, .program = "v2", .from = {sent_by(kCam)}};
-  spec.stages[2] = {.wcet_us = 1'000,
-                    .out_bytes = 64,
-                    .on = {kEdge2},
-                    .program = "v3",
-                    .from = {made_by(0), made_by(1)},
-                    .min_inputs = 1};
-  begin();
-  spec.stages[0].on.clear();
-  ASSERT_TRUE(put(spec));
-  run(kSecond);
-  const Holding old = ledger.find("c")->grants.at(0);
-  carriers.answer = [](const Carriers::Called& call) {
-    return Carriers::Answer{0, call.program.name == "v1" && call.program.node == "edge2" ? Cause::failed : Cause::none};
-  };
-  carriers.delays = [&, sink = Rig::address_of(rig.at(kPlc))](const Carriers::Sent& parcel) {
-    const bool is_olds_result =
-        parcel.head.label.frame.grant == old.id && parcel.to == sink && parcel.head.label.culprit == 3;
-    return is_olds_result ? std::vector<Micros>() : std::vector<Micros>{0};
-  };
-  drain(kEdge1, old.grant->release_us);
-  run(300 * kMs);
+// The first stage is moved. The join's turn is shared, so the new grant brings what that has made of the old grant's
+// input, and the old grant's own copy is lost.
+class SharedTurn : public OpenFrames {
+ protected:
+  void move_to_a_copy_that_answers(Cause cause) {
+    run_us = 800;
+    spec = spec_of("c");
+    spec.stages.resize(3, spec.stages[0]);
+    spec.stages[0].on = {kEdge1};
+    spec.stages[1] = {.wcet_us = 1'000, .out_bytes = 64, .on = {kEdge2}, .program = "v2", .from = {sent_by(kCam)}};
+    spec.stages[2] = {.wcet_us = 1'000,
+                      .out_bytes = 64,
+                      .on = {kEdge2},
+                      .program = "v3",
+                      .from = {made_by(0), made_by(1)},
+                      .min_inputs = 1};
+    begin();
+    spec.stages[0].on.clear();
+    ASSERT_TRUE(put(spec));
+    run(kSecond);
+    carriers.answer = [cause](const Carriers::Called& call) {
+      return Carriers::Answer{0, call.program.name == "v1" && call.program.node == "edge2" ? cause : Cause::none};
+    };
+    const Holding old = ledger.find("c")->grants.at(0);
+    carriers.delays = [id = old.id, sink = Rig::address_of(rig.at(kPlc))](const Carriers::Sent& parcel) {
+      const bool is_olds_result =
+          parcel.head.label.frame.grant == id && parcel.to == sink && parcel.head.label.culprit == 3;
+      return is_olds_result ? std::vector<Micros>() : std::vector<Micros>{0};
+    };
+    drain(kEdge1, old.grant->release_us);
+    run(300 * kMs);
+  }
+};
+
+TEST_F(SharedTurn, AResultNamesNoNodeThatHasFailedOnItsFrame) {
+  move_to_a_copy_that_answers(Cause::failed);
   ASSERT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
-  expected_failure("N244", heard("c").back().nodes.at(0) == "edge1");
+  EXPECT_THAT(heard("c").back().nodes, testing::ElementsAre("", "edge2", "edge2"));
+}
+
+TEST_F(SharedTurn, IfBothNodesHaveAnsweredItNamesTheOneWhoseOutputWasUsed) {
+  move_to_a_copy_that_answers(Cause::none);
+  expected_failure("N244", std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
+                     const auto join = std::ranges::find_if(carriers.calls, [&](const Carriers::Called& call) {
+                       return call.program.name == "v3" && call.instance_us == result.instance_us;
+                     });
+                     return !result.is_intact || result.nodes.at(0) == join->makers.at(0);
+                   }));
 }
 
 class CameraAway : public OpenFrames {

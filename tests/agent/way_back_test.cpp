@@ -6,13 +6,14 @@
 
 #include "changes.h"
 #include "ledger/handover.h"
+#include "model/walk.h"
 
 namespace hollowmere::agent {
 namespace {
 
 class WayBack : public Changes {
  protected:
-  WayBack() : Changes(kSupportedFeatureVersion, true) {
+  explicit WayBack(bool one_process = true) : Changes(kSupportedFeatureVersion, one_process) {
     run_us = 800;
     spec = spec_of("c");
     carriers.answer = [this](const Carriers::Called& call) {
@@ -638,6 +639,83 @@ TEST_F(WayBack, ADrainDoesNotHandASharedJoinToAModelThatOnlySkips) {
   drain(kEdge1, chain().grants.at(0).grant->release_us);
   run(3 * kSecond);
   EXPECT_EQ(chain().grants.size(), 2);
+}
+
+// The first stage is a gate that passes one frame in a hundred to a model. The join also takes the picture. There is
+// one camera, since the rig does not gather the reports of several agents.
+class SeldomCalled : public WayBack, public testing::WithParamInterface<std::tuple<bool, Cause>> {
+ protected:
+  SeldomCalled() : WayBack(std::get<0>(GetParam())) {
+    add_join();
+    spec.other_sources.clear();
+    spec.stages[1].from = {made_by(0)};
+    spec.stages[2].from = {made_by(1), sent_by(kCam)};
+  }
+  [[nodiscard]] NodeIndex models_node() const {
+    const Grant& grant = *chain().grants.at(0).grant;
+    return index_of_resource((*std::ranges::next(jobs_of(grant).begin())).resource);
+  }
+  void expect_a_drain_to_wait_for_the_copy() {
+    const Cause answer = std::get<1>(GetParam());
+    const NodeIndex from = models_node();
+    carriers.answer = [=](const Carriers::Called& call) {
+      if (call.program.name == "v2" && call.program.node == (from == kEdge1 ? "edge2" : "edge1"))
+        return Carriers::Answer{0, answer};
+      const bool skips = call.program.name == "v1" && call.instance_us / kPeriod % 100 != 0;
+      return Carriers::Answer{0, skips ? Cause::nothing : Cause::none};
+    };
+    run(2 * kSecond);
+    drain(from, chain().grants.at(0).grant->release_us);
+    run(4 * kSecond);
+    EXPECT_EQ(chain().grants.size(), answer == Cause::none ? 1 : 2);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(InOneProcessOrMany, SeldomCalled,
+                         testing::Combine(testing::Bool(), testing::Values(Cause::none, Cause::failed)));
+
+TEST_P(SeldomCalled, ADrainBesideASharedJoinWaitsForTheCopysOwnOutput) {
+  spec.stages[1].on = {kEdge1};
+  spec.stages[0].on = spec.stages[2].on = {kEdge2};
+  begin();
+  spec.stages[1].on.clear();
+  put_model("v1", kSecond);
+  expect_a_drain_to_wait_for_the_copy();
+}
+
+// An agent with only a sink is not told that the first drain's grant has started.
+TEST_P(SeldomCalled, SoDoesADrainThatFollowsAnother) {
+  begin();
+  const NodeIndex first = models_node();
+  drain(first);
+  run(2 * kSecond);
+  ASSERT_NE(models_node(), first);
+  ledger.apply({ledger::SetMode{{node_part(first)}, Mode::open}});
+  expect_a_drain_to_wait_for_the_copy();
+}
+
+// Only the first model's node is drained, and its camera sends a frame now and then.
+TEST_F(WayBack, NorDoesADrainHandASharedJoinToACopyThatSkipsThoseFrames) {
+  add_join();
+  spec.stages[2].from.push_back(sent_by(kPlc));
+  spec.stages[0].on = {kEdge1};
+  spec.stages[1].on = spec.stages[2].on = {kEdge2};
+  begin();
+  spec.stages[0].on.clear();
+  put_model("v1", kSecond);
+  bool is_mute = true;
+  carriers.answer = [&](const Carriers::Called& call) {
+    const bool is_copy = call.program.name == "v1" && call.program.node == "edge2";
+    const bool skips = call.program.node == "cam" ? call.instance_us / kPeriod % 100 != 0
+                                                  : call.program.name == "v2" || (is_copy && is_mute);
+    return Carriers::Answer{0, skips ? Cause::nothing : Cause::none};
+  };
+  run(2 * kSecond);
+  drain(kEdge1, chain().grants.at(0).grant->release_us);
+  run(4 * kSecond);
+  ASSERT_EQ(chain().grants.size(), 2);
+  is_mute = false;
+  run(3 * kSecond);
+  EXPECT_EQ(chain().grants.size(), 1);
 }
 
 TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {

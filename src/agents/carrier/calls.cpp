@@ -228,10 +228,11 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   }
   if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
-  const Asker asker{frame, is_source ? 0 : message.spared & marks_of(spec)};
+  Asker asker{frame, is_source ? 0 : message.spared & marks_of(spec)};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
+    if (!is_source) asker.marks |= loan_from(spec, message.spared, ~call.passed);
     return call.fate ? answer(call, asker) : call.waiting.push_back(asker);
   }
   const Micros for_copies_us = stage == 0                        ? instance.end_us
@@ -248,7 +249,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .called_us = now.plant,
                      .finish_us = window.finish_us,
                      .is_on_trial = is_tried(flow.holding),
-                     .spared = message.spared,
+                     .spared = message.spared & ~marks_of(spec),
                      .passed = stages_behind(spec, flow.places[place].message) & ~message.spared,
                      .waiting = {asker}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
@@ -349,8 +350,7 @@ void Calls::on_presence(const attachment::Presence& presence) {
 void Calls::answer(const Call& call, Asker asker) {
   asker.frame.fate = *call.fate;
   const Label label{asker.frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage};
-  const StageSet spared = call.key.stage == 0 ? call.spared : (call.spared & ~kMarks) | asker.marks;
-  answered_.push_back({{label, call.output, spared}, call.key.stage == 0});
+  answered_.push_back({{label, call.output, call.spared | asker.marks}, call.key.stage == 0});
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {

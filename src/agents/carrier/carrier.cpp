@@ -407,8 +407,9 @@ void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots)
   };
   const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
   if (earlier == crossings_.end())
-    return crossings_.push_back(
-        {deadline_of(flow, task.message.label), frame, task.message.payload.size(), task.message.label.taken_us});
+    return crossings_.push_back({deadline_of(flow, task.message.label), frame, task.message.payload.size(),
+                                 task.message.label.taken_us, task.message.spared});
+  task.message.spared |= loan_from(*flow.holding.spec, task.message.spared, earlier->spared);
   task.head.same_as = earlier->frame.grant;
   task.head.same_hop = earlier->frame.hop + 1;
 }
@@ -432,7 +433,7 @@ void Carrier::send_piece(Flow& flow, Depart task) {
     return cross(flow, {head.label, std::move(task.message.payload), task.message.spared},
                  now_.plant + head.injected_us);
   if (head.same_as != 0) {
-    add_own_marks(head.label, task.message.spared);
+    add_own_marks(*flow.holding.spec, head.label, task.message.spared);
     return transmit(port, head, {});
   }
   head.same_hop = task.message.spared;

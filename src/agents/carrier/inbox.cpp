@@ -55,7 +55,7 @@ std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead
     const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
     if (found == entries_.end() || found->second.missing > 0 || found->second.payload.size() != head.size) continue;
     Message copy{head.label, found->second.payload, found->second.spared};
-    take_own_marks(copy);
+    take_own_marks(*flow.holding.spec, copy);
     return copy;
   }
   return std::nullopt;

@@ -10,10 +10,12 @@ using attachment::Cause;
 
 namespace {
 
+// With the marks, a culprit has one of these.
+constexpr std::uint8_t kHasLoan = 64;
 constexpr std::uint8_t kHasMarks = 128;
 constexpr StageSet kOwnMarks = kSkips | kIsMaimed;
 constexpr int kMarksAt = std::countr_zero(kOwnMarks);
-static_assert(kOwnMarks >> kMarksAt < kNothing - kHasMarks);
+static_assert(kOwnMarks >> kMarksAt < kHasLoan && kMaxGraphStages < kHasLoan);
 
 std::size_t index_of_source(const Spec& spec, NodeIndex source) {
   const auto sources = sources_of(spec);
@@ -22,14 +24,16 @@ std::size_t index_of_source(const Spec& spec, NodeIndex source) {
 
 }  // namespace
 
-void add_own_marks(Label& label, StageSet spared) {
-  label.culprit = static_cast<std::uint8_t>(kHasMarks | (spared & kOwnMarks) >> kMarksAt);
+void add_own_marks(const Spec& spec, Label& label, StageSet spared) {
+  const std::uint8_t kind = (spared & loan_of(spec)) != 0 ? kHasLoan : kHasMarks;
+  label.culprit = static_cast<std::uint8_t>(kind | (spared & kOwnMarks) >> kMarksAt);
 }
 
-void take_own_marks(Message& copy) {
-  if (copy.label.culprit < kHasMarks || copy.label.culprit == kNothing) return;
+void take_own_marks(const Spec& spec, Message& copy) {
+  if (copy.label.culprit < kHasLoan || copy.label.culprit == kNothing) return;
+  const StageSet loan = copy.label.culprit < kHasMarks ? loan_of(spec) : 0;
   const StageSet marks = StageSet{std::exchange(copy.label.culprit, 0)} << kMarksAt;
-  copy.spared = (copy.spared & ~kOwnMarks) | (marks & kOwnMarks);
+  copy.spared = (copy.spared & ~kOwnMarks & ~loan_of(spec)) | (marks & kOwnMarks) | loan;
 }
 
 Cause Message::cause() const {
@@ -86,7 +90,7 @@ StageSet skip_of(const Spec& spec, hollowmere::Message message) {
 
 StageSet failure_of(const Spec& spec, NodeIndex source) {
   const std::size_t bit = spec.stages.size() + index_of_source(spec, source);
-  return std::cmp_less(bit, std::popcount(kAllStages)) ? StageSet{1} << bit : kSourceFailed;
+  return bit + 1 < kMaxGraphStages ? StageSet{1} << bit : kSourceFailed;
 }
 
 StageSet stages_passed(const Flow& flow, const Message& message) {

@@ -33,7 +33,8 @@ struct Label {
 // A bit for each of a spec's stages.
 using StageSet = std::uint32_t;
 inline constexpr StageSet kAllStages = (StageSet{1} << 24) - 1;
-static_assert(kMaxGraphStages <= 24);
+inline constexpr StageSet kLastStage = StageSet{1} << (kMaxGraphStages - 1);
+static_assert(kLastStage <= kAllStages);
 // With the stages of a result or a skip: who else has skipped on its way. Every fourth source has the same mark.
 inline constexpr StageSet kSourcesSkipped = StageSet{15} << 24;
 inline constexpr StageSet kStageSkipped = StageSet{1} << 28;
@@ -87,8 +88,8 @@ struct ParcelHead {
 
 // One that names a sibling has no room for Message::spared. So its own marks take the place of its culprit, which a
 // message that is alive does not need.
-void add_own_marks(Label& label, StageSet spared);
-void take_own_marks(Message& copy);
+void add_own_marks(const Spec& spec, Label& label, StageSet spared);
+void take_own_marks(const Spec& spec, Message& copy);
 
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
@@ -116,8 +117,17 @@ StageSet skip_of(const Spec& spec, hollowmere::Message message);
 // The mark for when that source is absent or fails: a stage's bit that the spec has no use for, or else kSourceFailed.
 StageSet failure_of(const Spec& spec, NodeIndex source);
 
-// With those of its sources' failures.
+// The mark of a message that has got from a sibling grant the output of a stage which its own grant lacked. It is the
+// last stage's bit, so the largest graphs have none.
+inline StageSet loan_of(const Spec& spec) { return spec.stages.size() < kMaxGraphStages ? kLastStage : 0; }
+
+// With those two kinds.
 inline StageSet marks_of(const Spec& spec) { return kMarks | (kAllStages >> spec.stages.size() << spec.stages.size()); }
+
+// The mark for a grant that has spared `own`, and takes the message of one that has spared `taken`.
+inline StageSet loan_from(const Spec& spec, StageSet own, StageSet taken) {
+  return (own & ~taken & kAllStages & ~marks_of(spec)) != 0 ? loan_of(spec) : 0;
+}
 
 // Those that have answered for the frame of a message that is alive. Where that is not known, all are taken to have.
 StageSet stages_passed(const Flow& flow, const Message& message);

@@ -25,17 +25,26 @@ StageSet stages_within(const Spec& spec, hollowmere::Message message, StageSet s
   return stages;
 }
 
-// The stages that a result has passed, up to the one at fault.
+std::optional<std::string> node_of(const Flow& flow, std::size_t stage) {
+  const auto place = std::ranges::find(flow.places, made_by(stage), &Flow::Place::message);
+  return place == flow.places.end() ? std::nullopt : std::optional(id_at(flow, place - flow.places.begin()));
+}
+
+// The stages that a result has passed, up to the one at fault. One that may have been a sibling grant's has no node.
 std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& message) {
   std::vector<attachment::Origin> origins;
   const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
   const Spec& spec = *flow.holding.spec;
   const StageSet behind = stages_within(spec, flow.places[message.label.frame.hop].message, message.spared);
   for (std::size_t stage = 0; stage < std::min(passed, spec.stages.size()); ++stage) {
-    const auto place = std::ranges::find(flow.places, made_by(stage), &Flow::Place::message);
-    if (place == flow.places.end() || (behind >> stage & 1) == 0) continue;
-    origins.push_back(
-        {spec.stages[stage].program, id_at(flow, place - flow.places.begin()), static_cast<std::uint8_t>(stage + 1)});
+    const std::optional<std::string> node = node_of(flow, stage);
+    if (!node || (behind >> stage & 1) == 0) continue;
+    const auto runs_elsewhere = [&](const Flow* other) {
+      return other->holding.generation == flow.holding.generation && node_of(*other, stage).value_or(*node) != *node;
+    };
+    const bool is_unknown =
+        (message.spared & loan_of(spec)) != 0 && std::ranges::any_of(flow.siblings->flows, runs_elsewhere);
+    origins.push_back({spec.stages[stage].program, is_unknown ? "" : *node, static_cast<std::uint8_t>(stage + 1)});
   }
   return origins;
 }

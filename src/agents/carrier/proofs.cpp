@@ -98,7 +98,11 @@ const StageUse* Proofs::replaced_use(const Holding& holding, NodeIndex sink, Mic
   for (auto one = grants_.lower_bound({chain, 0}); one != grants_.end() && one->first.first == chain; ++one) {
     const Holding& other = one->second.holding;
     const auto end = std::ranges::find(one->second.ends, sink, &End::node);
-    if (end == one->second.ends.end() || other.phase != Phase::active || other.from_us > release_us) continue;
+    if (end == one->second.ends.end() || other.from_us > release_us) continue;
+    // An agent with no source does not learn here that a move's grant has started.
+    const bool has_moved_in =
+        other.phase == Phase::installing && end->is_flowing && other.generation == holding.generation;
+    if (other.phase != Phase::active && !has_moved_in) continue;
     const bool has_stopped =
         holding.tenure == Tenure::on_trial || (other.until_us != 0 && other.until_us <= release_us);
     const bool is_left = holding.tenure == Tenure::own && !holding.repairs && other.id < holding.id &&

@@ -73,6 +73,7 @@ void StageUse::note(const Outcome& outcome) {
     const bool is_unfed =
         !is_used && ((outcome.marks & (use.skips | kStageSkipped | kIsMaimed)) == 0 || is_starved(stage, outcome));
     use.unfed_since_us = is_unfed ? std::min(use.unfed_since_us, outcome.release_us) : kNever;
+    if (is_used && has_loan(outcome)) continue;
     if (is_used) {
       use.used_us = std::max(use.used_us, outcome.release_us);
       use.missed_since_us = kNever;
@@ -143,7 +144,7 @@ StageUse::Verdict StageUse::of_heirs(const StageUse& old, std::size_t stage, con
 
 StageUse::Verdict StageUse::against(const StageUse& old, const Outcome& outcome) const {
   Verdict worst = Verdict::sound;
-  if ((behind_ & ~outcome.passed) == 0) return worst;
+  if ((behind_ & ~outcome.passed) == 0 && !has_loan(outcome)) return worst;
   for (std::size_t stage = 0; stage < old.stages_.size(); ++stage) {
     if (has(old.behind_, stage)) worst = std::max(worst, of_heirs(old, stage, outcome));
   }

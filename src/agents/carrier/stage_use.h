@@ -40,6 +40,8 @@ class StageUse {
   };
 
   [[nodiscard]] bool may_have_skipped(std::size_t stage, const Outcome& outcome) const;
+  // Then it does not show which of its stages were this grant's own.
+  [[nodiscard]] bool has_loan(const Outcome& outcome) const { return (outcome.marks & loan_of(*spec_)) != 0; }
   [[nodiscard]] bool is_starved(std::size_t stage, const Outcome& outcome) const;
   [[nodiscard]] bool may_have_failed(std::size_t stage, const Outcome& outcome) const;
   // It has had its part, or its camera has stayed away.
