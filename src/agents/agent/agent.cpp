@@ -132,7 +132,8 @@ class Agent::Parts final : private dataplane::Listener {
 
   Output poll() {
     grants.end_batch(now_);
-    if (const protocol::Slice* slice = shut_out_.poll(now_.local)) dataplane.configure(*slice, now_);
+    if (const protocol::Slice* slice = shut_out_.poll(now_.local, session.is_served()))
+      dataplane.configure(*slice, now_);
     if (now_.local >= next_tick_) begin_tick();
     const bool tick = std::exchange(has_begun_tick_, false);
     notices.on_changes(grants.take_changed_twins());
@@ -278,7 +279,7 @@ class Agent::Parts final : private dataplane::Listener {
         port.far_address = found->second;
       if (!port.far_address.empty()) far_addresses_.emplace(port.link.id, port.far_address);
     }
-    dataplane.configure(shut_out_.take(slice, now_.local), now_);
+    dataplane.configure(shut_out_.take(slice), now_);
     grants.set_nodes(slice);
     programs_.set_nodes(slice);
     monitor.configure(slice, now_);
