@@ -102,6 +102,25 @@ TEST(RestoredDuty, NeitherCountsCyclesAgainNorTakesAnyBack) {
   }
 }
 
+// A backup has a timed change for 2 s, and is restored at 5 s. The frames went on if that was cancelled meanwhile.
+TEST(RestoredDuty, ItsEndTakesBackOnlyTheMissesSince) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  for (const Micros stopped_us : {2 * kSecond, 5 * kSecond}) {
+    Sinks sinks;
+    sinks.set_epoch(1, 0);
+    sinks.keep_only({}, 0, 0);
+    sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+    for (Micros now = 0; now < stopped_us; now += kPeriod) {
+      if (now != 2 * kSecond - kPeriod) sinks.arrive({1, 0}, now, protocol::Fate::on_time, now);
+    }
+    sinks.set_epoch(2, 5 * kSecond);
+    sinks.end({"c", 1, 2 * kSecond});
+    const Delivery counted = sinks.tallies(8 * kSecond, kNever).at(0);
+    EXPECT_EQ(counted.on_time, stopped_us / kPeriod - 1);
+    EXPECT_EQ(counted.lost, 1);
+  }
+}
+
 // A controller of 0.3.0 tells of no duty that is only awaited.
 TEST(AwaitedDuty, IsCountedAgainWhenItStartsThoughATableHasLeftItOut) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;

@@ -129,6 +129,11 @@ void CycleLog::end_unknown(Micros at_us) {
   end_before(end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles()));
 }
 
+void CycleLog::end_unless_served(Micros until_us, Micros at_us) {
+  end(std::max(until_us, at_us));
+  end_before(std::max(ended_by(until_us), end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles())));
+}
+
 void CycleLog::rewind(Micros to_us) {
   told_before_ = std::min(told_before_, ended_by(to_us));
   if (ended_by(to_us) >= base_) return;

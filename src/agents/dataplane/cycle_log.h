@@ -35,6 +35,9 @@ class CycleLog {
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.
   void end_unknown(Micros at_us);
+  // It ends at `until_us`, unless good periods show that it went on. Then it ends with the last of those before
+  // `at_us`.
+  void end_unless_served(Micros until_us, Micros at_us);
   // The periods that do not end by then will come again, so they are open to news once more.
   void rewind(Micros to_us);
   [[nodiscard]] bool ended() const { return end_ != kNever; }

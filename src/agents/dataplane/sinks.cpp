@@ -182,7 +182,8 @@ void Sinks::end(const protocol::EndDuty& message) {
     if (found == accounts_.end()) continue;
     found->second.is_in_doubt = false;
     found->second.tentative_until_us = message.until_us;
-    if (found->second.log) found->second.log->end(message.until_us);
+    // A restored ledger may make a timed change that had been cancelled, and date it before the restore.
+    if (found->second.log) found->second.log->end_unless_served(message.until_us, restored_us_);
   }
 }
 
