@@ -13,3 +13,4 @@ of such a grant stays with it, where it used to be dropped and loaded again, and
 They replace `ATimedChangeThatIsStrandedAtItsInstantIsRevoked`, which asserted the bug.
 
 **Cost.** Such a chain says `displaced` until the agent is back, whether its frames flow or not. If the agent never had the grant, the lost cycles are counted until then.
+So does a new chain with no other place. `Repairs.K28…` in `repair_test` shows that, and is expected to fail.

@@ -16,7 +16,7 @@ goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0
 **Not chosen.** A margin on top of the log's time cannot work: chains run on without controllers for any length of time, and agents have no disk.
 
 **What is left.** If no two controllers' wall clocks have kept time through the outage, nothing knows how long it was, and plant time goes on from the log.
-`WallClocks.PlantTimeDoesNotGoBackIfOnlyOneOfThemIsRight` shows it, and is expected to fail.
+`WallClocks.PlantTimeDoesNotGoBackIfOnlyOneOfThemIsRight` shows it, and is expected to fail. So is `PlantClock.N64…`, in which the agents that know the time call only after the vote has closed.
 
 **Cost.** New fields in the notes, the snapshot and the controllers' pongs. A restart with a controller missing waits up to 300 ms for it.
 

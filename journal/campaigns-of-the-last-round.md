@@ -24,7 +24,7 @@ That is far from the aim of 200,000, and too few to tell the last rate from the 
 | 80000439 | Two grants of one phase carried different frames. | Mended: [N252](bug-n252-one-phase-two-frames.md). |
 | 80006139 | A graph's standby never started. | Mended: [N276](bug-n276-shared-join.md). |
 | 80002032 | A chain whose stage failed every frame had no other place for 1.9 s, and had not finished its move at 2 s. | It is K33. The check excuses that only if there is no place at 2 s, and was left so. |
-| 80003423 | All controllers restarted with useless wall clocks. The two agents that knew the time were heard only after the vote, and plant time went back by 2.5 s. | Open, a rest of N64. No fix was tried. |
+| 80003423 | All controllers restarted with useless wall clocks. The two agents that knew the time were heard only after the vote, and plant time went back by 2.5 s. | Open, a rest of N64, with a test. No fix was tried. |
 | 80008401, 90000595 | The first frame of a spec was sent onto a dead path, and its sink heard nothing of it. | Open. They look like K11, and were not traced further. |
 | 80000261, 80007906 | A chain of five stages was not protected again on an empty plant. | Open. They look like K37, and were not traced further. |
 | 80005146 | A link was degraded just after the check had found all parts open. | The check was wrong. Its time now runs from when the link is open again. |
@@ -51,13 +51,19 @@ That is far from the aim of 200,000, and too few to tell the last rate from the 
 
 The allowance for the last frames of an earlier spec is gone, since `gap_us` now counts them.
 
-## Seeds that are not traced
+## The last seeds
 
-At f509ede0, 6 of 4,000 seeds from 91000001 broke a rule. In three, a new chain stayed `displaced` for over 2 s while an agent of its path was out of touch, which the new check of the two seconds
-does not allow. In 91002408 a sink counted 141 of 247 due cycles, and no cause was found. Nobody has looked at 91001021 and 91002280.
+At f509ede0, 6 of 4,000 seeds from 91000001 broke a rule. The seeds below 3,000 are with `--with attached changeover`.
 
-With `--controllers 3 --with attached changeover`, seeds 54 and 857 (also with `timed_change`) failed before and after these fixes. Seed 2242 (also with `program_dies`) passes at a3bfc72d and fails at 18b0ec74: a trial that
-changes the sink and is then retired counts 128 cycles as lost. Whether a fix caused that or only shifted the run is not known.
+| Seed | What happened | Now |
+|---|---|---|
+| 91002408 | A sink stopped counting after a timed switch onto a dead node. | Mended: [N321](bug-n321-awaited-duty-left-out.md). |
+| 91001021 | A chain kept a fallback that was too slow. | Mended: [N331](bug-n331-too-slow-for-the-link.md). |
+| 91002280 | A chain whose stage overran every frame had no other place for 1.9 s. It got one 1 ms after that was freed, and had not finished its move at 2 s. | It is K33, as in 80002032. |
+| 91000133, 91002709, 91003355 | A new chain stayed `displaced` for over 2 s while an agent of its only path was out of touch. | Open, as K28: [N195](bug-n195-stranded-timed-change-revoked.md). The check has no excuse for it. |
+| 54, with 3 controllers, at a3bfc72d | A chain moved back into the slots of its draining grant, and a frame overran. | It is [N252](bug-n252-one-phase-two-frames.md), and passes with that fix alone. |
+| 2242, 857 | A trial's cycles were counted as lost. | Open: [N340](bug-n340-trial-ended-unheard.md). |
+| 83, also with `make_room full_plant` | A chain on a dead node lost its grant and was revoked. Its camera went on for 0.15 s after its sink had stopped hearing of it. | Open. It looks like K11, and was not traced further. |
 
 ## Tries to repeat K72 to K78
 

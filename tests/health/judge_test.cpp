@@ -9,6 +9,7 @@
 
 #include "health/verdict_log.h"
 #include "model/timers.h"
+#include "support/known.h"
 
 namespace hollowmere::health {
 namespace {
@@ -311,6 +312,22 @@ TEST_F(Verdicts, IsExpectedToFailToAwaitAgentsThatStandInLineForSlowHandshakes) 
   pass(10ms);
   ASSERT_TRUE(all_is_well());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blamed, 0U), "blamed");
+}
+
+// All controllers have restarted. The witness gets in first, and the other handshakes take 2.5 s together.
+TEST_F(Verdicts, K25ADeadNodeFailsInTimeThoughOtherAgentsStandInLineForHandshakes) {
+  for (NodeIndex cell = 1; cell < kCells; ++cell) out_of_touch.insert({sw(cell), edge(cell)});
+  evidence = {};
+  evidence.call_roll(now);
+  const PlantTime died = dead[edge(0)] = now;
+  bool is_in_time = false;
+  for (; !out_of_touch.empty(); out_of_touch.erase(out_of_touch.begin())) {
+    pass(250ms);
+    is_in_time |= now - died <= timers::kPromise && node(edge(0)) == Condition::failed;
+  }
+  pass(400ms);
+  ASSERT_EQ(node(edge(0)), Condition::failed);
+  expected_failure("K25", is_in_time);
 }
 
 TEST_F(Verdicts, NobodyIsBlamedAndNothingIsFinalWhileAgentsComeBackOneByOne) {

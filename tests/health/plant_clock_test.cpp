@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <algorithm>
 
+#include "support/known.h"
+
 namespace hollowmere::health {
 namespace {
 
@@ -46,6 +48,20 @@ TEST(PlantClock, ALoneVoteWaitsForASecondWhileAgentsWithoutAClockGetIn) {
     clock.count_votes(100, kLogged, kStart + after);
   }
   EXPECT_EQ(clock.read(kStart), kTrue);
+}
+
+// No wall clock is of use, and the first agent to call has restarted too.
+TEST(PlantClock, N64AgentsThatAreHeardAfterTheVoteAreNotSetBack) {
+  PlantClock clock;
+  for (Duration after{}; after < 4s; after += 100ms) {
+    clock.take_vote(0, std::nullopt, kStart + after);
+    for (const std::uint64_t boot : {1, 2}) {
+      if (after >= 2s) clock.take_vote(boot, kTrue + after, kStart + after);
+    }
+    clock.count_votes(3, kLogged, kStart + after);
+  }
+  ASSERT_TRUE(clock.is_sure());
+  expected_failure("N64", clock.read(kStart) >= kTrue);
 }
 
 TEST(PlantClock, HeartbeatsThatHaveWaitedDoNotSetItBack) {

@@ -110,6 +110,17 @@ TEST_F(Repairs, AChainThatOnlyLeftAnAgentOutOfTouchDoesNotGiveWay) {
   EXPECT_EQ(state("high"), State::revoked);
 }
 
+TEST_F(Repairs, K28ANewChainWhoseOnlyPathHasAnAgentOutOfTouchIsDecidedInTwoSeconds) {
+  put_on(kEdgeA, "c", 5);
+  leader.apply({SetHealth{{{node_part(kCamera), Condition::unreachable}}}});
+  ASSERT_EQ(state("c"), State::displaced);
+  for (int step = 0; step < 30; ++step) {
+    leader.pass(100 * kMillisecond);
+    leader.mend();
+  }
+  expected_failure("K28", state("c") != State::displaced);
+}
+
 TEST_F(Repairs, TheLedgerLetsNoUntouchedChainGiveWay) {
   run_on(kEdgeA, "high", 9);
   run_on(kEdgeB, "untouched", 0);
