@@ -55,5 +55,27 @@ TEST_F(Restore, AGenerationThatBeginsASecondTimeIsCountedAgain) {
   EXPECT_EQ(rig.delivery().cycles(), rig.delivery().on_time);
 }
 
+// The move has ended since the backup, and its grant was to stop at a timed change.
+TEST_F(Restore, AGrantThatLosesBothItsInstantsStarts) {
+  const Way way;
+  Install since = way.install(rig.plant_time());
+  since.holding.from_us = rig.plant_time() + 100 * kMillisecond;
+  since.holding.until_us = rig.plant_time() + 3'600 * kSecond;
+  rig.send(since);
+  rig.run(kSecond);
+  rig.send(Update{way.id, Phase::active, rig.started.at(0).first_release_us});
+  rig.run(kSecond);
+  rig.started.clear();
+  rig.send(Table{.epoch = 2, .at_us = rig.plant_time(), .grants = {way.install(rig.plant_time())}});
+  rig.run(kSecond);
+  ASSERT_FALSE(rig.started.empty());
+  const Micros first_us = rig.started.back().first_release_us;
+  ASSERT_LT(first_us, rig.plant_time());
+  rig.send(Update{way.id, Phase::active, first_us});
+  rig.send(way.duty(rig.plant_time() + kPeriod));
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().on_time, 90);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

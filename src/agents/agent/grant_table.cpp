@@ -221,14 +221,16 @@ void GrantTable::pass_sources(const Moment& now) {
   const auto begun_us = [&](const Holding& holding) {
     return now.plant + (holding.spec->attached ? Cycles(*holding.grant).length_us() + kToTellCarrier : 0);
   };
+  // A grant that has no end hands over to none, least of all to one that has no beginning.
+  const auto end_us = [](const Holding& holding) { return holding.until_us != 0 ? holding.until_us : kNever; };
   std::vector<Entry*> stopping = entries_of(std::exchange(stopping_, {}));
   const std::vector<Entry*> starting = entries_of(std::exchange(starting_, {}));
   for (Entry* entry : stopping) {
     const Holding& holding = entry->holding;
     const Cycles cycles(*holding.grant);
-    const Micros named_us = holding.until_us != 0 ? holding.until_us : kNever;
+    const Micros named_us = end_us(holding);
     const Micros can_us = std::min(entry->until_us, cycles.first_release(0, begun_us(holding) + 1));
-    Switch& own = switches[{holding.grant->chain, holding.until_us}];
+    Switch& own = switches[{holding.grant->chain, named_us}];
     own = {std::max(own.at_us, named_us > begun_us(holding) ? named_us : can_us), cycles};
   }
   for (Entry* entry : starting) {
@@ -246,8 +248,7 @@ void GrantTable::pass_sources(const Moment& now) {
       own.at_us = own.old_cycles->start_of(own.old_cycles->containing(first_us));
     }
   }
-  for (Entry* entry : stopping)
-    entry->until_us = switches[{entry->holding.grant->chain, entry->holding.until_us}].at_us;
+  for (Entry* entry : stopping) entry->until_us = switches[{entry->holding.grant->chain, end_us(entry->holding)}].at_us;
   for (Entry* entry : starting) entry->from_us = switches[{entry->holding.grant->chain, entry->holding.from_us}].at_us;
   // Those that stop come first.
   stopping.insert(stopping.end(), starting.begin(), starting.end());
