@@ -63,7 +63,7 @@ At f509ede0, 6 of 4,000 seeds from 91000001 broke a rule. The seeds below 3,000 
 | 91000133, 91002709, 91003355 | A new chain stayed `displaced` for over 2 s while an agent of its only path was out of touch. | Open, as K28: [N195](bug-n195-stranded-timed-change-revoked.md). The check has no excuse for it. |
 | 54, with 3 controllers, at a3bfc72d | A chain moved back into the slots of its draining grant, and a frame overran. | It is [N252](bug-n252-one-phase-two-frames.md), and passes with that fix alone. |
 | 2242, 857 | A trial's cycles were counted as lost. | Open: [N340](bug-n340-trial-ended-unheard.md). |
-| 83, also with `make_room full_plant` | A chain on a dead node lost its grant and was revoked. Its camera went on for 0.15 s after its sink had stopped hearing of it. | Open. It looks like K11, and was not traced further. |
+| 83, also with `make_room full_plant` | A chain on a dead node lost its grant and was revoked. The controller of its camera's agent had paused, so the camera went on for 0.15 s after the sink had let go. | Open, as K11. The check does not count such an agent as out of touch. |
 
 ## Tries to repeat K72 to K78
 
