@@ -1,5 +1,6 @@
 #include "ledger/contention.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
 #include "analysis/proof.h"
@@ -53,6 +54,12 @@ Stake stake_of_timed(const Tables& tables, const Chain& chain) {
   return need.verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 
+std::optional<PartIndex> distant_cause_of(const Plant& plant, const Chain& chain) {
+  const auto is_on_it = [&](const Holding& one) { return uses(plant, *one.grant, chain.displacement->cause); };
+  if (!chain.displacement || std::ranges::any_of(chain.grants, is_on_it)) return std::nullopt;
+  return chain.displacement->cause;
+}
+
 bool has_lost_an_end(const Tables& tables, const Spec& spec) {
   const auto is_lost = [&](NodeIndex end) { return is_silent(tables.health[node_part(end)].condition); };
   return is_line(spec) && (is_lost(spec.source) || is_lost(spec.sink));
@@ -61,10 +68,24 @@ bool has_lost_an_end(const Tables& tables, const Spec& spec) {
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
+  if (tables.has_rules_of(kRelease040) && (chain.state == State::displaced || loss_of_reservation(tables, chain))) {
+    causes_[chain.id()] = distant_cause_of(*tables.plant, chain);
+  } else if (!causes_.empty()) {
+    causes_.erase(chain.id());
+  }
   const SpecPtr& spec = leading_spec(chain);
   const bool has_left = displaced.update(*tables.plant, spec, stake_of(tables, chain, *spec));
   const Stake stake = stake_of_timed(tables, chain);
   return timed.update(*tables.plant, stake != Stake::none ? *chain.next().spec : spec, stake) || has_left;
+}
+
+std::vector<std::string> Contention::that_depend_on(std::span<const PartIndex> parts, bool any) const {
+  const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
+  std::vector<std::string> ids;
+  for (const auto& [id, cause] : causes_) {
+    if (any || (cause && changed.contains(*cause))) ids.push_back(id);
+  }
+  return ids;
 }
 
 void Contention::on_new_plant(const Plant& plant) {

@@ -3,7 +3,9 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <cstdint>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "ledger/scarcity.h"
 
@@ -50,6 +52,13 @@ struct Contention {
   // After any change of the chain, or of the health of its path. True if it has stopped waiting.
   bool update(const Tables& tables, const Chain& chain);
   void on_new_plant(const Plant& plant);
+
+  // A stake also depends on parts that are on no path of its chain: the one that displaced it, and the neighbours of
+  // its silent nodes. These are the chains to update when those parts have changed. `any` is for the neighbours.
+  [[nodiscard]] std::vector<std::string> that_depend_on(std::span<const PartIndex> parts, bool any) const;
+
+ private:
+  absl::flat_hash_map<std::string, std::optional<PartIndex>> causes_;  // of all that have lost a path
 };
 
 }  // namespace hollowmere::ledger

@@ -243,7 +243,11 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
     mend_grants();
     // Their needs are others now.
     for (const ChainPtr& chain : tables_.sorted_chains()) {
-      if (chain->state == State::displaced || chain->state == State::admitted) publish(chain, *chain);
+      if (chain->state == State::displaced || chain->state == State::admitted) {
+        publish(chain, *chain);
+      } else {
+        contention_.update(tables_, *chain);
+      }
     }
   }
   return {};

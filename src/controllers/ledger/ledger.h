@@ -153,6 +153,7 @@ class Ledger {
   void end_nominations(absl::FunctionRef<bool(const Nomination&)> ends);
   void end_nominations_of(const Decide& decide);
   void resettle(const std::vector<PartIndex>& parts);
+  void weigh_stakes(std::span<const PartIndex> parts, bool any);
   void free_lost_grants(std::span<ChainPtr> chains);
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);

@@ -52,11 +52,21 @@ void Ledger::resettle(const std::vector<PartIndex>& parts) {
   std::erase_if(resettled_, [&](const ChainPtr& chain) { return chain->revision > before; });
 }
 
+// A replica that loads a snapshot works out every stake afresh, so none may lag behind the tables here.
+void Ledger::weigh_stakes(std::span<const PartIndex> parts, bool any) {
+  for (const std::string& id : contention_.that_depend_on(parts, any)) {
+    if (contention_.update(tables_, *find(id))) ++tables_.openings;
+  }
+}
+
 Outcome Ledger::run(const SetHealth& set) {
   chronicle().record_verdicts(set);
   std::vector<PartIndex> changed;
+  bool changes_a_witness = false;
   for (const SetHealth::Verdict& verdict : set.verdicts) {
     if (!plant().has_part(verdict.part) || tables_.health[verdict.part].condition == verdict.condition) continue;
+    changes_a_witness |=
+        verdict.condition == Condition::unreachable || tables_.health[verdict.part].condition == Condition::unreachable;
     tables_.set_health(verdict.part, {verdict.condition, tables_.health[verdict.part].mode, verdict.since_us});
     if (verdict.condition <= Condition::held) count_opening();
     changed.push_back(verdict.part);
@@ -70,6 +80,7 @@ Outcome Ledger::run(const SetHealth& set) {
   }
   if (!set.programs.empty()) tables_.programs = with_programs(tables_, set.programs);
   resettle(changed);
+  weigh_stakes(changed, changes_a_witness);
   return {};
 }
 
@@ -126,6 +137,7 @@ Outcome Ledger::run(const SetPlant& set) {
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
   tables_.has_rules_of(kRelease040) ? follow_plant(set, *previous) : mark_ways_of_all_grants(set);
+  weigh_stakes({}, true);
   count_opening();
   return {};
 }

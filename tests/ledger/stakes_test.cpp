@@ -1,0 +1,62 @@
+// Who waits for room is an index. A replica that has loaded a snapshot must have the same as one that has run on.
+
+#include "fixture.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// kEdgeA has a second cable, which its chain does not use. It dies, and its first switch's agent is out of touch.
+class Stakes : public LedgerTest {
+ protected:
+  static constexpr NodeIndex kOtherSwitch = 6;
+
+  void SetUp() override {
+    run("c", kEdgeA);
+    layout.nodes.push_back({"other", NodeKind::network_switch});
+    layout.links.push_back({"second", kEdgeA, kOtherSwitch, 1'000, 1, 125'000});
+    set_plant();
+    set(kOtherSwitch, Condition::healthy);
+    judge(kEdgeA, Condition::down);
+    set(kEdgeA, Condition::down);
+    set(kSwitch, Condition::unreachable);
+    ASSERT_TRUE(a_put_waits(ledger));
+  }
+
+  void set_plant() {
+    const Tables& tables = ledger.tables();
+    ASSERT_FALSE(ledger
+                     .apply({SetPlant{.layout = std::make_shared<const Layout>(layout),
+                                      .plant_version = tables.plant_version,
+                                      .proven_below = tables.next_grant,
+                                      .proven_at = tables.revision}})
+                     .again);
+  }
+  void set(NodeIndex node, Condition condition) { apply({SetHealth{{{node_part(node), condition}}}}); }
+  static bool a_put_waits(const Ledger& replica) {
+    return replica.must_wait({.steps = {put_on("new", kEdgeB)}, .plant_version = replica.tables().plant_version});
+  }
+  void expect_alike(bool waits) {
+    EXPECT_EQ(a_put_waits(ledger), waits);
+    EXPECT_EQ(a_put_waits(Ledger(decode_tables(encode_tables(ledger.tables())))), waits);
+  }
+
+  Layout layout = small_layout();
+};
+
+TEST_F(Stakes, FollowAWitnessThatIsOnNoPath) {
+  set(kOtherSwitch, Condition::unreachable);
+  expect_alike(false);
+  set(kOtherSwitch, Condition::healthy);
+  expect_alike(true);
+}
+
+TEST_F(Stakes, FollowAWitnessThatThePlantGains) {
+  set(kOtherSwitch, Condition::unreachable);
+  expect_alike(false);
+  layout.links.push_back({"third", kEdgeA, kEdgeC, 1'000, 1, 125'000});
+  set_plant();
+  expect_alike(true);
+}
+
+}  // namespace
+}  // namespace hollowmere::ledger
