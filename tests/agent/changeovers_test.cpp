@@ -308,6 +308,19 @@ TEST_F(Changeovers, StayOneWhenOnlyTheCorrectionIsSent) {
   EXPECT_EQ(ledger.find("c")->next().changeover, ledger.find("other")->next().changeover);
 }
 
+TEST_F(Changeovers, BecomeOneWhenARequestChangesOneAndNamesTheOther) {
+  const auto number = [&](const char* id) { return ledger.find(id)->next().changeover; };
+  Spec added = *other(1).spec;
+  added.id = "added";
+  set_for_later({Put{std::make_shared<const Spec>(added)}});
+  set_for_later({Retire{"other"}, with("v2")});
+  set_for_later({Put{std::make_shared<const Spec>(added)}, with("v2")});
+  ASSERT_NE(number("added"), number("c"));
+  set_for_later({Put{std::make_shared<const Spec>(added)}, with("v3")});
+  EXPECT_EQ(number("c"), number("other"));
+  EXPECT_EQ(number("c"), number("added"));
+}
+
 TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
   const Instant at = set_for_later({other(4), Retire{"c"}});
   change({Retire{"other"}, with("broken")});

@@ -67,13 +67,14 @@ RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
   return nullptr;
 }
 
-// One that is sent again with more in it, or with a correction, stays the same changeover.
-Revision changeover_of(const Ledger& ledger, const Decide& decide) {
+// Those that its chains are in already. One that is sent again with more in it, or with a correction, stays the same.
+absl::btree_set<Revision> changeovers_of(const Ledger& ledger, const Decide& decide) {
+  absl::btree_set<Revision> named;
   for (const Step& step : decide.steps) {
     const ChainPtr chain = ledger.find(id_of(step));
-    if (chain && chain->timed && chain->next().changeover != 0) return chain->next().changeover;
+    if (chain && chain->timed && chain->next().changeover != 0) named.insert(chain->next().changeover);
   }
-  return ledger.tables().revision + 1;
+  return named;
 }
 
 std::vector<std::string> named_by(const Cancel& request, const Ledger& ledger,
@@ -215,7 +216,9 @@ ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
 // Nothing is freed before the instant, so the new grants must fit beside all that is there.
 Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
   Timed timed{.at = instant_of(decide), .author = stamp_.author, .is_aligned = tables_.has_rules_of(kRelease030)};
-  if (tables_.has_rules_of(kRelease040)) timed.changeover = changeover_of(*this, decide);
+  const Revision first = tables_.revision + 1;
+  const absl::btree_set<Revision> named = changeovers_of(*this, decide);
+  if (tables_.has_rules_of(kRelease040)) timed.changeover = named.empty() ? first : *named.begin();
   Outcome outcome;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     ChainPtr status = find(id_of(decide.steps[index]));
@@ -233,6 +236,19 @@ Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
     }
     outcome.statuses.push_back(std::move(status));
   }
+  const auto set = switches_.find(timed.at.wall_us);
+  if (named.size() < 2 || tables_.revision < first || decide.undoes != 0 || set == switches_.end()) return outcome;
+  // Each of them is all or none, and so is the request. So they are one from now on.
+  for (const std::string& id : absl::btree_set<std::string>(set->second.ids)) {
+    const ChainPtr before = find(id);
+    if (before->next().changeover == timed.changeover || !named.contains(before->next().changeover)) continue;
+    Chain chain = *before;
+    Timed joined = chain.next();
+    joined.changeover = timed.changeover;
+    chain.timed = std::make_shared<const Timed>(std::move(joined));
+    publish(before, std::move(chain));
+  }
+  for (ChainPtr& status : outcome.statuses) status = status ? find(status->id()) : nullptr;
   return outcome;
 }
 
