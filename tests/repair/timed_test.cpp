@@ -12,6 +12,8 @@ constexpr Instant kSix{10 * kSecond, 6};
 
 class TimedTest : public RepairTest {
  protected:
+  using RepairTest::RepairTest;
+
   static Spec spec_of(const std::string& id, std::vector<NodeIndex> on, std::uint8_t priority = 5,
                       bool readmit = false) {
     Spec spec = chain_spec(id);
@@ -125,6 +127,65 @@ TEST_F(LostReservation, NorThatOfAChainWhichItsChangeoverRetires) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
+TEST_F(LostReservation, ButThatOfOneWhichItOnlyEdits) {
+  reserve(9);
+  run_rival(0);
+  Spec edited = *ledger.find("rival")->spec;
+  edited.deadline_us += 10'000;
+  const Put step{.spec = share(edited), .grants = {ledger.find("rival")->grants.at(0).grant}};
+  ASSERT_EQ(leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = kSix}}).statuses.size(), 1U);
+  lose_both();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+TEST_F(LostReservation, AndThatOfAGraphWhoseSinksHaveAllStopped) {
+  Spec present = spec_of("c", {kEdgeC}, 9);
+  present.stages.clear();
+  put(present, kEdgeC);
+  reserve(9);
+  retire("full");
+  Spec fork = spec_of("rival", {}, 0);
+  fork.other_sinks = {{kCamera}};
+  put(fork, kEdgeB);
+  lose_both();
+  EXPECT_EQ(state("rival"), State::revoked);
+  EXPECT_TRUE(upcoming_works(ledger.tables(), *chain()));
+}
+
+TEST_F(LostReservation, AlsoWhenTheControllersHearOfItLate) {
+  reserve(9);
+  run_rival(0);
+  leader.pass(2'500 * kMillisecond);
+  lose_both();
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+TEST_F(LostReservation, WaitsForRoomByThePriorityOfItsTimedSpec) {
+  Spec present = spec_of("c", {}, 0);
+  present.stages.clear();
+  put(present, kEdgeC);
+  put_on(kEdgeC, "full", 5);
+  put(spec_of("c", {}, 9), kEdgeA, kSix);
+  put(spec_of("added", {}, 5), kEdgeB, kSix);
+  leader.apply({SetMode{{node_part(kEdgeA), node_part(kEdgeB)}, Mode::draining}});
+  leader.mend();
+  retire("full");
+  leader.mend();
+  EXPECT_EQ(edge_of(*best_upcoming(*chain())), kEdgeC);
+}
+
+TEST_F(LostReservation, OfAGraphThatKeepsOneSinkTakesTheRepairOfALowerPriority) {
+  put_on(kEdgeB, "full", 5);
+  Spec fork = spec_of("c", {}, 9);
+  fork.sink = kCamera;
+  fork.other_sinks = {{.node = kPlc, .from = sent_by(kCamera)}};
+  put(fork, kEdgeA, kSix);
+  run_rival(0);
+  lose_both();
+  ASSERT_TRUE(upcoming_works(ledger.tables(), *chain()));
+  expected_failure("N338", state("rival") == State::revoked);
+}
+
 TEST_F(LostReservation, GetsTheRoomThatItsChangeoverFrees) {
   reserve(5);
   run_on(kEdgeC, "old", 5);
@@ -192,6 +253,63 @@ TEST_F(TimedTest, ASpecThatWasDueAndNeverStartedIsAmongTheEndedDuties) {
   ASSERT_EQ(ended.size(), 1U);
   EXPECT_EQ(ended[0].duty.from_us, kSix.plant_us);
   EXPECT_EQ(ended[0].until_us, kSix.plant_us + kSecond);
+}
+
+// kEdgeA and kEdgeB have two lanes, and there are a fourth edge node and a third device.
+class WiderLoss : public TimedTest {
+ protected:
+  static constexpr NodeIndex kEdgeD = 6, kOtherDevice = 7;
+
+  WiderLoss() : TimedTest(wider_plant()) {}
+  static PlantPtr wider_plant() {
+    Layout layout = small_layout();
+    layout.nodes[kEdgeA].lanes = layout.nodes[kEdgeB].lanes = 2;
+    layout.nodes.push_back({"edge-d", NodeKind::edge, "", 1});
+    layout.links.push_back({"to-edge-d", kEdgeD, kSwitch, 1'000, 1, 125'000});
+    layout.nodes.push_back({"other"});
+    layout.links.push_back({"to-other", kOtherDevice, kSwitch, 1'000, 1, 125'000});
+    return std::make_shared<const Plant>(layout);
+  }
+  Outcome admit(const Spec& spec, const std::vector<NodeIndex>& closed, std::optional<Instant> at = {}) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const NodeIndex edge : closed) planner.set_open(node_part(edge), false);
+    const Put step{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
+    Outcome outcome = leader.apply({Decide{.steps = {step}, .plant_version = 1, .at = at}});
+    if (!outcome.again) start(spec.id);
+    return outcome;
+  }
+};
+
+TEST_F(WiderLoss, AProtectedTimedChangeTakesOneRepairAndNoSecondForItsFallback) {
+  admit(spec_of("low", {}, 0), {kEdgeB, kEdgeC, kEdgeD});
+  Spec spec = spec_of("c", {}, 9);
+  spec.protection = Protection::edge;
+  admit(spec_of("lower", {}, 0), {kEdgeA, kEdgeC, kEdgeD});
+  admit(spec, {kEdgeC, kEdgeD}, kSix);
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+    for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, condition);
+    leader.mend();
+    for (const char* id : {"low", "lower"}) start(id);
+    leader.pass(300 * kMillisecond);
+  }
+  EXPECT_TRUE(upcoming_works(ledger.tables(), *chain()));
+  EXPECT_NE(state("low") == State::revoked, state("lower") == State::revoked);
+}
+
+TEST_F(WiderLoss, NoRequestTakesTheRoomOfAChainWhoseRepairATimedChangeTakesBack) {
+  admit(spec_of("gauge", {kEdgeA, kEdgeC, kEdgeD}), {kEdgeC, kEdgeD});
+  admit(spec_of("c", {kEdgeA, kEdgeC}, 9), {kEdgeC}, kSix);
+  leader.apply({SetMode{{node_part(kEdgeD)}, Mode::cordoned}});
+  judge_and_mend(kEdgeA, Condition::suspect);
+  start("gauge");
+  leader.apply({SetMode{{node_part(kEdgeD)}, Mode::open}});
+  judge_and_mend(kEdgeA, Condition::down);
+  Spec added = spec_of("new", {kEdgeD}, 0);
+  added.source = added.sink = kOtherDevice;
+  admit(added, {});
+  judge_and_mend(kEdgeA, Condition::failed);
+  ASSERT_TRUE(upcoming_works(ledger.tables(), *chain()));
+  expected_failure("N327", state("gauge") != State::revoked);
 }
 
 // The timed change of "c" has a stage on kEdgeA, and fills kEdgeB. "d" runs on kEdgeA, and could on kEdgeB.

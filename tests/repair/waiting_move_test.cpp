@@ -383,6 +383,63 @@ TEST_F(WaitingMove, NoPutWaitsForADeadNodeWhoseSwitchIsOutOfTouch) {
   EXPECT_TRUE(contention.displaced.empty());
 }
 
+class TornInAMove : public WaitingMove {
+ protected:
+  // The PLC has the camera's frames, and the camera the results. Both specs are on kEdgeA.
+  void SetUp() override {
+    for (const std::int32_t startup_us : {0, 30 * 1'000'000}) {
+      Spec spec = spec_on({kEdgeA, kEdgeC}, startup_us);
+      spec.priority = 9;
+      spec.stages[0].wcet_us = 4'500;
+      spec.sink = kCamera;
+      spec.other_sinks = {{.node = kPlc, .from = sent_by(kCamera)}};
+      startup_us == 0 ? run(spec, kEdgeA) : put(spec, kEdgeA);
+    }
+  }
+  void lose(const std::vector<NodeIndex>& edges) {
+    for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
+      for (const NodeIndex edge : edges) judge(edge, condition);
+      leader.mend();
+      const ChainPtr graph = chain();
+      for (const Holding& holding : graph->grants) {
+        if (graph->is_earlier(holding.generation)) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
+      }
+      leader.pass(300 * kMillisecond);
+    }
+  }
+};
+
+TEST_F(TornInAMove, GetsItsSinkBackBeforeALowerPriorityIsRepaired) {
+  run_on(kEdgeB, "low", 0);
+  judge(kEdgeA, Condition::suspect);
+  judge_and_mend(kEdgeB, Condition::suspect);
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeB, Phase::active}}));
+  lose({kEdgeA, kEdgeB});
+  EXPECT_EQ(state("low"), State::revoked);
+  EXPECT_TRUE(chain()->without.empty());
+}
+
+TEST_F(TornInAMove, GoesOnWithItsMoveIfTheSinkHasNoWay) {
+  run_on(kEdgeC, "full", 0);
+  lose({kEdgeA});
+  wait(3 * kSecond);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(chain()->spec->stages[0].program, "new");
+}
+
+TEST_F(WaitingMove, ADrainLongAfterARepairIsNoRepair) {
+  run(spec_on({}), kEdgeA);
+  fail(kEdgeA);
+  start("c");
+  ASSERT_TRUE(chain()->grants.at(0).repairs);
+  wait(3 * kSecond);
+  leader.apply({SetMode{{node_part(grants("c").at(0).first)}, Mode::draining}});
+  leader.mend();
+  ASSERT_EQ(grants("c").at(0).second, Phase::installing);
+  EXPECT_FALSE(chain()->grants.at(0).repairs);
+}
+
 TEST_F(WaitingMove, AStallLeavesATimedChangeTheGrantThatItHasLoaded) {
   put(spec_on({kEdgeA, kEdgeB}, 6 * kSecond), kEdgeA, kTomorrow);
   start("c");

@@ -185,6 +185,7 @@ struct Chain {
 
   std::optional<std::shared_ptr<const Timed>> timed;
   std::optional<PartIndex> hindrance;  // a part that its timed change has yet to find a way around
+  Micros hindered_us = 0;              // since when it has had some such part
   Micros due_us = 0;                   // if its spec took over at one instant: from when its cycles are due
   // While its spec is taking over from another: the instant, or 0 until the new grants are ready.
   std::optional<Micros> handover_us;
@@ -212,7 +213,7 @@ struct Chain {
        gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
        sink_missing = 26, changed = 30, applied = 31, former_grants = 40, home = 41, handover_us = 50,
        failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81, is_successor = 110,
-       dormant = 120);
+       dormant = 120, hindered_us = 121);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;

@@ -255,7 +255,8 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .grants = before->grants,
              .duty = before->duty,
              .timed = before->timed,
-             .hindrance = before->hindrance};
+             .hindrance = before->hindrance,
+             .hindered_us = before->hindered_us};
     tables_.has_rules_of(kRelease040) ? supersede(tables_, *before, chain) : drop_if_overtaken(chain, *put.spec);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
     if (!interrupts && tables_.has_rules_of(kRelease040)) {

@@ -658,7 +658,8 @@ void settle(const Tables& tables, Chain& chain) {
     holding.repairs->kept.clear();
     if (chain.displacement) chain.displacement->kept.clear();
   }
-  chain.hindrance = hindrance_of(tables, chain);
+  if (!std::exchange(chain.hindrance, hindrance_of(tables, chain)) && tables.has_rules_of(kRelease040))
+    chain.hindered_us = chain.hindrance ? tables.time_us : 0;
   std::vector<Holding> upcoming;
   if (chain.timed) {
     const auto is_upcoming = [&](const Holding& holding) { return chain.is_upcoming(holding); };

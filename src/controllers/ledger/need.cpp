@@ -87,6 +87,16 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
   return is_common(link.a) || is_common(link.b);
 }
 
+// Whether its timed change retires the chain by then, or has a place for it on other nodes than those of that grant.
+bool leaves_by(const Tables& tables, const Chain& chain, const Holding& holding, Micros at_us) {
+  if (!chain.timed || chain.next().at.plant_us > at_us) return false;
+  const auto is_kept = [&](const Hop& hop) {
+    return !is_link_resource(hop.resource) &&
+           std::ranges::count(best_upcoming(chain)->grant->hops, hop.resource, &Hop::resource) > 0;
+  };
+  return !chain.next().spec || (upcoming_works(tables, chain) && std::ranges::none_of(holding.grant->hops, is_kept));
+}
+
 Need need_of_graph(const Tables& tables, const Chain& chain, Need::Kind kind, const Holding* best) {
   const std::optional<Displacement>& failure = chain.displacement;
   if (!failure || !lasts(tables, *failure) || tables.time_us >= failure->began_us() + micros(timers::kPromise))
@@ -123,6 +133,8 @@ std::optional<Need> need_in_a_move(const Tables& tables, const Chain& chain) {
   if (earlier && earlier->kind == Need::path) return earlier;
   if (const Roster roster(tables, chain); !roster.works()) {
     if (roster.kept == 0) return Need{.verdict = Condition::failed, .is_move = true};
+    // Others would have the room by the time that the move is placed. But the move's last try is not put off.
+    if (earlier && earlier->has_lost_a_sink && verdict_on(roster.grants[0]) != Condition::failed) return earlier;
     return Need{.verdict = verdict_on(roster.grants[0]), .best = roster.grants[0].holding, .is_move = true};
   }
   return earlier && (earlier->kind <= Need::branch || is_slow_move(chain)) ? earlier : std::nullopt;
@@ -183,7 +195,9 @@ std::optional<Need> lack_of_earlier(const Tables& tables, const Chain& chain) {
 
 Need upcoming_need(const Tables& tables, const Chain& chain) {
   std::optional<Displacement> loss = loss_of_reservation(tables, chain);
-  if (loss && tables.time_us >= loss->since_us + micros(timers::kPromise)) loss.reset();
+  // As for a displaced chain, the two seconds run only while controllers work.
+  const Micros known_us = chain.hindered_us - micros(timers::kMostPatience);
+  if (loss && tables.time_us >= std::max(loss->since_us, known_us) + micros(timers::kPromise)) loss.reset();
   return {.kind = Need::upcoming,
           .verdict = loss ? tables.health_of(*loss).condition : Condition::healthy,
           .best = best_upcoming(chain),
@@ -364,18 +378,17 @@ Right right_of(const Tables& tables, const Chain& chain, const Need& need) {
     const Turn turn(turn_of(**chain.next().spec).first, INT32_MAX);
     return {&chain, turn, loss_of_reservation(tables, chain), chain.next().at.plant_us};
   }
-  return {&chain, turn_of(chain), chain.displacement};
+  return {&chain, need.kind == Need::upcoming ? turn_of(**chain.next().spec) : turn_of(chain), chain.displacement};
 }
 
 bool may_preempt(const Tables& tables, const Right& right, const Chain& other, const Holding& holding) {
   const Chain& chain = *right.chain;
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs) || other.id() == chain.id()) return false;
-  // It will have left that room by then.
-  if (other.timed && other.next().at.plant_us <= right.from_us) return false;
-  // The failure may have spared some of its sinks, and those lose no cycle for a chain that runs.
-  if (!other.spec->other_sinks.empty() && chain.state == State::running && tables.has_rules_of(kRelease040) &&
-      std::ranges::none_of(other.grants, &Holding::stays_until_us))
+  if (leaves_by(tables, other, holding, right.from_us)) return false;
+  // The failure may have spared some of its sinks, and those lose no cycle for a chain that is not about to stop.
+  if (!other.spec->other_sinks.empty() && chain.state == State::running && right.from_us == 0 &&
+      tables.has_rules_of(kRelease040) && std::ranges::none_of(other.grants, &Holding::stays_until_us))
     return false;
   const bool comes_first =
       tables.has_rules_of(kRelease040) ? right.turn < turn_of(other) : other.spec->priority < chain.spec->priority;

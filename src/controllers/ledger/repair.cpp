@@ -220,8 +220,11 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
   // What stands in for a provisional grant, or beside it, is provisional too.
   const bool ends_outage = tables_.has_rules_of(kRelease040) ? need.is_outage() && !is_pruned : need.kind == Need::path;
+  const bool inherits =
+      need.best != nullptr && (is_provisional(tables_, *need.best) || need.best->phase == Phase::installing ||
+                               !tables_.has_rules_of(kRelease040));
   for (Holding& added : std::span(chain.grants).last(item.grants.size())) {
-    added.repairs = ends_outage ? before->displacement : need.best != nullptr ? need.best->repairs : std::nullopt;
+    added.repairs = ends_outage ? before->displacement : inherits ? need.best->repairs : std::nullopt;
     assign(added, chain, need);
   }
   publish(before, std::move(chain));

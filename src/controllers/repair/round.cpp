@@ -356,7 +356,12 @@ void Round::use_last_resort(job_pool::Workspace& workspace, Trial& trial, const 
   for (const Victim& victim : options_.victims) trial.release(victim.grant);
   set_open(workspace, options_.held, true);
   for (Task* task : tasks) {
-    if (place(*workspace.view, trial, *task, Means::last_resort)) task->result = Result::placed;
+    if (!place(*workspace.view, trial, *task, Means::last_resort)) continue;
+    task->result = Result::placed;
+    if (task->need.kind != Need::upcoming) continue;
+    // A timed change takes others' room for one path, and not for its standby or its protection.
+    trial.undo_to(trial.mark() - (task->grants.size() - 1));
+    task->grants.resize(1);
   }
   set_open(workspace, options_.held, false);
   for (const Victim& victim : options_.victims) {

@@ -1,0 +1,11 @@
+# N323: after any repair, a drain handed a join's input to a broken model
+
+**Found by** an independent tester that is a model. 0.3.0 has it too, also with no repair before.
+
+**Cause.** A grant that took a repair's place was marked as a repair too, however much later. Agents do not hold a repair's results against those of the grant before it.
+
+**Fix.** The mark is handed on only within the repair's two seconds, or while it has yet to start.
+
+**Test.** `WaitingMove.ADrainLongAfterARepairIsNoRepair`.
+
+**What is left.** By reading, a drain within those two seconds still passes for a repair.

@@ -1,0 +1,13 @@
+# N345: a graph whose next model was loading lost its PLC to priority 0
+
+**Found by** an independent tester that is a model. 0.3.0 does not have it.
+
+**Cause.** One node died under both of the graph's specs. The move's dead path came before the sink that the running spec had lost, and a move is not planned for a mere suspicion. So priority 0 was repaired first.
+
+**Fix.** The lost sink comes first until the verdict on the move is final.
+
+**Tests.** `TornInAMove` in `repair_test`.
+
+**Cost.** If that sink finds no way, the move is placed again at the final verdict, 0.63 s later than before.
+
+**What is left.** By reading, the move still comes first if the first verdict that the ledger gets is the final one.
