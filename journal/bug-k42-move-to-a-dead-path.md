@@ -13,3 +13,4 @@ answered since the controller's own stall. The source repeats its report.
 **Tests.** `Feeds.AMoveDoesNotTakeOverOnAPathThatMayHaveFailed`.
 
 **Cost and limits.** Still open: a report that was in the log already when the quorum went is committed late all the same.
+`OpenMoves.NoFrameTakesANewPathThatDied…` in `agent_test` loses two frames, and is expected to fail.

@@ -28,7 +28,8 @@ that the reserve was kept for was refused. The higher rank's claim had lapsed, a
 A longer claim would cover this seed, but not a fallback's very first frame. The claim would have to travel ahead of the frames.
 
 It is **open, and has no test**. I set two such fallbacks against each other in `agent_test`'s rig: on the first link and on a later one, with 20 pairs of phase and instant, up to six periods of slack
-and up to 14 ms of delay. The higher rank lost no more cycles than it did alone, so that scene lacks something that the seed had. `K40AFalseSwitch…` shows the same refusal with another cause.
+and up to 14 ms of delay. The higher rank lost no more cycles than it did alone, so that scene lacks something that the seed had.
+Nor did it in 1,536 more scenes in which they share a node of one lane, and the lower rank's frame leaves up to 8 ms earlier. `K40AFalseSwitch…` shows the same refusal with another cause.
 
 ## Seed 71005940: 23 cycles counted as lost
 

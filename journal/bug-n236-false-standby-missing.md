@@ -11,3 +11,6 @@
 **Test.** `Copies.OfAPairThatNoPlanWouldPartAreKeptAndLackNothing`.
 
 **Cost.** That question takes a planner of its own, for each marked chain that finds no pair apart.
+
+**What is left.** On a full ring a pair can be too close, though one on the empty plant is not. Any change of the plant notices that, and the chain then says `standby_missing`.
+No fix was tried. `FullRing` in `admission_test` is expected to fail.

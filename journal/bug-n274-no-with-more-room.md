@@ -7,8 +7,9 @@ Here it found no place with that room, and one without. The search for the revoc
 
 **Fix.** If that search finds a place, the chain gets it. That costs no search where the answer stays "no".
 
-**Test.** `simulation.readmissions`, whose check fails on that seed without the fix. Any change of a core can shift the seed, and there is no unit test: I found no small plant on which the search does that.
+**Test.** `simulation.readmissions`, whose check fails on that seed without the fix. `LastTry` in `repair_test` has a plant of four chains on which the search does that, from random trials. It depends on the chains' ids, and says so if the search changes.
 
 **What is left.** With more than 16 chains on their last chance, the reasons are sought after the revocations, so there is no second search. I did not find out why the search fails.
+And a revocation stands if room opens while it is planned, from 1.5 s after the failure on. `LastTry.AlsoAmongManyChains` and `OpenRepairs.AChainGetsRoomThatOpensLate…` are expected to fail.
 
 **What it cost.** Four rounds of prints. I first suspected a worker that lagged behind the ledger.

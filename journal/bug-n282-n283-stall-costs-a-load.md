@@ -14,3 +14,4 @@ Within 10 s of a pause of the controllers, a running chain lost its grant in the
 **Cost.** If the node is dead, such a timed change, or a chain that fits only in its own grant's room, begins to load 0.63 s later.
 
 **What is left.** A drain still replaces a timed change's ready grants before the new ones are ready, if there is time to load. An agent that loses touch just then makes that a case of K28.
+No fix was tried. `OpenRepairs.ADrainLeavesATimedChange…` is expected to fail.

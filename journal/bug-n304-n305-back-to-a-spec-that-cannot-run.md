@@ -12,3 +12,4 @@ A stopped line was put to another node, and its old one was drained. The new nod
 **Tests.** `DormantSpec` in `agent_test`.
 
 **What is left.** The ledger does not search for room. If others have taken all of it, the chain goes back and is revoked.
+No fix was tried. `OpenMoves.AChainGoesBackOnlyToASpecThatHasRoom` in `agent_test` is expected to fail.

@@ -596,6 +596,42 @@ TEST_P(OpenBugs, K40AFalseSwitchLeavesTheReserveToARealFailure) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_us, 0), "excess_us");
 }
 
+// A link under priority 9 fails together with a cable elsewhere, under priority 0. Their fallbacks want one slot.
+class TwoFailures : public OpenBugs {
+ protected:
+  std::uint64_t missed_by_the_higher(bool has_rival, std::vector<PartIndex> rival_covers) {
+    rig = Rig();
+    rig.run(50 * kMs);
+    Way high = protected_way(1, "c", 0, 9);
+    high.sink = kSw2;
+    Way low = protected_way(2, "d", 250, 0);
+    low.edge = kEdge2;
+    protect(high, fallback_for(high, 4, 0, link_part(2)));
+    Install rival = fallback_for(low, 4, has_rival ? 0 : 2'000);
+    Grant grant = *rival.holding.grant;
+    grant.covers = std::move(rival_covers);
+    rival.holding.grant = std::make_shared<Grant>(grant);
+    protect(low, rival);
+    rig.fault(kSw2, {.links = {"l2", "l5"}});
+    rig.run(1'300 * kMs);
+    EXPECT_GT(switched(), 220);
+    return missed(rig.delivery("c"));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Processes, TwoFailures, testing::Values(false));
+
+TEST_P(TwoFailures, N155TheHigherPriorityHasTheReserveBeforeTheyAreConfirmed) {
+  ASSERT_EQ(missed_by_the_higher(false, {node_part(kPlc)}), 0);
+  const std::uint64_t lost = missed_by_the_higher(true, {node_part(kPlc)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
+TEST_P(TwoFailures, N155AndKeepsItIfItPassesALiveNodeThatTheRivalCovers) {
+  ASSERT_EQ(missed_by_the_higher(false, {node_part(kSw2), node_part(kPlc)}), 0);
+  const std::uint64_t lost = missed_by_the_higher(true, {node_part(kSw2), node_part(kPlc)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, 1), "lost");
+}
+
 TEST_P(OpenBugs, K41ASimulatedFallbackLeavesTheReserveToARealOneOfAHigherPriority) {
   rig = Rig();
   Carriers carriers(rig);
