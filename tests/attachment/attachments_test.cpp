@@ -371,6 +371,24 @@ TEST_F(Attached, ASinkThatDoesNotWaitFindsAllResultsThatHaveCome) {
                                   Pair(4, Cause::overran), Pair(5, Cause::overran)));
 }
 
+TEST_F(Attached, SoItDoesIfTheyAreLarge) {
+  go_ahead_of_the_sink();
+  hm_program& sink = attach(kSink);
+  for (std::uint64_t tag = 1; tag <= 7; ++tag) {
+    agent->deliver(kSink,
+                   {.instance = {"c1", plant_time(static_cast<Micros>(tag))},
+                    .deadline = now + 1ms,
+                    .payload = agent->buffer_for(kSink, 9'000'000),
+                    .tag = tag},
+                   now);
+  }
+  for (Micros instance = 1; instance <= 7; ++instance) {
+    hm_turn result{};
+    ASSERT_EQ(hm_next_batch(&sink, &result, 1, 0), 1) << instance;
+    EXPECT_EQ(result.instance, instance);
+  }
+}
+
 TEST_F(Attached, AResultThatIsTakenAfterItsDeadlineIsLateAndAMiss) {
   now = host_time(monotonic_now()) - 1h;
   hm_program& sink = attach(kSink);

@@ -12,7 +12,7 @@ constexpr std::size_t kMostResults = 128;
 constexpr std::size_t kMostResultBytes = 2 * kLargestFrame;
 // How many of them its socket holds. Their memory is not freed when they become late.
 constexpr std::size_t kMostLent = 64;
-constexpr std::size_t kMostLentBytes = kLargestFrame / 2;
+constexpr std::size_t kMostLentBytes = kMostResultBytes;
 
 }  // namespace
 
