@@ -11,3 +11,4 @@
 **Tests.** `SickPrograms.AThirdNodeIsTriedForAMomentBeforeTheFramesAreBlamed`, `test_sick_programs.test_a_chain_finds_the_one_sound_stage_of_three`.
 
 **Cost.** Bad frames try one more node, and are named up to 2 s later. With three sick nodes, or a stage that takes longer than that to start, the chain still waits 30 s.
+`SickPrograms.OneThatIsSlowToStartIsWaitedFor` shows the second, and is expected to fail.

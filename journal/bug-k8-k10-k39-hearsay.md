@@ -24,5 +24,6 @@ to run until its agent is back. It used to give the old spec's results.
 **What is left.**
 
 - An agent notices a silent controller only after about 0.3 s, and then hears that much late. It learns of no new grant, nor of a move to another phase before the old grant has gone (K16).
+  So K10, K15 and K39 still show for that long. `OpenOutages` in `agent_test` has a test of each, which is expected to fail.
 - If no agent on the path hears before the instant, the change is made (K9). That takes a retire within the news' own time of the instant, or controllers that all stop between a cancel's commit and its news.
   No system can prevent it: those agents have seen just what they see when the change stands and the controllers are away, and then they must switch. As soon as one of them has heard, no such result passes it.

@@ -10,4 +10,4 @@ was shown.
 **Test.** `Counting.ASinkLosesTheCyclesForWhichItsNewProcessWaitedForTheControllers` in `delivery_test`.
 
 **What is left.** No controller knows when the old process died, so the cycles before the new one's start are counted neither way. So is a shorter
-wait.
+wait. `Counting.ItAlsoLosesThoseBeforeThatProcessBegan` is expected to fail.

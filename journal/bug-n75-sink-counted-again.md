@@ -10,3 +10,4 @@ It took that to mean that nothing had been sent yet, and that it had seen every 
 **Tests.** `AdoptedSink.ItsCyclesAreCountedOnlyFromItsArrival`, and `test_a_sink_that_changes_agents_is_not_counted_again` in `tests/e2e/test_two_cables.py`.
 
 **What is left.** The agents hear of the change at different moments, so a frame that is on its way to or from the device just then can be lost.
+`DevicePasses` in `agent_test` has a test of that, which is expected to fail. It hands the agents their new nodes itself, so it would not show a fix that lies in the controllers.

@@ -2,6 +2,7 @@
 
 #include "agent/program_watch.h"
 #include "health/judge_programs.h"
+#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::health {
@@ -297,6 +298,18 @@ TEST_F(SickPrograms, AThirdNodeIsTriedForAMomentBeforeTheFramesAreBlamed) {
   run(15, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
   for (const NodeIndex node : {kEdgeA, kEdgeB}) EXPECT_EQ(word_on(node), kWell);
   EXPECT_EQ(word_on(kCamera), kSpoils);
+}
+
+// The third node's program is sound, but takes 3 s to start. A chain whose camera is blamed stays where it is for 30 s.
+TEST_F(SickPrograms, OneThatIsSlowToStartIsWaitedFor) {
+  nodes.push_back(kEdgeC);
+  set_nodes();
+  set(kEdgeC, 1);
+  run(6, {{kEdgeA, Kind::bad}});
+  run(6, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
+  ASSERT_EQ(word_on(kEdgeA), kOnTrial);
+  run(30, {{kEdgeA, Kind::bad}});
+  expected_failure("K19", word_on(kCamera) == kWell && word_on(kEdgeA) != kWell);
 }
 
 TEST_F(SickPrograms, AnotherStageOfTheSameChainProvesNothing) {

@@ -1,0 +1,165 @@
+// Open bugs of agents that hear late, or stand still. Each test is expected to fail at its last line, and only there.
+
+#include <gmock/gmock.h>
+
+#include "one_chain.h"
+#include "support/known.h"
+
+namespace hollowmere::agent {
+namespace {
+
+class OpenOutages : public OneChain {
+ protected:
+  using OneChain::OneChain;
+
+  [[nodiscard]] const Chain& chain() const { return *ledger.find("c"); }
+  [[nodiscard]] std::vector<Micros> turns_of(const std::string& camera) const {
+    std::vector<Micros> instances;
+    for (const Carriers::Called& call : carriers.calls) {
+      if (call.program.role == Role::source && call.program.node == camera) instances.push_back(call.instance_us);
+    }
+    return instances;
+  }
+  // Its connection stays open, so it takes some heartbeats to notice.
+  void lose_controllers(NodeIndex node) {
+    rig.at(node).connected = false;
+    rig.answers = [id = ledger.plant().nodes()[rig.at(node).nodes[0]].id](auto, const protocol::Hello& hello) {
+      return hello.nodes[0] != id;
+    };
+  }
+  // That node's agent loses them just before it would hear the instant of the switch.
+  void put_unheard_by(NodeIndex node) {
+    ASSERT_TRUE(put(spec));
+    before_news = [this, node] {
+      if (ledger::is_on_trial(chain())) lose_controllers(node);
+    };
+    run(2 * kSecond);
+    ASSERT_THAT(turns_of("plc"), testing::Not(testing::IsEmpty()));
+    ASSERT_TRUE(heard("c").back().is_intact);
+  }
+  // The second camera's agent loses them just as a trial is taken back. Returns when the old spec is due.
+  Micros take_back_unheard() {
+    begin();
+    spec.stages[0].program = "v2";
+    EXPECT_TRUE(put(spec));
+    run(100 * kMs);
+    run(chain().handover_us.value() - 5 * kMs - rig.plant_time());
+    lose_controllers(kPlc);
+    ledger.apply({ledger::FailTrial{"c", std::ranges::max(chain().grants, {}, &Holding::id).id, "it failed"}});
+    EXPECT_TRUE(chain().failed_change);
+    const Micros back_us = std::ranges::find(chain().grants, chain().generation, &Holding::generation)->from_us;
+    run(2 * kSecond);
+    EXPECT_TRUE(heard("c").back().is_intact);
+    return back_us;
+  }
+};
+
+TEST_F(OpenOutages, ACameraThatHasJustLostTouchSendsNothingForAReplacedSpec) {
+  add_camera(1);
+  const Micros back_us = take_back_unheard();
+  expected_failure("K10", std::ranges::all_of(carriers.calls, [&](const Carriers::Called& call) {
+                     return call.program.role != Role::stage || call.instance_us < back_us ||
+                            call.inputs == std::vector{Cause::none, Cause::none};
+                   }));
+}
+
+TEST_F(OpenOutages, NorDoesItStarveAJoin) {
+  add_camera(0);
+  const Micros back_us = take_back_unheard();
+  expected_failure("K39", std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
+                     return result.instance_us < back_us || result.is_intact;
+                   }));
+}
+
+TEST_F(OpenOutages, NorDoesAFormerCameraSendBesideTheNewOne) {
+  begin();
+  spec.source = kPlc;
+  put_unheard_by(kCam);
+  expected_failure("K15", turns_of("cam").back() < turns_of("plc").front());
+}
+
+TEST_F(OpenOutages, ANewGraphsCamerasBeginWithTheSameCycle) {
+  add_camera(0);
+  put_unheard_by(kPlc);
+  expected_failure("K11", turns_of("plc").front() == turns_of("cam").front() && all_are_good());
+}
+
+// The edge node's host loses 3.7% of its time, in pieces of a third of a period.
+TEST_F(OpenOutages, ABusyHostCostsNoMoreThanOneFrameInAThousand) {
+  spec.deadline_us = kPeriod / 2;
+  begin();
+  carriers.is_stalled = [&](NodeIndex node) { return node == edge() && rig.plant_time() % 89'000 < 3'300; };
+  run(3 * kSecond);
+  expected_failure("K32", rig.delivery().on_time * 1'000 >= rig.delivery().cycles() * 999);
+}
+
+// The plant gives the PLC to the first edge node's agent, which hears of that later than the others.
+class DevicePasses : public OpenOutages {
+ protected:
+  void pass_with_a_lag_of(Micros lag_us) {
+    begin();
+    std::erase(rig.at(kPlc).nodes, kPlc);
+    rig.at(kEdge1).nodes.push_back(kPlc);
+    for (const NodeIndex node : {kSw1, kEdge2, kSw2}) tell(rig.at(node));
+    run(lag_us);
+    tell(rig.at(kPlc));
+    for (const auto& [id, install] : std::map(rig.grants)) rig.send(install);
+    for (const auto& [generation, duty] : std::map(rig.duties)) rig.send(duty);
+    run(kSecond);
+    ASSERT_TRUE(heard("c").back().is_intact);
+    ASSERT_GT(heard("c").back().instance_us, rig.plant_time() - spec.deadline_us);
+  }
+  void tell(Rig::Process& process) {
+    process.frames.emplace_back(process.controller, encode(protocol::ToAgent(rig.slice_for(process))));
+  }
+  [[nodiscard]] std::ptrdiff_t frames_lost() const {
+    return std::ranges::count_if(sent("c"), [&](Micros instance_us) {
+      const auto is_its_result = [&](const Carriers::Heard& one) {
+        return one.instance_us == instance_us && one.is_intact;
+      };
+      return instance_us < rig.plant_time() - spec.deadline_us && std::ranges::none_of(carriers.heard, is_its_result);
+    });
+  }
+};
+
+TEST_F(DevicePasses, NoFrameIsLostIfItsNewAgentHearsAPeriodLater) {
+  pass_with_a_lag_of(kPeriod);
+  expected_failure("N75", frames_lost() == 0);
+}
+
+TEST_F(DevicePasses, NorAreAllWhileThatAgentHearsNothing) {
+  pass_with_a_lag_of(2 * kSecond);
+  expected_failure("N292", frames_lost() < 100);
+}
+
+class OpenCounts : public OpenOutages {
+ protected:
+  OpenCounts() : OpenOutages(kSupportedFeatureVersion, false, 1) {}
+};
+
+TEST_F(OpenCounts, TheCyclesAfterATimedSwitchAreDueThoughItsGrantsAreGone) {
+  spec.attached = false;
+  spec.stages[0].on = {kEdge1};
+  ASSERT_TRUE(put(spec));
+  run(500 * kMs);
+  spec.stages[0].on = {kEdge2};
+  const Micros at_us = (rig.plant_time() / kPeriod + 150) * kPeriod;
+  put_at(spec, at_us);
+  run(200 * kMs);
+  for (const NodeIndex node : {kEdge1, kEdge2})
+    ledger.apply({ledger::SetHealth{{{node_part(node), Condition::failed, rig.plant_time()}}}});
+  const ledger::Repair::Item item{.id = "c",
+                                  .spec_revision = chain().spec_revision,
+                                  .revocation = make_refusal(Reason::path_failed, "no other place")};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  ASSERT_THAT(chain().grants, testing::IsEmpty());
+  run(at_us + 500 * kMs - rig.plant_time());
+  ASSERT_EQ(*chain().spec, spec);
+  ASSERT_EQ(chain().state, State::displaced);
+  const std::uint64_t counted = rig.delivery().cycles();
+  run(kSecond);
+  expected_failure("N71", rig.delivery().cycles() > counted);
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
