@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "support/small_plant.h"
+#include "fixture.h"
+#include "model/feature_version.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -25,6 +26,43 @@ TEST(ChainStore, IdsWithTheSameHashStayApart) {
     ASSERT_TRUE(found && found->id() == std::to_string(number) && found->state == state_of(number)) << number;
     ASSERT_EQ(store.find(tables, std::to_string(kChains + number)), nullptr);
   }
+}
+
+// A chain with no grant is found by its sink's cables. Every replica must settle the same chains after a verdict.
+class NewCable : public LedgerTest {
+ protected:
+  void lose_the_grant_and_add_a_cable() {
+    run("c", kEdgeA);
+    judge(kEdgeA, Condition::failed);
+    ASSERT_TRUE(ledger.find("c")->grants.empty() && ledger.find("c")->duty);
+    Layout layout = small_layout();
+    layout.links.push_back({"second", kPlc, kEdgeC, 1'000, 1, 125'000});
+    const Tables& tables = ledger.tables();
+    ASSERT_FALSE(apply({SetPlant{.layout = std::make_shared<const Layout>(layout),
+                                 .plant_version = tables.plant_version,
+                                 .proven_below = tables.next_grant,
+                                 .proven_at = tables.revision}})
+                     .again);
+  }
+  void expect_it_on_the_cable() {
+    const std::vector cable{link_part(*ledger.plant().find_link("second"))};
+    EXPECT_EQ(Ledger(decode_tables(encode_tables(ledger.tables()))).chains_on(cable).size(), 1);
+    EXPECT_EQ(ledger.chains_on(cable).size(), 1);
+  }
+};
+
+TEST_F(NewCable, LeadsToTheSameChainsAsAfterASnapshot) {
+  lose_the_grant_and_add_a_cable();
+  expect_it_on_the_cable();
+}
+
+TEST_F(NewCable, DoesSoOnceTheUpgradeIsComplete) {
+  Tables tables = decode_tables(encode_tables(ledger.tables()));
+  tables.feature_version = kRelease030;
+  ledger = Ledger(std::move(tables));
+  lose_the_grant_and_add_a_cable();
+  apply({RaiseFeatures{kRelease040}});
+  expect_it_on_the_cable();
 }
 
 }  // namespace

@@ -134,6 +134,13 @@ std::vector<ChainPtr> ChainStore::on_links(const Tables& tables, const std::vect
   return found;
 }
 
+void ChainStore::renew_links(const Tables& tables) {
+  by_link_.clear();
+  for (std::size_t position = 0; position < links_.size(); ++position) {
+    if (const ChainPtr& chain = tables.chains[position]) note_links(*tables.plant, position, *chain);
+  }
+}
+
 void ChainStore::index_by_link(const Plant& plant) {
   if (!by_link_.empty()) return;
   by_link_.resize(plant.links().size());

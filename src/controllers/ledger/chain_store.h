@@ -27,6 +27,8 @@ class ChainStore {
   void forget_oldest(Tables& tables);
   // The chains with a grant on any marked link, in no order.
   [[nodiscard]] std::vector<ChainPtr> on_links(const Tables& tables, const std::vector<bool>& marked) const;
+  // After a change of the plant, since some chains are found by the cables of their ends.
+  void renew_links(const Tables& tables);
   // Makes that quick from now on, at a cost to every change. It pays where failures are many and changes few.
   void index_by_link(const Plant& plant);
   // The chains that have an awaited duty, in no order.

@@ -240,6 +240,7 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
   if (before < kRelease040) occupancy_ = occupancy_of(tables_, false);
   if (before < kRelease030) adopt_rules_of_030();
   if (before < kRelease040 && tables_.has_rules_of(kRelease040)) {
+    store_.renew_links(tables_);
     mend_grants();
     // Their needs are others now.
     for (const ChainPtr& chain : tables_.sorted_chains()) {

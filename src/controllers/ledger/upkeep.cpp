@@ -136,6 +136,7 @@ Outcome Ledger::run(const SetPlant& set) {
   chronicle().record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
+  if (tables_.has_rules_of(kRelease040)) store_.renew_links(tables_);
   tables_.has_rules_of(kRelease040) ? follow_plant(set, *previous) : mark_ways_of_all_grants(set);
   weigh_stakes({}, true);
   count_opening();
