@@ -12,5 +12,5 @@ ledger decides nothing new.
 those cycles.
 
 **What is left.** If the reserved grants are lost altogether, the ledger keeps no instant, so the time until the repair or the revocation is still
-left out. `OpenCounts` in `agent_test` has a test of that, which is expected to fail.
+left out. `OpenSwitches` in `agent_test` has a test of that, which is expected to fail.
 An attached chain that goes on trial at such a switch keeps its old duty, so its cycles are counted only when the trial has ended.

@@ -132,12 +132,12 @@ TEST_F(DevicePasses, NorAreAllWhileThatAgentHearsNothing) {
   expected_failure("N292", frames_lost() < 100);
 }
 
-class OpenCounts : public OpenOutages {
+class OpenSwitches : public OpenOutages {
  protected:
-  OpenCounts() : OpenOutages(kSupportedFeatureVersion, false, 1) {}
+  OpenSwitches() : OpenOutages(kSupportedFeatureVersion, false, 1) {}
 };
 
-TEST_F(OpenCounts, TheCyclesAfterATimedSwitchAreDueThoughItsGrantsAreGone) {
+TEST_F(OpenSwitches, TheCyclesAfterATimedSwitchAreDueThoughItsGrantsAreGone) {
   spec.attached = false;
   spec.stages[0].on = {kEdge1};
   ASSERT_TRUE(put(spec));
