@@ -8,3 +8,11 @@ The manual promises that a cordoned part takes no new grant, so that it can be s
 **What was tried.** For a while a chain could stay on a cordoned part that it was on already (N190). A graph then went back to a draining node that it had left, so that was undone.
 
 **Test.** `TimedTest.AChainWhoseOnlyOtherPlaceIsCordonedIsRevokedAndCanComeBack`. It replaces a test that was expected to fail, and asked for the opposite.
+
+## A mute node beside a starved neighbour (open)
+
+This is K34's other part, [found by a reader](who-is-revoked.md) with the simulation. It still shows: with that fault added to the contests, 7 of 600 revoked the higher priority.
+I traced one of them to its end. The lower priority was displaced by a false alarm on another link of the starved switch, and gave up its old grant before that alarm passed.
+So nothing tied its repair to the node's failure, and a repair after a false alarm never gives way.
+
+No fix was tried. `MuteNode.AlsoBesideAStarvedNeighbour` in `repair_test` plays verdicts like that run's to the ledger, and is expected to fail.

@@ -1,4 +1,4 @@
-// Repairs that the README's known issues tell of. Each test's last check is expected to fail.
+// Repairs that the README's known issues tell of. Their marked checks are expected to fail.
 
 #include "fixture.h"
 #include "support/known.h"
@@ -82,6 +82,64 @@ TEST_F(OpenRepairs, NorIsOneWhoseFallbackCannotReportItsStart) {
   ASSERT_EQ(grants("c", true).size(), 1U);
   expected_failure("K28", is_settled());
 }
+
+// kEdgeA has two lanes and two cables, the second by way of another switch. Only kEdgeB is beside it.
+class MuteNode : public RepairTest {
+ protected:
+  static constexpr LinkIndex kFirst = link_to(kEdgeA), kSecond = link_to(kEdgeC), kTrunk = 5;
+
+  MuteNode() : RepairTest(plant()) {}
+  static PlantPtr plant() {
+    Layout layout = small_layout();
+    layout.nodes[kEdgeA].lanes = 2;
+    constexpr NodeIndex kStarved = 6;
+    layout.nodes.push_back({"starved", NodeKind::network_switch});
+    layout.links[kSecond] = {"second", kEdgeA, kStarved, 1'000, 1, 125'000};
+    layout.links.push_back({"trunk", kStarved, kSwitch, 1'000, 1, 125'000});
+    return std::make_shared<const Plant>(layout);
+  }
+  void run_without(LinkIndex link, const std::string& id, std::uint8_t priority) {
+    leader.apply({SetMode{{link_part(link)}, Mode::cordoned}});
+    run_on(kEdgeA, id, priority);
+    leader.apply({SetMode{{link_part(link)}, Mode::open}});
+  }
+  void at(Micros ms, LinkIndex link, Condition condition, Micros since_ms) {
+    leader.pass(ms * kMillisecond - ledger.tables().time_us);
+    SetHealth set{{{link_part(link), condition, since_ms * kMillisecond}}};
+    if (link == kSecond) set.verdicts.push_back({node_part(kEdgeA), condition, since_ms * kMillisecond});
+    leader.apply({set});
+    leader.mend();
+  }
+  // The node stops sending at 0. The verdicts come as in a simulated contest in which that switch stood still for 0.3
+  // s.
+  State of_the_higher(bool is_starved) {
+    run_without(kFirst, "low", 0);
+    run_without(kSecond, "high", 9);
+    leader.apply({SetMode{{link_part(kFirst)}, Mode::cordoned}});  // so that the first repair leaves the node
+    at(38, is_starved ? kTrunk : kSecond, Condition::suspect, 0);
+    leader.apply({SetMode{{link_part(kFirst)}, Mode::open}});
+    EXPECT_EQ(grants("low").at(0).first, kEdgeB);
+    start("low");
+    for (const LinkIndex link : {kSecond, kFirst}) at(50, link, Condition::suspect, 0);
+    for (const LinkIndex link : {kFirst, is_starved ? kTrunk : kSecond, kSecond}) at(270, link, Condition::down, 0);
+    if (is_starved) {
+      for (const LinkIndex link : {kTrunk, kSecond}) at(295, link, Condition::healthy, 295);
+      at(675, kSecond, Condition::down, 300);
+    }
+    at(900, kFirst, Condition::failed, 0);
+    at(1'200, kSecond, Condition::failed, is_starved ? 300 : 0);
+    leader.pass(700 * kMillisecond);
+    leader.mend();
+    return state("high");
+  }
+};
+
+TEST_F(MuteNode, LeavesTheOnlyRoomToTheHigherPriority) {
+  EXPECT_NE(of_the_higher(false), State::revoked);
+  EXPECT_EQ(state("low"), State::revoked);
+}
+
+TEST_F(MuteNode, AlsoBesideAStarvedNeighbour) { expected_failure("K34", of_the_higher(true) != State::revoked); }
 
 }  // namespace
 }  // namespace hollowmere::repair
