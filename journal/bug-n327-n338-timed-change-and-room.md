@@ -1,10 +1,11 @@
 # N327, N338 (open): what a timed change's right to room still gets wrong
 
-**Found by** an independent tester that is a model. No fix was tried for either. What follows is reasoning.
+**Found by** an independent tester that is a model.
 
 **N327.** A node dies under a running chain and under a timed change of a higher priority. The chain is repaired, a new put takes its only other place, and at the verdict the timed change takes the repair back.
-Requests wait only for the nodes that the timed change may use. They would have to wait for those of every repair that it may take back, and until its last try is over, where they are now let go at the verdict.
+Requests wait only for the nodes that the timed change may use. I tried making every request wait while a timed change's path is in doubt. The tester's script still failed in 1 of 6 runs,
+since the verdict lets the request go, and it then races the last try. That also holds up the whole plant for each false alarm, so it was dropped. A fix needs a wait that ends with the last try, which the ledger does not record.
 
-**N338.** A timed graph that keeps one sink counts as having a path, so it has no right to a lower priority's repair, and switches without its other sinks. It needs a right like that of a running graph that has lost a sink.
+**N338.** A timed graph that keeps one sink counts as having a path, so it has no right to a lower priority's repair, and switches without its other sinks. It needs a right like that of a running graph that has lost a sink. No fix was tried.
 
 **Tests.** `WiderLoss.NoRequestTakesTheRoom…` and `LostReservation.OfAGraphThatKeepsOneSink…` in `repair_test` are expected to fail.
