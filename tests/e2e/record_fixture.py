@@ -24,8 +24,10 @@ def layout() -> harness.Json:
 
 def wait_settled(cluster: Cluster) -> None:
     def is_settled(status: harness.Json) -> bool:
-        copies = 2 if status["spec"].get("standby") or status["spec"].get("protection") == "full" else 1
-        return len(status["grants"]) == (copies if status["state"] == "running" else 0)
+        if status["state"] != "running":
+            return not status["grants"]
+        lacks = status.get("protection_missing") or status.get("standby_missing")
+        return not lacks and all(held["phase"] == "active" for held in status["grants"] + status.get("fallbacks", []))
 
     harness.wait_for(lambda: all(map(is_settled, cluster.get("/v1/ledger")["chains"])), "every old grant to be freed")
 
