@@ -9,7 +9,8 @@ chain in a list is left out if it has lost its nodes for good. Dropping the name
 
 **Test.** `test_the_own_list_and_an_undo_are_good_after_a_spare_node_is_removed` in `tests/e2e/test_foresight.py`.
 
-**What is left.** A new cluster, or `schedule`, never had the node, and cannot tell its name from a slip. There the list gets an error that names the field.
-`tests/known/test_open_commands.py` shows it.
+**Elsewhere.** A new cluster, or `schedule`, never had the node, and could not tell its name from a slip. So `get -o json` now lists `removed_edge_nodes` if there are any, and a
+reader that never had them takes them out of `on`. Any other unknown name is still an error, as it is in a spec that was copied out of the list.
+The test is `test_a_list_that_names_a_removed_spare_node_is_good_where_that_never_was`. It replaces a marked test that gave `schedule` such a bare spec, which no reader can tell from a slip.
 
 **The retest** found that `capacity -f` did not ask for the removed names. It does now.

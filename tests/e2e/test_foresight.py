@@ -71,6 +71,25 @@ class Records(OneLane):
         for nodes in (["edge-3"], ["edge-1", "edge-4"]):
             self.cluster.put(chain("b", on=nodes), expect=400)
 
+    def test_a_list_that_names_a_removed_spare_node_is_good_where_that_never_was(self):
+        self.changes("apply", [chain("a", on=["edge-1", "edge-3"])])
+        self.cluster.cli("drain", "edge-3")
+        self.changes("apply", [chain("a", 2000, ["edge-3", "edge-2"])], "--at", "+1h")
+        layout = harness.plant(edges=2, lanes=1)
+        plant = self.write("plant.json", layout)
+        self.cluster.cli("plant", "-f", plant, "--make-room")
+        own = self.cluster.cli_json("get")
+        for saved in (own, self.cluster.cli_json("get", "a")):
+            self.assertEqual(harness.run_json("schedule", plant, self.write("own.json", saved))["chains"], 1)
+        slip = json.loads(json.dumps(own).replace('"edge-1", "edge-3"', '"edge-1", "edge-4"'))
+        self.assertIn("edge-4", harness.run("schedule", plant, self.write("slip.json", slip), expect=2).stderr)
+        self.cluster = self.start(layout, controllers=1, agents=1, traffic=0)
+        self.assertEqual(self.changes("apply", own), {"a": "timed"})
+        status = self.cluster.status("a")
+        self.assertEqual([spec["stages"][0]["on"] for spec in (status["spec"], status["next"]["spec"])],
+                         [["edge-1"], ["edge-2"]])
+        self.assertEqual(self.changes("apply", own), {"a": "unchanged"})
+
     def test_an_undo_finds_the_room_of_a_timed_change_again(self):
         self.changes("apply", [filling("timed", "edge-1")], "--at", "+1h")
         self.changes("apply", [chain("a", 6000, deadline_us=100_000)])

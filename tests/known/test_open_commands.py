@@ -1,22 +1,8 @@
 """Open bugs of the commands, the API and its guards."""
 import harness
 import test_failed_trials as trials
-import test_foresight as foresight
-from harness import chain, run, wait_for
+from harness import chain, wait_for
 from known import demand, expected_failure
-
-
-class Foresight(foresight.OneLane):
-    @expected_failure("N120")
-    def test_the_own_list_fits_the_own_plant_offline_after_a_spare_node_is_removed(self):
-        self.changes("apply", [chain("a", on=["edge-1", "edge-3"])])
-        self.cluster.cli("drain", "edge-3")
-        plant = self.write("plant.json", harness.plant(edges=2, lanes=1))
-        self.cluster.cli("plant", "-f", plant, "--make-room")
-        done = run("schedule", plant, self.write("own.json", self.cluster.cli_json("get")["chains"][0]["spec"]),
-                   expect=None)
-        self.assertTrue(done.returncode == 0 or "edge-3" in done.stderr, done.stderr)
-        demand(done.returncode == 0, done.stderr)
 
 
 class Trials(trials.Line):

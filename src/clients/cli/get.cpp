@@ -31,9 +31,12 @@ std::string labels_of(const json::value& spec) {
   return labels.empty() ? "-" : fmt::format("{}", fmt::join(labels, ","));
 }
 
-// It may be applied when the plant has another default period.
+// It may be applied when the plant has another default period, or to a cluster that never had the removed nodes.
 void print_to_keep(client::Client& client, json::value list) {
-  list.as_object()["cycle_us"] = client::integer_of(client::get(client, "/v1/plant"), "cycle_us");
+  const json::value plant = client::get_plant_with_removed(client);
+  list.as_object()["cycle_us"] = client::integer_of(plant, "cycle_us");
+  if (const json::array& removed = client::list_of(plant, "removed_edge_nodes"); !removed.empty())
+    list.as_object()["removed_edge_nodes"] = removed;
   print_json(list);
 }
 

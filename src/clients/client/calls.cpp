@@ -48,11 +48,15 @@ PlantPtr fetch_plant(Client& client) {
   return std::make_shared<const Plant>(format::read_layout(format::parse_json(response.body)));
 }
 
-PlantPtr fetch_plant_with_removed(Client& client) {
-  const Response response = client.call({.target = "/v1/plant?removed=true"});
-  if (response.status == 400) return fetch_plant(client);  // from a controller before 0.4.0
+json::value get_plant_with_removed(Client& client) {
+  Response response = client.call({.target = "/v1/plant?removed=true"});
+  if (response.status == 400) response = client.call({.target = "/v1/plant"});  // from a controller before 0.4.0
   if (response.status != 200) throw ApiError(response);
-  json::value body = format::parse_json(response.body);
+  return format::parse_json(response.body);
+}
+
+PlantPtr fetch_plant_with_removed(Client& client) {
+  json::value body = get_plant_with_removed(client);
   std::vector<Node> removed;
   for (const auto& [list, kind] :
        {std::pair("removed_edge_nodes", NodeKind::edge), {"removed_devices", NodeKind::device}}) {

@@ -40,6 +40,8 @@ boost::json::value get(Client& client, const std::string& target);
 PlantPtr fetch_plant(Client& client);
 // For reading specs, which may still name the nodes that it once had.
 PlantPtr fetch_plant_with_removed(Client& client);
+// The same, as the API gives it.
+boost::json::value get_plant_with_removed(Client& client);
 std::vector<Delivery> deliveries_in(const Response& response);
 // Null for an id that is unknown.
 std::vector<boost::json::value> fetch_statuses(Client& client, std::span<const std::string> ids);

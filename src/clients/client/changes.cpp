@@ -161,7 +161,8 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "interrupt_helps",
                               "change",
                               "expected_gap_us",
-                              "cycle_us"});
+                              "cycle_us",
+                              "removed_edge_nodes"});
   const std::size_t state = status.get("state").one_of({"retired", "revoked", "admitted", "running", "displaced"});
   if (state == 0 || (state == 1 && has_lost_its_nodes(status.get("spec"), plant))) return std::nullopt;
   Change change = put_of(status, plant);
@@ -191,6 +192,9 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
   if (field.value().is_array()) return read_each(field, read_item);
   const Fields members(field);
   if (const auto cycle = members.find("cycle_us"); cycle && !members.find("nodes")) set_cycle(changes, *cycle);
+  if (const auto removed = members.find("removed_edge_nodes")) {
+    for (const Field id : removed->items()) changes.removed_edge_nodes.emplace_back(id.name());
+  }
   if (members.find("changes")) {
     const Fields changeover(field, {"changes", "atomic", "make_room", "at", "cycle_us"});
     if (const auto at = changeover.find("at")) {
@@ -203,7 +207,7 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
       changes.list.emplace_back(read_operation(item, plant)).is_timed = changeover.find("at").has_value();
     });
   } else if (members.find("chains") && !members.find("spec")) {
-    const Fields list(field, {"chains", "revision", "total", "next", "cycle_us"});
+    const Fields list(field, {"chains", "revision", "total", "next", "cycle_us", "removed_edge_nodes"});
     if (const auto page = list.find("next"); page && !page->value().is_null())
       page->fail("says that this is only one page of the list");
     read_each(list.get("chains"), read_item);
@@ -294,10 +298,8 @@ void parse_text(std::string_view text, std::string_view path, const Plant& plant
   mistakes.raise();
 }
 
-}  // namespace
-
 // A file that was saved under another default period keeps it. It may say so only at its end.
-void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
+void parse_in_its_cycle(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
   const std::size_t first = changes.list.size();
   changes.cycle_us = 0;
   parse_text(text, path, plant, changes);
@@ -313,6 +315,40 @@ void parse_changes(std::string_view text, std::string_view path, const Plant& pl
     parse_text(text, path, Plant(std::move(layout)), changes);
   }
   changes.cycle_us = 0;
+}
+
+// Takes the nodes that the plant never had out of `on`. The reader has seen to it that another is left.
+void keep_to(const Plant& plant, SpecPtr& spec) {
+  if (!spec) return;
+  Spec own = *spec;
+  for (Stage& stage : own.stages) std::erase_if(stage.on, [&](NodeIndex node) { return node >= plant.nodes().size(); });
+  spec = std::make_shared<const Spec>(std::move(own));
+}
+
+}  // namespace
+
+// A file that names the nodes which its cluster had removed is read as that cluster would read it.
+void parse_changes(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
+  const std::size_t first = changes.list.size();
+  changes.removed_edge_nodes.clear();
+  Layout layout;
+  try {
+    return parse_in_its_cycle(text, path, plant, changes);
+  } catch (const InputError&) {
+    layout = plant.layout();
+    for (const std::string& id : changes.removed_edge_nodes) {
+      if (std::ranges::count(layout.nodes, id, &Node::id) == 0)
+        layout.nodes.push_back({.id = id, .kind = NodeKind::edge, .removed = true});
+    }
+    if (layout.nodes.size() == plant.nodes().size()) throw;
+  }
+  changes.list.resize(first);
+  parse_in_its_cycle(text, path, Plant(std::move(layout)), changes);
+  for (Change& change : std::span(changes.list).subspan(first)) {
+    keep_to(plant, change.spec);
+    keep_to(plant, change.if_spec);
+    if (change.next) keep_to(plant, change.next->spec);
+  }
 }
 
 bool stands_for(const std::string& path, const std::string& file) {

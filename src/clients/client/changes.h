@@ -43,9 +43,10 @@ struct Changes {
   std::vector<Change> list;
   bool atomic = false;
   bool make_room = false;
-  std::string at;               // in RFC 3339; empty for now
-  boost::json::array statuses;  // of some of their chains, if those have just been read
-  std::int32_t cycle_us = 0;    // for a file that is kept: the period of the specs that name none
+  std::string at;                               // in RFC 3339; empty for now
+  boost::json::array statuses;                  // of some of their chains, if those have just been read
+  std::int32_t cycle_us = 0;                    // for a file that is kept: the period of the specs that name none
+  std::vector<std::string> removed_edge_nodes;  // likewise: those that its specs may still allow
 };
 
 // Adds the changes of a file, or of standard input for "-", in JSON, JSON lines or YAML. It holds a spec, a status or a
