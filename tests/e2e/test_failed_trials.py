@@ -62,6 +62,22 @@ class FailedTrials(Line):
         self.assertEqual(self.apply([weld("better"), simulated("edited")], *PRUNE, "--atomic", expect=0),
                          {"weld": "moved", "edited": "unchanged", "old": "retired"})
 
+    def test_the_metrics_count_a_failed_trial_and_what_is_undone_with_it(self):
+        def count(reason):
+            series = f'hollowmere_decisions_total{{outcome="refused",reason="{reason}"}} '
+            return int(self.cluster.get("/metrics").decode().split(series)[1].split()[0])
+        reasons = ("no_result", "undone", "not_upgraded")
+        self.assertEqual([count(reason) for reason in reasons], [0, 0, 0])
+        self.assertEqual(self.cluster.put(weld("bad"), wait="running", expect=409)["reason"], "no_result")
+        self.assertEqual([count(reason) for reason in reasons], [1, 0, 0])
+        wait_for(lambda: len(self.cluster.status("weld")["grants"]) == 1, "the failed spec to drain")
+        slow = simulated("slow")
+        slow["stages"][0]["startup_us"] = 60_000_000
+        changes = [{"op": "put", "chain": spec} for spec in (weld("bad"), slow)]
+        answer = self.cluster.call("POST", "/v1/changeovers?wait=running", {"atomic": True, "changes": changes})
+        self.assertEqual([result["reason"] for result in answer["results"]], ["no_result", "undone"])
+        self.assertEqual([count(reason) for reason in reasons], [1, 1, 0])
+
     def test_nothing_is_pruned_for_a_successor_with_a_new_id_that_gives_no_result(self):
         for number, option in enumerate(("--atomic", "--no-wait")):
             name = f"next-{number}"

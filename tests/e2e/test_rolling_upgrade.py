@@ -138,6 +138,8 @@ class RollingUpgrade(harness.TestCase):
     def put_a_batch_meanwhile(self):
         self.assertEqual(self.cluster.put(BATCHED, expect=409)["reason"], "not_upgraded")
         self.assertEqual(self.put_early().body["reason"], "not_upgraded")
+        self.assertRegex(self.cluster.request("GET", "/metrics").body.decode(),
+                         r'decisions_total\{outcome="refused",reason="not_upgraded"\} [1-9]')
 
     def put_early(self):
         return self.cluster.request("PUT", "/v1/chains/early", {**BATCHED, "id": "early"}, 0, {"Idempotency-Key": "e"})

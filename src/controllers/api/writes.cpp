@@ -122,7 +122,13 @@ bool must_read_again(const controller::Reply& reply) {
 }
 
 void count_decision(const Context& context, const controller::Reply& reply) {
-  ++(reply.refusal ? context.tally.refused[static_cast<std::size_t>(reply.refusal->reason)] : context.tally.accepted);
+  // A request that has waited for a failed trial is refused in its results. One that lost more by it counts as undone.
+  const Refusal* refusal = reply.refusal.get();
+  for (const controller::Result& result : reply.results) {
+    if (!reply.refusal && result.refusal && (refusal == nullptr || result.refusal->reason == Reason::undone))
+      refusal = result.refusal.get();
+  }
+  ++(refusal != nullptr ? context.tally.refused[static_cast<std::size_t>(refusal->reason)] : context.tally.accepted);
 }
 
 void with_last_statuses(Call& call, controller::Reply& reply, const Call::OnReply& then) {
