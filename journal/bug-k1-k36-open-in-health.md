@@ -14,6 +14,4 @@ The simulation and the runs on separate machines found these before 0.3.0. No co
 | K23, K24 | Their tests are in `tests/agent/busy_agent_test.cpp`. | No fix was tried. |
 | K25 | `Verdicts.K25…` in `health_test` lets the other agents in over 2.5 s, with no real handshakes. A dead node whose witness is heard from the start fails only after the last of them. | No verdict is final during the roll call, so that no chain is revoked while its other places are only unheard. No fix was tried. |
 | K49 | `tests/known/test_open_networks.py` has 200 watchers on a link of 2 Mbit/s. The second put took over 2 s in three runs of three. With `pfifo_fast` on the same link, all five puts were in time. | A controller does not know its link's speed. No fix was tried. |
-| K46 | Not run. It has no test. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |
-
-The rest of N91 has no test either. It needs an agent of 0.3.0 and a table of 64 MiB, which takes 2,200 large chains and more than a few seconds, and it lies in that release's own code.
+| K46 | `OpenUpgrades` in `agent_test` shows the wait and the misses. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |

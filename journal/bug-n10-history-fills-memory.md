@@ -24,3 +24,4 @@ The tests are `LedgerTest.LargeSpecsThatNeverRepeatAreForgottenSoonerAndTheirKey
 Refusing such a put would go on until 250,000 others had pushed the old ones out.
 
 **Cost.** After 1,000 to 4,000 of the largest specs, older results, revisions, retired statuses and history entries are gone, those of ordinary chains too. One new command, from feature version 3.
+`History.N10KeepsAllItsRevisionsHoweverLargeTheyAre` shows that for revisions, at a 64th of the size, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `PlantChange.MovesAChainOffACordonedNodeThatIsToGo`.
 
 **What is left.** A chain with a timed change, or whose source's or sink's program is off, still makes the change refuse. It is named, and `drain` moves it.
+`tests/known/test_open_tools.py` shows the first. No fix was tried. From reading: a move replaces all of a chain's grants with those of one spec, so a timed change would need a new kind of move.
+And an idle chain's new grant cannot start, so its old one would stay on the part (N242).

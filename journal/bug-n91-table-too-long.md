@@ -15,3 +15,4 @@ patience has no test of its own.
 **Format.** Bit 30 of a frame's length says that more follows. It is set only where 0.3.0 would have closed the connection, and 0.3.0 still does.
 
 **What is left.** An agent of 0.3.0 cannot get such a table, and `status` does not name an agent that lacks its table.
+`tests/known/test_open_tools.py` shows the first with that release's own agent. Its limit is in its own code, and it takes its table in one frame.

@@ -367,6 +367,20 @@ TEST_F(Changeovers, AreExpectedToFailToGoBackForATimedSuccessorWhoseSinkComesLat
   expected_failure("N226", ledger.find("c")->state == State::running);
 }
 
+TEST_F(Changeovers, AreExpectedToFailToGoBackIfTheirTimeWasSetBeforeAnUpgrade) {
+  ledger::Tables before = ledger::decode_tables(save_tables(ledger.tables()));
+  before.feature_version = kRelease030;
+  ledger = ledger::Ledger(std::move(before));
+  attach(kCam, ProgramRole::source, "next");
+  attach(kPlc, ProgramRole::sink, "next");
+  set_for_later({Retire{"c"}, with("broken", false, "next")}, 3);
+  ledger.apply({ledger::RaiseFeatures{kRelease040}});
+  run(4 * kSecond);
+  ASSERT_EQ(ledger.find("c")->state, State::retired);
+  run_and_undo();
+  expected_failure("N350", ledger.find("c")->state == State::running);
+}
+
 TEST_F(Changeovers, WaitForASuccessorsPrograms) {
   attach(kCam, ProgramRole::source, "next");
   change({Retire{"c"}, with("v2", false, "next")});

@@ -5,6 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "support/known.h"
+
 namespace hollowmere::server {
 namespace {
 
@@ -32,8 +34,7 @@ TEST(History, LetsGoOfLargeStatusesSoon) {
   EXPECT_EQ(*history.read(0, 1)->at(0)->spec, large);
 }
 
-TEST(History, KeepsFewerRevisionsIfTheyAreLargeAndDoNotCompress) {
-  History history(250'000, 4 << 20);
+void append_noise(History& history) {
   std::mt19937 random(1);
   for (Revision revision = 1; revision <= 8'192; ++revision) {
     Spec spec{.id = std::string(2'000, ' ')};
@@ -43,10 +44,23 @@ TEST(History, KeepsFewerRevisionsIfTheyAreLargeAndDoNotCompress) {
         {std::make_shared<const Chain>(Chain{.spec = std::make_shared<const Spec>(spec), .revision = revision})});
     for (const ledger::Chore& chore : history.take_chores()) chore();
   }
+}
+
+TEST(History, KeepsFewerRevisionsIfTheyAreLargeAndDoNotCompress) {
+  History history(250'000, 4 << 20);
+  append_noise(history);
   EXPECT_FALSE(history.read(4'096, 1));
   const std::vector<ChainPtr> kept = history.read(6'500, 10'000).value();
   EXPECT_EQ(kept.front()->revision, 6'501);
   EXPECT_EQ(kept.back()->revision, 8'192);
+}
+
+// With a 64th of the real bound on bytes, and specs as much smaller.
+TEST(History, N10KeepsAllItsRevisionsHoweverLargeTheyAre) {
+  History history(250'000, ledger::kMostPackedBytes / 64);
+  append_noise(history);
+  ASSERT_TRUE(history.read(8'000, 1));
+  expected_failure("N10", history.read(0, 1).has_value());
 }
 
 TEST(History, KeepsWhatItPromisesAndSaysWhenMoreIsAsked) {

@@ -1,0 +1,104 @@
+"""Open bugs of what-if, export, changes of the plant, restores and upgrades."""
+import csv
+import io
+import json
+import re
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import harness
+import test_export as export
+from harness import chain, wait_for
+from known import demand, expected_failure
+from test_agent import ask
+from test_rolling_upgrade import RELEASE_030
+
+
+class WhatIf(harness.TestCase):
+    @expected_failure("N303")
+    def test_no_room_is_blamed_if_two_sinks_need_their_stage_on_different_nodes(self):
+        sides = {"left": ["cam", "plc-1", "edge-1", "both"], "right": ["left", "plc-2", "edge-2", "both"]}
+        kinds = {"switch": sides, "device": ["cam", "plc-1", "plc-2"]}
+        nodes = [{"id": name, "kind": kind} for kind, names in kinds.items() for name in names]
+        nodes += [{"id": name, "kind": "edge", "lanes": 4} for name in ("edge-1", "edge-2", "both")]
+        links = [{"id": f"{a}:{b}", "a": a, "b": b, "mbps": 1000} for b, names in sides.items() for a in names]
+        cluster = self.start(harness.plant(nodes=nodes, links=links), controllers=1, agents=1, traffic=0)
+        stages = [{"wcet_us": 100, "out_bytes": 10, "on": on} for on in (["both"], ["edge-1", "edge-2"])]
+        cluster.put({"id": "g", "deadline_us": 100_000, "source": "cam", "bytes": 10, "stages": stages,
+                     "sinks": [{"node": "plc-1"}, {"node": "plc-2"}]}, wait="running")
+        [graph] = cluster.cli_json("what-if", "left:right", expect=None)["reduced"]
+        demand(graph["unavoidable"], "it blames room or time")
+
+
+class Export(harness.TestCase):
+    @expected_failure("N294")
+    def test_no_window_is_longer_than_the_reservable_share_of_its_slot(self):
+        links = [{**link, "mbps": 2500, "reservable": 0.3} for link in export.PLANT["links"]]
+        plant = self.write("plant.json", {**export.PLANT, "links": links})
+        spec = {"id": "a", "source": "cam", "sink": "plc", "deadline_us": 1000, "bytes": 10_000, "stages": []}
+        harness.run("schedule", plant, self.write("a.json", spec), "--ledger", self.folder / "ledger.json")
+        rows = csv.DictReader(io.StringIO(harness.run("export", plant, self.folder / "ledger.json").stdout))
+        longest_ns = max(float(row["end_ns"]) - float(row["start_ns"]) for row in rows)
+        demand(longest_ns <= 6000, f"one takes {longest_ns:.0f} ns of a slot of 20,000")
+
+
+class PlantChange(harness.TestCase):
+    @expected_failure("N266")
+    def test_a_chain_with_a_timed_change_is_moved_to_make_room(self):
+        cluster = self.start(controllers=1, agents=1, traffic=0)
+        cluster.cli("cordon", "edge-1", "edge-2")
+        cluster.put(chain("a"), wait="running")
+        cluster.cli("apply", "-f", self.write("later.json", chain("a", 2000)), "--at", "+1h")
+        cluster.cli("uncordon", "edge-1", "edge-2")
+        done = cluster.cli("plant", "-f", self.write("plant.json", harness.plant(edges=2)), "--make-room", expect=None)
+        self.assertTrue(done.returncode == 0 or "breaks_grants" in done.stderr, done)
+        demand(done.returncode == 0, done.stderr)
+
+
+class Restore(harness.TestCase):
+    @expected_failure("N348", by_chance=True)
+    def test_a_chain_leaves_an_unreachable_node_that_has_dropped_its_grant_since_the_backup(self):
+        cluster = self.start(controllers=1, agents=6)
+        [node] = harness.edge_nodes(cluster.put(chain("a", deadline_us=200_000, readmit=True), wait="running"))
+        cluster.cli("backup", self.folder / "backup")
+        cluster.cli("drain", node)
+        wait_for(lambda: len(cluster.status("a")["grants"]) == 1, "the old grant to drain")
+        cluster.delivery()  # every agent answers this, and so has heard of that
+        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "cut"})), "ok")
+        cluster.kill(cluster.controller(0))
+        harness.run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup",
+                    self.folder / "backup")
+        cluster.restart(cluster.controller(0))
+        wait_for(lambda: cluster.get(f"/v1/nodes/{node}")["condition"] != "healthy", "a verdict")
+
+        def missed():
+            counts = cluster.delivery()["a"]
+            return counts["cycles"] - counts["on_time"]
+
+        def has_left():
+            return node not in harness.edge_nodes(cluster.status("a"))
+        before = missed()
+        wait_for(lambda: has_left() or missed() > before + 200, "a repair, or two seconds with no frame")
+        demand(has_left(), f"it is {cluster.status('a')['state']} on {node}")
+
+
+@unittest.skipUnless(RELEASE_030.exists(), "release 0.3.0 is not built")
+class Upgrade(harness.TestCase):
+    @expected_failure("N91")
+    def test_an_agent_of_the_last_release_takes_a_table_above_64_mib(self):
+        with mock.patch.object(harness, "BINARY", str(RELEASE_030)):
+            cluster = self.start(harness.plant(cycle_us=100_000, slot_us=500), controllers=1, agents=1, traffic=0)
+        labels = {f"{number:02}" + "k" * 251: "v" * 253 for number in range(64)}
+        for first in range(0, 2200, 100):
+            specs = [chain(f"c{number}", stages=[], bytes=100, deadline_us=200_000, labels=labels)
+                     for number in range(first, first + 100)]
+            puts = [{"op": "put", "chain": spec} for spec in specs]
+            cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": puts})
+        controller, log = cluster.controller(0), Path(cluster.agent("cell")["log"])
+        cluster.kill(controller)
+        before = len(log.read_text())
+        cluster.restart({**controller, "argv": [harness.BINARY, *controller["argv"][1:]]})
+        said = wait_for(lambda: re.search("Following controller|it sent a frame of", log.read_text()[before:]),
+                        "its table")
+        demand(said[0] == "Following controller", "it closes the connection")
