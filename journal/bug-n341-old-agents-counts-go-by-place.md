@@ -6,8 +6,8 @@
 
 **Cause.** A row of 0.3.0 names only a place in the spec. It was taken to be older than all rows that name their sink, but an old agent goes on counting.
 
-**Fix.** A read knows the nodes of the process that counted each row. If the row would go to a sink that has changed its place and cannot have lived there,
-it goes to the one that can.
+**Fix.** A read knows the nodes of the process that counted each row. If the row would go to a sink that cannot have lived there, it goes to the one that can,
+if the two swapped places before that one's agent was upgraded.
 
 **Test.** `Rows.ASinkWhoseAgentIsNotYetUpgradedKeepsItsCountsInAnotherOrder`.
 
@@ -15,4 +15,8 @@ it goes to the one that can.
 
 **Wrong guess.** At first that also held after a sink was taken out, and gave its counts to its neighbour in the same agent, on top of that one's own.
 
+**N354.** The first fix asked only whether the other sink had changed its place. Its retester replaced a PLC under 0.3.0 and swapped the sinks after the upgrade, and counts moved that
+had stood still. `Rows.AnotherOrderAfterTheUpgradeMovesNoEarlierCounts` shows that.
+
 **What is left.** Two sinks in one agent of 0.3.0 are still told apart only by their places, as that release does. So are those of a graph that has had more sinks.
+Any other new order during the upgrade still moves counts, and so does swapping the two back after it.

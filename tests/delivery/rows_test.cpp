@@ -95,7 +95,24 @@ TEST_F(Rows, ASinkWhoseAgentIsNotYetUpgradedKeepsItsCountsInAnotherOrder) {
   count("fan", 0, kDisplay, 5);
   EXPECT_EQ(read(), (Lost{{"fan", {105, 2'035, 104}}}));
   count("fan", 1, kPlc, 1);
-  EXPECT_EQ(read(), (Lost{{"fan", {105, 2'035, 105}}}));
+  ASSERT_EQ(read(), (Lost{{"fan", {105, 2'035, 105}}}));
+  put("fan", kPlc, {{kDisplay}});
+  expected_failure("N341", read() == Lost{{"fan", {105, 105, 2'035}}});
+}
+
+// The display has taken over from a device that lived in the PLC's agent.
+TEST_F(Rows, AnotherOrderAfterTheUpgradeMovesNoEarlierCounts) {
+  rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 2'000}};
+  can_be_of = [&](const Delivery& /*row*/, NodeIndex sink) { return sink == kPlc; };
+  count("fan", 0, kDisplay, 10);
+  count("fan", 1, kPlc, 20);
+  put("fan", kDisplay, {{kPlc}});
+  EXPECT_EQ(read(), (Lost{{"fan", {110, 110, 2'020}}}));
+  put("fan", kPlc, {{kDisplay}});
+  count("fan", 1, kDisplay, 1);
+  EXPECT_EQ(read(), (Lost{{"fan", {110, 2'020, 111}}}));
+  count("fan", 0, kPlc, 2);
+  EXPECT_EQ(read(), (Lost{{"fan", {112, 2'022, 111}}}));
 }
 
 TEST_F(Rows, WhatALineCountedAtEachOfItsSinksStaysThere) {

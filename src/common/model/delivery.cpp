@@ -42,14 +42,18 @@ std::optional<NodeIndex> sink_of(const SinkRow& row, const std::vector<SinkRow>&
   });
   const std::optional<NodeIndex> node = left != rows.end() ? left->counts.sink : present;
   if (!node || can_be_of(row.counts, *node)) return node;
-  // During an upgrade it may be newer. If only the order has changed, its process tells more than its place.
-  if (std::ranges::any_of(rows, [&](const SinkRow& other) { return other.index >= sinks.size(); })) return node;
-  const auto was_elsewhere = [&](const SinkRow& other) {
-    return other.counts.sink == node && other.index != row.index;
-  };
+  // During an upgrade it may be newer: a sink of its process may have swapped places with that one, and named neither.
   const auto is_there = [&](const Delivery& sink) { return sink.sink && can_be_of(row.counts, *sink.sink); };
-  if (std::ranges::none_of(rows, was_elsewhere) || std::ranges::count_if(sinks, is_there) != 1) return node;
-  return std::ranges::find_if(sinks, is_there)->sink;
+  const auto is_beyond = [&](const SinkRow& other) { return other.index >= sinks.size(); };
+  if (std::ranges::count_if(sinks, is_there) != 1 || std::ranges::any_of(rows, is_beyond)) return node;
+  const auto own = std::ranges::find_if(sinks, is_there);
+  const auto partner = std::ranges::find(sinks, node, &Delivery::sink);
+  const auto has_named = [&](const auto& sink, const auto& place) {
+    return std::ranges::any_of(rows, [&](const SinkRow& other) {
+      return other.counts.sink == sink->sink && std::cmp_equal(other.index, place - sinks.begin());
+    });
+  };
+  return partner != sinks.end() && has_named(partner, own) && !has_named(own, partner) ? own->sink : node;
 }
 
 void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec, CanBeOf can_be_of) {
