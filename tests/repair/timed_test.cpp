@@ -138,6 +138,16 @@ TEST_F(LostReservation, ButThatOfOneWhichItOnlyEdits) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
+TEST_F(LostReservation, NotThatOfOneWhoseNextModelIsSmaller) {
+  reserve(9);
+  run_rival(0);
+  Spec smaller = *ledger.find("rival")->spec;
+  smaller.stages[0].wcet_us = 500;
+  put(smaller, kEdgeB, kSix);
+  lose_both();
+  EXPECT_EQ(state("rival"), State::running);
+}
+
 TEST_F(LostReservation, AndThatOfAGraphWhoseSinksHaveAllStopped) {
   Spec present = spec_of("c", {kEdgeC}, 9);
   present.stages.clear();

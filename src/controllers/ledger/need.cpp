@@ -87,14 +87,24 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
   return is_common(link.a) || is_common(link.b);
 }
 
-// Whether its timed change retires the chain by then, or has a place for it on other nodes than those of that grant.
-bool leaves_by(const Tables& tables, const Chain& chain, const Holding& holding, Micros at_us) {
+// Whether its timed change may free some room of that grant by then. It surely does not if each stage needs as much of
+// the same nodes afterwards, and has no place elsewhere.
+bool may_leave_by(const Tables& tables, const Chain& chain, const Holding& holding, Micros at_us) {
   if (!chain.timed || chain.next().at.plant_us > at_us) return false;
-  const auto is_kept = [&](const Hop& hop) {
-    return !is_link_resource(hop.resource) &&
-           std::ranges::count(best_upcoming(chain)->grant->hops, hop.resource, &Hop::resource) > 0;
+  if (!chain.next().spec) return true;
+  const Spec& next = **chain.next().spec;
+  const auto needs_as_much = [](const Stage& now, const Stage& then) {
+    return now.wcet_us <= then.wcet_us && now.memory_mb <= then.memory_mb && now.out_bytes <= then.out_bytes &&
+           std::tie(now.on, now.needs, now.wcet_us_on, now.batch_us) ==
+               std::tie(then.on, then.needs, then.wcet_us_on, then.batch_us);
   };
-  return !chain.next().spec || (upcoming_works(tables, chain) && std::ranges::none_of(holding.grant->hops, is_kept));
+  if (next.period_us != holding.spec->period_us || next.bytes < holding.spec->bytes ||
+      !std::ranges::equal(holding.spec->stages, next.stages, needs_as_much))
+    return true;
+  const auto is_left = [&](const Hop& hop) {
+    return std::ranges::count(best_upcoming(chain)->grant->hops, hop.resource, &Hop::resource) == 0;
+  };
+  return upcoming_works(tables, chain) && std::ranges::any_of(holding.grant->hops, is_left);
 }
 
 Need need_of_graph(const Tables& tables, const Chain& chain, Need::Kind kind, const Holding* best) {
@@ -385,7 +395,7 @@ bool may_preempt(const Tables& tables, const Right& right, const Chain& other, c
   const Chain& chain = *right.chain;
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs) || other.id() == chain.id()) return false;
-  if (leaves_by(tables, other, holding, right.from_us)) return false;
+  if (may_leave_by(tables, other, holding, right.from_us)) return false;
   // The failure may have spared some of its sinks, and those lose no cycle for a chain that is not about to stop.
   if (!other.spec->other_sinks.empty() && chain.state == State::running && right.from_us == 0 &&
       tables.has_rules_of(kRelease040) && std::ranges::none_of(other.grants, &Holding::stays_until_us))
