@@ -614,6 +614,90 @@ TEST_F(WayBack, NorWhileThatModelsCameraSkips) {
   EXPECT_EQ(chain().grants.size(), 1);
 }
 
+// The link to the graph's node is degraded, and the other node's copy of the first model is broken.
+class DegradedLink : public WayBack {
+ protected:
+  void leave(Cause first_camera) {
+    add_join();
+    begin();
+    first = edge();
+    sick = {Role::stage, first == kEdge1 ? "edge2" : "edge1", "v1"};
+    cameras["cam"].cause = first_camera;
+    run(2 * kSecond);
+    ledger.apply({ledger::SetHealth{{{link_part(ledger.plant().ports(first).front().link), Condition::degraded}}}});
+    ASSERT_TRUE(chain().degraded);
+    drain(first);
+    run(2 * kSecond);
+  }
+
+  NodeIndex first = 0;
+};
+
+TEST_F(DegradedLink, AGraphLeavesItThoughASpareCameraHasLongBeenQuiet) {
+  leave(Cause::nothing);
+  EXPECT_EQ(chain().grants.size(), 1);
+  EXPECT_NE(edge(), first);
+}
+
+TEST_F(DegradedLink, ButNotForABrokenModelThatIsInUse) {
+  leave(Cause::none);
+  EXPECT_EQ(chain().grants.size(), 2);
+}
+
+// An agent of release 0.3.0 does not say that a model has skipped, so its results look like these.
+TEST_F(WayBack, InAnUpgradeADrainDoesNotWaitForResultsWithNoSkip) {
+  rig.feature_version = kRelease030;
+  add_join();
+  begin();
+  const NodeIndex first = edge();
+  carriers.answer = [&](const Carriers::Called& call) {
+    const bool skips = call.program.name == "v1" && call.program.node != ledger.plant().nodes()[first].id;
+    return Carriers::Answer{0, skips ? Cause::nothing : Cause::none};
+  };
+  drain(first);
+  run(2 * kSecond);
+  EXPECT_EQ(chain().grants.size(), 1);
+  EXPECT_NE(edge(), first);
+}
+
+// A line gains a camera, with a model and a sink of its own.
+class NewBranch : public WayBack, public testing::WithParamInterface<Cause> {
+ protected:
+  void add(const char* model, Micros cold_us) {
+    begin();
+    spec.other_sources = {{kPlc, 500}};
+    spec.stages.resize(2, spec.stages[0]);
+    spec.stages[0].from = {sent_by(kCam)};
+    spec.stages[1].from = {sent_by(kPlc)};
+    spec.stages[1].program = model;
+    spec.sink_from = made_by(0);
+    add_display(made_by(1));
+    cameras["plc"].cause = GetParam();
+    ASSERT_TRUE(put(spec));
+    while (!ledger::is_on_trial(chain())) run(kMs);
+    run(*chain().handover_us + cold_us - rig.plant_time());
+    cameras.clear();
+    run(2 * kSecond);
+    EXPECT_EQ(chain().state, State::running);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(ItsCameraIsCold, NewBranch, testing::Values(Cause::absent, Cause::failed));
+
+TEST_P(NewBranch, ABrokenModelDoesNotPassByThat) {
+  add("broken", 100 * kMs);
+  EXPECT_EQ(chain().spec->stages.size(), 1);
+}
+
+TEST_P(NewBranch, ASoundOneDoesNotFailByIt) {
+  add("v2", 100 * kMs);
+  EXPECT_EQ(chain().spec->stages.size(), 2);
+}
+
+TEST_P(NewBranch, OneThatStaysSoHoldsUpNoOtherSink) {
+  add("v2", 3 * kSecond);
+  EXPECT_EQ(chain().spec->stages.size(), 2);
+}
+
 TEST_F(WayBack, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {
   add_join();
   begin();

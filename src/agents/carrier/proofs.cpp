@@ -37,6 +37,12 @@ bool can_starve_alone(const Spec& spec, std::size_t sink) {
          });
 }
 
+// How long a camera's first frames may fail. The news of the frame after that still comes within the trial.
+Micros cold_us(const Spec& spec) {
+  constexpr Micros kLongest = 250 * kMillisecond;
+  return std::min(kLongest, trial_us(spec) - latest_deadline_us(spec) - 2 * Cycles(spec).length_us());
+}
+
 // A grant that is without an end lacks inputs by no fault of its spec.
 bool replaces_dormant_spec(const Holding& holding, NodeIndex sink) {
   return std::ranges::count(holding.former_ends, sink) > 0 && holding.grant->without.empty();
@@ -51,7 +57,8 @@ void Proofs::install(const protocol::Install& install) {
   held.holding = holding;
   held.is_rescue |= install.rescue && holding.tenure == Tenure::own;
   if (!held.ends.empty()) return;
-  for (const Sink& sink : sinks_of(*holding.spec)) held.ends.push_back({sink.node, {holding, held.ends.size()}});
+  for (const Sink& sink : sinks_of(*holding.spec))
+    held.ends.push_back({sink.node, {holding, held.ends.size(), !install.escapes}});
 }
 
 void Proofs::remove(GrantId grant) {
@@ -130,7 +137,10 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   const Spec& spec = *held.holding.spec;
   const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
   const Before old = before(held, end.node);
-  const bool is_worse = outcome.lack != Lack::none && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
+  // An agent of release 0.3.0 does not mark a skip, so the old grant's results may only seem whole.
+  const bool is_unfair = !tries_stages_ && outcome.lack == Lack::skipped && held.holding.tenure == Tenure::own;
+  const bool is_worse =
+      outcome.lack != Lack::none && !is_unfair && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
   // A new spec may add a branch that is quiet, which the old one says nothing about.
   const bool has_waited = held.holding.tenure == Tenure::on_trial && outcome.lack == Lack::skipped &&
                           end.lacking_since_us <= outcome.release_us - trial_us(spec);
@@ -151,7 +161,10 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
     // A trial's old spec has stopped, so it goes by how that ended.
     const bool was_served = held.holding.tenure == Tenure::on_trial && old.has_grant && !held.is_rescue &&
                             old.last_failed_us <= std::max(old.last_good_us, old.brought_us);
-    if (outcome.culprit == 0 && !was_served && can_starve_alone(spec, outcome.sink)) return true;
+    // A camera that is only cold says nothing for the stages behind it.
+    const bool is_lasting = held.holding.tenure != Tenure::on_trial || held.is_rescue ||
+                            (end.failed_stages == 0 && end.starved_since_us <= outcome.release_us - cold_us(spec));
+    if (outcome.culprit == 0 && !was_served && is_lasting && can_starve_alone(spec, outcome.sink)) return true;
     const bool is_moot = outcome.is_nothing ? (old.gets_results && !held.is_rescue) || (was_served && !outcome.is_quiet)
                                             : was_served && (end.has_died || outcome.has_died);
     if (!outcome.culprit && held.ends.size() > 1 && !is_moot) return true;
@@ -202,6 +215,7 @@ void Proofs::note(Outcome& outcome, bool is_due) {
     if (outcome.fate != Fate::absent) end.failing_since_us = std::min(end.failing_since_us, outcome.release_us);
     if (outcome.fate != Fate::absent && outcome.culprit > 0 && *outcome.culprit <= kMaxGraphStages)
       end.failed_stages |= 1U << (*outcome.culprit - 1);
+    if (outcome.culprit == 0) end.starved_since_us = std::min(end.starved_since_us, outcome.release_us);
     end.skipping_since_us = kNever;
     end.has_died |= outcome.has_died && !outcome.culprit;
   }

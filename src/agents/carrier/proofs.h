@@ -45,6 +45,7 @@ class Proofs {
     Micros last_good_us = -kNever;
     Micros last_failed_us = -kNever;    // by a program's doing, as the next
     Micros failing_since_us = kNever;   // since the last good one
+    Micros starved_since_us = kNever;   // the first that a camera has failed
     Micros lacking_since_us = kNever;   // by skips alone
     Micros skipping_since_us = kNever;  // with no such failure in between
   };

@@ -22,8 +22,9 @@ auto work_of(const Spec& spec, std::size_t index) {
 
 }  // namespace
 
-StageUse::StageUse(const Holding& holding, std::size_t sink)
+StageUse::StageUse(const Holding& holding, std::size_t sink, bool can_wait)
     : generation_(holding.generation),
+      can_wait_(can_wait),
       spec_(holding.spec),
       behind_(stages_behind(*spec_, sinks_of(*spec_)[sink].from)),
       stages_(spec_->stages.size()) {
@@ -124,7 +125,7 @@ StageUse::Verdict StageUse::of_heirs(const StageUse& old, std::size_t stage, con
   const bool was_quiet = former.missed_since_us != kNever &&
                          (former.used_us == -kNever || former.missed_since_us <= old.seen_us_ - lately_us);
   // A move can wait for a camera that has long been quiet, since the old grant goes on meanwhile.
-  const bool has_worked = generation_ == old.generation_ ? former.used_us != -kNever : was_in_use;
+  const bool has_worked = can_wait_ && generation_ == old.generation_ ? former.used_us != -kNever : was_in_use;
   std::optional<Verdict> best;
   for (const std::size_t heir : heirs_of(old, stage)) {
     const Use& use = stages_[heir];

@@ -15,7 +15,8 @@ class StageUse {
  public:
   enum class Verdict : std::uint8_t { sound, open, worse };
 
-  StageUse(const Holding& holding, std::size_t sink);
+  // `can_wait` unless it takes its chain off a degraded link.
+  StageUse(const Holding& holding, std::size_t sink, bool can_wait);
 
   void note(const Outcome& outcome);
   // Of the frame that was noted last. Each stage that takes an old one's place, with other work or on another node,
@@ -50,6 +51,7 @@ class StageUse {
   [[nodiscard]] Verdict of_heirs(const StageUse& old, std::size_t stage, const Outcome& outcome) const;
 
   Revision generation_;
+  bool can_wait_;
   SpecPtr spec_;
   StageSet behind_;  // the sink
   std::vector<Use> stages_;

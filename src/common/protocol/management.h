@@ -150,7 +150,8 @@ struct Install {
   std::vector<std::string>
       ids;                // of an attached chain: those of the path's nodes, and then of those that it is without
   bool protects = false;  // its chain is running, and has protection or a standby
-  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11);
+  bool escapes = false;   // it takes its chain off a degraded link
+  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11, escapes = 120);
 };
 
 // Sent to the agents of the source and the sink, and of the node that keeps frames for a fallback.

@@ -73,4 +73,8 @@ bool protects(const Chain& chain, const Holding& holding) {
          (chain.spec->protection != Protection::none || chain.spec->standby);
 }
 
+bool escapes(const Plant& plant, const Chain& chain, const Holding& holding) {
+  return chain.degraded && !uses(plant, *holding.grant, link_part(*chain.degraded));
+}
+
 }  // namespace hollowmere::feed

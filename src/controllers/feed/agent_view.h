@@ -27,5 +27,7 @@ std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding);
 std::vector<std::string> ids_for(const Plant& plant, const Grant& grant);
 // Install::protects.
 bool protects(const Chain& chain, const Holding& holding);
+// Install::escapes.
+bool escapes(const Plant& plant, const Chain& chain, const Holding& holding);
 
 }  // namespace hollowmere::feed

@@ -110,8 +110,9 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     tell_hosts(
         audience_of(*plant_, holding),
         [&] {
-          return protocol::Install{holding,  path_of(*plant_, *holding.grant), after.changed_us,        rescue,
-                                   in_flood, ids_for(*plant_, *holding.grant), protects(after, holding)};
+          return protocol::Install{
+              holding,  path_of(*plant_, *holding.grant), after.changed_us,         rescue,
+              in_flood, ids_for(*plant_, *holding.grant), protects(after, holding), escapes(*plant_, after, holding)};
         },
         hold, now);
   };

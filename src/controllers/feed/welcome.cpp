@@ -25,8 +25,8 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
       if (drafts[node] == nullptr) continue;
       std::vector<protocol::Install>& grants = drafts[node]->table.grants;
       if (grants.empty() || grants.back().holding.id != holding.id)
-        grants.push_back(
-            {holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant), protects(chain, holding)});
+        grants.push_back({holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant),
+                          protects(chain, holding), escapes(plant, chain, holding)});
     }
   }
   const std::optional<Duty> due = chain.duty ? chain.duty : ledger::awaited_duty(chain);

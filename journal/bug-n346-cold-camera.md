@@ -1,0 +1,12 @@
+# N346: one bad frame of a new camera passed the broken model behind it
+
+**Found by** an independent tester that is a model. A line gained a camera, a model that fails every frame, and a PLC. The camera's first frame was slow, and `apply` said `running`.
+
+**Cause.** A camera that stays broken must not keep the other sinks from a new spec ([N67](bug-n67-no-sink-gets-a-result.md)). That rule took the first failed frame for proof, and the sink's trial was over.
+
+**Fix.** On trial, a camera excuses a sink only once it has failed on two frames that lie 250 ms apart, and no stage has failed meanwhile. With a long period it is less, so that the news still comes within the trial.
+
+**Tests.** `NewBranch.*` in `agent_test`.
+
+**Cost.** Such a spec runs up to 250 ms, or one period, later. The model behind a camera that fails for longer is still not tried.
+By reading, a new camera that fails three frames within that time and then only skips has its spec taken back, as on a line.
