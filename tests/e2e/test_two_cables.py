@@ -41,6 +41,13 @@ class TwoCables(harness.TestCase):
         self.assertIn("lives in the agent of sw-1, which is drained", refused.stdout + refused.stderr)
         cluster.put(harness.chain("c", priority=7), wait="running")
 
+    def test_capacity_counts_no_chain_on_a_drained_first_switch(self):
+        cluster = self.start(plant(), controllers=1)
+        cluster.cli("drain", "sw-1")
+        answer = cluster.call("POST", "/v1/what-if/capacity", {"chains": [harness.chain("c")], "limit": 2})
+        self.assertEqual(answer["copies"], 0)
+        self.assertIn("lives in the agent of sw-1", answer["refused"]["message"])
+
     def test_a_drained_link_stays_so_with_another_end(self):
         layout = plant()
         cluster = self.start(layout, controllers=1)

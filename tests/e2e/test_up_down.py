@@ -131,6 +131,11 @@ class UpTest(harness.TestCase):
             cluster = self.start(json.loads(text), controllers=1, agents=agents)
             self.assertEqual(cluster.put(chain("c1", on=["[a,b]"]), wait="running")["state"], "running")
 
+    def test_a_node_may_be_named_like_one_of_its_agents_options(self):
+        layout = json.loads(json.dumps(harness.plant()).replace('"edge-1"', '"--listen"'))
+        cluster = self.start(layout, controllers=1)
+        self.assertEqual(cluster.put(chain("c1", on=["--listen"]), wait="running")["state"], "running")
+
     def test_uses_tls_and_clients_check_the_certificate(self):
         cluster = harness.Cluster(self.folder, harness.plant())
         self.addCleanup(cluster.down)

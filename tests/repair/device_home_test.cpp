@@ -1,8 +1,10 @@
-// A change of the plant that gives a device another first switch.
+// The first switch of a device with two cables: a drain of it, and a change of the plant that gives the device another.
 
 #include <gmock/gmock.h>
 
+#include "admission/plan_request.h"
 #include "admission/plant_change.h"
+#include "admission/undoer.h"
 #include "fixture.h"
 
 namespace hollowmere::repair {
@@ -62,6 +64,89 @@ TEST_F(DeviceHome, ItMayChangeSwitchesWithinOneAgent) {
 TEST_F(DeviceHome, ASimulatedOneMayChangeAgents) {
   add_chain(false);
   EXPECT_TRUE(is_taken());
+}
+
+class DrainedHome : public RepairTest {
+ protected:
+  DrainedHome() {
+    Tables tables = genesis(std::make_shared<const Plant>(two_cables()), 1, true);
+    tables.programs = std::make_shared<const AttachedPrograms>();
+    std::destroy_at(&leader);
+    ledger = Ledger(std::move(tables));
+    std::construct_at(&leader, ledger, 2);
+  }
+
+  void set(Mode mode) { leader.apply({SetMode{{node_part(kFirstSwitch)}, mode}}); }
+  bool is_admitted(Decide asked) {
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    admission::Request request{std::move(asked)};
+    read_ledger(ledger, request);
+    job_pool::Progress progress;
+    plan_request(planner, request, progress);
+    const Outcome outcome = leader.apply({std::move(request.decide)});
+    return !outcome.again && !outcome.refusal;
+  }
+  void live_for(Micros time) {
+    for (; time > 0; time -= 50 * kMillisecond) {
+      leader.mend();
+      leader.pass(50 * kMillisecond);
+    }
+  }
+};
+
+TEST_F(DrainedHome, AnUndoBringsBackTheChainThatWasThere) {
+  Spec tried = chain_spec("tried", 2'000);
+  tried.attached = true;
+  tried.stages[0].program = "find";
+  leader.apply({SetHealth{.programs = {{kCamera, ProgramRole::source, "tried", 1},
+                                       {kPlc, ProgramRole::sink, "tried", 1},
+                                       {kEdgeA, ProgramRole::stage, "find", 2}}}});
+  ASSERT_TRUE(is_admitted({{Put{share(tried)}}}));
+  start("tried");
+  run_on(kEdgeC, "old", 5);
+  set(Mode::draining);
+  tried.stages[0].wcet_us = 3'000;
+  ASSERT_TRUE(is_admitted({.steps = {Retire{"old"}, Put{share(tried)}}, .changeover = true}));
+  const GrantId grant = std::ranges::max(ledger.find("tried")->grants, {}, &Holding::id).id;
+  leader.apply({Started{"tried", grant, ledger.tables().time_us}});
+  leader.apply({FailTrial{"tried", grant, "it is broken"}});
+  leader.pass(100 * kMillisecond);
+  const auto undos = admission::Undoer().tend(ledger, 0);
+  ASSERT_EQ(undos.size(), 1);
+  EXPECT_TRUE(is_admitted(std::get<Decide>(undos.front().second.command.action)));
+  EXPECT_EQ(state("old"), State::admitted);
+  EXPECT_FALSE(is_admitted({{Put{share(chain_spec("new", 1'000))}}}));
+}
+
+TEST_F(DrainedHome, ATimedPutCanBeSentAgain) {
+  Spec elsewhere = chain_spec("c");
+  elsewhere.source = kPlc;
+  ASSERT_TRUE(is_admitted({{Put{share(elsewhere)}}}));
+  start("c");
+  const Decide timed{.steps = {Put{share(chain_spec("c"))}}, .changeover = true, .at = Instant{60 * kSecond, kSecond}};
+  ASSERT_TRUE(is_admitted(timed));
+  set(Mode::draining);
+  EXPECT_TRUE(is_admitted(timed));
+}
+
+TEST_F(DrainedHome, ARevokedChainIsReadmittedOnlyOnceItIsOpen) {
+  for (const bool grooms : {false, true}) {
+    leader.grooms = grooms;
+    Spec spec = chain_spec("c");
+    spec.readmit = true;
+    spec.stages[0].on = {kEdgeA};
+    ASSERT_TRUE(is_admitted({{Put{share(spec)}}}));
+    start("c");
+    judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+    ASSERT_EQ(state("c"), State::revoked);
+    set(Mode::draining);
+    judge(kEdgeA, Condition::healthy);
+    live_for(15 * kSecond);
+    EXPECT_EQ(state("c"), State::revoked) << grooms;
+    set(Mode::open);
+    live_for(2 * kSecond);
+    EXPECT_EQ(state("c"), State::admitted) << grooms;
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "admission/healing.h"
 #include "job_pool/mirror.h"
+#include "ledger/drained_hosts.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
 #include "simulation/contest.h"
@@ -148,6 +149,10 @@ class Run {
       const bool is_out = spec && spec->readmit && (chain->state == State::revoked || chain->is_waiting());
       const auto is_installing = [](const Holding& holding) { return holding.phase == Phase::installing; };
       if (!is_out && (chain->without.empty() || std::ranges::any_of(chain->grants, is_installing))) continue;
+      if (is_out && ledger::drained_host_of(record_.tables(), *spec)) {
+        world_.count("revoked chains that waited for a drained host");
+        continue;
+      }
       if (!planner) planner = job_pool::planner_for(record_.tables());
       if (fits(*planner, *spec)) return fmt::format("{} is not {} again", chain->id(), is_out ? "admitted" : "whole");
       world_.count(is_out ? "revoked chains that had no room to come back" : "graphs that had no room for an end");

@@ -42,7 +42,8 @@ void declare(CLI::App& app, const Command& command) {
 
 // As from a shell's variable that is not set. The option after it would be dropped. After `=` any value is meant.
 void require_a_value(const CLI::App& sub, const std::string& name, const std::string& value, std::span<char*> words) {
-  const bool is_a_word = value.starts_with("--") && std::ranges::count(words, value) > 0;
+  const bool is_a_word = value.starts_with("--") && std::ranges::count(words, value) > 0 &&
+                         std::ranges::count(words, name + "=" + value) == 0;
   if (name.starts_with('-') && is_a_word && sub.get_option_no_throw(value) != nullptr)
     throw InputError(fmt::format("{} needs a value, and is followed by the option {}", name, value));
 }

@@ -9,6 +9,7 @@
 #include "base/sorted.h"
 #include "format/limits.h"
 #include "job_pool/mirror.h"
+#include "ledger/drained_hosts.h"
 #include "model/graph.h"
 #include "repair/rehearsal.h"
 
@@ -59,6 +60,10 @@ void replace_source(Spec& spec, NodeIndex old, NodeIndex fresh) {
 
 Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set, CapacityOptions options,
                       job_pool::Progress& progress) {
+  for (const SpecPtr& spec : set) {
+    if (RefusalPtr why = ledger::drained_host_of(tables, *spec))
+      return {.refused = spec, .why = std::move(why), .plant = tables.plant};
+  }
   std::vector<NodeIndex> devices;
   ledger::Tables grown = repair::scratch_copy(tables, true);
   if (options.new_sources) {

@@ -10,6 +10,7 @@
 #include "admission/either_way.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
+#include "ledger/drained_hosts.h"
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "planner/grant_search.h"
@@ -210,7 +211,8 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   for (ledger::Step& step : decide.steps) {
     request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
     if (request.dry_run) {
-      const RefusalPtr mismatch = ledger.mismatch(step);
+      RefusalPtr mismatch = drained_host_of(ledger, decide, step);
+      if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
     }
     ledger::Put* put = std::get_if<ledger::Put>(&step);

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "ledger/drained_hosts.h"
 #include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/roster.h"
@@ -76,26 +77,6 @@ absl::flat_hash_set<std::string_view> interrupted_by(const Decide& decide) {
   return ids;
 }
 
-// A device with a second cable needs no path over its first switch, but stops with that switch's agent.
-RefusalPtr drained_host_of(const Ledger& ledger, const Spec& spec) {
-  const Tables& tables = ledger.tables();
-  if (tables.closed_parts == 0 || !tables.has_rules_of(kRelease040)) return nullptr;
-  const Plant& plant = ledger.plant();
-  for (const NodeIndex end : ends_of(spec)) {
-    if (!plant.has_part(node_part(end)) || plant.ports(end).size() < 2) continue;
-    const PartIndex host = node_part(plant.home(end));
-    if (tables.health[host].mode != Mode::draining) continue;
-    if (const ChainPtr chain = ledger.find(spec.id);
-        chain && !chain->over() && std::ranges::count(ends_of(*chain->spec), end) > 0)
-      continue;
-    Refusal refusal{.reason = Reason::path_unhealthy, .part = host};
-    refusal.message =
-        fmt::format("{} lives in the agent of {}, which is drained", plant.nodes()[end].id, plant.part_id(host));
-    return std::make_shared<const Refusal>(std::move(refusal));
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 std::vector<GrantId> present_grants(const Chain& chain) {
@@ -109,9 +90,6 @@ std::vector<GrantId> present_grants(const Chain& chain) {
 }
 
 RefusalPtr Ledger::mismatch(const Step& step) const {
-  if (const Put* put = std::get_if<Put>(&step)) {
-    if (RefusalPtr refusal = drained_host_of(*this, *put->spec)) return refusal;
-  }
   const std::optional<Revision> wanted = std::visit([](const auto& change) { return change.if_match; }, step);
   const bool retires = std::holds_alternative<Retire>(step);
   const auto& spec = std::visit([](const auto& change) -> auto& { return change.if_spec; }, step);
@@ -161,6 +139,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
                                                                                tables_.revision, *decide.if_ledger))};
   }
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
+    if (RefusalPtr refusal = drained_host_of(*this, decide, decide.steps[index]))
+      return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = untimely(decide, index)) return Outcome{.refusal = refusal, .refused_step = index};
   }

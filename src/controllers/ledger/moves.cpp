@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
+#include "ledger/drained_hosts.h"
 #include "ledger/home.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
+#include "ledger/timed.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -51,7 +53,7 @@ bool can_make_way(const Tables& tables, const Chain& chain) {
 bool can_be_healed(const Tables& tables, const Chain& chain) {
   if (!tables.has_rules_of(kRelease030) || !is_at_rest(tables, chain)) return false;
   const std::optional<Need> need = need_of(tables, chain);
-  if (need && need->kind == Need::readmission) return true;
+  if (need && need->kind == Need::readmission) return !drained_host_of(tables, *revoked_spec(chain));
   return runs_well(chain, need);
 }
 

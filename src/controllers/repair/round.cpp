@@ -6,6 +6,7 @@
 #include <functional>
 #include <numeric>
 
+#include "ledger/drained_hosts.h"
 #include "ledger/timed.h"
 #include "model/protection.h"
 #include "repair/protect_again.h"
@@ -51,6 +52,9 @@ bool may_go_home(const Chain& chain, const Need& need) {
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin, Round::Share share = {}) {
   twin = 0;
+  if (need.kind == Need::readmission) {
+    if (const RefusalPtr why = ledger::drained_host_of(tables, spec_for(chain, need))) return *why;
+  }
   if (may_go_home(chain, need)) {
     if (job_pool::Grants home = free_home(tables, planner, chain); !home.empty()) return home;
   }
