@@ -99,7 +99,7 @@ bool may_leave_by(const Tables& tables, const Chain& chain, const Holding& holdi
                std::tie(then.on, then.needs, then.wcet_us_on, then.batch_us);
   };
   if (next.period_us != holding.spec->period_us || next.bytes < holding.spec->bytes ||
-      !std::ranges::equal(holding.spec->stages, next.stages, needs_as_much))
+      ends_of(next) != ends_of(*holding.spec) || !std::ranges::equal(holding.spec->stages, next.stages, needs_as_much))
     return true;
   const auto is_left = [&](const Hop& hop) {
     return std::ranges::count(best_upcoming(chain)->grant->hops, hop.resource, &Hop::resource) == 0;
