@@ -10,4 +10,7 @@
 
 **Test.** `Changeovers.BecomeOneWhenARequestChangesOneAndNamesTheOther` in `agent_test`.
 
+**What went wrong.** The fix first answered every step with its chain's newest status. The simulation (seed 93500222) saw a retire answered with the status of the put that followed it.
+Each step keeps its own now, which may be one revision behind for a chain that has only joined. `ThatBecomeOneAnswerEachStepWithItsOwnStatus` tests that.
+
 **Cost.** They then fail and are cancelled together. `history` shows the chains that have joined as set once more.

@@ -321,6 +321,15 @@ TEST_F(Changeovers, BecomeOneWhenARequestChangesOneAndNamesTheOther) {
   EXPECT_EQ(number("c"), number("added"));
 }
 
+TEST_F(Changeovers, ThatBecomeOneAnswerEachStepWithItsOwnStatus) {
+  set_for_later({other(4)});
+  const Instant at = set_for_later({with("v2")});
+  const ledger::Outcome outcome =
+      decide({.steps = {Retire{"other"}, other(6), with("v2")}, .changeover = true, .at = at});
+  EXPECT_FALSE(outcome.statuses.at(0)->next().spec);
+  EXPECT_TRUE(outcome.statuses.at(1)->next().spec);
+}
+
 TEST_F(Changeovers, SetNoTimedChangeAgainThatHasBeenCancelled) {
   const Instant at = set_for_later({other(4), Retire{"c"}});
   change({Retire{"other"}, with("broken")});

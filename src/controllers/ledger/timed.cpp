@@ -248,7 +248,6 @@ Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
     chain.timed = std::make_shared<const Timed>(std::move(joined));
     publish(before, std::move(chain));
   }
-  for (ChainPtr& status : outcome.statuses) status = status ? find(status->id()) : nullptr;
   return outcome;
 }
 
