@@ -115,6 +115,18 @@ TEST_F(Rows, AnotherOrderAfterTheUpgradeMovesNoEarlierCounts) {
   EXPECT_EQ(read(), (Lost{{"fan", {112, 2'022, 111}}}));
 }
 
+TEST_F(Rows, N360SinksThatSwapAndSwapBackKeepWhatAnEarlierReleaseCounted) {
+  rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 2'000}};
+  for (const int place : {0, 1}) {
+    count("fan", place, kPlc, 0);
+    count("fan", place, kDisplay, 0);
+  }
+  put("fan", kDisplay, {{kPlc}});
+  ASSERT_EQ(read(), (Lost{{"fan", {100, 2'000, 100}}}));
+  put("fan", kPlc, {{kDisplay}});
+  expected_failure("N360", read() == Lost{{"fan", {100, 100, 2'000}}});
+}
+
 TEST_F(Rows, WhatALineCountedAtEachOfItsSinksStaysThere) {
   count("fan", {}, kPlc, 100);
   count("fan", {}, kDisplay, 20);
