@@ -11,6 +11,7 @@ It had been feared that a camera which fails anyway would take back a sound spec
 
 **Tests.** `DormantJoin` in `agent_test`. Two of its five cases fail without the fix.
 
-**Cost.** Such a trial also waits for an unchanged model whose camera skips. It fails beside a model that was broken under the old spec too; a second put then passes, since the old spec has run again.
+**Cost.** Such a trial also waits for an unchanged model whose camera skips, or whose gate does (N355, which a retester found). It ends with the first frame that reaches that model. To pass it uncalled would let
+a broken one pass too, since the sink's agent does not know which model has changed. `DormantJoin` has a test of that wait, which is expected to fail. Such a trial fails beside a model that was broken under the old spec too; a second put then passes, since the old spec has run again.
 
 **What is left.** A new grant that is itself without a camera or a sink is not held to this, since it lacks inputs by no fault of its spec.

@@ -6,8 +6,9 @@
 
 **Cause.** Results are told in order, so the new ones waited for the old spec's last (K44). The trial's length counted only the new deadline.
 
-**Fix.** A trial lasts longer by as much as the deadline has shrunk, unless a stage or a source has failed its last frame.
+**Fix.** The trial's time begins anew with each good result that has to wait before the sink has heard anything of its spec.
 
-**Tests.** `SlowModel` in `agent_test`.
+**Tests.** `SlowModel` and `SlowPredecessor` in `agent_test`.
 
-**Cost.** Such a spec whose frames are really lost keeps the chain for that much longer.
+**What failed (N356, N357).** The first fix lengthened the trial by as much as the deadline had shrunk, unless a program had failed. A retester, also a model, broke that both ways within minutes.
+Behind a quick spec with a deadline of 8 s, one whose PLC hung kept the chain for 9 s. And a model that failed only its first frame got no more time.

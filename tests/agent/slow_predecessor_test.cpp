@@ -83,6 +83,31 @@ TEST_F(SlowModel, AFastOnePassesItsTrialBehindIt) {
   EXPECT_EQ(chain().spec->stages[0].program, "v2");
 }
 
+TEST_F(SlowModel, AlsoIfItFailsItsFirstFrame) {
+  bool is_cold = true;
+  carriers.answer = [&](const Carriers::Called& call) {
+    if (call.program.name == "v2" && std::exchange(is_cold, false)) return Carriers::Answer{0, Cause::failed};
+    return Carriers::Answer{call.program.name == "v1" ? 890 * kMs : 0};
+  };
+  put_fast("v2");
+  run(4 * kSecond);
+  EXPECT_EQ(chain().state, State::running);
+  EXPECT_EQ(chain().spec->stages[0].program, "v2");
+}
+
+TEST_F(SlowPredecessor, AQuickOneWithALaxDeadlineGivesNoMoreTime) {
+  Spec lax = spec_of("c");
+  lax.deadline_us = 4 * kSecond;
+  ASSERT_TRUE(put(lax));
+  run(kSecond);
+  put_fast("v2");
+  run(20 * kMs);
+  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  carriers.sink_is_late = true;
+  run(*chain().handover_us + trial_us(*chain().spec) + 150 * kMs - rig.plant_time());
+  EXPECT_EQ(chain().spec->stages[0].program, "v1");
+}
+
 TEST_F(SlowModel, ABrokenOneGetsNoLongerForIt) {
   put_fast("broken");
   run(20 * kMs);

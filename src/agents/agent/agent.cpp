@@ -96,6 +96,7 @@ class Agent::Parts final : private dataplane::Listener {
     std::vector<carrier::Outcome> outcomes = report.outcomes;
     dataplane.count(outcomes, now_);
     probe.note(outcomes);
+    for (const carrier::Queued& queued : report.queued) probe.note(queued, now_);
     for (const carrier::TurnEnd& turn : report.turns) {
       programs_.note(turn, now_.local);
       probe.note(turn);

@@ -139,7 +139,7 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
       probe.answer = true;
       const NodeIndex end = node_after(behind);
       probe.flowing = !branch.ends_at_sink || counts_as_flowing(entry, end, grants_, dataplane_);
-      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, end, grants_, now.plant))
+      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, end, now.plant))
         session_.send(std::move(*report));
     }
     if (probe.answer && behind == 0) return start(entry, number, probe.flowing ? Answer::flowing : Answer::ready, now);

@@ -31,6 +31,7 @@ class PathProbe {
 
   void note(std::span<const carrier::Outcome> outcomes) { trials_.note(outcomes, grants_); }
   void note(const carrier::TurnEnd& turn) { trials_.note(turn, grants_); }
+  void note(const carrier::Queued& queued, const Moment& now) { trials_.note(queued, grants_, now.plant); }
 
   void poll(const Moment& now);
   [[nodiscard]] Micros next_poll() const { return startups_.empty() ? kNever : std::get<0>(*startups_.begin()); }

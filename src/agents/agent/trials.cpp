@@ -82,22 +82,18 @@ void Trials::note(const carrier::TurnEnd& turn, const GrantTable& grants) {
   }
 }
 
-std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, NodeIndex sink, const GrantTable& grants,
-                                              Micros now) {
+void Trials::note(const carrier::Queued& queued, const GrantTable& grants, Micros now) {
+  if (is_on_trial(grants.find(queued.grant))) trials_[{queued.grant, queued.sink}].began_us = now;
+}
+
+std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now) {
   if (!is_on_trial(&entry)) return std::nullopt;
   const Holding& holding = entry.holding;
   const Spec& spec = *holding.spec;
   Trial& trial = trials_[{holding.id, sink}];
   if (now - std::exchange(trial.asked_us, now) > micros(timers::kOverdueAfter)) trial.began_us = now;
   const Micros lasted_us = now - std::max(trial.began_us, holding.from_us);
-  for (const auto& [id, old] : grants.of_chain(holding.grant->chain)) {
-    if (old->holding.generation >= holding.generation) continue;
-    const Micros longer_us = latest_deadline_us(*old->holding.spec) - latest_deadline_us(spec);
-    trial.behind_us = std::max(trial.behind_us, longer_us);
-  }
-  // Results are told in order, so good ones may be waiting for the old spec's last. That excuses no stage's failure.
-  const bool is_at_fault = trial.culprit || trial.fate == Fate::on_time;
-  if (lasted_us < trial_us(spec) + (is_at_fault ? 0 : trial.behind_us)) return std::nullopt;
+  if (lasted_us < trial_us(spec)) return std::nullopt;
   if (trial.failures < kFewestFailures && now < trial.skipped_us + trial_us(spec)) return std::nullopt;
   return protocol::NoResult{spec.id, holding.id, describe(spec, trial.fate, trial.culprit)};
 }

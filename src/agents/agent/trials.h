@@ -18,12 +18,13 @@ class Trials {
  public:
   void note(std::span<const carrier::Outcome> outcomes, const GrantTable& grants);
   void note(const carrier::TurnEnd& turn, const GrantTable& grants);
+  // The trial's time begins anew.
+  void note(const carrier::Queued& queued, const GrantTable& grants, Micros now);
   // At the sources of a grant that has yet to start. Each sink lets a camera fail that another can do without, so only
   // a controller that hears from all of them can tell that none works.
   [[nodiscard]] bool has_frame(GrantId grant) const { return with_frames_.contains(grant); }
   // For each probe that finds no result. Once the grant has had its time, it gives the report for the controller.
-  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, NodeIndex sink, const GrantTable& grants,
-                                        Micros now);
+  std::optional<protocol::NoResult> ask(const GrantTable::Entry& entry, NodeIndex sink, Micros now);
   // Forgets those that are over.
   void sweep(const GrantTable& grants);
 
@@ -31,7 +32,6 @@ class Trials {
   struct Trial {
     Micros began_us = 0;
     Micros asked_us = -kNever;
-    Micros behind_us = 0;                        // how much longer than its own an older spec's results may take
     protocol::Fate fate = protocol::Fate::lost;  // of its last frame
     std::optional<std::uint8_t> culprit;
     std::int64_t failures = 0;

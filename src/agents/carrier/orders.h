@@ -68,6 +68,12 @@ struct Outcome {
   bool has_died = false;  // the source or the sink is absent, and went while it had this frame
 };
 
+// A good result has come, and waits for the last words of the spec before it.
+struct Queued {
+  GrantId grant = 0;
+  NodeIndex sink = 0;
+};
+
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far
 // end. It includes the lateness of the sender's host.
 struct LinkDelay {
@@ -123,6 +129,7 @@ struct Report {
   std::vector<TurnEnd> turns;
   std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
   std::vector<PortUse> port_uses;
+  std::vector<Queued> queued;
   Counters counters;
 };
 

@@ -217,6 +217,14 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_alive) receipt->copies.push_back(outcome);
   count(*receipt);
   advance(outlet, now);
+  if (is_alive && outcome.lack != Lack::failed && is_queued({flow.holding.spec->id, flow.path[place]}, frame))
+    report_.queued.push_back({frame.grant, flow.path[place]});
+}
+
+bool Outlets::is_queued(const Key& key, const Forecast::Frame& frame) const {
+  const auto found = outlets_.find(key);
+  return found != outlets_.end() && found->second.last.generation != frame.generation &&
+         found->second.waiting.contains(frame.name_us);
 }
 
 // Returns the receipt of the word that stands for it.

@@ -91,6 +91,7 @@ class Outlets {
   Outlet& outlet_of(Key key);
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
+  [[nodiscard]] bool is_queued(const Key& key, const Forecast::Frame& frame) const;
   static Micros held_until(const Outlet& outlet, const Word& word, const Moment& now);
   ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);
