@@ -7,6 +7,7 @@
 #include "changes.h"
 #include "ledger/handover.h"
 #include "model/walk.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -277,6 +278,13 @@ TEST_F(DormantJoin, AlsoBesideAModelThatIsQuiet) {
   quiet = {"v2"};
   try_model("v3");
   expect_to_run("v3");
+}
+
+TEST_F(DormantJoin, OrAnUnchangedOneWhoseCameraSkips) {
+  cameras["plc"].cause = Cause::nothing;
+  try_model("v2");
+  ASSERT_EQ(chain().spec->stages[0].program, "v2");
+  expected_failure("N355", chain().state == State::running);
 }
 
 TEST_F(DormantJoin, OrACameraThatFails) {
