@@ -243,6 +243,12 @@ bool Record::check_timed(const ledger::Change& change, const ledger::Command* ca
                          then->next().at.wall_us == is->at.wall_us && then->next().changeover == is->changeover,
                      "{} had no such timed change before revision {}", after.id(), decide->undoes);
       world_.count("timed changes that an undo set again");
+    } else if (was != nullptr && was->spec && was->generation == is->generation) {
+      world_.require(is->spec == was->spec && is->at.wall_us == was->at.wall_us &&
+                         is->at.plant_us == was->at.plant_us && decide->at->wall_us == is->at.wall_us &&
+                         decide->steps.size() > 1 && is->changeover < was->changeover,
+                     "{} has done more than join another changeover", after.id());
+      world_.count("timed changes that joined another changeover");
     } else {
       world_.require(!is->spec || admitted_.insert(serial_of(**is->spec)).second, "a request for {} took effect twice",
                      after.id());
