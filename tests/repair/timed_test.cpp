@@ -170,6 +170,18 @@ TEST_F(LostReservation, AlsoWhenTheControllersHearOfItLate) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
+TEST_F(LostReservation, AndWhenTheyStandStillBeforeTheVerdict) {
+  reserve(9);
+  run_rival(0);
+  for (const Condition condition : {Condition::down, Condition::failed}) {
+    for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, condition);
+    leader.mend();
+    start("rival");
+    leader.pass(2'500 * kMillisecond);
+  }
+  expected_failure("N359", upcoming_works(ledger.tables(), *chain()));
+}
+
 TEST_F(LostReservation, WaitsForRoomByThePriorityOfItsTimedSpec) {
   Spec present = spec_of("c", {}, 0);
   present.stages.clear();
