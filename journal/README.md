@@ -145,4 +145,5 @@ Each file `bug-*.md` has one bug, or a few of a kind, by number: who found it, h
 - [false-alarms-after-the-fixes](false-alarms-after-the-fixes.md): ten minutes of 0.4.0 beside 0.3.0, with no fault.
 - [cost-of-the-fixes](cost-of-the-fixes.md): `bench` on 0.3.0 and 0.4.0, alternately.
 - [campaigns-of-the-last-round](campaigns-of-the-last-round.md): new seeds after the fixes, the excuses' counts, and faults that were seen once.
+- [last-checks](last-checks.md): what the last testers found from N321 on, what held, the checks that were changed, and leads.
 - [retests-of-the-late-fixes](retests-of-the-late-fixes.md): how often a fix caused a new bug, the checks that were changed, and leads.

@@ -25,7 +25,7 @@ The retesters read all but the last of these.
 - `TakesNoPlaceOfAnotherWhoseSparedSinkWouldStop` became tests in which the graph gives way and keeps its spared sink.
 - N10's test of a real process's memory became two unit tests. N67's one test of the whole path became two of its halves.
 - `ASinkThatStopsReading…` no longer has the agent alone see that a result is late.
-- `RecordedLogs.HaveEveryCommand` leaves out `Forget`, until the logs of 0.4.0 are recorded.
+- `RecordedLogs.HaveEveryCommand` left out `Forget`, until the logs of 0.4.0 were recorded.
 - The simulation checks the moves that make room for an undo as moves, and not as the undo.
 
 ## Leads that nobody has followed
