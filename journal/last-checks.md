@@ -29,6 +29,7 @@ Each was read by someone who did not write it, but for the test of N120.
 - It checks again that an undo which makes room follows a failed trial. That had been lost.
 - N244's test accepts an empty `made_by`, where the marked one asked for the right node. A new marked test has the rest.
 - N120's test gives `schedule` the whole saved list. A bare spec that names a removed node is still refused.
+- The outside checker lets a chain that an undo interrupts lose the frames on their way ([N363](bug-n363-undo-interrupts.md)).
 - The fixture's recorder no longer counts grants, since full protection may be by fallbacks.
 
 ## Leads that nobody has followed

@@ -130,3 +130,26 @@ class Undos(ScriptedTest):
                 script.tell(OLD, "running", [0], failed_change={"reason": "no_result"})
             script.tell(added, "retired", [], changed={"by": "cluster"})
             self.assert_breaks(*["admitted is saved"] * (not has_failed))
+
+    def test_a_frame_on_its_way_is_lost_only_if_the_undo_interrupts_its_chain(self):
+        other = {**spec("b", 2), "attached": True}
+        tried = {**spec("b", 3), "attached": True}
+        for has_failed, is_put_back in [(True, True), (True, False), (False, True)]:
+            self.setUp()
+            script = self.script
+            script.put(other, 6)
+            since = script.time + 0.5
+            script.tell(NEW, "running", [2])
+            script.tell(tried, "admitted", [8])
+            script.changeover([NEW, tried], 200, since)
+            if has_failed:
+                script.tell(other, "running", [6], failed_change={"reason": "no_result"})
+            script.time = 20
+            script.tell(NEW, "retired", [], changed={"by": "cluster", "at": "1970-01-01T00:00:20.500Z"})
+            if is_put_back:
+                script.tell(OLD, "admitted", [2], failed_change={"reason": "undone"})
+            result = {"kind": "result", "role": "sink", "node": "plc-0", "name": "a", "chain": "a", "pid": 1,
+                      "programs": [], "age_us": 50_000, "late_us": -1000}
+            script.entries += [{**result, "instance": 0, "at": 20.49, "cause": None, "content": [NEW["bytes"], 0]},
+                               {**result, "instance": PERIOD_US, "at": 20.501, "cause": "no_grant", "content": None}]
+            self.assertEqual("healthy_sinks_get_every_result" in self.broken_rules(), not (has_failed and is_put_back))

@@ -102,6 +102,12 @@ class History:
         return any(change.spec and mark(change.spec) == mark(before["spec"]) and change.operation.body.get("atomic")
                    and any(map(has_failed, change.operation.changes)) for change in self.changes)
 
+    def is_interrupted_by_undo(self, retired):
+        """The undo has put the chain's old spec back in the same step, in room that the new one had."""
+        back = self.next_status(retired["id"], retired["revision"]) or {}
+        return (back.get("failed_change", {}).get("reason") == "undone" and back["state"] == "admitted"
+                and self._is_undone(self.status_at(retired["id"], retired["revision"] - 1), retired))
+
     def may_cancel(self, before, status):
         """Whether a request to cancel the timed change of one status can have led to the next."""
         return any(operation.method == "DELETE" and operation.at == time_of(before)
