@@ -2,11 +2,32 @@
 from __future__ import annotations
 
 import hashlib
+import json
 import time
 from pathlib import Path
 
 import harness
 from harness import chain, run, wait_for
+from test_agent import ask
+
+
+class UnreachableNodes(harness.TestCase):
+    def test_a_chain_leaves_one_that_has_dropped_its_grant_since_the_backup(self) -> None:
+        cluster = self.start(controllers=1, agents=6)
+        [node] = harness.edge_nodes(cluster.put(chain("a", deadline_us=200_000, readmit=True), wait="running"))
+        cluster.cli("backup", self.folder / "backup")
+        cluster.cli("drain", node)
+        wait_for(lambda: len(cluster.status("a")["grants"]) == 1, "the old grant to drain")
+        cluster.delivery()  # every agent answers this, and so has heard of that
+        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "cut"})), "ok")
+        cluster.kill(cluster.controller(0))
+        run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup", self.folder / "backup")
+        cluster.restart(cluster.controller(0))
+
+        def has_left() -> bool:
+            status = cluster.status("a")
+            return status["state"] == "running" and node not in harness.edge_nodes(status)
+        wait_for(has_left, "the chain to run on another node")
 
 
 class NewEpochs(harness.TestCase):

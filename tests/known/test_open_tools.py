@@ -1,7 +1,6 @@
-"""Open bugs of what-if, export, changes of the plant, restores and upgrades."""
+"""Open bugs of what-if, export, changes of the plant and upgrades."""
 import csv
 import io
-import json
 import re
 import unittest
 from pathlib import Path
@@ -11,7 +10,6 @@ import harness
 import test_export as export
 from harness import chain, wait_for
 from known import demand, expected_failure
-from test_agent import ask
 from test_rolling_upgrade import RELEASE_030
 
 
@@ -54,33 +52,6 @@ class PlantChange(harness.TestCase):
         done = cluster.cli("plant", "-f", self.write("plant.json", harness.plant(edges=2)), "--make-room", expect=None)
         self.assertTrue(done.returncode == 0 or "breaks_grants" in done.stderr, done)
         demand(done.returncode == 0, done.stderr)
-
-
-class Restore(harness.TestCase):
-    @expected_failure("N348", by_chance=True)
-    def test_a_chain_leaves_an_unreachable_node_that_has_dropped_its_grant_since_the_backup(self):
-        cluster = self.start(controllers=1, agents=6)
-        [node] = harness.edge_nodes(cluster.put(chain("a", deadline_us=200_000, readmit=True), wait="running"))
-        cluster.cli("backup", self.folder / "backup")
-        cluster.cli("drain", node)
-        wait_for(lambda: len(cluster.status("a")["grants"]) == 1, "the old grant to drain")
-        cluster.delivery()  # every agent answers this, and so has heard of that
-        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "cut"})), "ok")
-        cluster.kill(cluster.controller(0))
-        harness.run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup",
-                    self.folder / "backup")
-        cluster.restart(cluster.controller(0))
-        wait_for(lambda: cluster.get(f"/v1/nodes/{node}")["condition"] != "healthy", "a verdict")
-
-        def missed():
-            counts = cluster.delivery()["a"]
-            return counts["cycles"] - counts["on_time"]
-
-        def has_left():
-            return node not in harness.edge_nodes(cluster.status("a"))
-        before = missed()
-        wait_for(lambda: has_left() or missed() > before + 200, "a repair, or two seconds with no frame")
-        demand(has_left(), f"it is {cluster.status('a')['state']} on {node}")
 
 
 @unittest.skipUnless(RELEASE_030.exists(), "release 0.3.0 is not built")

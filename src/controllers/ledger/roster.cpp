@@ -38,6 +38,13 @@ bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
          !tables.programs->lacks(*holding.spec, ProgramRole::sink);
 }
 
+// Its agent has not been heard since a restore, so it may have dropped the grant after the backup was made. It may as
+// well be running it, so the chain leaves as in a drain.
+bool may_have_dropped_grants(const Tables& tables, PartIndex part) {
+  return tables.health[part].condition == Condition::unreachable && !is_link_part(part) &&
+         tables.is_inherited(index_of_part(part)) && tables.has_rules_of(kRelease040);
+}
+
 Ranked rank_path(const Tables& tables, const Holding& holding) {
   const bool is_outdated = holding.grant->cuts_frames || holding.overbooks || holding.flaw != Flaw::none;
   Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
@@ -46,6 +53,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   const auto weigh = [&](PartIndex part) {
     Grade grade = grade_of(tables, tables.health[part], holding.phase);
     if (grade == Grade::degraded && is_in_vain(tables, holding, part)) grade = Grade::failed;
+    if (may_have_dropped_grants(tables, part)) grade = std::max(grade, Grade::evacuated);
     if (grade > worst ||
         (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
       worst = grade;
