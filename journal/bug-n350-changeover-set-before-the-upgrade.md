@@ -6,7 +6,8 @@
 
 **Cause.** That release does not store which request set a timed change, and the way back is made for each request.
 
-**No fix was tried.** The ledger could take all such changes of one time for one changeover. Then one line's broken model would take back another line's sound change, which is worse.
+**Tried, and dropped.** I took all such changes of one time for one changeover, and the marked test passed. But in a second test two requests chose the same time, and one's broken model
+brought back a chain that the other had retired on purpose. That is worse. A timed retire stores no revision by which its request could be told.
 The upgrade's steps say to set them again.
 
 **Test.** `Changeovers.AreExpectedToFailToGoBackIfTheirTimeWasSetBeforeAnUpgrade`.
