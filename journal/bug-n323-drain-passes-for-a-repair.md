@@ -8,4 +8,5 @@
 
 **Test.** `WaitingMove.ADrainLongAfterARepairIsNoRepair`.
 
-**What is left.** By reading, a drain within those two seconds still passes for a repair.
+**What is left.** A drain within those two seconds still passes for a repair. `DrainAfterARepair.NorWithinItsTwoSeconds` in `agent_test` shows the lost input, and is expected to fail.
+The test beside it waits 3 s, and passes.

@@ -18,3 +18,4 @@ and `WiderLoss.AProtectedTimedChangeTakesOneRepair…`, in `repair_test`.
 
 **What is left.** A chain that is set to be retired by then keeps the room, which is [meant](bug-n307-successor-revokes-its-line.md). If only that retire is cancelled later, the timed change has no place.
 So does one whose timed put may need less or other room, even if it then frees too little ([N358](bug-n358-line-revoked-for-room-it-leaves.md)).
+`LostReservation.ButThatOfOneWhoseTimedRetireIsCancelled` shows the cancelled retire, and is expected to fail.

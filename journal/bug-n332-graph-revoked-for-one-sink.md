@@ -14,3 +14,7 @@ and no single device frees a join that feeds two.
 protected and with a standby, each followed by a drain, a second death and the node's return.
 
 **Cost.** A graph with a join that has no place is searched a few more times before it is revoked.
+
+**What is left.** On a plant that a failure has split, the search can miss a place that there is. `SplitPlant.AGraphKeepsTheSinkThatItsStagesStillReach` in `admission_test` is one of the random plants' cases, and is expected to fail:
+the graph is revoked, and the same stages are then admitted for one sink. It takes a label on the node that the stages need: with no labels, the graph is repaired.
+The cause was traced no further, and no fix was tried. One plant with only a cable between edge nodes was tried too. It had no labels, and did not show the bug, so that form has no test.

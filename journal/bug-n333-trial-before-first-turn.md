@@ -11,5 +11,7 @@ the agent took its own late switch for a set time, before which a ready path is 
 
 **Tests.** `PutAgain` in `agent_test`.
 
-**What is left,** from reading. The PLC hears `lost` until the switch. The trial can still end early if a new camera in another agent probes meanwhile, or if the old grant had gone before the put.
+**What is left.** The PLC hears `lost` until the switch. The trial can still end early if a new camera in another agent probes meanwhile, or if the old grant had gone before the put.
 A sound chain then runs with its first result, but a changeover that it is part of is undone.
+`SlowPredecessor.ASoundSpecPassesItsTrialThoughTheOldGrantHasGone` shows the second case, and is expected to fail.
+The rest is from reading. A new camera did not show it in the rig, at six times within the old period. That says little, since the rig does not gather the reports of several cameras' agents.

@@ -8,6 +8,12 @@ The sink counts the time in between as lost, though every frame had its result: 
 **Cause.** The trial has another sink, or is simulated, so the sink counts it only when the ledger says how it ended. The ledger makes the timed change before it reads the camera's report, drops the trial's grants,
 and keeps the old duty up to the set time.
 
-**No fix was tried.** The old duty would need a hole, or the ledger would have to end it at the trial's instant without knowing that the camera switched. The second would hide a real outage if it did not.
+**What did not work.** Two changes of the sink were built and run in the rig.
+
+1. It left out the misses after the instant at which the old grant's terms said that it stops. That changed nothing, since the ledger takes the instant back before it ends the duty.
+2. It remembered that instant, and left out the misses from there to the duty's end. The test's count of lost cycles fell to 0. But it did the same for a trial whose model was broken, and for one whose frames were all lost:
+   263 cycles of a real outage were then counted nowhere. And seed 857 still failed. Seed 2242 no longer shows the bug either way.
+
+The old sink sees the same in all three cases, so it cannot tell them apart by itself. The ledger would have to keep the trial until it has heard how that ended, and give the old duty a hole. That was not tried.
 
 **Test.** `OpenCounts.N340…` in `agent_test` shows the case of another sink, and is expected to fail.

@@ -10,3 +10,12 @@
 
 **Cost.** Such a spec runs up to 250 ms, or one period, later. The model behind a camera that fails for longer is still not tried.
 By reading, a new camera that fails three frames within that time and then only skips has its spec taken back, as on a line.
+
+**What is left.** `NewBranch.NorDoesABrokenModelPassIfThatLastsLonger` shows the camera that fails for 0.5 s. `NewBranch.NorByTwoBadFramesWithOnlySkipsBetween` shows that two bad frames
+0.4 s apart are enough, which a retester that is a model saw by reading. Both are expected to fail.
+
+**What did not work.** A skip was made to start the 250 ms anew. That mends the second case. But a sound spec was then taken back for a new camera that skips between its frames and fails on each
+(one frame in 2, 10 or 50), which is N67 again. So it was dropped, and `NewBranch.ATriggeredCameraThatStaysBrokenHoldsUpNoOtherSink` guards that case.
+
+Those runs also showed a case of N67 that does not depend on this fix, and has no test. If a camera of the running spec breaks in that way, at one frame in 10 or 50, a sound change of another branch is taken back.
+If its program is absent for those frames instead, the change was not running after 4 s.

@@ -78,3 +78,15 @@ None showed again. That does not show that they are gone: each was rare, and old
 | K78, the degraded link | 200 seeds of `--bad-links` from 70000001, at the same commit. It had shown once in 12,000, so this says little. |
 
 **What it cost.** I first ran the real faults on an older build, where three runs broke `counts_never_fall`: a retired chain's sinks changed their order. The later build does not do that.
+
+## Five more seeds
+
+The first two are with `--with attached graphs`, and the others with `--with timed_change changeover`. All five failed at 21c79d2f.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 93500116 | A spec's only path was dead when its timed change came. Its cameras had one more turn, and the sink heard nothing of that last frame. | Open. It fits K11's line in the known issues: a change, and a fault just then. Why the sink did not await the frame was not traced. |
+| 93500180 | A graph's repair never started, since the failed path still carried frames. | Open: [N361](bug-n361-repair-behind-a-path-that-still-works.md). |
+| 77461 | A chain lost two repairs in one round, and was left with the later failure's two seconds. | Open: [N362](bug-n362-two-repairs-taken-back.md). |
+| 77755 | A changeover failed by real faults. 5 s later, its undo put back the spec that had been waiting before it, with the old reason. | By reading, the check is wrong: it takes that revision for a newly failed trial. It was not changed. Why the put came 3.5 s after the rest of the undo was not traced. |
+| 77630 | Two controllers restarted, and the third, which was cut off from the agents, became leader. 23 ms later it called three agents unreachable, and a graph that had yet to start was displaced. | Open. It fits [K69](bug-k67-k69-k70-traced-seeds.md). |

@@ -3,6 +3,7 @@
 #include "changes.h"
 #include "ledger/handover.h"
 #include "model/remnant.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -65,6 +66,19 @@ TEST_P(PutAgain, AndDoesNotRunIfItsTrialIsEndedEarly) {
   ASSERT_FALSE(ledger::is_on_trial(chain()));
   run(3 * kSecond);
   EXPECT_EQ(chain().state, State::admitted);
+}
+
+TEST_F(SlowPredecessor, ASoundSpecPassesItsTrialThoughTheOldGrantHasGone) {
+  begin(0, 2 * kMs);
+  retire("c");
+  run(110 * kMs);
+  ASSERT_TRUE(chain().grants.empty());
+  put_fast("v2");
+  for (Micros left_us = 4 * kSecond; chain().handover_us && left_us > 0; left_us -= kMs) run(kMs);
+  const State verdict = chain().state;
+  run(2 * kSecond);
+  ASSERT_EQ(chain().state, State::running);
+  expected_failure("N333", verdict == State::running);
 }
 
 // Its last result comes 0.8 s after the end of its last cycle.

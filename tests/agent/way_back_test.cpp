@@ -671,7 +671,7 @@ TEST_F(WayBack, InAnUpgradeADrainDoesNotWaitForResultsWithNoSkip) {
 // A line gains a camera, with a model and a sink of its own.
 class NewBranch : public WayBack, public testing::WithParamInterface<Cause> {
  protected:
-  void add(const char* model, Micros cold_us) {
+  void put_branch(const char* model) {
     begin();
     spec.other_sources = {{kPlc, 500}};
     spec.stages.resize(2, spec.stages[0]);
@@ -683,6 +683,9 @@ class NewBranch : public WayBack, public testing::WithParamInterface<Cause> {
     cameras["plc"].cause = GetParam();
     ASSERT_TRUE(put(spec));
     while (!ledger::is_on_trial(chain())) run(kMs);
+  }
+  void add(const char* model, Micros cold_us) {
+    ASSERT_NO_FATAL_FAILURE(put_branch(model));
     run(*chain().handover_us + cold_us - rig.plant_time());
     cameras.clear();
     run(2 * kSecond);
@@ -704,6 +707,91 @@ TEST_P(NewBranch, ASoundOneDoesNotFailByIt) {
 TEST_P(NewBranch, OneThatStaysSoHoldsUpNoOtherSink) {
   add("v2", 3 * kSecond);
   EXPECT_EQ(chain().spec->stages.size(), 2);
+}
+
+TEST_P(NewBranch, NorDoesABrokenModelPassIfThatLastsLonger) {
+  add("broken", 500 * kMs);
+  expected_failure("N346", chain().spec->stages.size() == 1);
+}
+
+TEST_P(NewBranch, NorByTwoBadFramesWithOnlySkipsBetween) {
+  ASSERT_NO_FATAL_FAILURE(put_branch("broken"));
+  cameras["plc"].cause = Cause::nothing;
+  run(*chain().handover_us - rig.plant_time());
+  for (int bad = 0; bad < 2; ++bad) {
+    ASSERT_TRUE(ledger::is_on_trial(chain()));
+    cameras["plc"].cause = GetParam();
+    run(kPeriod);
+    cameras["plc"].cause = Cause::nothing;
+    run(400 * kMs);
+  }
+  cameras.clear();
+  run(2 * kSecond);
+  expected_failure("N346", chain().spec->stages.size() == 1);
+}
+
+// It skips but for one frame in ten, and fails on that.
+TEST_P(NewBranch, ATriggeredCameraThatStaysBrokenHoldsUpNoOtherSink) {
+  carriers.answer = [](const Carriers::Called& call) {
+    if (call.program.role != Role::source || call.program.node != "plc") return Carriers::Answer{};
+    return Carriers::Answer{0, call.instance_us / kPeriod % 10 == 0 ? GetParam() : Cause::nothing};
+  };
+  add("v2", 2 * kSecond);
+  EXPECT_EQ(chain().spec->stages.size(), 2);
+}
+
+// The graph is repaired, and then drained back to its first node, which has returned with a broken model.
+class DrainAfterARepair : public WayBack {
+ protected:
+  void drain_after(Micros wait_us) {
+    add_join();
+    spec.other_sources.clear();
+    spec.stages[1].from = {sent_by(kCam)};
+    begin();
+    const NodeIndex first = edge();
+    ledger.apply({ledger::SetHealth{{{node_part(first), Condition::failed, rig.plant_time()}}}});
+    const auto plan = job_pool::planner_for(ledger.tables()).plan(spec);
+    const ledger::Repair::Item item{
+        .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(plan)};
+    ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+    run(wait_us);
+    ledger.apply({ledger::SetHealth{{{node_part(first), Condition::healthy, rig.plant_time()}}}});
+    run(200 * kMs);
+    ASSERT_EQ(chain().state, State::running);
+    ASSERT_NE(edge(), first);
+    ASSERT_TRUE(has_all_inputs());
+    sick = {Role::stage, first == kEdge1 ? "edge1" : "edge2", "v1"};
+    drain(edge());
+    run(2 * kSecond);
+  }
+  [[nodiscard]] bool has_all_inputs() const {
+    return heard("c").back().programs == std::vector<std::string>{"v1", "v2", "v3"};
+  }
+};
+
+TEST_F(DrainAfterARepair, HandsNoInputToABrokenModel) {
+  drain_after(3 * kSecond);
+  EXPECT_TRUE(has_all_inputs());
+}
+
+TEST_F(DrainAfterARepair, NorWithinItsTwoSeconds) {
+  drain_after(kSecond);
+  expected_failure("N323", has_all_inputs());
+}
+
+// As when the clock of its switch is off.
+TEST_F(WayBack, AGraphLeavesTheFailedPathOfASpareCameraThoughItsFramesStillCome) {
+  add_join();
+  begin();
+  ledger.apply({ledger::SetHealth{{{link_part(0), Condition::failed, rig.plant_time()}}}});
+  const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kCam}});
+  const ledger::Repair::Item item{
+      .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  ASSERT_THAT(std::ranges::max(chain().grants, {}, &Holding::id).grant->without, testing::ElementsAre(kCam));
+  run(3 * kSecond);
+  ASSERT_TRUE(heard("c").back().is_intact);
+  expected_failure("N361", chain().grants.size() == 1);
 }
 
 TEST_F(WayBack, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {

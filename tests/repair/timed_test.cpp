@@ -127,6 +127,24 @@ TEST_F(LostReservation, NorThatOfAChainWhichItsChangeoverRetires) {
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
+TEST_F(LostReservation, ButThatOfOneWhoseTimedRetireIsCancelled) {
+  reserve(9);
+  run_rival(0);
+  const Instant earlier{kSix.plant_us - kSecond, kSix.wall_us - kSecond};
+  ASSERT_FALSE(leader.apply({Decide{.steps = {Retire{"rival"}}, .plant_version = 1, .at = earlier}}).refusal);
+  lose_both();
+  leader.pass(2 * kSecond);
+  ASSERT_FALSE(leader.apply({Cancel{earlier.wall_us}}).refusal);
+  ASSERT_TRUE(chain()->timed && !ledger.find("rival")->timed);
+  leader.mend();
+  pass_six();
+  for (int step = 0; step < 25; ++step) {
+    leader.mend();
+    leader.pass(100 * kMillisecond);
+  }
+  expected_failure("N326", state("c") != State::revoked);
+}
+
 TEST_F(LostReservation, ButThatOfOneWhichItOnlyEdits) {
   reserve(9);
   run_rival(0);

@@ -1,0 +1,115 @@
+// The room that is kept during a changeover's trial, in case that is taken back.
+
+#include "admission/undoer.h"
+#include "bench.h"
+#include "ledger/handover.h"
+#include "support/known.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using namespace hollowmere::testing;
+using ledger::Put;
+using ledger::Retire;
+
+// kEdgeA has 8,000 MB. Attached chains run on kEdgeB.
+class KeptRoom : public ::testing::Test, protected Bench {
+ protected:
+  KeptRoom() : Bench(tables()) {
+    for (const char* program : {"v1", "v2"}) attach(kEdgeB, ProgramRole::stage, program);
+  }
+  static ledger::Tables tables() {
+    Layout layout = small_layout();
+    layout.nodes[kEdgeA].memory_mb = 8'000;
+    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
+    tables.programs = std::make_shared<const AttachedPrograms>();
+    return tables;
+  }
+  static Put simulated(const std::string& id, std::int32_t wcet_us, std::vector<NodeIndex> on, int memory_mb = 0) {
+    Spec spec = chain_spec(id, wcet_us);
+    spec.stages[0].on = std::move(on);
+    spec.stages[0].program = id;
+    spec.stages[0].memory_mb = memory_mb;
+    return {share(spec)};
+  }
+  static Put attached(const std::string& id, const char* program) {
+    Spec spec = chain_spec(id, 1'000);
+    spec.attached = true;
+    spec.stages[0].on = {kEdgeB};
+    spec.stages[0].program = program;
+    return {share(spec)};
+  }
+
+  void attach(NodeIndex node, ProgramRole role, const std::string& name) {
+    leader.apply({ledger::SetHealth{.programs = {{node, role, name, 1}}}});
+  }
+  bool admits(ledger::Decide asked) {
+    Request request{.decide = std::move(asked), .weighs_old_room = true};
+    read_ledger(ledger, request);
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const GrantPtr& kept : ledger::grants_of(ledger.tables().nominations)) planner.book(kept);  // as NominatedRoom
+    job_pool::Progress progress;
+    plan_request(planner, request, progress);
+    const ledger::Outcome outcome = leader.apply({std::move(request.decide)});
+    EXPECT_FALSE(outcome.again);
+    leader.pass(100 * kMillisecond);
+    start_all();
+    return !outcome.refusal;
+  }
+  void run_attached(const std::string& id) {
+    attach(kCamera, ProgramRole::source, id);
+    attach(kPlc, ProgramRole::sink, id);
+    ASSERT_TRUE(admits({{attached(id, "v1")}}));
+    const ChainPtr chain = ledger.find(id);
+    leader.apply({ledger::Started{id, chain->grants.front().id, ledger.tables().time_us, chain->handover_us}});
+    ASSERT_EQ(ledger.find(id)->state, State::running);
+  }
+  void begin_trial(const std::string& id, std::vector<ledger::Step> steps) {
+    steps.emplace_back(attached(id, "v2"));
+    ASSERT_TRUE(admits({.steps = std::move(steps), .changeover = true}));
+    ASSERT_TRUE(ledger::is_on_trial(*ledger.find(id)));
+  }
+
+  // Two programs of 3,000 MB are replaced. However the trials end, 2,000 MB are free.
+  bool has_spare_memory(bool in_one_changeover) {
+    for (const std::string id : {"a", "b"}) {
+      run_attached(id);
+      EXPECT_TRUE(admits({{simulated("former-" + id, 1'000, {kEdgeA}, 3'000)}}));
+    }
+    std::vector<ledger::Step> steps;
+    for (const std::string id : {"a", "b"}) {
+      steps.insert(steps.end(), {Retire{"former-" + id}, simulated("next-" + id, 1'000, {kEdgeA}, 3'000)});
+      if (!in_one_changeover || id == "b") begin_trial(id, std::exchange(steps, {}));
+    }
+    EXPECT_EQ(ledger.tables().nominations.size(), in_one_changeover ? 1U : 2U);
+    return admits({{simulated("small", 1'000, {kEdgeA}, 100)}});
+  }
+
+  bool is_taken_back(bool drains) {
+    run_attached("c");
+    EXPECT_TRUE(admits({{simulated("old", 6'000, {kEdgeA})}}));
+    EXPECT_TRUE(admits({{simulated("guest", 6'000, {kEdgeA, kEdgeC})}}));
+    begin_trial("c", {Retire{"old"}});
+    EXPECT_FALSE(admits({{simulated("thief", 6'000, {kEdgeA})}}));
+    if (drains) leader.apply({ledger::SetMode{{node_part(kEdgeC)}, Mode::draining}});
+    leader.mend();
+    start_all();
+    const ChainPtr tried = ledger.find("c");
+    leader.apply({ledger::FailTrial{"c", std::ranges::max(tried->grants, {}, &Holding::id).id, "v2 failed"}});
+    const auto undos = Undoer().tend(ledger, 0);
+    EXPECT_EQ(undos.size(), 1U);
+    for (const auto& [id, write] : undos) admits(std::get<ledger::Decide>(write.command.action));
+    return ledger.find("old")->state == State::running;
+  }
+};
+
+TEST_F(KeptRoom, LetsARetiredChainComeBack) { EXPECT_TRUE(is_taken_back(false)); }
+
+TEST_F(KeptRoom, AlsoAfterADrain) { expected_failure("N319", is_taken_back(true)); }
+
+TEST_F(KeptRoom, CountsOnceIfItsChangeoverHasReusedIt) { EXPECT_TRUE(has_spare_memory(true)); }
+
+TEST_F(KeptRoom, AlsoIfTwoChangeoversHave) { expected_failure("N318", has_spare_memory(false)); }
+
+}  // namespace
+}  // namespace hollowmere::admission
