@@ -72,5 +72,46 @@ TEST_F(OpenMoves, NoFrameTakesANewPathThatDiedBeforeItsReportWasCommitted) {
   expected_failure("K42", lost() == 0);
 }
 
+// A graph of two cameras runs on kEdge1. A put waits in line, since its trial would not end before a timed put.
+class InLine : public Changes {
+ protected:
+  static constexpr std::int32_t kLongPeriod = 400 * kMs;
+
+  InLine() : Changes(kSupportedFeatureVersion, false, 0, kLongPeriod) { run_us = 150 * kMs; }
+
+  void SetUp() override {
+    Spec spec = spec_of("c");
+    std::tie(spec.sink, spec.period_us, spec.deadline_us) = std::tuple(kCam, kLongPeriod, kLongPeriod);
+    spec.other_sources = {{kPlc, 500}};
+    spec.stages[0].on = {kEdge1};
+    ASSERT_TRUE(put(spec));
+    run(2 * kSecond);
+    ASSERT_EQ(chain().state, State::running);
+    const Micros at_us = (rig.plant_time() / kLongPeriod + 8) * kLongPeriod;
+    spec.stages[0].on = {kEdge2};
+    spec.stages[0].program = "v3";
+    put_at(spec, at_us);
+    run(at_us - 2'520 * kMs - rig.plant_time());
+    spec.stages[0].program = "v2";
+    ASSERT_TRUE(put(spec));
+    run(50 * kMs);
+    ASSERT_EQ(chain().handover_us, 0);
+  }
+  [[nodiscard]] const Chain& chain() const { return *ledger.find("c"); }
+};
+
+TEST_F(InLine, AGraphRunsWithinTwoSecondsOfLosingItsPath) {
+  const Micros died_us = rig.plant_time();
+  rig.at(kEdge1).paused = true;
+  run(280 * kMs);
+  ledger.apply({ledger::SetHealth{{{node_part(kEdge1), Condition::down, died_us}}}});
+  while (chain().state != State::running && rig.plant_time() < died_us + 4 * kSecond) run(10 * kMs);
+  const Micros took_us = rig.plant_time() - died_us;
+  ASSERT_EQ(chain().state, State::running);
+  run(kSecond);
+  ASSERT_TRUE(heard("c").back().is_intact);
+  expected_failure("N364", took_us <= 2 * kSecond);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent
