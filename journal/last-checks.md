@@ -1,7 +1,8 @@
 # The last checks of 0.4.0
 
 Three independent testers that are models tried 61fe3286, and a fourth tried the fixes that had had no retest. In under an hour they found 25 bugs, nine of them of rank 1. Nine were wholly or partly regressions.
-Two more read the new fixes and tried to break them. They found seven, of which four were regressions. Every new look has found new bugs, so the README's list is what we know, and not all that there is.
+Two more read the new fixes and tried to break them. They found seven, of which four were regressions. A third found two rests of N348's fix.
+Every new look has found new bugs, so the README's list is what we know, and not all that there is.
 
 The worst was [N336](bug-n336-stakes-lag-behind.md): a fix of ours let the controllers' ledgers differ. The fingerprint stopped the odd one out, but only after it had confirmed a put.
 Its lesson is that an index in the ledger may read only what is sure to renew it. Reading for that found [N351](bug-n351-a-stale-index-of-links.md).
@@ -22,7 +23,7 @@ The one whole record with attached chains ran at a load of 99 on 32 cores. It ha
 
 ## Checks that were changed
 
-Each was read by someone who did not write it, but for the test of N120.
+Each was read by someone who did not write it.
 
 - The simulation lets a timed change join another changeover without calling it a second effect. It demands the same spec, generation and time.
 - It expects no `readmit` chain back on a drained host. It asks the product's own function, so it cannot see that rule being too wide.
@@ -30,7 +31,13 @@ Each was read by someone who did not write it, but for the test of N120.
 - N244's test accepts an empty `made_by`, where the marked one asked for the right node. A new marked test has the rest.
 - N120's test gives `schedule` the whole saved list. A bare spec that names a removed node is still refused.
 - The outside checker lets a chain that an undo interrupts lose the frames on their way ([N363](bug-n363-undo-interrupts.md)).
+  Its reader found that wider than its reason: it does not check that the old spec really no longer fitted, so a needless interruption would pass.
+- N348's test no longer bounds the time of the move, which the marked one did at 200 cycles. A retester measured about 100.
 - The fixture's recorder no longer counts grants, since full protection may be by fallbacks.
+
+## The fault test can still fail
+
+`test_real_programs` met [N364](bug-n364-late-trial-after-a-failure.md), which is open, once in about 100 runs. Its workload is seeded, but its timing is not.
 
 ## Leads that nobody has followed
 

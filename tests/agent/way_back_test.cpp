@@ -779,6 +779,47 @@ TEST_F(DrainAfterARepair, NorWithinItsTwoSeconds) {
   expected_failure("N323", has_all_inputs());
 }
 
+// The second camera's switch dies just after a put, and the repair goes to the new spec. The first camera is the sink.
+class CameraLostInATrial : public WayBack {
+ protected:
+  CameraLostInATrial() : WayBack(false) {
+    add_join();
+    std::tie(spec.sink, spec.deadline_us) = std::tuple(kCam, 900 * kMs);
+    attach(kCam, ProgramRole::sink, "c");
+  }
+
+  // Gives the time from the death to the verdict.
+  Micros change_and_lose_it(std::size_t stage, const char* program) {
+    EXPECT_TRUE(put(spec));
+    run(3 * kSecond);
+    spec.stages[stage].program = program;
+    EXPECT_TRUE(put(spec));
+    run(50 * kMs);
+    const Micros died_us = rig.plant_time();
+    rig.at(kSw2).paused = true;
+    run(280 * kMs);
+    ledger.apply({ledger::SetHealth{{{node_part(kSw2), Condition::down, died_us}}}});
+    const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kPlc}});
+    const ledger::Repair::Item item{
+        .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
+    ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+    EXPECT_TRUE(ledger::is_on_trial(chain()));
+    while (ledger::is_on_trial(chain()) && rig.plant_time() < died_us + 5 * kSecond) run(10 * kMs);
+    return rig.plant_time() - died_us;
+  }
+};
+
+TEST_F(CameraLostInATrial, TheChangeOfItsModelIsTakenBackWithinTwoSeconds) {
+  EXPECT_LT(change_and_lose_it(1, "v1"), 2 * kSecond);
+  expect_to_run("v1");
+  EXPECT_EQ(chain().spec->stages[1].program, "v2");
+}
+
+TEST_F(CameraLostInATrial, TheChangeOfAnotherModelStands) {
+  EXPECT_LT(change_and_lose_it(0, "v3"), 2 * kSecond);
+  expect_to_run("v3");
+}
+
 // As when the clock of its switch is off.
 TEST_F(WayBack, AGraphLeavesTheFailedPathOfASpareCameraThoughItsFramesStillCome) {
   add_join();

@@ -70,6 +70,7 @@ void Trials::note(std::span<const carrier::Outcome> outcomes, const GrantTable& 
     if (is_idle) trial.skipped_us = std::max(trial.skipped_us, outcome.release_us);
     if (is_idle || (outcome.fate == Fate::on_time && outcome.lack == carrier::Lack::none)) continue;
     ++trial.failures;
+    trial.in_vain += outcome.is_in_vain ? 1 : 0;
     trial.fate = outcome.fate;
     trial.culprit = outcome.culprit;
   }
@@ -93,7 +94,7 @@ std::optional<protocol::NoResult> Trials::ask(const GrantTable::Entry& entry, No
   Trial& trial = trials_[{holding.id, sink}];
   if (now - std::exchange(trial.asked_us, now) > micros(timers::kOverdueAfter)) trial.began_us = now;
   const Micros lasted_us = now - std::max(trial.began_us, holding.from_us);
-  if (lasted_us < trial_us(spec)) return std::nullopt;
+  if (lasted_us < trial_us(spec) && trial.in_vain < kFewestFailures) return std::nullopt;
   if (trial.failures < kFewestFailures && now < trial.skipped_us + trial_us(spec)) return std::nullopt;
   return protocol::NoResult{spec.id, holding.id, describe(spec, trial.fate, trial.culprit)};
 }

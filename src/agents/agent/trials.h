@@ -35,6 +35,7 @@ class Trials {
     protocol::Fate fate = protocol::Fate::lost;  // of its last frame
     std::optional<std::uint8_t> culprit;
     std::int64_t failures = 0;
+    std::int64_t in_vain = 0;  // those of them that leave no hope
     bool has_skipped = false;
     Micros skipped_us = -kNever;  // the last release with nothing to send
   };

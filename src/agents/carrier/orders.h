@@ -65,7 +65,8 @@ struct Outcome {
   std::uint32_t passed = 0;  // a bit for each stage that has had a part in the result, or the frame of a skipped period
   std::uint32_t marks = 0;   // why others have not, as in Message::spared
   Lack lack = Lack::none;
-  bool has_died = false;  // the source or the sink is absent, and went while it had this frame
+  bool has_died = false;    // the source or the sink is absent, and went while it had this frame
+  bool is_in_vain = false;  // its grant is on trial, and cannot pass for want of a camera that the old spec had
 };
 
 // A good result has come, and waits for the last words of the spec before it.

@@ -132,6 +132,19 @@ bool Proofs::has_lacked_less(const Before& old, const Holding& holding, const Ou
          (outcome.lack == Lack::failed || old.last_whole_us > old.last_good_us - lately_us);
 }
 
+// Every result of a grant that does without one of the sink's cameras lacks an input, so time cannot help.
+bool Proofs::is_in_vain(const Held& held, const End& end, const Outcome& outcome, bool is_worse) const {
+  const Holding& holding = held.holding;
+  if (holding.tenure != Tenure::on_trial || holding.grant->without.empty() || end.is_flowing ||
+      outcome.fate != Fate::on_time || outcome.lack != Lack::failed)
+    return false;
+  const Ends cameras = sources_behind(*holding.spec, sinks_of(*holding.spec)[outcome.sink].from);
+  const Before old = before(held, end.node);
+  return std::ranges::find_first_of(cameras, holding.grant->without) != cameras.end() && old.last_whole_us != -kNever &&
+         old.last_whole_us > old.last_good_us - trial_us(*holding.spec) &&
+         (is_worse || has_lacked_less(old, holding, outcome));
+}
+
 // `end` is without the outcome.
 bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const {
   const Spec& spec = *held.holding.spec;
@@ -194,6 +207,7 @@ void Proofs::note(Outcome& outcome, bool is_due) {
   }
   if (verdict == StageUse::Verdict::worse && held.holding.tenure == Tenure::on_trial) outcome.lack = Lack::failed;
   end.is_flowing = end.is_flowing || (verdict == StageUse::Verdict::sound && is_enough(held, end, outcome, is_due));
+  outcome.is_in_vain = is_in_vain(held, end, outcome, verdict == StageUse::Verdict::worse);
   if (outcome.is_nothing) {
     end.skipping_since_us = std::min(end.skipping_since_us, outcome.release_us);
     end.last_skip_us = std::max(end.last_skip_us, outcome.release_us);

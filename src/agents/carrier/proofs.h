@@ -71,6 +71,7 @@ class Proofs {
   [[nodiscard]] Before before(const Held& held, NodeIndex sink) const;
   [[nodiscard]] const StageUse* replaced_use(const Holding& holding, NodeIndex sink, Micros release_us) const;
   static bool has_lacked_less(const Before& old, const Holding& holding, const Outcome& outcome);
+  [[nodiscard]] bool is_in_vain(const Held& held, const End& end, const Outcome& outcome, bool is_worse) const;
   [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
 
   bool tries_stages_ = false;
