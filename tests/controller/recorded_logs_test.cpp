@@ -62,8 +62,7 @@ TEST(RecordedLogs, HaveEveryCommand) {
       }
     }
   }
-  // No release has logged the commands from this one on.
-  EXPECT_THAT(kinds, ::testing::SizeIs(ledger::Command{ledger::Forget{}}.action.index()));
+  EXPECT_THAT(kinds, ::testing::SizeIs(std::variant_size_v<decltype(ledger::Command::action)>));
 }
 
 TEST(RecordedLogs, ReplayTheSameThroughSnapshots) {
