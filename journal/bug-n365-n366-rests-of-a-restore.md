@@ -1,6 +1,6 @@
 # N365, N366: what the fix of N348 misses
 
-**Open,** and no fix was tried. **Found by** an independent tester that is a model, in its retest of [N348](bug-n348-restore-onto-unreachable-node.md). The causes are from reading. Neither has a marked test.
+**Open,** and no fix was tried. **Found by** an independent tester that is a model, in its retest of [N348](bug-n348-restore-onto-unreachable-node.md). The causes are from reading. N366's marked test is in `tests/known/test_open_tools.py`. N365 has none.
 
 **N365.** A node is unreachable when the backup is made. Its agent returns, a timed change on it is cancelled, the agent is cut off again, and the backup is restored.
 The change says `ready`, switches onto the dropped grant, and loses its startup time: 101 cycles in both runs. `begin_epoch` settles no chain, so the stored `hindrance` stays as it was.

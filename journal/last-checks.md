@@ -32,7 +32,6 @@ Each was read by someone who did not write it.
 - N120's test gives `schedule` the whole saved list. A bare spec that names a removed node is still refused.
 - The outside checker lets a chain that an undo interrupts lose the frames on their way ([N363](bug-n363-undo-interrupts.md)).
   Its reader found that wider than its reason: it does not check that the old spec really no longer fitted, so a needless interruption would pass.
-- N348's test no longer bounds the time of the move, which the marked one did at 200 cycles. A retester measured about 100.
 - The fixture's recorder no longer counts grants, since full protection may be by fallbacks.
 
 ## The fault test can still fail

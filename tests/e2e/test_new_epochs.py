@@ -23,11 +23,18 @@ class UnreachableNodes(harness.TestCase):
         cluster.kill(cluster.controller(0))
         run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup", self.folder / "backup")
         cluster.restart(cluster.controller(0))
+        wait_for(lambda: cluster.get(f"/v1/nodes/{node}")["condition"] != "healthy", "a verdict")
+
+        def missed() -> int:
+            counts = cluster.delivery()["a"]
+            return counts["cycles"] - counts["on_time"]
 
         def has_left() -> bool:
             status = cluster.status("a")
             return status["state"] == "running" and node not in harness.edge_nodes(status)
-        wait_for(has_left, "the chain to run on another node")
+        before = missed()
+        wait_for(lambda: has_left() or not harness.SANITIZED and missed() > before + 200, "a move, or two seconds")
+        self.assertTrue(has_left())
 
 
 class NewEpochs(harness.TestCase):

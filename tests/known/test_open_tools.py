@@ -1,7 +1,9 @@
-"""Open bugs of what-if, export, changes of the plant and upgrades."""
+"""Open bugs of what-if, export, changes of the plant, restores and upgrades."""
 import csv
 import io
+import json
 import re
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -10,6 +12,7 @@ import harness
 import test_export as export
 from harness import chain, wait_for
 from known import demand, expected_failure
+from test_agent import ask
 from test_rolling_upgrade import RELEASE_030
 
 
@@ -39,6 +42,28 @@ class Export(harness.TestCase):
         rows = csv.DictReader(io.StringIO(harness.run("export", plant, self.folder / "ledger.json").stdout))
         longest_ns = max(float(row["end_ns"]) - float(row["start_ns"]) for row in rows)
         demand(longest_ns <= 6000, f"one takes {longest_ns:.0f} ns of a slot of 20,000")
+
+
+class Restore(harness.TestCase):
+    @expected_failure("N366", by_chance=True)
+    def test_a_protected_chain_leaves_an_unreachable_node_that_has_dropped_its_grant(self):
+        cluster = self.start(harness.plant(edges=2), controllers=1, agents=5)
+        [node] = harness.edge_nodes(cluster.put(chain("a", deadline_us=200_000, protection="edge"), wait="running"))
+        cluster.cli("backup", self.folder / "backup")
+        cluster.call("DELETE", "/v1/chains/a")
+        wait_for(lambda: not cluster.status("a")["grants"], "the grant to drain")
+        cluster.delivery()  # every agent answers this, and so has heard of that
+        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "cut"})), "ok")
+        cluster.kill(cluster.controller(0))
+        harness.run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup",
+                    self.folder / "backup")
+        cluster.restart(cluster.controller(0))
+        wait_for(lambda: cluster.get(f"/v1/nodes/{node}")["condition"] != "healthy", "a verdict")
+        before = cluster.delivery()["a"]["on_time"]
+        time.sleep(2)
+        status = cluster.status("a")
+        demand(status["state"] != "running" or cluster.delivery()["a"]["on_time"] > before,
+               f"it is running on {harness.edge_nodes(status)}, and no frame comes")
 
 
 class PlantChange(harness.TestCase):
