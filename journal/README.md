@@ -3,8 +3,8 @@
 Each file has one design decision: the problem, the options that were tried with their numbers, and what failed. The files are not kept up to
 date, so [the manual](../README.md#documentation) has the last word on what the product does today. A page that a later one supersedes says so at its top.
 
-Each file `bug-*.md` has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
-[The README](../README.md#known-issues) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
+Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
+[Known issues](../docs/known-issues.md) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
 
 ## Aims and figures
 

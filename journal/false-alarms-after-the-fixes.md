@@ -12,7 +12,7 @@ so both met the same stalls. Builds at idle priority and short tests shared thos
 | Cycles | 41,025,982 | 41,025,086 |
 | Missed, all from jitter | 3,364 | 3,329 |
 
-That build had every change to the judging of links up to [N174](bug-n174-reported-dropouts.md), and not yet the fixes of repairs. The outages are of a later one that had those too, with `--storm` for a minute.
+That build had every change to the judging of links up to [N174](bugs/n174-reported-dropouts.md), and not yet the fixes of repairs. The outages are of a later one that had those too, with `--storm` for a minute.
 
 | Longest outage, ms | 0.3.0 | With the fixes |
 |---|---|---|

@@ -4,8 +4,8 @@ Three independent testers that are models tried 61fe3286, and a fourth tried the
 Two more read the new fixes and tried to break them. They found seven, of which four were regressions. A third found two rests of N348's fix.
 Every new look has found new bugs, so the README's list is what we know, and not all that there is.
 
-The worst was [N336](bug-n336-stakes-lag-behind.md): a fix of ours let the controllers' ledgers differ. The fingerprint stopped the odd one out, but only after it had confirmed a put.
-Its lesson is that an index in the ledger may read only what is sure to renew it. Reading for that found [N351](bug-n351-a-stale-index-of-links.md).
+The worst was [N336](bugs/n336-stakes-lag-behind.md): a fix of ours let the controllers' ledgers differ. The fingerprint stopped the odd one out, but only after it had confirmed a put.
+Its lesson is that an index in the ledger may read only what is sure to renew it. Reading for that found [N351](bugs/n351-a-stale-index-of-links.md).
 
 Nearly all the others lie where features meet: a timed change with a repair, a graph's trial with a quiet camera, and an upgrade with either.
 
@@ -30,13 +30,13 @@ Each was read by someone who did not write it.
 - It checks again that an undo which makes room follows a failed trial. That had been lost.
 - N244's test accepts an empty `made_by`, where the marked one asked for the right node. A new marked test has the rest.
 - N120's test gives `schedule` the whole saved list. A bare spec that names a removed node is still refused.
-- The outside checker lets a chain that an undo interrupts lose the frames on their way ([N363](bug-n363-undo-interrupts.md)).
+- The outside checker lets a chain that an undo interrupts lose the frames on their way ([N363](bugs/n363-undo-interrupts.md)).
   Its reader found that wider than its reason: it does not check that the old spec really no longer fitted, so a needless interruption would pass.
 - The fixture's recorder no longer counts grants, since full protection may be by fallbacks.
 
 ## The fault test can still fail
 
-`test_real_programs` met [N364](bug-n364-late-trial-after-a-failure.md), which is open, once in about 100 runs. Its workload is seeded, but its timing is not.
+`test_real_programs` met [N364](bugs/n364-late-trial-after-a-failure.md), which is open, once in about 100 runs. Its workload is seeded, but its timing is not.
 
 ## Leads that nobody has followed
 

@@ -13,7 +13,7 @@ They found 24, and 17 of those were wholly or partly regressions. So a fix of a 
 | N5, N6 | The fix makes the backup and the snapshot too small for the set-up. |
 | N12, N99 | The scripts wait for feature version 2, and it is now 3. N12's passes when it accepts that. |
 | N21, N22 | The put no longer takes the grant that the set-up needs. |
-| N79 | [Its own page](bug-n79-jitter-books-no-time.md) has the reason. |
+| N79 | [Its own page](bugs/n79-jitter-books-no-time.md) has the reason. |
 
 ## Checks that were changed
 

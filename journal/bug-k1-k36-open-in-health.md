@@ -1,17 +1,0 @@
-# K1, K2, K23 to K27, K30, K31, K35, K36, K46 and K49: older bugs of judging failures
-
-The simulation and the runs on separate machines found these before 0.3.0. No code was changed for them. The tests are in `tests/known/test_open_health.py`, and are expected to fail.
-
-| Bug | What was seen now | Why it is open |
-|---|---|---|
-| K36 | An edge node and its switch lose the controllers, and its other link dies. Its chain is revoked, though it runs. It has a test. | The controllers hear just what they would if the node had died. Sparing a node while one of its links has no witness was tried. It failed three tests of the judge, since it leaves a dead node's chains `running` after fewer faults. Only heartbeats that are passed on over the plant's links could tell the two apart. |
-| K31 | A step of the leader's monotonic clock by an hour moves plant time by an hour. It has a test. An agent's step is now taken for its own stall ([N52](bug-n52-pause-is-no-hang.md)); the seed that showed that half was not run again. | To the leader a step looks like its own pause, after which plant time must have moved. It would have to ask the others after every pause. |
-| K30 | A follower passes a step of 120 ms on to its agents. It has a test. On loopback that took a cut from the leader, whose next answer otherwise comes first. | A follower would have to give no time after any stall, until the leader has answered. |
-| K27 | When the other agents stand still for 1.8 s, a dead node's chain is revoked after more than 2 s. It has a test. Heavy loss on the management network was not run. | A witness that wakes must wait, since the other end may be waking too. While all witnesses stand still nothing tells a death from a blackout, so no bound is possible. |
-| K35 | Injected skews of 500 and of 5 µs were both noticed within 1.5 s, in two runs of two. `Measurement.ASkewOfAFewMicrosecondsIsFoundHoweverSlowTheHostsAre` holds that. | It no longer shows. Two hosts' real clocks can still differ unseen by a link's round trip. |
-| K26 | With one follower stopped, and the other running for 1 ms in each 700, the repair waits until one recovers. It has a test. | Every commit needs that follower, and a verdict, a repair and a start are three in a row. Only acting before a commit would be quicker, and that breaks the promise of one order. |
-| K1, K2 | Two runs in a network namespace with an MTU of 1,500 and a 2.5 s pause of the leader, on 8 cores of a busy machine, with no slow disk. With 60 agents, 4,000 changes a second and 400 Mbit/s there was one election and no false alarm. With 150 agents, 8,000 changes and 300 Mbit/s there was still one election, but 354 links were falsely accused, and the median wait was 20 s. No chain was revoked. | K1 did not show, so there was nothing to trace. The second run looks like K2, but whether the link or the processors were short is not known. No fix was tried. A test would take a minute and starve those beside it. |
-| K23, K24 | Their tests are in `tests/agent/busy_agent_test.cpp`. | No fix was tried. |
-| K25 | `Verdicts.K25…` in `health_test` lets the other agents in over 2.5 s, with no real handshakes. A dead node whose witness is heard from the start fails only after the last of them. | No verdict is final during the roll call, so that no chain is revoked while its other places are only unheard. No fix was tried. |
-| K49 | `tests/known/test_open_networks.py` has 200 watchers on a link of 2 Mbit/s. The second put took over 2 s in three runs of three. With `pfifo_fast` on the same link, all five puts were in time. | A controller does not know its link's speed. No fix was tried. |
-| K46 | `OpenUpgrades` in `agent_test` shows the wait and the misses. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |

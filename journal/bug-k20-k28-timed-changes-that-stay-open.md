@@ -1,12 +1,0 @@
-# K20, K28 (open): what a timed change says, and one that is not ready
-
-**Found by** outside checks of 0.3.0. Each has a test in `tests/known/test_open_repairs.py` that is expected to fail. What follows is reasoning; neither fix was tried.
-
-**K20.** A revoked chain whose timed put has a place is `revoked` for one revision, and then `admitted` with the revocation's reason. A client that polls never sees `revoked`.
-The status could go on saying `revoked`, but the contract lets such a chain hold no grant, and every grant that holds room must be listed. So the fix needs a rule for upcoming grants in the contract,
-and with it in `verify`, the filters, the counts and `apply`.
-
-**K28.** The sources switch by themselves, and the old spec must not run past the instant. If an agent of the new path has not heard of it, cycles are lost, and no fix can keep both rules.
-Such a chain is moved if there is another place. Otherwise it stays `displaced` until that agent is back, since revoking it was [N195](bug-n195-stranded-timed-change-revoked.md).
-It could be revoked soundly where all its sources are in touch and have their programs, because they would have reported a start. That trades an outage that ends by itself for one that does not.
-So does a new chain, or one on its fallback, whose start cannot be reported. Two tests of `OpenRepairs` in `repair_test` show that.

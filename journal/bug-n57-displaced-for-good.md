@@ -1,17 +1,0 @@
-# N57: in a blackout a chain stayed displaced, and never said unheard
-
-**Found by** an independent tester that is a model.
-
-**How it showed.** One agent died 150 ms before all the others. Its node stayed `suspect` for good.
-
-**Cause.** A link with no witness left keeps its verdict, and a node was never better than its best link. So it could not become `unheard`.
-
-**Fix.** `unheard` outranks a doubt about the node's links that is not final.
-
-**Test.** `Verdicts.ANodeThatDiesJustBeforeTheWholePlantIsUnheardLikeTheRest`.
-
-**If most of the plant is still heard,** and the witnesses of a suspect link only lose the controllers, nobody can tell how the doubt ends. Letting the link fail with age
-would revoke chains on the word of an alarm that may be over, and letting the doubt lapse would call a dead chain `running`. So a chain that finds no other place keeps its grant, stays
-`displaced`, and says `unheard` once the witnesses' lease is over. `Repairs.AChainWhoseSuspectLinkHasLostItsWitnessesSaysThatItIsUnheard` holds that, and `SuchAChainIsRunningOrRevokedInTwoSeconds` is expected to fail. Witnesses that have died are [N212](bug-n212-link-between-two-deaths.md).
-
-**Cost.** None.

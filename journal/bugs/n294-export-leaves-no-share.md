@@ -1,0 +1,18 @@
+# N294: `export` gave a chain 89% of a port of which half was reservable
+
+**Found by** an independent tester that is a model.
+
+**Cause.** Slots that a hop holds whole became one window, since a frame may lie across them. With `reservable` below 1, "whole" is only a part of each slot.
+
+**Fix.** Such a series gets a window in each slot. A frame that would lie across two goes into the second, so all windows but the first are one frame longer than the budget.
+
+**Test.** `test_export.test_slots_that_are_held_whole_leave_others_the_share_that_is_not_reservable`.
+
+**Wrong guess.** Windows that hold exactly the frames that end in each slot would keep to the share. But jitter decides in which slot a message begins, and so where its
+frames end. Its last, short frame could then miss the slot that the proof counts on.
+
+**What is left.** The gates can take up to one frame in each slot from the share of others, though the chain's bytes do not. If that share is less than a frame, the window stays unbroken.
+`tests/known/test_open_tools.py` shows it. `export` alone cannot mend that. With a share of 1,875 bytes a slot, the proof counts on five slots for six full frames, and a gate that keeps to
+the share passes one in each. The planner would have to book only whole frames on such links, which changes what fits. That was not tried.
+
+The same tester read that `decisions_total` had no series for `no_result` or `not_upgraded`. It now has those, and `undone` ([N353](n353-failed-trial-counts-as-accepted.md)).
