@@ -82,7 +82,13 @@ constexpr bool distinct(const std::tuple<Tags...>& tags) {
 
 template <class T>
 constexpr auto checked_tags() {
-  if constexpr (Tagged<T>) {
+  if constexpr (requires { typename T::TaggedBases; }) {
+    constexpr auto kAll = []<class... Bases>(const std::tuple<Bases...>* /*only_for_its_type*/) {
+      return std::tuple_cat(checked_tags<Bases>()...);
+    }(static_cast<const typename T::TaggedBases*>(nullptr));
+    static_assert(distinct(kAll), "two bases use the same number");
+    return kAll;
+  } else if constexpr (Tagged<T>) {
     constexpr auto kAll = T::template tags<T>();
     static_assert(
         std::tuple_size_v<decltype(kAll)> == count_stored<T>(std::make_index_sequence<boost::pfr::tuple_size_v<T>>()),

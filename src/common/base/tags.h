@@ -20,6 +20,11 @@
 // NOLINTNEXTLINE(bugprone-macro-parentheses): `field = number` must come apart.
 #define HOLLOWMERE_TAG(unused, Self, numbered) ::hollowmere::codec::Tagger{} * &Self::numbered
 
+// For a struct whose fields are all those of its bases. Each base has TAGS, and no number stands in two of them.
+#define TAGS_OF_BASES(...)                     \
+  using TaggedBases = std::tuple<__VA_ARGS__>; \
+  static constexpr bool kTagged = true
+
 // The fields follow each other without numbers. That is smaller and quicker, but the struct can never change.
 #define PACKED_FIELDS static constexpr bool kPacked = true
 

@@ -9,6 +9,7 @@ namespace hollowmere {
 namespace {
 
 constexpr std::array<std::string_view, 5> kStateNames{"admitted", "running", "displaced", "revoked", "retired"};
+constexpr std::array<std::string_view, 6> kChangeStateNames{"preparing", "armed", "trial", "committed", "aborting", "aborted"};
 
 }  // namespace
 
@@ -47,22 +48,78 @@ std::string_view name_of(Phase phase) {
   return kNames.at(static_cast<std::size_t>(phase));
 }
 
-std::vector<GrantPtr> grants_of(const Chain& chain) {
+std::string_view name_of(ChangeState state) { return kChangeStateNames.at(static_cast<std::size_t>(state)); }
+
+std::optional<ChangeState> change_state_named(std::string_view name) {
+  const auto* found = std::ranges::find(kChangeStateNames, name);
+  if (found == kChangeStateNames.end()) return std::nullopt;
+  return static_cast<ChangeState>(found - kChangeStateNames.begin());
+}
+
+absl::InlinedVector<const Version*, 3> Chain::all_versions() const {
+  absl::InlinedVector<const Version*, 3> all{&committed()};
+  if (!versions) return all;
+  for (const auto* candidate : {&(*versions)->immediate, &(*versions)->timed}) {
+    if (*candidate && (*candidate)->version) all.push_back(&*(*candidate)->version);
+  }
+  return all;
+}
+
+const Version& Chain::leading() const {
+  const Candidate* candidate = immediate();
+  return candidate != nullptr && candidate->version && candidate->has_switched ? *candidate->version : committed();
+}
+
+ChangeId Chain::change_id() const {
+  if (const Candidate* candidate = immediate()) return candidate->change;
+  if (!aborting.empty()) return aborting.back();
+  return timed ? next().change : 0;
+}
+
+std::vector<GrantPtr> grants_of(const Version& version) {
   std::vector<GrantPtr> grants;
-  grants.reserve(chain.grants.size());
-  for (const Holding& holding : chain.grants) grants.push_back(holding.grant);
+  grants.reserve(version.grants.size());
+  for (const Holding& holding : version.grants) grants.push_back(holding.grant);
   return grants;
 }
 
-bool is_attached_duty(const Chain& chain) {
-  const auto holding = std::ranges::find(chain.grants, chain.duty->generation, &Holding::generation);
-  return holding != chain.grants.end() ? holding->spec->attached : chain.spec->attached;
+Checks untested_of(const Version& version) {
+  Checks untested = 0;
+  for (const Holding& holding : version.grants) {
+    const Holding& best = version.grants.front();
+    const bool is_kept = &holding == &best || holding.twin == best.id || best.twin == holding.id;
+    if (is_kept && holding.generation == version.generation && holding.phase != Phase::draining)
+      untested |= holding.checklist.untested;
+  }
+  return untested;
 }
 
+std::vector<std::string> untested_names(const Version& version, const Plant& plant) {
+  const Checks untested = untested_of(version);
+  const Checks programs = untested & ~all_checks(Check::arrival);
+  std::vector<std::string> names;
+  for (const Check check : entries_of(programs != 0 ? programs : untested)) {
+    std::string name = name_of(check, *version.spec, plant);
+    if (std::ranges::count(names, name) == 0) names.push_back(std::move(name));
+  }
+  return names;
+}
+
+std::vector<NodeIndex> unconfirmed_of(const Chain& chain) {
+  std::vector<NodeIndex> nodes = chain.unconfirmed;
+  for (const Version* version : chain.all_versions()) std::ranges::copy(version->unrestored, std::back_inserter(nodes));
+  std::ranges::sort(nodes);
+  nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
+  return nodes;
+}
+
+bool is_attached_duty(const Chain& chain) { return chain.leading().spec->attached; }
+
 bool is_ready_to_switch(const Chain& chain) {
-  return !chain.hindrance && std::ranges::none_of(chain.grants, [&](const Holding& holding) {
-    return chain.is_upcoming(holding) && holding.phase == Phase::installing;
-  });
+  return (!chain.timed || chain.next().is_armed) && !chain.hindrance &&
+         std::ranges::none_of(chain.grants, [&](const Holding& holding) {
+           return chain.is_upcoming(holding) && holding.phase == Phase::installing;
+         });
 }
 
 }  // namespace hollowmere

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/tags.h"
+#include "model/checklist.h"
 #include "model/grant.h"
 #include "model/refusal.h"
 #include "model/spec.h"
@@ -25,18 +26,11 @@ enum class Phase : std::uint8_t {
   draining,    // the source releases nothing from `stop_us` on
 };
 
-// How far the grants of a new spec have come in taking their source over from the old ones (ledger/handover.h).
-enum class Tenure : std::uint8_t {
-  own,       // there is nothing to take over, or no longer
-  in_line,   // in whatever phase, it releases nothing until the ledger has named the instant
-  on_trial,  // it releases from `from_us` on, and the source says when results flow
-};
-
 // Why a grant has to be replaced though its path works.
 enum class Flaw : std::uint8_t {
   none,
   too_close,  // it is a standby that shares a part with its twin, and need not
-  unfit,      // an earlier release took it, though it proves nothing or does not fit (ledger/mending.cpp)
+  unproven,   // it was made for an edit that has been aborted since, and does not prove the old spec
 };
 
 // Why a chain was moved though its path worked.
@@ -85,21 +79,25 @@ struct Holding {
   std::optional<Displacement> repairs;  // if it was made for a displaced chain
   bool superseded = false;              // its chain is moving to grants that can be protected
   std::vector<PartIndex> avoidable;     // those of Grant::unavoidable that a change of the plant has given a way around
-  // For a change of spec, in whatever phase: it releases nothing before the first, and nothing from the second on.
+  // Its sources' order, in whatever phase: it releases nothing before the first, and nothing from the second on.
   Micros from_us = 0;
-  Micros until_us = 0;  // 0 for no end
-  Tenure tenure = Tenure::own;
-  bool overbooks = false;           // it is to be replaced, see ledger/overlaps.h
-  Purpose purpose = Purpose::none;  // of the move that made it
+  Micros until_us = 0;        // 0 for no end
+  bool is_held = false;       // it releases nothing, since the ledger has yet to name `from_us`
+  bool is_candidate = false;  // its version belongs to a change that is not committed
+  // Its sources have reported it. It is still `installing` while it has to pass its checklist before it may take
+  // another grant's place.
+  bool is_reported = false;
+  // Of one with an end: its sources have surely heard of that end by then. Never until they have confirmed it.
+  Micros stopped_us = 0;
+  Checklist checklist;
+  Purpose purpose = Purpose::none;  // of the migration that made it
   Flaw flaw = Flaw::none;
   bool yields_turn = false;  // see ledger/turns.h
   // It serves the sinks that a failure has spared, beside a repair that can be taken back until then.
   Micros stays_until_us = 0;
-  // On trial: the sources and sinks of the spec that it can go back to, if that holds no grant.
-  std::vector<NodeIndex> former_ends;
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61,
-       flaw = 70, yields_turn = 79, stays_until_us = 120, former_ends = 121);
+       superseded = 10, avoidable = 11, is_held = 12, is_candidate = 13, is_reported = 14, stopped_us = 15,
+       checklist = 16, from_us = 18, until_us = 19, purpose = 61, flaw = 70, yields_turn = 79, stays_until_us = 120);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -134,94 +132,187 @@ struct Instant {
   TAGS(plant_us = 1, wall_us = 2);
 };
 
-// A put or a retire that takes effect at an instant (ledger/timed.h).
-struct Timed {
-  Instant at;
-  std::optional<SpecPtr> spec;  // nothing retires the chain
-  Revision generation = 0;      // of the upcoming grants, which are those for that spec
-  std::optional<AuthorPtr> author;
-  std::optional<SpecPtr> revoked;  // of a chain that is waiting: the spec that it lost, and is left with by a cancel
-  bool is_aligned = false;         // to the present spec's cycles, as from kRelease030
-  Revision changeover = 0;         // the same for all the changes of one request, as from kRelease040
-  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5, is_aligned = 6, changeover = 110);
-};
-
-// A put that was admitted and gave no good result, so that its chain has gone back to the spec before it.
-struct FailedChange {
-  Revision spec_revision = 0;  // of that put
-  RefusalPtr why;
-  TAGS(spec_revision = 1, why = 2);
-};
-
-// A chain's status at one revision. Immutable once published, so any thread may read it.
-struct Chain {
+// One spec of a chain, with its grants and their health. A chain has one version, and one more for each open change
+// that gives it a new spec. All of them are repaired, drained and protected by the same code.
+struct Version {
   SpecPtr spec;
   State state = State::admitted;
-  Revision revision = 0;
-  Revision generation = 0;                                // the revision of the last put that needed new grants
-  Micros changed_us = 0;                                  // the plant time of this revision
-  std::vector<Holding> grants;                            // the best in front; then fallbacks, and those that drain
-  std::optional<Duty> duty;                               // from when it first runs until it is over
-  std::optional<std::shared_ptr<const Refusal>> trouble;  // why it is displaced or revoked
-  bool standby_missing = false;                           // it asks for a standby and has no working one
-  Revision spec_revision = 0;                             // the revision at which this spec was admitted
-  std::optional<Displacement> displacement;               // while it is displaced, or has lost a sink by it
-  std::optional<LinkIndex> degraded;  // a link on its path that is worse than it can bear, until it has left
-  bool unheard = false;               // no node of its path is heard, so nobody knows whether it runs
+  Revision generation = 0;      // the revision of the put that made it, which names it
+  Revision spec_revision = 0;   // the revision at which it got this spec; an edit keeps the generation
+  std::vector<Holding> grants;  // the best in front; then fallbacks, and those that drain
+
+  // Its place in the chain's life. The first four are passed on to its grants.
+  Micros from_us = 0;
+  Micros until_us = 0;
+  bool is_held = false;
+  bool is_candidate = false;
+  bool has_frames = true;     // the sources send on this version now, or would if it had a path
+  bool has_run = false;       // it has been `running` since it got the frames
+  bool has_no_place = false;  // its last try has failed, and it waits for free room instead of being revoked
+
+  std::optional<RefusalPtr> trouble;         // why it is displaced or revoked
+  std::optional<Displacement> displacement;  // while it is displaced, or has lost a sink by it
+  std::optional<LinkIndex> degraded;         // a link on its path that is worse than it can bear, until it has left
+  bool unheard = false;                      // no node of its path is heard, so nobody knows whether it runs
+  // The nodes of its path whose agents have not been heard since a backup was restored, and may lack the grant.
+  std::vector<NodeIndex> unrestored;
+  std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
+  bool standby_missing = false;    // it asks for a standby and has no working one
   // Of a protected chain, by the grants and fallbacks that work and are ready.
   std::vector<PartIndex> exposed;   // whose loss would stop it now
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
-  // Meanwhile, the grants and fallbacks with which it last had all of it. No search is sure to find them again.
+  // While protection is missing: the grants and fallbacks that last gave it all. No search is sure to find them again.
   std::vector<GrantPtr> former_grants;
   std::vector<GrantPtr> home;  // see ledger/home.h
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.
   bool source_missing = false;
   bool sink_missing = false;
 
+  [[nodiscard]] const std::string& id() const { return spec->id; }
+  [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
+
+  TAGS(spec = 1, state = 2, generation = 4, grants = 6, trouble = 8, standby_missing = 9, spec_revision = 10,
+       displacement = 11, degraded = 12, unheard = 13, exposed = 14, gap_us = 15, protection_missing = 16,
+       source_missing = 25, sink_missing = 26, former_grants = 40, home = 41, without = 60, from_us = 90, until_us = 91,
+       is_held = 92, is_candidate = 93, has_frames = 94, has_run = 95, has_no_place = 96, unrestored = 97);
+};
+
+// A change is named by the first revision that it made.
+using ChangeId = Revision;
+
+// ledger/change.h has the transitions.
+enum class ChangeState : std::uint8_t { preparing, armed, trial, committed, aborting, aborted };
+
+std::string_view name_of(ChangeState state);
+std::optional<ChangeState> change_state_named(std::string_view name);
+
+// What an open change does to one of its chains.
+struct Candidate {
+  enum Kind : std::uint8_t {
+    put,           // `version` takes the frames at the instant, and becomes the committed one at the commit
+    retire,        // the committed version stops at the instant, and is retired at the commit
+    edit,          // the committed version has the new spec already, since its grants prove that too
+    interruption,  // the new version is the committed one already, since it needed the old one's room
+  };
+
+  ChangeId change = 0;
+  Kind kind = put;
+  ChangeState state = ChangeState::preparing;  // of the change
+  std::optional<Instant> at;                   // of a timed change
+  bool is_alone = false;                       // the change names no other chain
+  std::optional<Version> version;              // of a put
+  std::optional<SpecPtr> previous;             // of an edit: the spec that an abort brings back
+  // No program sees its frames and they share no slot with the old ones, so it releases as soon as it is ready.
+  bool overlaps = false;
+  Micros from_us = 0;               // this chain's instant, once the change is armed
+  Micros switched_us = 0;           // the later one at which a source has switched, if it heard late
+  bool awaits_new_sources = false;  // the old sources are told to stop only when the others have confirmed
+  bool has_switched = false;        // the frames have passed from the committed version
+  bool is_ready = false;            // as far as this chain goes, the change can be armed
+  bool is_proven = false;           // or committed
+
+  TAGS(change = 1, kind = 2, state = 3, at = 4, is_alone = 5, version = 6, previous = 7, overlaps = 8, from_us = 9,
+       switched_us = 10, awaits_new_sources = 11, has_switched = 12, is_ready = 13, is_proven = 14);
+};
+
+// All that a chain is and is about to be.
+struct Versions {
+  // Only a commit replaces it. It is `retired` for a chain that an open change adds. It also holds the draining grants
+  // of the versions that have ended.
+  Version committed;
+  std::optional<Candidate> immediate;
+  std::optional<Candidate> timed;  // at its instant it takes the place of the immediate one
+
+  TAGS(committed = 1, immediate = 2, timed = 3);
+};
+
+// What a status says of its chain's timed change, as `next`.
+struct Timed {
+  Instant at;
+  std::optional<SpecPtr> spec;  // nothing retires the chain
+  Revision generation = 0;      // of the upcoming grants, which are those for that spec
+  ChangeId change = 0;
+  bool is_armed = false;
+  TAGS(at = 1, spec = 2, generation = 3, is_armed = 7, change = 110);
+};
+
+// A put or a retire whose change has failed, so that its chain has gone back to the spec before it.
+struct FailedChange {
+  Revision spec_revision = 0;  // of that put
+  RefusalPtr why;
+  TAGS(spec_revision = 1, why = 2);
+};
+
+// What belongs to a chain and not to one of its versions.
+struct ChainRecord {
+  Revision revision = 0;
+  Micros changed_us = 0;     // the plant time of this revision
   Stamp changed;             // of this revision
   Stamp applied;             // of the last put or retire that changed it
   bool on_fallback = false;  // at this revision; only the history needs it
+  std::optional<Duty> duty;  // of the version that has the frames, from when the chain first runs until it is over
+  Micros duty_ended_us = 0;  // when the duty before that one stopped being due
+  ChangeId last_change = 0;  // that has named it
+  std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
+  bool is_successor = false;  // its client is going to retire other chains once it runs, and it has not run since
 
+  Revision order = 0;                  // the revision at which its sources last got another order (ledger/orders.h)
+  std::vector<NodeIndex> unconfirmed;  // the sources that have yet to confirm it; ascending
+  std::vector<ChangeId> aborting;      // the changes that are `aborted` once they have
+
+  TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
+       duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, is_successor = 110);
+};
+
+// What a status has only while its chain is in an open change.
+struct OpenChanges {
+  std::optional<std::shared_ptr<const Versions>> versions;
   std::optional<std::shared_ptr<const Timed>> timed;
   std::optional<PartIndex> hindrance;  // a part that its timed change has yet to find a way around
-  Micros hindered_us = 0;              // since when it has had some such part
-  Micros due_us = 0;                   // if its spec took over at one instant: from when its cycles are due
-  // While its spec is taking over from another: the instant, or 0 until the new grants are ready.
-  std::optional<Micros> handover_us;
-  bool awaits_source = false;  // meanwhile: the new source has yet to say that it has heard, so the old ones go on
-  std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
-  std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
-  // Until its spec has taken over: the one of its duty, which is repaired like any other and can have the chain back.
-  std::optional<SpecPtr> earlier;
-  // Instead, once that spec has lacked both a program and its path. It holds no room, and can have the chain back too.
-  std::optional<SpecPtr> dormant;
-  bool is_successor = false;  // its client is going to retire other chains once it runs, and it has not run since
+
+  TAGS(timed = 18, hindrance = 19, versions = 105);
+};
+
+// A chain's status at one revision. Immutable once published, so any thread may read it.
+//
+// Outside a change it is the chain's one version. Inside one, ledger/draft.h sums the versions up for clients: the
+// spec is the newest that is not set for later, the grants are those of all versions, and the state tells of the
+// version that has the frames.
+struct Chain : Version, ChainRecord, OpenChanges {
+  [[nodiscard]] const Version& committed() const { return versions ? (*versions)->committed : *this; }
+  // Null unless it is in an immediate change, or in a timed one whose instant has passed.
+  [[nodiscard]] const Candidate* immediate() const {
+    return versions && (*versions)->immediate ? &*(*versions)->immediate : nullptr;
+  }
+  // The committed version, and then those of its changes.
+  [[nodiscard]] absl::InlinedVector<const Version*, 3> all_versions() const;
+  // The version that has the frames, or else the committed one.
+  [[nodiscard]] const Version& leading() const;
+  // The open change that its status names, or 0.
+  [[nodiscard]] ChangeId change_id() const;
 
   [[nodiscard]] const Timed& next() const { return **timed; }
   [[nodiscard]] bool is_upcoming(const Holding& holding) const {
     return timed && next().spec && holding.generation == next().generation;
   }
-  [[nodiscard]] bool is_earlier(Revision of_grants) const { return earlier && of_grants == duty->generation; }
   // Its only spec is that of its timed change. It stays `admitted` until then.
   [[nodiscard]] bool is_waiting() const { return timed && next().spec && next().generation == generation; }
-  [[nodiscard]] const std::string& id() const { return spec->id; }
-  [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
-  TAGS(spec = 1, state = 2, revision = 3, generation = 4, changed_us = 5, grants = 6, duty = 7, trouble = 8,
-       standby_missing = 9, spec_revision = 10, displacement = 11, degraded = 12, unheard = 13, exposed = 14,
-       gap_us = 15, protection_missing = 16, timed = 18, hindrance = 19, due_us = 20, source_missing = 25,
-       sink_missing = 26, changed = 30, applied = 31, former_grants = 40, home = 41, handover_us = 50,
-       failed_change = 51, awaits_source = 52, without = 60, on_fallback = 70, earlier = 81, is_successor = 110,
-       dormant = 120, hindered_us = 121);
+  TAGS_OF_BASES(Version, ChainRecord, OpenChanges);
 };
 
 using ChainPtr = std::shared_ptr<const Chain>;
 
-std::vector<GrantPtr> grants_of(const Chain& chain);
-// Its duty may still be that of an earlier spec.
+std::vector<GrantPtr> grants_of(const Version& version);
+// The entries that have had no good answer on the grants which the version keeps.
+Checks untested_of(const Version& version);
+// The same by name, each once: the programs, or if all of those have answered, the sinks that have heard nothing.
+std::vector<std::string> untested_names(const Version& version, const Plant& plant);
+// Its sources that have yet to confirm their order, and the nodes that are unheard since a restore. Ascending.
+std::vector<NodeIndex> unconfirmed_of(const Chain& chain);
 bool is_attached_duty(const Chain& chain);
-// Every upcoming grant is installed and loaded, on a path that it can stay on.
+// Its timed change is armed, and every upcoming grant is installed and loaded, on a path that it can stay on.
 bool is_ready_to_switch(const Chain& chain);
 
 }  // namespace hollowmere

@@ -30,21 +30,18 @@ struct Put {
   // Grants that the client sent along, such as those of an export. Nobody has proven them.
   Unstored<std::vector<GrantPtr>> suggested;
   std::optional<SpecPtr> if_spec;  // the spec that the chain must have, whatever has become of its grants
-  // It was planned before the chain's timed change. After that it may be only an edit, which keeps the grants.
-  bool saw_timed = false;
-  std::optional<RefusalPtr> why_undone;  // in an undo: it becomes the chain's failed change
-  bool is_successor = false;             // see Chain::is_successor
+  bool is_successor = false;       // see ChainRecord::is_successor
+  Revision seen_generation = 0;    // of the chain's status when it was planned
 
-  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, saw_timed = 8,
-       why_undone = 110, is_successor = 111);
+  TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, seen_generation = 9,
+       is_successor = 111);
 };
 
 struct Retire {
   std::string id;
   std::optional<Revision> if_match;
   std::optional<SpecPtr> if_spec;
-  std::optional<RefusalPtr> why_undone;
-  TAGS(id = 1, if_match = 2, if_spec = 3, why_undone = 110);
+  TAGS(id = 1, if_match = 2, if_spec = 3);
 };
 
 using Step = std::variant<Put, Retire>;
@@ -74,9 +71,7 @@ struct Decide {
   // Without steps, each is made if it still can be, and the outcome has the status of each one that was.
   std::vector<Move> moves;
   std::optional<Instant> at;  // the steps are reserved now, and take effect then
-  Revision undoes = 0;        // the changeover that it takes back (ledger/way_back.h)
-  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18,
-       undoes = 110);
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18);
 };
 
 // Null if the planner has refused none of its puts.
@@ -94,33 +89,44 @@ struct Nomination {
 
 using NominationPtr = std::shared_ptr<const Nomination>;
 
-// Takes back the changes that are set for that time.
+// Aborts one change, or all that are set for one time. With both, that change must be set for that time.
 struct Cancel {
-  Micros wall_us = 0;
-  std::optional<Revision> changeover;  // only those with this Timed::changeover
-  TAGS(wall_us = 1, changeover = 110);
-
-  [[nodiscard]] bool names(const Timed& timed) const {
-    return timed.at.wall_us == wall_us && changeover.value_or(timed.changeover) == timed.changeover;
-  }
+  std::optional<Micros> wall_us;
+  std::optional<ChangeId> change;
+  TAGS(wall_us = 1, change = 110);
 };
 
-// A source is releasing on a grant, or will as soon as the grant allows it.
+// An operator ends a trial in its favour.
+struct Commit {
+  ChangeId change = 0;
+  TAGS(change = 1);
+};
+
+// The grant's path is ready, and its sources are releasing on it, or will as soon as their order allows.
 struct Started {
   std::string id;
   GrantId grant = 0;
   Micros first_release_us = 0;
-  std::optional<Micros> switched_us;  // of a grant on trial, whose results flow: where the old ones have stopped
-  bool has_only_heard = false;        // of the trial, and will switch then
-  TAGS(id = 1, grant = 2, first_release_us = 3, switched_us = 4, has_only_heard = 5);
+  TAGS(id = 1, grant = 2, first_release_us = 3);
 };
 
-// A sink has had no good result of a grant on trial.
-struct FailTrial {
+// Some sources of a chain keep to their order.
+struct Confirm {
+  std::string id;
+  Revision order = 0;
+  std::vector<NodeIndex> sources;
+  Micros switched_us = 0;  // where they begin the immediate candidate, if that is later than the ledger has named
+  TAGS(id = 1, order = 2, sources = 3, switched_us = 4);
+};
+
+// An agent's finding on one entry of a grant's checklist.
+struct Checked {
   std::string id;
   GrantId grant = 0;
-  std::string cause;
-  TAGS(id = 1, grant = 2, cause = 3);
+  Check check;
+  Finding finding = Finding::passed;
+  std::string cause;  // of a failure, for the client
+  TAGS(id = 1, grant = 2, check = 3, finding = 4, cause = 5);
 };
 
 // Plant time has stood still, so the changes that are set for that wall time come at an earlier plant time.
@@ -208,9 +214,7 @@ struct Register {
 // A refusal that was worked out on a view of the ledger. It is logged so that it becomes its key's first decision.
 struct Refuse {
   RefusalPtr refusal;
-  Revision undoes = 0;    // the changeover that cannot be taken back, and so stands
-  std::string sequel_of;  // or else the chain whose next sequel is given up
-  TAGS(refusal = 1, undoes = 110, sequel_of = 111);
+  TAGS(refusal = 1);
 };
 
 // Every controller has said that it supports this feature version.
@@ -270,7 +274,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
-               RevokeToken, RevokeKey, NoteGaps, Cancel, FailTrial, Retime, Forget>
+               RevokeToken, RevokeKey, NoteGaps, Cancel, Checked, Retime, Forget, Confirm, Commit>
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it
@@ -293,7 +297,9 @@ struct Outcome {
   Unstored<bool> repeated;         // its key had been decided before
   bool waits = false;              // with `again`: it competes for room with a displaced chain, which comes first
   Unstored<bool> nominated;        // with `again`: its moves have begun
-  TAGS(again = 1, revision = 2, refusal = 3, refused_step = 4, statuses = 5, waits = 6);
+  // The change that a Decide has made, or has found made already. For a Cancel or a Commit, those that it names.
+  std::vector<ChangeId> changes;
+  TAGS(again = 1, revision = 2, refusal = 3, refused_step = 4, statuses = 5, waits = 6, changes = 7);
 };
 
 }  // namespace hollowmere::ledger
