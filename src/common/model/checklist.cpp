@@ -36,6 +36,7 @@ bool Checklist::note(Check check, Finding finding) {
   const Checklist before = *this;
   const Checks bit = bit_of(check) & untested;
   if (finding == Finding::passed) untested &= ~bit;
+  has_result |= finding == Finding::passed && check.kind == Check::arrival && bit != 0;
   if (finding == Finding::failed) failed |= bit;
   if (finding == Finding::idle) idle |= bit;
   failed &= untested;

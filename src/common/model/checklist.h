@@ -50,6 +50,7 @@ struct Checklist {
   Checks untested = 0;  // these have had no good answer
   Checks idle = 0;      // of those, the ones for which no frame is coming
   Checks failed = 0;    // and the ones that have had only bad answers
+  bool has_result = false;  // an arrival has passed
   bool operator==(const Checklist&) const = default;
 
   // False if that is nothing new. A pass is final, and a failure stands until one.
@@ -57,7 +58,7 @@ struct Checklist {
   // Waiting would tell nothing more.
   [[nodiscard]] bool is_settled() const { return untested == (idle | failed); }
 
-  TAGS(untested = 1, idle = 2, failed = 3);
+  TAGS(untested = 1, idle = 2, failed = 3, has_result = 4);
 };
 
 // A stage's `program`, and otherwise the id of the device.

@@ -30,6 +30,7 @@ struct Change {
   std::optional<Instant> at;         // if it is timed
   Micros instant_us = 0;             // once it is armed: when its first chain switches
   bool interrupts = false;           // it has taken its chains' old room, so there is no way back
+  bool has_programs = false;         // it changes an attached chain
   Micros first_result_us = 0;        // when the first good result of a new version reached a sink
   std::optional<RefusalPtr> reason;  // why it is aborted; in a trial, a failure that could not abort it
   Stamp made;                        // by whom, and when
@@ -44,7 +45,7 @@ struct Change {
   [[nodiscard]] Micros due_us() const;
 
   TAGS(id = 1, state = 2, chains = 3, at = 4, instant_us = 5, interrupts = 6, first_result_us = 7, reason = 8, made = 9,
-       changed_wall_us = 10);
+       changed_wall_us = 10, has_programs = 11);
 };
 
 using ChangePtr = std::shared_ptr<const Change>;

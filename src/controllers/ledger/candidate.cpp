@@ -1,0 +1,333 @@
+#include "ledger/candidate.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "analysis/service.h"
+#include "ledger/duty.h"
+#include "ledger/lifecycle.h"
+#include "ledger/orders.h"
+#include "ledger/roster.h"
+#include "model/graph.h"
+#include "model/timers.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// For a commit and the news of it, also in a flood. Sources in different agents then switch at the same instance.
+constexpr Micros kTimeToHear = 100 * kMillisecond;
+
+// How long before a release its source has its turn.
+Micros lead_of(const Spec& spec) { return spec.attached ? Cycles(spec).length_us() : 0; }
+
+bool switches(const Candidate& candidate) {
+  return candidate.kind == Candidate::put || candidate.kind == Candidate::retire;
+}
+
+// Then the old sources can go on until the new ones have confirmed, and late news costs no cycle.
+bool has_only_new_sources(const Version& old, const Candidate& candidate) {
+  const auto is_old = [&](const Source& one) {
+    return std::ranges::count(sources_of(*old.spec), one.node, &Source::node) > 0;
+  };
+  return candidate.version && !candidate.overlaps && !candidate.at && !old.over() &&
+         std::ranges::none_of(sources_of(*candidate.version->spec), is_old);
+}
+
+// It cannot be told to stop, and would go on sending frames of its spec that no sink hears of.
+bool has_deaf_source(const Tables& tables, const Version& version) {
+  const auto is_deaf = [&](const Source& source) {
+    return is_out_of_touch(tables.health[node_part(source.node)].condition) &&
+           std::ranges::count(version.without, source.node) == 0;
+  };
+  return version.spec->attached && !version.over() && version.state != State::displaced && !version.is_held &&
+         std::ranges::any_of(sources_of(*version.spec), is_deaf);
+}
+
+// A source or a sink that the committed version has a way for, and that the other is without.
+std::optional<NodeIndex> end_lost_by(const Version& version, const Version& committed) {
+  if (committed.over() || committed.state == State::displaced) return std::nullopt;
+  for (const NodeIndex end : version.without) {
+    if (std::ranges::count(ends_of(*committed.spec), end) > 0 && std::ranges::count(committed.without, end) == 0)
+      return end;
+  }
+  return std::nullopt;
+}
+
+// Nothing of it can be on its way, so it needs no drain.
+bool has_sent_nothing(const Holding& holding) {
+  if (holding.is_held) return holding.stopped_us != kNever;
+  // No program or count depends on the first simulated frames of a grant that has yet to be reported.
+  return holding.phase == Phase::installing && (!holding.spec->attached || holding.grant->is_fallback());
+}
+
+void drain_all(Version& version, Micros stop_us) {
+  std::erase_if(version.grants, has_sent_nothing);
+  for (Holding& holding : version.grants) {
+    holding.stop_us = holding.phase == Phase::draining ? std::min(holding.stop_us, stop_us) : stop_us;
+    holding.phase = Phase::draining;
+  }
+}
+
+// Its two seconds begin when its frames are due.
+void give_frames(const Tables& tables, Version& version) {
+  const bool was_out = std::exchange(version.has_frames, true) && !version.has_no_place;
+  version.has_no_place = false;
+  if (version.displacement && !was_out) version.displacement->delay_us = tables.time_us - version.displacement->since_us;
+}
+
+void arm(const Version& committed, Candidate& candidate, Micros instant_us) {
+  if (!switches(candidate) || (candidate.from_us != 0 && !candidate.at)) return;
+  const Spec& old = committed.over() && candidate.version ? *candidate.version->spec : *committed.spec;
+  // A timed instant starts a hyperperiod. Only a frame rate's cycle may have begun by then, and is still the old one's.
+  const bool is_aligned = candidate.at ? !(old.attached && old.rate) || committed.over() : candidate.overlaps;
+  candidate.from_us = is_aligned ? instant_us : Cycles(old).first_release(0, instant_us);
+  candidate.awaits_new_sources = has_only_new_sources(committed, candidate);
+  if (!candidate.version || candidate.overlaps) return;
+  candidate.version->is_held = false;
+  candidate.version->from_us = candidate.from_us;
+}
+
+// The sources stop sending on a candidate that they may have switched to, and go back at the time that this returns.
+// It is 0 if they can hear of that before the instant.
+Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& candidate) {
+  const Spec& spec = candidate.version ? *candidate.version->spec : *chain.committed.spec;
+  const Micros back_us = next_instant(tables, spec, *chain.committed.spec);
+  if (candidate.has_switched) return std::max({back_us, candidate.from_us, candidate.switched_us});
+  return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
+}
+
+void end_candidate(const Tables& tables, Version& version, Micros back_us) {
+  // A source that hears late goes on until it can switch, so the grants outlast the instant.
+  drain_all(version, back_us != 0 ? back_us + micros(timers::kMaxLag) : tables.time_us);
+  for (Holding& holding : version.grants) {
+    if (const Micros until_us = back_us != 0 ? back_us : holding.from_us; until_us != 0)
+      holding.until_us = std::min(until_us, holding.until_us != 0 ? holding.until_us : kNever);
+  }
+}
+
+// Grants that a repair has made for the edited spec need not prove the old one.
+void undo_edit(const Tables& tables, Draft& chain, const SpecPtr& previous) {
+  edit(tables, chain, chain.committed, previous);
+  for (Holding& holding : chain.committed.grants) {
+    if (holding.spec == previous && analysis::grant_fault(*tables.plant, *previous, *holding.grant))
+      holding.flaw = Flaw::unproven;
+  }
+}
+
+RefusalPtr why_aborted(const Change& change, const std::string& id) {
+  const Refusal& why = **change.reason;
+  if (why.reason == Reason::cancelled || why.reason == Reason::superseded) return nullptr;
+  if (why.chains.empty()) return make_refusal(why.reason, fmt::format("change {}: {}", change.id, why.message));
+  if (why.chains.front() == id) return make_refusal(why.reason, why.message + "; so the old one keeps the chain");
+  return make_refusal(Reason::undone, fmt::format("its changeover is undone, since {} failed its trial: {}",
+                                                  why.chains.front(), why.message));
+}
+
+void abort(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate, const Change& change) {
+  const Revision put = candidate->version ? candidate->version->spec_revision : chain.committed.spec_revision;
+  if (RefusalPtr why = why_aborted(change, chain.committed.id()))
+    chain.failed_change = std::make_shared<const FailedChange>(FailedChange{put, std::move(why)});
+  withdraw(tables, chain, candidate);
+  chain.aborting.push_back(change.id);
+}
+
+}  // namespace
+
+// No program minds if a simulated source hears of it late.
+Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Micros more_us) {
+  const Micros to_hear_us = old.attached || spec.attached ? kTimeToHear : 1;
+  return Cycles(old).first_release(0, tables.time_us + more_us + to_hear_us + std::max(lead_of(old), lead_of(spec)));
+}
+
+Micros earliest_switch(const Tables& tables, const Versions& chain) {
+  const Candidate& candidate = *chain.immediate;
+  const Version& old = chain.committed;
+  if (!switches(candidate) || candidate.overlaps || candidate.from_us != 0) return tables.time_us;
+  const Spec& spec = candidate.version ? *candidate.version->spec : *old.spec;
+  if (old.over()) return next_instant(tables, spec, spec);
+  // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
+  const bool hear_together = candidate.version && old.state == State::running &&
+                             (!spec.other_sources.empty() || !old.spec->other_sources.empty());
+  const Micros more_us = hear_together                          ? kLeastNotice - kTimeToHear
+                         : has_only_new_sources(old, candidate) ? kTimeToHear
+                                                                : 0;
+  // The committed version may have yet to begin.
+  return next_instant(tables, *old.spec, spec, std::max(more_us, old.from_us - tables.time_us));
+}
+
+bool may_overlap(const Spec& old, const Spec& spec) {
+  const bool has_same_source = old.source == spec.source && old.other_sources.empty() && spec.other_sources.empty();
+  return !old.attached && !spec.attached && !has_same_source;
+}
+
+std::optional<Candidate>* place_in(Draft& chain, ChangeId change) {
+  if (chain.immediate && chain.immediate->change == change) return &chain.immediate;
+  return chain.timed && chain.timed->change == change ? &chain.timed : nullptr;
+}
+
+bool is_in(const Chain& chain, ChangeId change) {
+  return (chain.immediate() != nullptr && chain.immediate()->change == change) ||
+         (chain.timed && chain.next().change == change);
+}
+
+void follow(const Tables& tables, Draft& chain, const Change& change) {
+  std::optional<Candidate>& candidate = *place_in(chain, change.id);
+  std::tie(candidate->state, candidate->at) = std::tie(change.state, change.at);
+  if (change.state == ChangeState::armed) {
+    arm(chain.committed, *candidate, change.instant_us);
+  } else if (change.state == ChangeState::trial && &candidate == &chain.timed) {
+    chain.immediate = std::exchange(chain.timed, std::nullopt);
+    chain.failed_change.reset();
+    // It becomes the status's spec only now.
+    if (chain.immediate->version && chain.committed.state != State::retired)
+      chain.immediate->version->spec_revision = tables.revision + 1;
+  } else if (change.state == ChangeState::committed) {
+    commit(tables, chain);
+  } else if (change.state == ChangeState::aborting) {
+    abort(tables, chain, candidate, change);
+  }
+}
+
+bool is_time_to_switch(const Tables& tables, const Draft& chain) {
+  const Candidate& candidate = *chain.immediate;
+  return candidate.state == ChangeState::trial && switches(candidate) && !candidate.has_switched &&
+         (candidate.at || has_confirmed(tables, chain));
+}
+
+void pass_frames(const Tables& tables, Draft& chain) {
+  Candidate& candidate = *chain.immediate;
+  Micros& at_us = candidate.switched_us = std::max(candidate.from_us, candidate.switched_us);
+  const bool is_due = chain.duty || candidate.at;
+  if (candidate.overlaps && candidate.version && !candidate.version->grants.empty()) {
+    // The old source cannot have heard of it earlier, so it has released everything before then.
+    const Holding& best = candidate.version->grants.front();
+    at_us = Cycles(*best.spec).first_release(best.grant->release_us, std::max(tables.time_us, best.start_us));
+    end_duty(chain, end_of_overlap(chain.committed, at_us));
+  } else {
+    end_duty(chain, first_withheld(chain.committed, at_us));
+  }
+  candidate.has_switched = true;
+  chain.committed.has_frames = false;
+  if (!candidate.version) return;
+  give_frames(tables, *candidate.version);
+  if (is_due) begin_duty(chain, *candidate.version, at_us);
+}
+
+void note_progress(const Tables& tables, const Draft& chain, Candidate& candidate) {
+  const Version& old = chain.committed;
+  const auto has_passed = [](const Version& one) {
+    return one.has_run && one.state != State::displaced && untested_of(one) == 0;
+  };
+  bool is_ready = candidate.at || !switches(candidate) || !has_deaf_source(tables, old);
+  bool is_proven = switches(candidate) ? candidate.has_switched : candidate.kind == Candidate::edit || has_passed(old);
+  if (const std::optional<Version>& version = candidate.version) {
+    // A timed change is made with what there is. Any other waits rather than stop a line that works.
+    const bool is_whole = candidate.at || !end_lost_by(*version, old);
+    const bool has_programs = candidate.at || !is_idle(*version) || (!old.over() && is_idle(old));
+    is_ready = is_ready && is_whole && has_programs && Roster(tables, *version).complete();
+    is_proven = is_proven && is_whole && has_passed(*version);
+  }
+  candidate.is_ready = is_ready || candidate.from_us != 0;
+  candidate.is_proven = is_proven && has_confirmed(tables, chain);
+}
+
+RefusalPtr no_result(const std::string& id, std::string_view cause) {
+  return std::make_shared<const Refusal>(Refusal{.reason = Reason::no_result,
+                                                 .message = fmt::format("the new spec gave no good result: {}", cause),
+                                                 .chains = {id}});
+}
+
+std::optional<Event> setback_of(const Tables& tables, const Draft& chain) {
+  const Candidate& candidate = *chain.immediate;
+  if (!candidate.version && candidate.kind != Candidate::interruption) return std::nullopt;
+  const Version& version = candidate.version ? *candidate.version : chain.committed;
+  const std::optional<NodeIndex> lost = candidate.version ? end_lost_by(version, chain.committed) : std::nullopt;
+  bool may_return = false;  // the alarm may be false
+  for (const Holding& holding : version.grants) {
+    if (holding.generation != version.generation || holding.phase == Phase::draining) continue;
+    may_return |= lost && std::ranges::count(holding.grant->without, *lost) == 0;
+    if (holding.phase != Phase::active || holding.checklist.failed == 0) continue;
+    const std::string name = name_of(entries_of(holding.checklist.failed).front(), *version.spec, *tables.plant);
+    return Event{.kind = Event::failure, .why = no_result(version.id(), name + " failed on its frames")};
+  }
+  if (!lost || may_return) return std::nullopt;
+  return Event{.kind = Event::no_place,
+               .why = no_result(version.id(), "it has lost its way for " + tables.plant->nodes()[*lost].id)};
+}
+
+void commit(const Tables& tables, Draft& chain) {
+  if (switches(*chain.immediate) && !chain.immediate->has_switched) pass_frames(tables, chain);
+  Candidate candidate = *std::exchange(chain.immediate, std::nullopt);
+  if (switches(candidate)) drain_all(chain.committed, candidate.switched_us);
+  if (candidate.kind == Candidate::retire) {
+    undergo(chain.committed, LifeEvent::retire);
+    if (chain.timed) withdraw(tables, chain, chain.timed);
+  } else if (candidate.version) {
+    std::ranges::move(chain.committed.grants, std::back_inserter(candidate.version->grants));
+    chain.committed = std::move(*candidate.version);
+  }
+  chain.committed.is_candidate = false;
+  drop_timed_if_done(tables, chain);
+}
+
+void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& place) {
+  const bool was_shown = &place == &chain.immediate;
+  Candidate candidate = *std::exchange(place, std::nullopt);
+  Version& committed = chain.committed;
+  if (candidate.previous) undo_edit(tables, chain, *candidate.previous);
+  if (candidate.kind == Candidate::interruption) committed.is_candidate = false;
+  if (!switches(candidate)) return;
+  const Micros back_us = instant_back(tables, chain, candidate);
+  if (candidate.has_switched) {
+    end_duty(chain, candidate.version ? first_withheld(*candidate.version, back_us) : back_us);
+    if (!committed.over() && committed.has_run) begin_duty(chain, committed, back_us);
+  }
+  if (candidate.version) {
+    end_candidate(tables, *candidate.version, back_us);
+    std::ranges::move(candidate.version->grants, std::back_inserter(committed.grants));
+    if (committed.state == State::retired) committed.spec = candidate.version->spec;
+    if (was_shown) committed.spec_revision = tables.revision + 1;
+  }
+  if (was_shown) give_frames(tables, committed);
+  if (back_us == 0 || committed.over() || committed.is_held || candidate.awaits_new_sources) return;
+  // It has been told to stop, and is `running` again once its sources have confirmed the way back.
+  for (Version* version : chain.all_versions()) {
+    if (version->until_us != candidate.from_us || version->is_held) continue;
+    version->from_us = back_us;
+    version->has_run = false;
+  }
+}
+
+void stop(const Tables& tables, Draft& chain) {
+  if (const Version* leading = chain.with_frames()) {
+    const bool has_ended = leading->until_us != 0 && leading->until_us <= tables.time_us;
+    end_duty(chain, has_ended ? first_withheld(*leading, leading->until_us) : tables.time_us);
+  }
+  undergo(chain.committed, LifeEvent::retire);
+  if (chain.immediate) {
+    // The status keeps the spec that it has.
+    const Revision shown = (chain.immediate->version ? *chain.immediate->version : chain.committed).spec_revision;
+    chain.immediate->previous.reset();
+    withdraw(tables, chain, chain.immediate);
+    chain.committed.spec_revision = shown;
+  }
+  drain_all(chain.committed, tables.time_us);
+}
+
+void drop_timed_if_done(const Tables& tables, Draft& chain) {
+  if (chain.timed && chain.timed->version && !chain.committed.over() &&
+      *chain.timed->version->spec == *chain.committed.spec)
+    withdraw(tables, chain, chain.timed);
+}
+
+void edit(const Tables& tables, Draft& chain, Version& version, const SpecPtr& spec) {
+  version.spec = spec;
+  version.spec_revision = tables.revision + 1;
+  version.home.clear();
+  for (Holding& holding : version.grants) {
+    if (holding.generation == version.generation && holding.phase != Phase::draining) holding.spec = spec;
+  }
+  if (chain.duty && chain.duty->generation == version.generation) set_deadlines(*chain.duty, *spec);
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,50 @@
+#pragma once
+
+// What each state of a change (ledger/change.h) means for one of its chains.
+
+#include <optional>
+
+#include "ledger/change.h"
+#include "ledger/draft.h"
+
+namespace hollowmere::ledger {
+
+// The first start of a cycle of the old spec at which its sources can have heard that the new one takes over.
+Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Micros more_us = 0);
+// The earliest at which this chain could switch to its immediate candidate.
+Micros earliest_switch(const Tables& tables, const Versions& chain);
+
+// Whether the new spec may simply run beside the old one until it takes over (Candidate::overlaps).
+bool may_overlap(const Spec& old, const Spec& spec);
+
+// Null unless the chain is in that change.
+std::optional<Candidate>* place_in(Draft& chain, ChangeId change);
+bool is_in(const Chain& chain, ChangeId change);
+
+// Brings a chain of the change into line with its state. For a timed change that has reached its instant, the chain
+// must have left its immediate change.
+void follow(const Tables& tables, Draft& chain, const Change& change);
+
+// The sources switch by themselves. The ledger follows when they have confirmed, and for a timed change at its instant.
+bool is_time_to_switch(const Tables& tables, const Draft& chain);
+void pass_frames(const Tables& tables, Draft& chain);
+
+// Sets Candidate::is_ready and is_proven, for a chain whose versions are settled.
+void note_progress(const Tables& tables, const Draft& chain, Candidate& candidate);
+// What has gone wrong with the chain's immediate candidate, if anything.
+std::optional<Event> setback_of(const Tables& tables, const Draft& chain);
+// Why a change fails, if a new spec of that chain has no good result for that cause.
+RefusalPtr no_result(const std::string& id, std::string_view cause);
+
+// Makes the immediate candidate's version the committed one, or retires the chain. The chain leaves the change.
+void commit(const Tables& tables, Draft& chain);
+// The chain leaves that candidate's change, and goes on with its committed version.
+void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate);
+// Stops the chain now, and takes it out of its immediate change. It is then retired, but keeps its timed change.
+void stop(const Tables& tables, Draft& chain);
+// A timed change has nothing left to do for a chain that has got its very spec.
+void drop_timed_if_done(const Tables& tables, Draft& chain);
+// Gives the version and its grants another spec, which they prove too.
+void edit(const Tables& tables, Draft& chain, Version& version, const SpecPtr& spec);
+
+}  // namespace hollowmere::ledger

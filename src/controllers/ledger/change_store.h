@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// Keeps changes in the tables, and sums up how far the chains of each open one have come.
+class ChangeStore {
+ public:
+  // Numbers of a change's chains.
+  struct Tally {
+    std::int64_t members = 0;  // that are still in it
+    std::int64_t unready = 0;
+    std::int64_t unproven = 0;
+    std::int64_t aborting = 0;  // that have left it by its abort, and whose sources have yet to confirm that
+  };
+
+  explicit ChangeStore(const Tables& tables);
+
+  // Null unless it is open.
+  [[nodiscard]] ChangePtr find_open(const Tables& tables, ChangeId id) const;
+  // Replaces the change with the same id, if there is one.
+  ChangePtr store(Tables& tables, Change change);
+
+  // Call it for each new status.
+  void count(const Chain* before, const Chain& after);
+  [[nodiscard]] Tally tally(ChangeId id) const;
+  // An open change that has been stored, or whose tally has changed, since this last gave it.
+  [[nodiscard]] std::optional<ChangeId> take_touched();
+
+  // The first at which time alone changes one, or kNever.
+  [[nodiscard]] Micros next_due() const { return due_.empty() ? kNever : due_.begin()->first; }
+  [[nodiscard]] ChangeId first_due() const { return due_.begin()->second; }
+  // The timed ones that have yet to reach their instant, each with its wall time.
+  [[nodiscard]] const absl::btree_set<std::pair<Micros, ChangeId>>& timed() const { return timed_; }
+
+ private:
+  struct Entry {
+    std::uint32_t position = 0;
+    Tally tally;
+  };
+
+  void count(const Chain& chain, std::int64_t sign);
+  void index(const Change& change, bool is_present);
+  void remember(Tables& tables, const ChangePtr& change);
+
+  absl::flat_hash_map<ChangeId, Entry> open_;
+  std::vector<std::uint32_t> gaps_;
+  absl::btree_set<ChangeId> touched_;
+  absl::btree_set<std::pair<Micros, ChangeId>> due_;
+  absl::btree_set<std::pair<Micros, ChangeId>> timed_;
+  std::array<std::size_t, 2> named_{};  // how many chains the changes in each of Tables::ended_changes name
+};
+
+// Whether people will look for it later: it was timed, had a trial of real programs, or was aborted.
+bool is_notable(const Change& change);
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,200 @@
+// How the ledger takes its changes through their states.
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "ledger/candidate.h"
+#include "ledger/ledger.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// What the change's chains have to say together, if anything.
+std::optional<Event> next_event(const Change& change, const ChangeStore::Tally& tally, Micros now_us) {
+  if (change.state == ChangeState::aborting) {
+    return tally.aborting == 0 ? std::optional(Event{Event::confirmed}) : std::nullopt;
+  }
+  // The chains of one that is made in any case may have left it with their new specs.
+  const bool is_made = change.state == ChangeState::trial && (change.at || change.interrupts);
+  if (tally.members == 0 && !is_made)
+    return Event{.kind = Event::cancel, .why = make_refusal(Reason::superseded, "all of its chains have left it")};
+  if (change.due_us() <= now_us) return Event{Event::time};
+  if (change.state == ChangeState::preparing && tally.unready == 0) return Event{Event::ready};
+  if (change.state == ChangeState::trial && tally.unproven == 0) return Event{Event::proven};
+  return std::nullopt;
+}
+
+RefusalPtr no_such_change(ChangeId id) {
+  return make_refusal(Reason::not_found, fmt::format("there is no change {}, or it ended long ago", id));
+}
+
+RefusalPtr out_of_step(const Change& change, std::string_view why) {
+  return make_refusal(Reason::out_of_step, fmt::format("change {} {}", change.id, why));
+}
+
+// Null if it can be cancelled, or has been.
+RefusalPtr why_it_stands(const Change& change) {
+  if (change.state == ChangeState::committed) return out_of_step(change, "is committed; put the old specs again");
+  if (change.interrupts && change.state < ChangeState::committed)
+    return out_of_step(change, "has taken its chains' old room, so there is no way back; put the old specs again");
+  return nullptr;
+}
+
+}  // namespace
+
+ChangePtr Ledger::find_change(ChangeId id) const {
+  const ChangePtr open = change_store_.find_open(tables_, id);
+  return open ? open : tables_.find_ended_change(id);
+}
+
+// Null if the event changes nothing. The change's chains have yet to follow.
+ChangePtr Ledger::take_step(const Change& change, Event event) {
+  event.now_us = tables_.time_us;
+  std::optional<Change> next = step(change, event);
+  if (!next) return nullptr;
+  if (next->state != change.state) next->changed_wall_us = stamp_.wall_us;
+  if (next->state != change.state || next->reason != change.reason) chronicle().record_change(*next);
+  return change_store_.store(tables_, std::move(*next));
+}
+
+// Gives the change the event, and brings its chains into line. False if its state stays the same.
+bool Ledger::drive(ChangeId id, Event event) {
+  const ChangePtr before = change_store_.find_open(tables_, id);
+  if (!before) return false;
+  const auto for_each_member = [&](auto visit) {
+    for (const std::string& name : before->chains) {
+      if (const ChainPtr chain = find(name); chain && is_in(*chain, id)) visit(chain);
+    }
+  };
+  if (event.kind == Event::ready && !before->at) {
+    for_each_member([&](const ChainPtr& chain) {
+      event.instant_us = std::max(event.instant_us, earliest_switch(tables_, **chain->versions));
+    });
+  }
+  const Stamp stamp = stamp_;
+  if (event.kind == Event::time && before->at && before->state == ChangeState::armed) {
+    const RefusalPtr why = make_refusal(Reason::superseded, fmt::format("the time of change {} has come", id));
+    for_each_member([&](const ChainPtr& chain) {
+      if (chain->immediate() != nullptr) drive(chain->immediate()->change, {.kind = Event::cancel, .why = why});
+    });
+    stamp_ = stamp_of_switch(*before);
+  }
+  const ChangePtr change = take_step(*before, std::move(event));
+  const bool has_moved_on = change && change->state != before->state;
+  if (has_moved_on) for_each_member([&](const ChainPtr& chain) { publish_following(chain, *change); });
+  stamp_ = stamp;
+  return has_moved_on;
+}
+
+void Ledger::publish_following(const ChainPtr& before, const Change& change) {
+  Draft chain(*before);
+  follow(tables_, chain, change);
+  publish(before, std::move(chain));
+}
+
+// The sources have not waited for a controller, so neither does the date.
+Stamp Ledger::stamp_of_switch(const Change& timed) const {
+  Stamp stamp = stamp_;
+  stamp.author = timed.made.author;
+  if (stamp.wall_us == 0) return stamp;
+  const Micros made_us = stamp.wall_us - (tables_.time_us - timed.at->plant_us);
+  const bool was_on_time = made_us < timed.at->wall_us + plant().timing().hyperperiod_us + kLeastNotice;
+  stamp.wall_us = was_on_time ? timed.at->wall_us : made_us;
+  return stamp;
+}
+
+// After each command, and whenever time has passed.
+void Ledger::advance_changes() {
+  for (;;) {
+    if (!setbacks_.empty()) {
+      for (auto& [id, event] : std::exchange(setbacks_, {})) drive(id, std::move(event));
+    } else if (const std::optional<ChangeId> id = change_store_.take_touched()) {
+      const ChangePtr change = change_store_.find_open(tables_, *id);
+      if (auto event = next_event(*change, change_store_.tally(*id), tables_.time_us)) drive(*id, std::move(*event));
+    } else {
+      return;
+    }
+  }
+}
+
+// A change of one chain moves on within that chain's revision, which halves the revisions of a plain move.
+void Ledger::advance_alone(const Chain* before, Draft& chain) {
+  while (chain.immediate && chain.immediate->is_alone) {
+    const Candidate& own = *chain.immediate;
+    const ChangePtr change = change_store_.find_open(tables_, own.change);
+    std::optional<Event> event = next_event(*change, {1, own.is_ready ? 0 : 1, own.is_proven ? 0 : 1}, tables_.time_us);
+    if (!event) return;
+    if (event->kind == Event::ready) event->instant_us = earliest_switch(tables_, chain);
+    follow(tables_, chain, *take_step(*change, std::move(*event)));
+    settle(tables_, before, chain);
+  }
+}
+
+std::vector<ChangePtr> Ledger::changes_set_for(Micros wall_us) const {
+  std::vector<ChangePtr> changes;
+  const auto& timed = change_store_.timed();
+  for (auto one = timed.lower_bound({wall_us, 0}); one != timed.end() && one->first == wall_us; ++one)
+    changes.push_back(change_store_.find_open(tables_, one->second));
+  return changes;
+}
+
+Outcome Ledger::run(const Cancel& request) {
+  std::vector<ChangePtr> changes;
+  if (request.wall_us) {
+    changes = changes_set_for(*request.wall_us);
+    if (changes.empty()) return {.refusal = make_refusal(Reason::not_found, "no change is set for that time")};
+    std::erase_if(changes, [&](const ChangePtr& one) { return one->id != request.change.value_or(one->id); });
+    if (changes.empty())
+      return {.refusal = make_refusal(Reason::not_found, "no changeover with that id is set for that time")};
+  } else if (!changes.emplace_back(find_change(request.change.value_or(0)))) {
+    return {.refusal = no_such_change(request.change.value_or(0))};
+  } else if (RefusalPtr refusal = why_it_stands(*changes.front())) {
+    return {.refusal = std::move(refusal)};
+  }
+  Outcome outcome;
+  for (const ChangePtr& change : changes) {
+    drive(change->id, {.kind = Event::cancel, .why = make_refusal(Reason::cancelled, "it was cancelled")});
+    outcome.changes.push_back(change->id);
+  }
+  return outcome;
+}
+
+Outcome Ledger::run(const Commit& request) {
+  const ChangePtr change = find_change(request.change);
+  if (!change) return {.refusal = no_such_change(request.change)};
+  if (change->state != ChangeState::committed && !drive(change->id, {Event::commit})) {
+    return {.refusal = out_of_step(
+                *change, fmt::format("is {}, and only one on trial can be committed", name_of(change->state)))};
+  }
+  return {.changes = {change->id}};
+}
+
+std::vector<Instant> Ledger::instants() const {
+  std::vector<Instant> all;
+  for (const auto& [wall_us, id] : change_store_.timed()) {
+    if (all.empty() || all.back().wall_us != wall_us) all.push_back(*change_store_.find_open(tables_, id)->at);
+  }
+  return all;
+}
+
+// Plant time only ever loses on the wall clock, so a change only comes nearer. One that is not armed yet keeps the time
+// to get ready.
+Outcome Ledger::run(const Retime& retime) {
+  const Micros hyperperiod_us = plant().timing().hyperperiod_us;
+  for (const ChangePtr& before : changes_set_for(retime.at.wall_us)) {
+    const Micros notice_us = before->state == ChangeState::armed ? kLeastNotice : 2 * kLeastNotice;
+    const Micros plant_us =
+        ceil_div(std::max(retime.at.plant_us, tables_.time_us + notice_us), hyperperiod_us) * hyperperiod_us;
+    if (plant_us >= before->at->plant_us) continue;
+    Change sooner = *before;
+    sooner.at->plant_us = plant_us;
+    if (sooner.state == ChangeState::armed) sooner.instant_us = plant_us;
+    const ChangePtr change = change_store_.store(tables_, std::move(sooner));
+    for (const std::string& name : change->chains) {
+      if (const ChainPtr chain = find(name); chain && is_in(*chain, change->id)) publish_following(chain, *change);
+    }
+  }
+  return {};
+}
+
+}  // namespace hollowmere::ledger

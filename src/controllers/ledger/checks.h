@@ -1,0 +1,21 @@
+#pragma once
+
+// The one place where checklists (model/checklist.h) are made and judged.
+
+#include "ledger/draft.h"
+
+namespace hollowmere::ledger {
+
+// What has to be tried on a grant that the version is about to get: each program that has not answered on that node for
+// this version, unless it is the same as in the committed version that this one is to replace.
+Checklist checklist_for(const Version& committed, const Version& version, const Grant& grant);
+
+// Whether a version with this checklist may say `running` for the first time. A candidate must have passed all of it.
+// A new chain replaces nothing, so it waits for no frame that is not coming.
+bool may_run(const Checklist& checklist, bool is_candidate);
+
+// Whether a grant with this checklist may take the place of another of its version that still delivers. It waits for
+// no frame that is not coming. If `must_prove`, it is wanted only in the hope that its programs do better.
+bool may_replace(const Checklist& checklist, bool must_prove);
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,20 @@
+#pragma once
+
+// A chain's sinks expect one frame in each cycle of the version that has the frames. That duty passes when the frames
+// do, whatever becomes of the change.
+
+#include "model/chain.h"
+
+namespace hollowmere::ledger {
+
+// The version is due from its first release at or after that time.
+void begin_duty(ChainRecord& chain, const Version& version, Micros at_us);
+// Cycles that do not end by then were not due. Does nothing to a chain that has no duty.
+void end_duty(ChainRecord& chain, Micros until_us);
+
+// The first release that a stop at that time keeps from the version, so that the cycle of its last frame is due whole.
+Micros first_withheld(const Version& version, Micros at_us);
+// The same for a version that overlaps its successor, whose first release is at that time.
+Micros end_of_overlap(const Version& version, Micros at_us);
+
+}  // namespace hollowmere::ledger

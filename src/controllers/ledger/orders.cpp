@@ -1,0 +1,105 @@
+#include "ledger/orders.h"
+
+#include <algorithm>
+
+#include "ledger/lifecycle.h"
+#include "model/graph.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// Either may be 0, for none.
+Micros earlier_of(Micros one_us, Micros other_us) {
+  return one_us == 0 || other_us == 0 ? one_us + other_us : std::min(one_us, other_us);
+}
+
+// Each version stops where the next one begins.
+void give_terms(Draft& chain) {
+  const Micros timed_us = chain.timed ? chain.timed->from_us : 0;
+  const bool hands_over = chain.immediate && !chain.immediate->overlaps && !chain.immediate->awaits_new_sources;
+  chain.committed.until_us = earlier_of(hands_over ? chain.immediate->from_us : 0, timed_us);
+  if (chain.immediate && chain.immediate->version) chain.immediate->version->until_us = timed_us;
+  for (Version* version : chain.all_versions()) {
+    for (Holding& holding : version->grants) {
+      if (holding.phase != Phase::draining) {
+        std::tie(holding.from_us, holding.until_us) = std::tie(version->from_us, version->until_us);
+        std::tie(holding.is_held, holding.is_candidate) = std::tie(version->is_held, version->is_candidate);
+      } else if (version->until_us != 0 && version->until_us < end_of_term(holding)) {
+        holding.until_us = version->until_us;
+      }
+    }
+  }
+}
+
+void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chain) {
+  chain.order = tables.revision + 1;
+  for (const Source& source : sources_of(*holding.spec)) {
+    if (std::ranges::count(holding.grant->without, source.node) > 0) continue;
+    const auto place = std::ranges::lower_bound(chain.unconfirmed, source.node);
+    if (place == chain.unconfirmed.end() || *place != source.node) chain.unconfirmed.insert(place, source.node);
+  }
+}
+
+bool is_awaited(const Tables& tables, NodeIndex source) {
+  return tables.health[node_part(source)].condition != Condition::failed;
+}
+
+// Its version has ended, and it was taken away with no drain. The agents on its way stop its frames.
+bool is_cut_off(const Holding& gone, Draft& chain) {
+  const Version* version = chain.version_of(gone.generation);
+  return !gone.is_held && gone.phase != Phase::draining && (version == nullptr || version->state == State::retired);
+}
+
+void ask_for_confirmation(const Tables& tables, const Chain& before, Draft& chain) {
+  for (const Holding& was : before.grants) {
+    if (was.grant->is_fallback()) continue;
+    Holding* is = chain.find_grant(was.id).holding;
+    if (is == nullptr) {
+      if (is_cut_off(was, chain)) ask_sources(tables, was, chain);
+    } else if (was.is_held != is->is_held ||
+               (!is->is_held && (was.from_us != is->from_us || end_of_term(was) != end_of_term(*is)))) {
+      ask_sources(tables, *is, chain);
+      is->stopped_us = kNever;
+    }
+  }
+}
+
+void note_stops(const Tables& tables, const ChainRecord& chain, Version& version) {
+  for (Holding& holding : version.grants) {
+    if (holding.stopped_us != kNever || !has_confirmed(tables, chain, *holding.spec)) continue;
+    // A real source may have had its turn already for the next release.
+    holding.stopped_us = tables.time_us + (holding.spec->attached ? Cycles(*holding.spec).length_us() : 0);
+  }
+  for (Holding& fallback : version.grants) {
+    if (!fallback.grant->is_fallback() || fallback.phase != Phase::draining) continue;
+    const auto twin = std::ranges::find(version.grants, fallback.twin, &Holding::id);
+    if (twin != version.grants.end() && twin->phase == Phase::draining) fallback.stopped_us = twin->stopped_us;
+  }
+}
+
+}  // namespace
+
+Micros end_of_term(const Holding& holding) {
+  return std::min(holding.until_us != 0 ? holding.until_us : kNever,
+                  holding.phase == Phase::draining ? holding.stop_us : kNever);
+}
+
+void give_orders(const Tables& tables, const Chain* before, Draft& chain) {
+  give_terms(chain);
+  if (before == nullptr || tables.programs->assumed) return;
+  ask_for_confirmation(tables, *before, chain);
+  std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return !tables.plant->has_part(node_part(source)); });
+  for (Version* version : chain.all_versions()) note_stops(tables, chain, *version);
+}
+
+bool has_confirmed(const Tables& tables, const ChainRecord& chain) {
+  return std::ranges::none_of(chain.unconfirmed, [&](NodeIndex source) { return is_awaited(tables, source); });
+}
+
+bool has_confirmed(const Tables& tables, const ChainRecord& chain, const Spec& spec) {
+  return std::ranges::none_of(chain.unconfirmed, [&](NodeIndex source) {
+    return is_awaited(tables, source) && std::ranges::count(sources_of(spec), source, &Source::node) > 0;
+  });
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,74 @@
+#include "ledger/reports.h"
+
+#include <algorithm>
+
+#include "ledger/candidate.h"
+#include "ledger/ledger.h"
+#include "ledger/roster.h"
+
+namespace hollowmere::ledger {
+
+bool is_news(const Tables& /*tables*/, const Chain& chain, const Started& started) {
+  const auto holding = std::ranges::find(chain.grants, started.grant, &Holding::id);
+  return holding != chain.grants.end() && holding->phase == Phase::installing && !holding->is_reported;
+}
+
+bool is_news(const Tables& /*tables*/, const Chain& chain, const Confirm& confirm) {
+  return confirm.order == chain.order &&
+         std::ranges::find_first_of(chain.unconfirmed, confirm.sources) != chain.unconfirmed.end();
+}
+
+bool is_news(const Tables& tables, const Chain& chain, const Checked& checked) {
+  const auto holding = std::ranges::find(chain.grants, checked.grant, &Holding::id);
+  if (holding == chain.grants.end() || holding->phase == Phase::draining) return false;
+  // Frames that a bad path loses say nothing against the spec.
+  const auto is_unwell = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
+  const bool blames_path = checked.finding == Finding::failed && checked.check.kind == Check::arrival &&
+                           any_part(*tables.plant, *holding->grant, is_unwell);
+  return !blames_path && Checklist(holding->checklist).note(checked.check, checked.finding);
+}
+
+Outcome Ledger::run(const Started& started) {
+  const ChainPtr before = find(started.id);
+  if (!before || !is_news(tables_, *before, started)) return {};
+  Draft chain(*before);
+  Holding& holding = *chain.find_grant(started.grant).holding;
+  holding.is_reported = true;
+  holding.start_us = started.first_release_us;
+  publish(before, std::move(chain));
+  return {};
+}
+
+Outcome Ledger::run(const Confirm& confirm) {
+  const ChainPtr before = find(confirm.id);
+  if (!before || !is_news(tables_, *before, confirm)) return {};
+  Draft chain(*before);
+  std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return std::ranges::count(confirm.sources, source) > 0; });
+  if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched) {
+    // A source whose clock has jumped ahead must not put the end of the old grants far into the future.
+    const Micros latest_us = tables_.time_us + 2 * Micros{plant().timing().hyperperiod_us} + kSecond;
+    chain.immediate->switched_us = std::max(chain.immediate->switched_us, std::min(confirm.switched_us, latest_us));
+  }
+  publish(before, std::move(chain));
+  return {};
+}
+
+Outcome Ledger::run(const Checked& checked) {
+  const ChainPtr before = find(checked.id);
+  if (!before || !is_news(tables_, *before, checked)) return {};
+  Draft chain(*before);
+  const auto [version, holding] = chain.find_grant(checked.grant);
+  holding->checklist.note(checked.check, checked.finding);
+  const bool is_tried = chain.immediate && version->is_candidate && !before->is_upcoming(*holding);
+  if (is_tried && checked.finding == Finding::passed && checked.check.kind == Check::arrival)
+    drive(chain.immediate->change, {Event::result});
+  // Publishing finds the failure too, but not its cause.
+  if (is_tried && checked.finding == Finding::failed && holding->phase == Phase::active) {
+    setbacks_.emplace_back(chain.immediate->change,
+                           Event{.kind = Event::failure, .why = no_result(checked.id, checked.cause)});
+  }
+  publish(before, std::move(chain));
+  return {};
+}
+
+}  // namespace hollowmere::ledger
