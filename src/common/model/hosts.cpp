@@ -23,7 +23,7 @@ std::vector<NodeIndex> devices_off_their_hosts(const Plant& plant, const Chain& 
   return devices;
 }
 
-void expose_hosts(const Plant& plant, Chain& chain) {
+void expose_hosts(const Plant& plant, Version& chain) {
   std::vector<PartIndex> hosts;
   for (const PartIndex part : chain.exposed) {
     if (!is_link_part(part)) hosts.push_back(node_part(plant.home(index_of_part(part))));

@@ -13,6 +13,6 @@ namespace hollowmere {
 std::vector<NodeIndex> devices_off_their_hosts(const Plant& plant, const Chain& chain);
 
 // A chain that is exposed to a device is also exposed to the node in whose agent it lives.
-void expose_hosts(const Plant& plant, Chain& chain);
+void expose_hosts(const Plant& plant, Version& chain);
 
 }  // namespace hollowmere

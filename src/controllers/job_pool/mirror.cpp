@@ -26,7 +26,7 @@ void follow_all(planner::Planner& planner, const std::vector<Update>& updates) {
 
 }  // namespace
 
-void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& updates) {
+void add_updates(std::span<const ledger::StatusChange> changes, std::vector<Update>& updates) {
   for (const auto& [before, after] : changes) {
     for_each_only_in(before, after, [&](const Holding& holding) { updates.push_back({holding.grant, false}); });
     for_each_only_in(after, before, [&](const Holding& holding) { updates.push_back({holding.grant, true}); });
@@ -46,7 +46,7 @@ void follow(planner::Planner& planner, std::span<const Update* const> updates) {
   });
 }
 
-void follow(planner::Planner& planner, std::span<const ledger::Change> changes) {
+void follow(planner::Planner& planner, std::span<const ledger::StatusChange> changes) {
   std::vector<Update> updates;
   add_updates(changes, updates);
   follow_all(planner, updates);

@@ -26,9 +26,9 @@ struct Update {
 };
 
 // Adds what the changes have booked and released, in order.
-void add_updates(std::span<const ledger::Change> changes, std::vector<Update>& updates);
+void add_updates(std::span<const ledger::StatusChange> changes, std::vector<Update>& updates);
 void follow(planner::Planner& planner, std::span<const Update* const> updates);
-void follow(planner::Planner& planner, std::span<const ledger::Change> changes);
+void follow(planner::Planner& planner, std::span<const ledger::StatusChange> changes);
 
 // A planner that has booked every grant of the tables, and knows which parts take no new ones.
 planner::Planner planner_for(const ledger::Tables& tables);

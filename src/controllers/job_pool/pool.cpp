@@ -169,7 +169,7 @@ void Pool::on_new_plant() {
   }
 }
 
-void Pool::on_changes(std::span<const ledger::Change> changes) {
+void Pool::on_changes(std::span<const ledger::StatusChange> changes) {
   view_ = nullptr;
   add_updates(changes, updates_);
   for (const auto& [before, after] : changes) grants_ += after->grants.size() - (before ? before->grants.size() : 0);

@@ -59,7 +59,7 @@ class Pool {
   // The ledger must live until the next call. Earlier holds lapse.
   void on_new_ledger(ledger::Ledger& ledger);
   void on_new_plant();
-  void on_changes(std::span<const ledger::Change> changes);
+  void on_changes(std::span<const ledger::StatusChange> changes);
   // Their health or mode may have changed.
   void on_parts(std::span<const PartIndex> parts);
   void on_finished(Finished finished);

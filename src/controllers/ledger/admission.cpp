@@ -1,20 +1,14 @@
-// The ledger's answer to a client's request.
+// Whether a client's request can take effect.
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <algorithm>
 
 #include "ledger/drained_hosts.h"
-#include "ledger/handover.h"
 #include "ledger/ledger.h"
-#include "ledger/roster.h"
-#include "ledger/timed.h"
-#include "model/graph.h"
 
 namespace hollowmere::ledger {
 namespace {
-
-constexpr std::string_view kGaveWay = "a newer put came before it had a frame to work on";
 
 // The planner has proven the new spec on just the grants that the chain has now.
 bool can_keep(const ChainPtr& chain, const Put& put) { return chain && present_grants(*chain) == put.keeps; }
@@ -24,52 +18,38 @@ bool has_unseen_grant(const Chain& chain, GrantId seen_below) {
   return std::ranges::any_of(chain.grants, [&](const Holding& holding) { return holding.id >= seen_below; });
 }
 
-// The spec that has the frames, and keeps them while a new one waits.
-std::optional<SpecPtr> spec_on_duty(const Chain& chain) {
-  const bool is_own = chain.duty && chain.duty->generation == chain.generation;
-  return is_own && !chain.source_missing && !chain.sink_missing ? chain.spec : chain.earlier;
+RefusalPtr too_late(std::string message) {
+  return std::make_shared<const Refusal>(
+      Refusal{.reason = Reason::too_late, .message = std::move(message), .field = "at"});
 }
 
-// What has not started gives way to a new spec, which may take its room. But not the repair that the frames wait for.
-bool is_superseded(const Tables& tables, const Chain& chain, const Holding& holding) {
-  if (holding.phase != Phase::installing || chain.is_upcoming(holding)) return false;
-  return !spec_on_duty(chain) || holding.generation != chain.duty->generation ||
-         Roster(tables, chain, holding.generation).delivers();
-}
-
-void supersede(const Tables& tables, const Chain& before, Chain& chain) {
-  std::erase_if(chain.grants, [&](const Holding& holding) { return is_superseded(tables, before, holding); });
-  for (Holding& holding : chain.grants) holding.superseded = false;
-}
-
-std::optional<std::shared_ptr<const FailedChange>> failed_change_of(const auto& step, const ChainPtr& before) {
-  if (!step.why_undone) return std::nullopt;
-  return std::make_shared<const FailedChange>(FailedChange{before ? before->spec_revision : 0, *step.why_undone});
-}
-
-// The chains whose stalled trials give way to a changeover's new specs. For a put of the old spec, that is all it does.
-std::vector<ChainPtr> stalled_in(const Ledger& ledger, const Decide& decide, const std::vector<bool>& same) {
-  std::vector<ChainPtr> chains;
-  absl::flat_hash_set<std::string_view> retired;
-  for (std::size_t index = 0; decide.changeover && index < decide.steps.size(); ++index) {
-    const Put* put = std::get_if<Put>(&decide.steps[index]);
-    if (put == nullptr) retired.insert(id_of(decide.steps[index]));
-    if (put == nullptr || same[index] || !put->keeps.empty() || retired.contains(put->spec->id)) continue;
-    const ChainPtr chain = ledger.find(put->spec->id);
-    if (!chain || !has_stalled_trial(ledger.tables(), *chain)) continue;
-    if (*spec_to_go_back_to(ledger.tables(), *chain) != *put->spec) chains.push_back(chain);
+RefusalPtr untimely(const Tables& tables, const Decide& decide, const Instant& at, const Wish& wish) {
+  if (wish.candidate != nullptr && wish.candidate->at->wall_us != at.wall_us) {
+    return make_refusal(
+        Reason::already_timed,
+        fmt::format("chain {} has a change that is set for another time; cancel that first", wish.chain->id()));
   }
-  return chains;
+  const Micros startup_us = wish.put != nullptr && !needs_no_plan(decide, wish) ? startup_of(*wish.put->spec) : 0;
+  const Micros left_us = at.plant_us - tables.time_us;
+  if (left_us > kLeastNotice + startup_us) return nullptr;
+  if (left_us < 0 || (wish.put == nullptr && !wish.chain)) return too_late("that time has passed");
+  return too_late(fmt::format("that time is {:.1f} s away, and chain {} needs {:.1f} s to get ready",
+                              static_cast<double>(left_us) / kSecond,
+                              wish.put != nullptr ? wish.put->spec->id : wish.chain->id(),
+                              static_cast<double>(kLeastNotice + startup_us) / kSecond));
 }
 
-// The chains that a changeover retires only to make way for their own next specs.
-absl::flat_hash_set<std::string_view> interrupted_by(const Decide& decide) {
-  absl::flat_hash_set<std::string_view> ids;
-  for (const Step& step : decide.steps) {
-    const Put* put = std::get_if<Put>(&step);
-    if (put != nullptr && put->interrupt && decide.changeover) ids.insert(put->spec->id);
+RefusalPtr conflict(const Decide& decide, const Wish& wish) {
+  const ChangeId id = wish.candidate->change;
+  if (decide.at) {
+    return make_refusal(Reason::already_timed,
+                        fmt::format("chain {} is in change {}, which is set for that time already; cancel that first, "
+                                    "or send all of its chains again", wish.chain->id(), id));
   }
-  return ids;
+  return make_refusal(Reason::change_open,
+                      fmt::format("chain {} is in change {}, whose state is {}; commit or cancel that first, or send all "
+                                  "of its chains again in one changeover",
+                                  wish.chain->id(), id, name_of(wish.candidate->state)));
 }
 
 }  // namespace
@@ -104,27 +84,41 @@ RefusalPtr Ledger::mismatch(const Step& step) const {
 
 std::vector<bool> Ledger::unchanged(const Decide& decide) const {
   std::vector<bool> same;
-  absl::flat_hash_set<std::string_view> retired;
-  for (const Step& step : decide.steps) {
-    const Put* put = std::get_if<Put>(&step);
-    if (put == nullptr && decide.changeover) retired.insert(id_of(step));
-    const ChainPtr chain = put != nullptr ? find(id_of(step)) : nullptr;
-    same.push_back(chain && !retired.contains(id_of(step)) &&
-                   (decide.at ? has_spec_then(*chain, *put->spec)
-                              : !chain->over() && !chain->is_waiting() && *chain->spec == *put->spec));
-  }
+  for (const Wish& wish : wishes_of(*this, decide)) same.push_back(needs_no_plan(decide, wish));
   return same;
 }
 
-// A trial may be over in a moment, and give back room. It is not if the source is out of reach.
-bool Ledger::awaits_trial(const Put& put) const {
-  const ChainPtr chain = find(put.spec->id);
-  return chain && is_on_trial(*chain) && *chain->spec != *put.spec &&
-         (!put.refusal || (*put.refusal)->reason != Reason::path_unhealthy);
+// A changeover that is sent again keeps the instant that its wall time was first turned into.
+Instant Ledger::instant_of(const Decide& decide) const {
+  const std::vector<ChangePtr> others = changes_set_for(decide.at->wall_us);
+  return others.empty() ? *decide.at : *others.front()->at;
+}
+
+RefusalPtr Ledger::untimely(const Decide& decide, std::size_t index) const {
+  if (!decide.at) return nullptr;
+  const Decide alone{.steps = {decide.steps[index]}, .at = decide.at};
+  return ledger::untimely(tables_, alone, instant_of(decide), wishes_of(*this, alone).front());
+}
+
+std::optional<Outcome> Ledger::conflict_of(const Decide& decide) const {
+  const Wishes wishes = wishes_of(*this, decide);
+  const Wish* wish = first_conflict(decide, wishes);
+  if (wish == nullptr) return std::nullopt;
+  return Outcome{.refusal = conflict(decide, *wish), .refused_step = static_cast<std::uint32_t>(wish - wishes.data())};
+}
+
+ChangePtr Ledger::change_in_the_way(const Decide& decide) const {
+  if (decide.at) return nullptr;
+  const Wishes wishes = wishes_of(*this, decide);
+  if (const Wish* wish = first_conflict(decide, wishes)) return find_change(wish->candidate->change);
+  for (const Wish& wish : wishes) {
+    if (wish.supersedes && wish.candidate->state != ChangeState::preparing) return find_change(wish.candidate->change);
+  }
+  return nullptr;
 }
 
 // Everything but capacity that keeps a request from taking effect.
-std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector<bool>& same) const {
+std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wishes, const std::vector<bool>& same) const {
   const Outcome again{.again = true};
   // Its controller may have read it against an old plant, and then even "unchanged" can be wrong.
   const bool is_outdated = decide.basis && decide.plant_version != tables_.plant_version;
@@ -133,12 +127,15 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     return Outcome{.refusal = make_refusal(Reason::stale_revision, fmt::format("the ledger is at revision {}, not {}",
                                                                                tables_.revision, *decide.if_ledger))};
   }
+  const std::optional<Instant> at = decide.at ? std::optional(instant_of(decide)) : std::nullopt;
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     if (RefusalPtr refusal = drained_host_of(*this, decide, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
-    if (RefusalPtr refusal = untimely(decide, index)) return Outcome{.refusal = refusal, .refused_step = index};
+    if (RefusalPtr refusal = at ? ledger::untimely(tables_, decide, *at, wishes[index]) : nullptr)
+      return Outcome{.refusal = refusal, .refused_step = index};
   }
+  if (first_conflict(decide, wishes) != nullptr) return conflict_of(decide);
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put == nullptr || same[index] || !put->refusal) continue;
@@ -150,11 +147,9 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put == nullptr || same[index]) continue;
     if (decide.plant_version != tables_.plant_version) return again;
-    const ChainPtr chain = find(put->spec->id);
-    if (chain && is_on_trial(*chain) && !decide.at && !has_stalled_trial(tables_, *chain))
-      return Outcome{.again = true, .waits = true};
-    if (put->saw_timed && chain && !chain->timed) return again;
-    if (put->keeps.empty() ? put->grants.empty() : decide.at || !can_keep(chain, *put)) return again;
+    const ChainPtr& chain = wishes[index].chain;
+    if (put->seen_generation != 0 && chain && chain->generation != put->seen_generation) return again;
+    if (put->keeps.empty() ? put->grants.empty() : decide.at || wishes[index].is_paired || !can_keep(chain, *put)) return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
       return again;
@@ -164,97 +159,40 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
 }
 
 std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
-  std::vector<GrantPtr> grants;
-  if (decide.at) return grants;
-  const auto interrupted = interrupted_by(decide);
-  for (const Step& step : decide.steps) {
-    const Put* put = std::get_if<Put>(&step);
-    const ChainPtr chain = decide.changeover == (put == nullptr) ? find(id_of(step)) : nullptr;
-    if (!chain || (put != nullptr && !put->keeps.empty())) continue;
-    const bool keeps_timed = put != nullptr || interrupted.contains(chain->id());
-    for (const Holding& holding : chain->grants) {
-      const bool goes = chain->is_upcoming(holding)
-                            ? !keeps_timed
-                            : put == nullptr || put->interrupt || is_superseded(tables_, *chain, holding) ||
-                                  holding.tenure == Tenure::in_line;
-      if (goes) grants.push_back(holding.grant);
-    }
-  }
-  return grants;
+  return reusable_by(decide, wishes_of(*this, decide), true);
 }
 
-// Books the grants, and gives the resources on which the reusable grants must make way for them at once. Those stay
-// booked until their chains' new statuses are published. Gives nothing, and books nothing, if that is not enough.
-std::optional<Ledger::Resources> Ledger::make_room(const Decide& decide, const std::vector<GrantPtr>& grants) {
-  Resources contested;
-  if (book_all(grants)) return contested;
-  if (!book_instead(grants, reusable(decide))) return std::nullopt;
-  for (const GrantPtr& grant : grants) {
-    for (const Hop& hop : grant->hops) {
-      if (occupancy_.is_overbooked(hop.resource)) contested.insert(hop.resource);
+// Books the grants, and gives the reusable ones that must make way for them at once. Those stay booked until their
+// chains' new statuses are published. Gives nothing, and books nothing, if that is not enough.
+std::optional<Ledger::Grants> Ledger::make_room(const Decide& decide, const Wishes& wishes,
+                                                const std::vector<GrantPtr>& grants) {
+  if (book_all(grants)) return Grants();
+  for (const bool interrupts : {false, true}) {
+    const std::vector<GrantPtr> yielding = reusable_by(decide, wishes, interrupts);
+    if (yielding.empty() || !book_instead(grants, yielding)) continue;
+    absl::flat_hash_set<ResourceIndex> contested;
+    for (const GrantPtr& grant : grants) {
+      const bool lacks_processes = !occupancy_.has_processes(*grant, *tables_.programs);
+      for (const Hop& hop : grant->hops) {
+        if (occupancy_.is_overbooked(hop.resource) || (lacks_processes && !is_link_resource(hop.resource)))
+          contested.insert(hop.resource);
+      }
     }
-  }
-  return contested;
-}
-
-ChainPtr Ledger::edit(const Put& put) {
-  const ChainPtr before = find(put.spec->id);
-  Chain chain = *before;
-  chain.spec = put.spec;
-  chain.spec_revision = tables_.revision + 1;
-  chain.failed_change = failed_change_of(put, before);
-  chain.is_successor |= put.is_successor;
-  for (Holding& holding : chain.grants) {
-    if (std::ranges::count(put.keeps, holding.id) > 0) holding.spec = put.spec;
-  }
-  if (chain.duty && chain.duty->generation == chain.generation) set_deadlines(*chain.duty, *put.spec);
-  add_grants(chain, put.grants, put.keeps.front());
-  return publish(before, std::move(chain));
-}
-
-ChainPtr Ledger::admit(const Put& put, bool interrupts) {
-  if (!put.keeps.empty()) return edit(put);
-  ChainPtr before = find(put.spec->id);
-  if (before && has_stalled_trial(tables_, *before)) {
-    take_back(before, no_result(kGaveWay));
-    before = find(put.spec->id);
-    if (*before->spec == *put.spec) {
-      for (const GrantPtr& grant : put.grants) occupancy_.release(*grant);
-      return before;
+    Grants in_the_way;
+    for (const GrantPtr& grant : yielding) {
+      if (std::ranges::any_of(grant->hops, [&](const Hop& hop) { return contested.contains(hop.resource); }))
+        in_the_way.insert(grant);
     }
+    return in_the_way;
   }
-  Chain chain;
-  if (before) {
-    chain = {.generation = before->generation,
-             .grants = before->grants,
-             .duty = before->duty,
-             .timed = before->timed,
-             .hindrance = before->hindrance,
-             .hindered_us = before->hindered_us};
-    supersede(tables_, *before, chain);
-    if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
-    if (!interrupts) {
-      chain.earlier = spec_on_duty(*before);
-      const bool is_own = before->duty && before->duty->generation == before->generation;
-      if (!chain.earlier) chain.dormant = is_own ? before->spec : before->dormant;
-    }
-    // Its two seconds go on.
-    if (chain.earlier && before->state == State::displaced)
-      std::tie(chain.trouble, chain.displacement) = std::tie(before->trouble, before->displacement);
-    if (put.interrupt && is_interrupted(*before, tables_.time_us)) chain.due_us = before->due_us;
-  }
-  if (needs_handover(tables_, chain, *put.spec)) chain.handover_us = 0;
-  chain.spec = put.spec;
-  chain.generation = chain.spec_revision = tables_.revision + 1;
-  chain.failed_change = failed_change_of(put, before);
-  chain.is_successor = put.is_successor || (before && before->is_successor);
-  add_grants(chain, put.grants);
-  return publish(before, std::move(chain));
+  return std::nullopt;
 }
 
 Outcome Ledger::run(const Decide& decide) {
-  const std::vector<bool> same = unchanged(decide);
-  if (std::optional<Outcome> outcome = objection(decide, same)) {
+  const Wishes wishes = wishes_of(*this, decide);
+  std::vector<bool> same;
+  for (const Wish& wish : wishes) same.push_back(needs_no_plan(decide, wish));
+  if (std::optional<Outcome> outcome = objection(decide, wishes, same)) {
     if (!outcome->again && first_refused(decide) != nullptr) end_nominations_of(decide);
     return std::move(*outcome);
   }
@@ -265,46 +203,11 @@ Outcome Ledger::run(const Decide& decide) {
     if (put != nullptr && !same[index]) grants.insert(grants.end(), put->grants.begin(), put->grants.end());
   }
   if (!tables_.nominations.empty() && !spares_nominations(decide, grants, reusable(decide))) return {.again = true};
-  const std::optional<Resources> contested = make_room(decide, grants);
-  if (!contested) return {.again = true};
+  const std::optional<Grants> in_the_way = make_room(decide, wishes, grants);
+  if (!in_the_way) return {.again = true};
   if (yields(grants)) return {.again = true, .waits = true};
-  const auto in_the_way = [&](const Holding& holding) {
-    return std::ranges::any_of(holding.grant->hops, [&](const Hop& hop) { return contested->contains(hop.resource); });
-  };
-
   end_nominations_of(decide);
-  if (decide.at) return set_time(decide, same);
-
-  // Before the first step, so that the steps have consecutive revisions.
-  for (const ChainPtr& chain : stalled_in(*this, decide, same)) take_back(chain, no_result(kGaveWay));
-  // A chain that is retired only to make way for its own next spec stays due, so that its gap is counted.
-  const auto interrupted = interrupted_by(decide);
-  // Those that free come first, so that no revision is overbooked.
-  Outcome outcome{.statuses = std::vector<ChainPtr>(decide.steps.size())};
-  std::ranges::transform(decide.steps, outcome.statuses.begin(), [&](const Step& step) {
-    return std::holds_alternative<Retire>(step) ? find(id_of(step)) : nullptr;
-  });
-  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
-    if (!std::holds_alternative<Retire>(decide.steps[index])) continue;
-    const ChainPtr before = find(id_of(decide.steps[index]));
-    if (!before) continue;  // it was retired long ago, and an earlier step has pushed it out of the remembered ones
-    Chain chain = *before;
-    const bool comes_back = interrupted.contains(chain.id());
-    undergo(chain, comes_back ? LifeEvent::interrupt : LifeEvent::retire);
-    if (const auto& retire = std::get<Retire>(decide.steps[index]); retire.why_undone)
-      chain.failed_change = failed_change_of(retire, before);
-    if (chain.duty && comes_back) chain.due_us = tables_.time_us;
-    std::erase_if(chain.grants,
-                  [&](const Holding& holding) { return !chain.is_upcoming(holding) && in_the_way(holding); });
-    outcome.statuses[index] = publish(before, std::move(chain));
-  }
-  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
-    if (const Put* put = std::get_if<Put>(&decide.steps[index])) {
-      const bool interrupts = put->interrupt && !decide.changeover && !contested->empty();
-      outcome.statuses[index] = same[index] ? find(put->spec->id) : admit(*put, interrupts);
-    }
-  }
-  return outcome;
+  return make(decide, wishes, *in_the_way);
 }
 
 }  // namespace hollowmere::ledger

@@ -2,19 +2,26 @@
 
 #include <algorithm>
 
-#include "ledger/handover.h"
+
 
 namespace hollowmere::ledger {
 namespace {
 
 absl::string_view key_of(std::string_view id) { return {id.data(), id.size()}; }
 
+// Whether its grants lead to each of its unconfirmed sources, as far as that is quick to tell.
+bool is_on_its_links(const Chain& chain) {
+  return std::ranges::all_of(chain.unconfirmed, [&](NodeIndex source) {
+    return std::ranges::any_of(chain.grants, [&](const Holding& holding) { return holding.spec->source == source; });
+  });
+}
+
 bool has_same_links(const Chain& one, const Chain& other) {
   const auto serves_duty = [](const Chain& chain) {
     if (chain.duty && !chain.duty->sinks.empty()) return false;
     return !chain.duty || std::ranges::count(chain.grants, chain.duty->generation, &Holding::generation) > 0;
   };
-  return serves_duty(one) && serves_duty(other) &&
+  return serves_duty(one) && serves_duty(other) && is_on_its_links(one) && is_on_its_links(other) &&
          std::ranges::is_permutation(one.grants, other.grants, {}, &Holding::id, &Holding::id);
 }
 
@@ -29,7 +36,7 @@ ChainStore::ChainStore(const Tables& tables, std::size_t remembered)
     if (const ChainPtr& chain = tables.chains[position]) {
       live_.insert(Place{Name(&tables, chain->id()).hash, position});
       note_links(*tables.plant, position, *chain);
-      if (awaited_duty(*chain)) awaited_.insert(position);
+      if (!chain->unconfirmed.empty()) unconfirmed_.insert(position);
     } else {
       gaps_.push_back(position);
     }
@@ -85,11 +92,11 @@ void ChainStore::store(Tables& tables, const ChainPtr& chain) {
     tables.retired.relabel(old->second, {});
     retired.erase(old);
   }
-  if (chain->state != State::retired || !chain->grants.empty()) {
+  if (chain->state != State::retired || !chain->grants.empty() || !chain->unconfirmed.empty() || chain->versions) {
     const std::uint32_t position = live != live_.end() ? live->position : make_live(tables, name);
     const ChainPtr before = std::exchange(tables.chains.edit(position), chain);
     if (!before || !has_same_links(*before, *chain)) note_links(*tables.plant, position, *chain);
-    awaited_duty(*chain) ? void(awaited_.insert(position)) : void(awaited_.erase(position));
+    !chain->unconfirmed.empty() ? void(unconfirmed_.insert(position)) : void(unconfirmed_.erase(position));
     return;
   }
   if (live != live_.end()) {
@@ -97,7 +104,7 @@ void ChainStore::store(Tables& tables, const ChainPtr& chain) {
     live_.erase(live);
     tables.chains.edit(gaps_.back()) = nullptr;
     links_[gaps_.back()].clear();
-    awaited_.erase(gaps_.back());
+    unconfirmed_.erase(gaps_.back());
   }
   retired[chain->id()] = tables.retired.end_position();
   tables.retired.push_back(chain->id(), chain);
@@ -149,9 +156,9 @@ void ChainStore::index_by_link(const Plant& plant) {
   }
 }
 
-std::vector<ChainPtr> ChainStore::awaited(const Tables& tables) const {
+std::vector<ChainPtr> ChainStore::unconfirmed(const Tables& tables) const {
   std::vector<ChainPtr> found;
-  for (const std::uint32_t position : awaited_) found.push_back(tables.chains[position]);
+  for (const std::uint32_t position : unconfirmed_) found.push_back(tables.chains[position]);
   return found;
 }
 
@@ -172,6 +179,10 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
     for (const Duty& duty : duties_of(*chain.duty)) {
       for (const Plant::Port& port : plant.ports(duty.sink)) links.push_back(port.link);
     }
+  }
+  // The failure of an unconfirmed source ends the wait for it.
+  for (const NodeIndex source : is_on_its_links(chain) ? std::span<const NodeIndex>() : chain.unconfirmed) {
+    for (const Plant::Port& port : plant.ports(source)) links.push_back(port.link);
   }
   if (by_link_.empty()) return;
   for (const LinkIndex link : links) by_link_.at(link).insert(position);

@@ -31,8 +31,8 @@ class ChainStore {
   void renew_links(const Tables& tables);
   // Makes that quick from now on, at a cost to every change. It pays where failures are many and changes few.
   void index_by_link(const Plant& plant);
-  // The chains that have an awaited duty, in no order.
-  [[nodiscard]] std::vector<ChainPtr> awaited(const Tables& tables) const;
+  // The chains that have unconfirmed sources, in no order.
+  [[nodiscard]] std::vector<ChainPtr> unconfirmed(const Tables& tables) const;
 
  private:
   // A live chain's id is kept only in its status, so that the index is small enough to stay in the cache.
@@ -72,7 +72,7 @@ class ChainStore {
   std::vector<absl::InlinedVector<LinkIndex, 14>> links_;
   // Empty, or for each link every position that it has ever been noted for.
   std::vector<absl::flat_hash_set<std::uint32_t>> by_link_;
-  absl::flat_hash_set<std::uint32_t> awaited_;  // positions
+  absl::flat_hash_set<std::uint32_t> unconfirmed_;  // positions
 };
 
 }  // namespace hollowmere::ledger

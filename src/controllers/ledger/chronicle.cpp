@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include "ledger/handover.h"
+#include "ledger/change_store.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
-#include "ledger/timed.h"
 #include "model/protection.h"
 
 namespace hollowmere::ledger {
@@ -56,19 +55,17 @@ std::optional<Displacement> worst_on(const Tables& tables, const Grant& grant) {
 }
 
 std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& after, Micros now_us) {
-  if (after.timed && (before == nullptr || before->timed != after.timed)) return HistoryEntry::timed;
+  if (after.timed && (before == nullptr || !before->timed || before->next().change != after.next().change))
+    return HistoryEntry::timed;
   if (before == nullptr) return HistoryEntry::added;
-  // A chain that is retired only to make way for its own next spec has one entry, for the change.
-  if (is_interrupted(after, now_us) && !before->over()) return std::nullopt;
-  if (is_interrupted(*before, now_us) && after.due_us == now_us) return HistoryEntry::changed;
-  const bool was_waiting = before->is_waiting() && !after.timed;
-  if (before->is_waiting() && revoked_spec(*before) == after.spec)
-    return after.over() ? HistoryEntry::cancelled : HistoryEntry::readmitted;
-  if (before->spec_revision != after.spec_revision)
-    return before->over() || was_waiting ? HistoryEntry::added : HistoryEntry::changed;
+  const bool was_waiting = before->is_waiting() && !after.is_waiting();
   const bool is_called_off = before->timed && !after.timed && before->next().at.plant_us > now_us;
-  if (after.state == State::retired && before->state != State::retired)
+  if (after.state == State::retired) {
+    if (before->state == State::retired) return std::nullopt;
     return was_waiting && is_called_off ? HistoryEntry::cancelled : HistoryEntry::retired;
+  }
+  if (before->spec_revision != after.spec_revision || before->state == State::retired)
+    return before->over() || was_waiting ? HistoryEntry::added : HistoryEntry::changed;
   if (after.state == State::revoked && before->state != State::revoked) return std::nullopt;
   if (is_called_off) return HistoryEntry::cancelled;
   if (was_waiting) return HistoryEntry::added;
@@ -110,10 +107,11 @@ void Chronicle::record(HistoryEntry entry) const {
   tables_.history.add(std::move(entry), most_);
 }
 
-void Chronicle::record_revision(const Chain* before, Chain& after) const {
+void Chronicle::record_revision(const Chain* before, Chain& after, Telling telling) const {
   after.changed = stamp_;
   after.on_fallback = stand_in_of(tables_, after) != nullptr;
-  if (const auto request = request_in(before, after, tables_.time_us)) {
+  if (telling == Telling::nothing) return;
+  if (const auto request = telling == Telling::as_changed ? HistoryEntry::changed : request_in(before, after, tables_.time_us)) {
     const bool is_new = before == nullptr || (stamp_.author && request != HistoryEntry::cancelled);
     after.applied = is_new ? stamp_ : before->applied;
     if (before != nullptr && before->state == State::displaced && after.state != State::displaced)
@@ -165,11 +163,20 @@ void Chronicle::record_revision(const Chain* before, Chain& after) const {
   record(std::move(entry));
 }
 
+void Chronicle::record_change(const Change& change) const {
+  if (!is_notable(change)) return;
+  record({.kind = HistoryEntry::change,
+          .name = change.chains.size() == 1 ? change.chains.front() : "",
+          .why = change.reason,
+          .due_us = change.at ? change.at->wall_us : 0,
+          .change_id = change.id,
+          .change_state = change.state});
+}
+
 void Chronicle::record_refusal(const Command& command, const Outcome& outcome) const {
   if ((*outcome.refusal)->reason == Reason::not_found) return;
   HistoryEntry entry{.kind = HistoryEntry::refused, .why = outcome.refusal};
   const auto* decide = std::get_if<Decide>(&command.action);
-  if (decide != nullptr && decide->undoes != 0) return;  // it is tried again, or given up by a refusal of its own
   if (decide != nullptr && outcome.refused_step < decide->steps.size() &&
       (!decide->if_ledger || decide->if_ledger == tables_.revision)) {
     entry.name = id_of(decide->steps[outcome.refused_step]);

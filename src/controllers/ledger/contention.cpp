@@ -4,8 +4,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
-#include "ledger/lifecycle.h"
-#include "ledger/timed.h"
+#include "ledger/need.h"
 #include "model/graph.h"
 
 namespace hollowmere::ledger {
@@ -36,24 +35,15 @@ bool has_no_witness(const Tables& tables, const Need& need) {
 
 // A repair may lead over a link of the same failure that has yet to be reported. So it counts only once it runs, unless
 // that takes long.
-Stake stake_of(const Tables& tables, const Chain& chain, const Spec& spec) {
-  if (chain.state != State::displaced) return Stake::none;
-  const auto need = need_of(tables, chain);
-  if (need && need->is_move) return Stake::none;
-  if (!need || need->kind != Need::path) return startup_of(spec) == 0 ? Stake::starting : Stake::none;
-  if (is_loading_unheard(tables, chain, *need) || has_no_witness(tables, *need)) return Stake::none;
+Stake stake_of(const Tables& tables, const Version& version) {
+  if (version.state != State::displaced || !version.has_frames || version.has_no_place) return Stake::none;
+  const auto need = need_of_version(tables, version);
+  if (!need || need->kind != Need::path) return startup_of(*version.spec) == 0 ? Stake::starting : Stake::none;
+  if (is_loading_unheard(tables, *need) || has_no_witness(tables, *need)) return Stake::none;
   return !need->is_waiting() ? Stake::none : need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 
-Stake stake_of_timed(const Tables& tables, const Chain& chain) {
-  const std::optional<Displacement> loss = loss_of_reservation(tables, chain);
-  if (!loss) return Stake::none;
-  const Need need{.verdict = tables.health_of(*loss).condition, .best = best_upcoming(chain)};
-  if (need.best == nullptr || need.is_final() || has_no_witness(tables, need)) return Stake::none;
-  return need.verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
-}
-
-std::optional<PartIndex> distant_cause_of(const Plant& plant, const Chain& chain) {
+std::optional<PartIndex> distant_cause_of(const Plant& plant, const Version& chain) {
   const auto is_on_it = [&](const Holding& one) { return uses(plant, *one.grant, chain.displacement->cause); };
   if (!chain.displacement || std::ranges::any_of(chain.grants, is_on_it)) return std::nullopt;
   return chain.displacement->cause;
@@ -67,15 +57,13 @@ bool has_lost_an_end(const Tables& tables, const Spec& spec) {
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
-  if (chain.state == State::displaced || loss_of_reservation(tables, chain)) {
-    causes_[chain.id()] = distant_cause_of(*tables.plant, chain);
+  const Version& leading = chain.leading();
+  if (leading.state == State::displaced) {
+ causes_[chain.id()] = distant_cause_of(*tables.plant, leading);
   } else if (!causes_.empty()) {
     causes_.erase(chain.id());
   }
-  const SpecPtr& spec = leading_spec(chain);
-  const bool has_left = displaced.update(*tables.plant, spec, stake_of(tables, chain, *spec));
-  const Stake stake = stake_of_timed(tables, chain);
-  return timed.update(*tables.plant, stake != Stake::none ? *chain.next().spec : spec, stake) || has_left;
+  return displaced.update(*tables.plant, leading.spec, stake_of(tables, leading));
 }
 
 std::vector<std::string> Contention::that_depend_on(std::span<const PartIndex> parts, bool any) const {
@@ -89,7 +77,7 @@ std::vector<std::string> Contention::that_depend_on(std::span<const PartIndex> p
 
 void Contention::on_new_plant(const Plant& plant) {
   displaced.on_new_plant(plant);
-  timed.on_new_plant(plant);
+  
 }
 
 bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {

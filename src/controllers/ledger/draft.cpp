@@ -160,6 +160,11 @@ Chain status_of(const Tables& tables, Draft draft) {
     static_cast<Version&>(chain) = {shown.spec, State::retired, shown.generation, shown.spec_revision, shown.grants};
   } else if (immediate && immediate->version && !immediate->has_switched && all->committed.state != State::retired) {
     tell_of_committed(tables, all->committed, chain);
+  } else if (all->timed && all->timed->version && &shown == &*all->timed->version) {
+    // Nothing is due before its time, so a lost path only hinders it.
+    chain.state = State::admitted;
+    chain.trouble.reset();
+    chain.displacement.reset();
   }
   list_all_grants(shown, chain);
   if (const std::optional<Candidate>& timed = all->timed) {

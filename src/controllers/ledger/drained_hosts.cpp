@@ -35,7 +35,7 @@ RefusalPtr drained_host_of(const Tables& tables, const Spec& spec) { return refu
 
 RefusalPtr drained_host_of(const Ledger& ledger, const Decide& decide, const Step& step) {
   const Put* put = std::get_if<Put>(&step);
-  if (put == nullptr || decide.undoes != 0 || ledger.tables().closed_parts == 0) return nullptr;
+  if (put == nullptr ||  ledger.tables().closed_parts == 0) return nullptr;
   return refusal_for(ledger.tables(), *put->spec, ledger.find(put->spec->id).get());
 }
 

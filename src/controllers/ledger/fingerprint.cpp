@@ -26,13 +26,13 @@ class Hasher {
 void add_holding(Hasher& hash, const Holding& holding) {
   const Grant& grant = *holding.grant;
   hash.add(holding.id, holding.generation, holding.phase, holding.start_us, holding.stop_us, holding.twin,
-           holding.from_us, holding.until_us, grant.release_us, grant.period_us, grant.covers);
+           holding.from_us, holding.until_us, holding.checklist.untested, grant.release_us, grant.period_us, grant.covers);
   for (const Hop& hop : grant.hops) hash.add(hop.resource, hop.runs);
 }
 
 void add_chain(Hasher& hash, const Chain& chain) {
   hash.add(chain.id(), chain.state, chain.revision, chain.generation, chain.spec_revision, chain.changed_us,
-           chain.degraded, chain.unheard, chain.exposed, chain.gap_us, chain.protection_missing, chain.due_us);
+           chain.degraded, chain.unheard, chain.exposed, chain.gap_us, chain.protection_missing, chain.order, chain.unconfirmed);
   if (chain.duty) hash.add(chain.duty->generation, chain.duty->from_us);
   if (chain.trouble) hash.add((*chain.trouble)->reason);
   if (chain.displacement) hash.add(chain.displacement->cause, chain.displacement->since_us);
@@ -50,6 +50,11 @@ std::uint64_t fingerprint(const Tables& tables) {
     add_chain(hash, *chain);
     chains += hash.take();
   });
+  tables.open_changes.for_each([&](const ChangePtr& change) {
+    if (!change) return;
+    hash.add(change->id, change->state, change->instant_us, change->first_result_us);
+    chains += hash.take();
+  });
   hash.add(chains, tables.epoch, tables.revision, tables.time_us, tables.next_grant, tables.plant_version,
            tables.openings, tables.reliefs, tables.feature_version, tables.nominations.size(), tables.retired.size(),
            tables.decisions.size(), tables.ended.size(), tables.history.count);
@@ -58,7 +63,6 @@ std::uint64_t fingerprint(const Tables& tables) {
   for (const Token& token : tables.access->tokens) hash.add(token.sha256, token.role);
   for (const RevokedKey& key : tables.access->revoked) hash.add(key.sha256);
   for (const AttachedProgram& one : tables.programs->all) hash.add(one.node, one.name, one.processes, one.condition);
-  for (const WayBackPtr& way : tables.ways_back) hash.add(way->revision, way->members.size(), way->culprit);
   return hash.take();
 }
 

@@ -40,6 +40,7 @@ struct HistoryEntry {
     certificate_revoked,
     interrupted,  // a source or a sink has gone, or a program of any role ails
     resumed,
+    change,  // it has come into `change_state`; `name` is its chain if it has only one
   };
 
   Kind kind = added;
@@ -64,12 +65,14 @@ struct HistoryEntry {
   Ailment ailment = Ailment::none;
   bool on_fallback = false;  // `went_to` is a fallback's
   Purpose purpose = Purpose::none;
+  ChangeId change_id = 0;
+  ChangeState change_state = ChangeState::preparing;
 
   [[nodiscard]] const std::string& subject() const { return spec ? (*spec)->id : name; }
 
   TAGS(kind = 1, condition = 2, mode = 3, stamp = 4, plant_us = 5, revision = 6, name = 7, spec = 8, previous = 9,
        why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16, due_us = 17,
-       program = 25, role = 40, ailment = 41, on_fallback = 60, purpose = 61);
+       program = 25, role = 40, ailment = 41, on_fallback = 60, purpose = 61, change_id = 62, change_state = 63);
 };
 
 // Each topic forgets its own oldest entries, so a flood of requests pushes out no failure.

@@ -5,15 +5,15 @@
 namespace hollowmere::ledger {
 namespace {
 
-GrantId newest_grant(const Chain& chain) {
-  return chain.grants.empty() ? 0 : std::ranges::max_element(chain.grants, {}, &Holding::id)->id;
+GrantId newest_grant(const Version& version) {
+  return version.grants.empty() ? 0 : std::ranges::max_element(version.grants, {}, &Holding::id)->id;
 }
 
 }  // namespace
 
-bool is_hurt(const Chain& chain) {
-  return chain.state == State::displaced || chain.state == State::revoked || chain.protection_missing ||
-         chain.standby_missing || chain.degraded || !chain.without.empty();
+bool is_hurt(const Version& version) {
+  return version.state == State::displaced || version.state == State::revoked || version.protection_missing ||
+         version.standby_missing || version.degraded || !version.without.empty();
 }
 
 std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants) {
@@ -30,11 +30,11 @@ std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants) {
   return kept;
 }
 
-std::vector<GrantPtr> place_of(const Chain& chain) {
+std::vector<GrantPtr> place_of(const Version& version) {
   std::vector<GrantPtr> place;
-  for (const Holding& holding : chain.grants) {
-    const Holding& best = chain.grants.front();
-    if (holding.phase != Phase::draining && holding.generation == chain.generation &&
+  for (const Holding& holding : version.grants) {
+    const Holding& best = version.grants.front();
+    if (holding.phase != Phase::draining && holding.generation == version.generation &&
         (holding.id == best.id || holding.twin == best.id || holding.id == best.twin))
       place.push_back(holding.grant);
   }
@@ -47,7 +47,7 @@ bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> othe
   });
 }
 
-void note_home(const Chain& before, Chain& after) {
+void note_home(const Version& before, Version& after) {
   if (after.spec_revision != before.spec_revision || after.state == State::retired ||
       (after.state == State::revoked && !after.spec->readmit)) {
     after.home.clear();

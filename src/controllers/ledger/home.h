@@ -11,16 +11,16 @@
 namespace hollowmere::ledger {
 
 // It is out of service, or lacks something.
-bool is_hurt(const Chain& chain);
+bool is_hurt(const Version& version);
 
 // Those that a chain would keep of them: a fallback goes once later ones cover all that it does.
 std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants);
 // Its best grant, and then the lasting twins and fallbacks of that. Empty if it has none.
-std::vector<GrantPtr> place_of(const Chain& chain);
+std::vector<GrantPtr> place_of(const Version& version);
 // Whether they have the same ways and slots, in whatever order.
 bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> other);
 
-// Sets Chain::home when a failure hurts the chain, and clears it once the chain is there again or has another spec.
-void note_home(const Chain& before, Chain& after);
+// Sets Version::home when a failure hurts the chain, and clears it once the chain is there again or has another spec.
+void note_home(const Version& before, Version& after);
 
 }  // namespace hollowmere::ledger

@@ -7,8 +7,9 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "ledger/authors.h"
+#include "ledger/candidate.h"
+#include "ledger/checks.h"
 #include "ledger/features.h"
-#include "ledger/handover.h"
 #include "ledger/home.h"
 #include "ledger/lifecycle.h"
 #include "ledger/prefetch.h"
@@ -34,23 +35,9 @@ Occupancy occupancy_of(const Tables& tables) {
   return occupancy;
 }
 
-void renew_old_room(Tables& tables, NominationIndex& index, const Ledger& ledger) {
-  if (!hold_old_room(tables.nominations, ledger)) return;
-  index = NominationIndex(tables.nominations);
-  ++tables.openings;
-}
-
-// Sinks count a spec that is due from an instant, whether or not it has started. So they must hear of its end too.
-std::optional<EndedDuty> duty_ended_by(const Tables& tables, const Chain& before, const Chain& after) {
-  if (before.duty) {
-    if (after.duty && after.duty->generation == before.duty->generation) return std::nullopt;
-    return EndedDuty{before.id(), *before.duty, end_of_duty(before, after), after.changed_us};
-  }
-  const std::optional<Duty> was = awaited_duty(before);
-  if (!was) return std::nullopt;
-  const std::optional<Duty> is = after.duty ? after.duty : awaited_duty(after);
-  if (is && is->generation == was->generation) return std::nullopt;
-  return EndedDuty{before.id(), *was, after.changed_us, after.changed_us};
+bool has_ended_its_duty(const Chain& before, const Chain& after) {
+  const auto look = [](const Duty& duty) { return std::pair(duty.generation, duty.from_us); };
+  return before.duty && (!after.duty || look(*before.duty) != look(*after.duty));
 }
 
 }  // namespace
@@ -59,6 +46,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     : tables_(std::move(tables)),
       remembered_(remembered),
       store_(tables_, remembered),
+      change_store_(tables_),
       occupancy_(occupancy_of(tables_)) {
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
@@ -66,7 +54,6 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
       throw DecodeError("two stored statuses have one revision");
     replace_expiry(nullptr, *chain);
     contention_.update(tables_, *chain);
-    index_switch(nullptr, *chain);
   });
   nominated_ = NominationIndex(tables_.nominations);
   for (std::size_t at = tables_.decisions.begin_position(); at < tables_.decisions.end_position(); ++at) {
@@ -80,34 +67,36 @@ void Ledger::advance(Micros now, Micros wall_us) {
   tables_.time_us = std::max(tables_.time_us, now);
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
-  const std::size_t known = changes_.size();
-  switch_due();
-  for (std::size_t fetched = 0; next_expiry() <= tables_.time_us; --fetched) {
+  while (change_store_.next_due() <= tables_.time_us) {
+    drive(change_store_.first_due(), {Event::time});
+    advance_changes();
+  }
+  for (std::size_t fetched = 0; next_drained() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
     const ChainPtr before = find(expiries_.begin()->second->id());
-    if (publish(before, *before) != before) continue;
-    // What has expired goes, whatever else would keep it. So each turn of this loop makes progress.
-    Chain chain = *before;
-    std::erase_if(chain.grants, [&](const Holding& holding) {
-      return holding.phase == Phase::draining && drained_at(holding) <= tables_.time_us;
-    });
-    publish(before, std::move(chain));
+    if (publish(before, Draft(*before)) == before) {
+      // What has expired goes, whatever else would keep it. So each turn of this loop makes progress.
+      Draft chain(*before);
+      for (Version* version : chain.all_versions()) {
+        std::erase_if(version->grants, [&](const Holding& holding) {
+          return holding.phase == Phase::draining && drained_at(holding) <= tables_.time_us;
+        });
+      }
+      publish(before, std::move(chain));
+    }
+    advance_changes();
   }
-  const WaysBack ways = tables_.ways_back;
-  note_switches(tables_.ways_back, *this, std::span(changes_).subspan(known));
-  if (ways != tables_.ways_back) renew_old_room(tables_, nominated_, *this);
 }
 
-void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std::span<const PartIndex> parts) {
+void Ledger::rewind(const Tables& earlier, std::span<const StatusChange> changes, std::span<const PartIndex> parts) {
   CHECK(changes_.empty());
-  end_nominations([](const Nomination& nomination) { return is_of_a_way_back(nomination); });
   CHECK(tables_.nominations.empty());
   for (const PartIndex part : parts) tables_.set_health(part, earlier.health[part]);
   tables_.revision = earlier.revision;
   tables_.time_us = earlier.time_us;
   tables_.next_grant = earlier.next_grant;
   tables_.ended = {};
-  tables_.ways_back = earlier.ways_back;
+  
   for (std::size_t left = changes.size(); left > 0; --left) {
     const auto& [before, after] = changes[left - 1];
     CHECK(before != nullptr);
@@ -115,8 +104,14 @@ void Ledger::rewind(const Tables& earlier, std::span<const Change> changes, std:
     for_each_only_in(before, after, [&](const Holding& holding) { occupancy_.book(holding.grant); });
     replace_expiry(after.get(), *before);
     contention_.update(tables_, *before);
-    index_switch(after.get(), *before);
     store_.store(tables_, before);
+  }
+  const auto is_in_a_change = [](const StatusChange& one) { return one.before->change_id() != 0; };
+  if (std::ranges::any_of(changes, is_in_a_change)) {
+    tables_.open_changes = {};
+    tables_.ended_changes = {};
+    earlier.open_changes.for_each([&](const ChangePtr& change) { tables_.open_changes.push_back(change); });
+    change_store_ = ChangeStore(tables_);
   }
   resettled_.clear();
   store_.index_by_link(plant());  // for the next rehearsal
@@ -180,29 +175,21 @@ Outcome Ledger::apply(const Command& command) {
               .refusal = make_refusal(Reason::key_reused, "this Idempotency-Key was first used for another request")};
     }
   }
-  if (is_outdated_undo(*this, command))
-    return {.revision = tables_.revision, .refusal = make_refusal(Reason::stale_revision, "its chains have changed")};
   const auto* decide = std::get_if<Decide>(&command.action);
   const bool names_a_revision = decide != nullptr && decide->if_ledger && command.claim;
   // A retry was planned before its first attempt's moves.
   if (names_a_revision && tables_.is_past_its_condition(command.claim))
     return {.again = true, .revision = tables_.revision};
-  const std::size_t known = changes_.size();
   if (command.author) {
     if (!last_author_ || *last_author_ != **command.author) last_author_ = to_share(*command.author);
     stamp_.author = last_author_;
   }
-  const std::size_t nominations = tables_.nominations.size();
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
-  outcome.revision = tables_.revision;
   if (outcome.refusal && !outcome.again) chronicle().record_refusal(command, outcome);
-  const WaysBack ways = tables_.ways_back;
-  note_command(tables_.ways_back, *this, command, outcome, std::span(changes_).subspan(known));
-  if (ways != tables_.ways_back || (!ways.empty() && nominations != tables_.nominations.size()) ||
-      outcome.nominated.value)
-    renew_old_room(tables_, nominated_, *this);
   if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
   stamp_.author.reset();
+  advance_changes();
+  outcome.revision = tables_.revision;
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
 }
@@ -239,7 +226,8 @@ View Ledger::view() {
                                                tables_.programs,
                                                tables_.below_promise,
                                                tables_.wall_us,
-                                               tables_.ways_back,
+                                               tables_.open_changes.freeze(),
+ {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
                                                tables_.past_their_condition,
                                                tables_.agent_keys.freeze()});
 }
@@ -279,57 +267,72 @@ bool Ledger::book_instead(const std::vector<GrantPtr>& grants, const std::vector
 }
 
 // The grants are booked already. They are twins of `twin`, or else all but the first are twins of the first.
-void Ledger::add_grants(Chain& chain, const std::vector<GrantPtr>& grants, GrantId twin) {
+void Ledger::add_grants(const Draft& chain, Version& version, const std::vector<GrantPtr>& grants, GrantId twin) {
   for (const GrantPtr& grant : grants) {
-    chain.grants.push_back(
-        {.id = tables_.next_grant, .generation = chain.generation, .spec = chain.spec, .grant = grant, .twin = twin});
-    if (grant->is_too_close && twin != 0) chain.grants.back().flaw = Flaw::too_close;
+    const Checklist checklist = tables_.programs->assumed ? Checklist() : checklist_for(chain.committed, version, *grant);
+    version.grants.push_back(
+        {.id = tables_.next_grant, .generation = version.generation, .spec = version.spec, .grant = grant, .twin = twin, .checklist = checklist});
+    if (grant->is_too_close && twin != 0) version.grants.back().flaw = Flaw::too_close;
     // A twin's `unavoidable` is copied from its grant's, and is as far out of date.
-    const auto first = std::ranges::find(chain.grants, twin, &Holding::id);
-    if (first != chain.grants.end() && !grant->is_fallback())
+    const auto first = std::ranges::find(version.grants, twin, &Holding::id);
+    if (first != version.grants.end() && !grant->is_fallback())
       std::ranges::set_intersection(grant->unavoidable, first->avoidable,
-                                    std::back_inserter(chain.grants.back().avoidable));
+                                    std::back_inserter(version.grants.back().avoidable));
     if (twin == 0) twin = tables_.next_grant;
     ++tables_.next_grant;
   }
 }
 
+// The version takes the place of one that is over. The grants are booked already.
+void Ledger::begin_version(Draft& chain, Version version, const std::vector<GrantPtr>& grants) {
+  version.is_held = version.spec->attached && !tables_.programs->assumed;
+  version.grants = std::move(chain.committed.grants);
+  chain.committed = std::move(version);
+  add_grants(chain, chain.committed, grants);
+}
+
 // Every change of a status comes through here, and so does every freeing of a grant.
-ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
-  const auto holds = [](const Chain& chain, GrantId id) {
-    return std::ranges::find(chain.grants, id, &Holding::id) != chain.grants.end();
-  };
+ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   absl::InlinedVector<std::pair<GrantId, GrantPtr>, 2> added;
-  for (const Holding& holding : after.grants) {
-    if (!before || !holds(*before, holding.id)) added.emplace_back(holding.id, holding.grant);
-  }
-  settle(tables_, after);
-  after.is_successor &= after.state != State::running && !after.over();
-  if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
-  for (const auto& [id, grant] : added) {
-    if (!holds(after, id)) occupancy_.release(*grant);
-  }
-  if (before) {
-    if (before->spec_revision == after.spec_revision && same_status(*before, after)) return before;
-    for (const Holding& holding : before->grants) {
-      if (holds(after, holding.id)) continue;
-      count_opening(holding.grant.get());
-      occupancy_.release(*holding.grant);
+  for (const Version* version : draft.all_versions()) {
+    for (const Holding& holding : version->grants) {
+      if (!before || std::ranges::count(before->grants, holding.id, &Holding::id) == 0)
+        added.emplace_back(holding.id, holding.grant);
     }
   }
-  if (before) note_home(*before, after);
-  if (first_expiry(after) != kNever) ++tables_.openings;
-  index_switch(before.get(), after);
-  CHECK(is_consistent(after));
-  CHECK(!before || !before->over() || after.over() || after.generation > before->revision);
+  settle(tables_, before.get(), draft);
+  advance_alone(before.get(), draft);
+  for (const auto& [id, grant] : added) {
+    if (draft.find_grant(id).holding == nullptr) occupancy_.release(*grant);
+  }
+  if (before && same_status(*before, draft)) {
+    if (contention_.update(tables_, *before)) ++tables_.openings;
+    return before;
+  }
+  if (auto setback = draft.immediate ? setback_of(tables_, draft) : std::nullopt)
+    setbacks_.emplace_back(draft.immediate->change, std::move(*setback));
+  if (before) note_home(before->committed(), draft.committed);
+  for (const Version* version : draft.all_versions()) CHECK(is_consistent(*version));
+
+  Chain after = status_of(tables_, std::move(draft));
+  after.is_successor &= after.state != State::running && !after.over();
+  if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
+  for (const Holding& holding : before ? before->grants : std::span<const Holding>()) {
+    if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;
+    count_opening(holding.grant.get());
+    occupancy_.release(*holding.grant);
+  }
+  if (std::ranges::count(after.grants, Phase::draining, &Holding::phase) > 0 || first_expiry(after) != kNever)
+    ++tables_.openings;
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
-  chronicle().record_revision(before.get(), after);
-  if (std::optional<EndedDuty> ended = before ? duty_ended_by(tables_, *before, after) : std::nullopt) {
-    tables_.ended.push_back(std::move(*ended));
+  chronicle().record_revision(before.get(), after, telling);
+  if (before && has_ended_its_duty(*before, after)) {
+    tables_.ended.push_back({before->id(), *before->duty, after.duty_ended_us, after.changed_us});
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
   }
   ChainPtr published = std::make_shared<const Chain>(std::move(after));
+  change_store_.count(before.get(), *published);
   replace_expiry(before.get(), *published);
   store_.store(tables_, published);
   changes_.push_back({before, published});

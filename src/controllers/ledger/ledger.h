@@ -11,9 +11,12 @@
 
 #include "ledger/amend.h"
 #include "ledger/chain_store.h"
+#include "ledger/change_store.h"
 #include "ledger/contention.h"
-#include "ledger/lifecycle.h"
+#include "ledger/draft.h"
 #include "ledger/moves.h"
+#include "ledger/need.h"
+#include "ledger/request.h"
 #include "ledger/tables.h"
 #include "model/occupancy.h"
 
@@ -22,7 +25,7 @@ namespace hollowmere::ledger {
 // How many idempotency keys, retired statuses and results of changeovers are remembered.
 inline constexpr std::size_t kRemembered = 250'000;
 
-struct Change {
+struct StatusChange {
   ChainPtr before;  // null for a new id
   ChainPtr after;
 };
@@ -43,12 +46,12 @@ class Ledger {
   Outcome apply(const Command& command);
   // For a rehearsal of a failure: goes back to `earlier`, given every change since and the parts whose health differs.
   // No id may be new, and nobody else may have seen the revisions that are taken back.
-  void rewind(const Tables& earlier, std::span<const Change> changes, std::span<const PartIndex> parts);
+  void rewind(const Tables& earlier, std::span<const StatusChange> changes, std::span<const PartIndex> parts);
   // Load into the cache what a wave of commands will touch, or the statuses of a wave of ids.
   void prefetch(std::span<const Command> commands) const;
   void prefetch(std::span<const std::string_view> ids) const { store_.prefetch(tables_, ids); }
   // Every revision since the last call, in order.
-  [[nodiscard]] std::vector<Change> take_changes() { return std::exchange(changes_, {}); }
+  [[nodiscard]] std::vector<StatusChange> take_changes() { return std::exchange(changes_, {}); }
   // The chains on the parts of the last SetHealth or SetMode that kept their status. Their need may have changed.
   [[nodiscard]] const std::vector<ChainPtr>& resettled() const { return resettled_; }
   [[nodiscard]] std::vector<Chore> take_chores() { return tables_.take_chores(); }
@@ -61,46 +64,45 @@ class Ledger {
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }
   // The chains with a grant on any of these parts, or a duty at one, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> chains_on(const std::vector<PartIndex>& parts) const;
-  // The chains that are due and have yet to start, in no order. They may have no grant, and so be on no part.
-  [[nodiscard]] std::vector<ChainPtr> awaited_chains() const { return store_.awaited(tables_); }
+  // The chains whose sources have yet to confirm their order, in no order.
+  [[nodiscard]] std::vector<ChainPtr> unconfirmed_chains() const { return store_.unconfirmed(tables_); }
+  // Null if the id is unknown, or the change ended long ago.
+  [[nodiscard]] ChangePtr find_change(ChangeId id) const;
+  [[nodiscard]] std::int64_t chains_left_in(ChangeId id) const { return change_store_.tally(id).members; }
+  // The refusal of a request that would change a part of an open change.
+  [[nodiscard]] std::optional<Outcome> conflict_of(const Decide& decide) const;
+  // An open change whose end is worth a short wait: the request conflicts with it, or would abort it after it is armed.
+  [[nodiscard]] ChangePtr change_in_the_way(const Decide& decide) const;
   // Why a step can never take effect as things stand: its condition is stale, or it retires an unknown id.
   [[nodiscard]] RefusalPtr mismatch(const Step& step) const;
   // Why that step of a timed request cannot be set for its instant, if it cannot.
   [[nodiscard]] RefusalPtr untimely(const Decide& decide, std::size_t index) const;
-  // For each step: whether it is a put of the spec that its chain already has.
+  // For each step: whether it is a put of a spec that its chain has a version for.
   [[nodiscard]] std::vector<bool> unchanged(const Decide& decide) const;
-  // The grants whose room the request may take if it has to: those that a changeover retires, those of a move that may
-  // interrupt its chain, and those that a move supersedes before they start.
+  // The grants whose room the request may take if it has to (ledger/request.h).
   [[nodiscard]] std::vector<GrantPtr> reusable(const Decide& decide) const;
-  // Whether the request's grants would take room that a displaced chain is waiting for, or one of its chains is on
-  // trial. Applying it checks this again.
+  // Whether the request's grants would take room that a displaced chain is waiting for. Applying it checks this again.
   [[nodiscard]] bool must_wait(const Decide& decide) const;
   // The nominations that name one of the request's ids.
   [[nodiscard]] std::vector<NominationPtr> nominations_of(const Decide& decide) const { return nominated_.of(decide); }
   // Of all timed changes.
   [[nodiscard]] std::vector<Instant> instants() const;
-  // The sources that must hear of a cancel of that time's changes. None if it is refused anyway.
-  [[nodiscard]] std::vector<NodeIndex> sources_to_tell(const Cancel& request) const;
   // When advance() next has a grant to free, or kNever.
   [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first.first; }
-  // The same, or when it has a nomination to end or a timed change to make.
-  [[nodiscard]] Micros next_expiry() const { return std::min({nominated_.first_end(), next_drained(), next_switch_}); }
+  // The same, or when it has a nomination to end or a change to move on.
+  [[nodiscard]] Micros next_expiry() const { return std::min({nominated_.first_end(), next_drained(), change_store_.next_due()}); }
 
  private:
-  using Resources = absl::flat_hash_set<ResourceIndex>;
+  class Decision;
+  using Grants = absl::flat_hash_set<GrantPtr>;
   using Key = std::pair<std::uint64_t, std::uint64_t>;
 
-  // The changes that are set for one time.
-  struct Switch {
-    Micros plant_us = 0;
-    absl::btree_set<std::string> ids;
-  };
-
   Outcome run(const Decide& decide);
-  [[nodiscard]] RefusalPtr refusal_of(const Cancel& request) const;
+  Outcome run(const Commit& request);
   Outcome run(const Cancel& request);
   Outcome run(const Started& started);
-  Outcome run(const FailTrial& failure);
+  Outcome run(const Confirm& confirm);
+  Outcome run(const Checked& checked);
   Outcome run(const Retime& retime);
   Outcome run(const Forget& forget);
   Outcome run(const SetHealth& set);
@@ -115,31 +117,24 @@ class Ledger {
     return amend(tables_, chronicle(), other);
   }
 
-  [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const std::vector<bool>& same) const;
+  [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const Wishes& wishes, const std::vector<bool>& same) const;
   bool book_all(const std::vector<GrantPtr>& grants);
   bool book_instead(const std::vector<GrantPtr>& grants, const std::vector<GrantPtr>& yielding);
-  std::optional<Resources> make_room(const Decide& decide, const std::vector<GrantPtr>& grants);
-  void add_grants(Chain& chain, const std::vector<GrantPtr>& grants, GrantId twin = 0);
-  ChainPtr edit(const Put& put);
-  ChainPtr admit(const Put& put, bool interrupts);
-  [[nodiscard]] bool awaits_trial(const Put& put) const;
-  void pass_trial(Chain& chain, const Holding& holding, Micros switched_us) const;
-  bool take_back(const ChainPtr& before, RefusalPtr why);
+  std::optional<Grants> make_room(const Decide& decide, const Wishes& wishes, const std::vector<GrantPtr>& grants);
+  Outcome make(const Decide& decide, const Wishes& wishes, const Grants& in_the_way);
+  void add_grants(const Draft& chain, Version& version, const std::vector<GrantPtr>& grants, GrantId twin = 0);
+  void begin_version(Draft& chain, Version version, const std::vector<GrantPtr>& grants);
   [[nodiscard]] bool competes(std::span<const GrantPtr> grants) const;
   [[nodiscard]] bool yields(const std::vector<GrantPtr>& booked);
   [[nodiscard]] Instant instant_of(const Decide& decide) const;
-  [[nodiscard]] static bool has_spec_then(const Chain& chain, const Spec& spec);
-  Outcome set_time(const Decide& decide, const std::vector<bool>& same);
-  ChainPtr put_at(const ChainPtr& before, Timed timed, const std::vector<GrantPtr>& grants);
-  ChainPtr retire_at(const ChainPtr& before, Timed timed);
-  ChainPtr cancel(const ChainPtr& before);
-  void add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants);
-  void publish_revoked(const ChainPtr& before, Chain revoked);
-  [[nodiscard]] bool place_upcoming(const ChainPtr& before, const Need& need, const Repair::Item& item);
+  [[nodiscard]] std::vector<ChangePtr> changes_set_for(Micros wall_us) const;
+  ChangePtr take_step(const Change& change, Event event);
+  bool drive(ChangeId id, Event event);
+  void publish_following(const ChainPtr& before, const Change& change);
+  [[nodiscard]] Stamp stamp_of_switch(const Change& timed) const;
+  void advance_changes();
+  void advance_alone(const Chain* before, Draft& chain);
   ChainPtr readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked);
-  void switch_due();
-  void switch_over(const ChainPtr& before);
-  void index_switch(const Chain* before, const Chain& after);
   Outcome move_each(const Decide& decide);
   Outcome nominate(const Decide& decide, const std::vector<bool>& same);
   [[nodiscard]] bool book_move(const Move& move, const Decide& decide);
@@ -153,15 +148,12 @@ class Ledger {
   void free_lost_grants(std::span<ChainPtr> chains);
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
-  enum class Booking : std::uint8_t { made, lost, waits };
-  [[nodiscard]] Booking book_reservation(const Chain& chain, const Need& need, const Repair::Item& item,
-                                         const std::vector<GrantPtr>& lost);
-  void keep_spared_sinks(Chain& chain, const Need& need, const Repair::Item& item);
+  void keep_spared_sinks(Draft& chain, Version& version, const Need& need, const Repair::Item& item);
   [[nodiscard]] bool preempt(const Right& right, const Repair::Item& item, std::vector<GrantPtr> yielding);
   void promote(const ChainPtr& before, const Need& need);
   [[nodiscard]] bool book_from_reserve(const Standing& claim, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);
-  ChainPtr publish(const ChainPtr& before, Chain after);
+  ChainPtr publish(const ChainPtr& before, Draft draft, Telling telling = Telling::as_it_looks);
   Chronicle chronicle() { return {tables_, stamp_, remembered_}; }
   void replace_expiry(const Chain* before, const Chain& after);
   [[nodiscard]] std::size_t prefetch_expiries() const;
@@ -172,6 +164,7 @@ class Ledger {
   Tables tables_;
   std::size_t remembered_;
   ChainStore store_;
+  ChangeStore change_store_;
   Occupancy occupancy_;
   Contention contention_;
   NominationIndex nominated_;
@@ -179,9 +172,8 @@ class Ledger {
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   // Present statuses, by when their next grant has drained and then by revision.
   absl::btree_map<std::pair<Micros, Revision>, const Chain*> expiries_;
-  absl::btree_map<Micros, Switch> switches_;  // by wall time
-  Micros next_switch_ = kNever;
-  std::vector<Change> changes_;
+  std::vector<std::pair<ChangeId, Event>> setbacks_;  // that publishing has found, for advance_changes()
+  std::vector<StatusChange> changes_;
   std::vector<ChainPtr> resettled_;
   Stamp stamp_;            // of the command that is being applied
   AuthorPtr last_author_;  // which the chains of one changeover share

@@ -6,8 +6,6 @@
 #include "ledger/drained_hosts.h"
 #include "ledger/home.h"
 #include "ledger/ledger.h"
-#include "ledger/old_room.h"
-#include "ledger/timed.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -15,7 +13,7 @@ namespace {
 
 bool is_at_rest(const Tables& tables, const Chain& chain) {
   const auto is_open = [&](const Holding& holding) { return tables.takes_grant(*holding.grant); };
-  return !chain.timed && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open);
+  return !chain.versions && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open);
 }
 
 bool runs_well(const Chain& chain, const std::optional<Need>& need) {
@@ -45,14 +43,14 @@ bool can_make_way(const Tables& tables, const Chain& chain) {
   const auto is_well = [&](const Holding& holding) {
     return tables.programs->can_run(*holding.grant) && !any_part(*tables.plant, *holding.grant, is_unwell);
   };
-  return !chain.timed && !is_changing(chain) && std::ranges::all_of(chain.grants, is_well) &&
+  return !chain.versions && !is_changing(chain) && std::ranges::all_of(chain.grants, is_well) &&
          runs_well(chain, need_of(tables, chain));
 }
 
 bool can_be_healed(const Tables& tables, const Chain& chain) {
   if (!is_at_rest(tables, chain)) return false;
   const std::optional<Need> need = need_of(tables, chain);
-  if (need && need->kind == Need::readmission) return !drained_host_of(tables, *revoked_spec(chain));
+  if (need && need->kind == Need::readmission) return !drained_host_of(tables, *chain.spec);
   return runs_well(chain, need);
 }
 
@@ -110,25 +108,17 @@ std::vector<GrantPtr> NominationIndex::rivals(std::span<const GrantPtr> grants) 
 // Whether the grants fit without the yielding ones, and beside what is nominated for others. Books nothing.
 bool Ledger::spares_nominations(const Decide& decide, const std::vector<GrantPtr>& grants,
                                 const std::vector<GrantPtr>& yielding) {
-  const std::vector<GrantPtr> own = room_of(*this, decide);
+  const std::vector<GrantPtr> own = grants_of(nominated_.of(decide));
   const std::vector<GrantPtr> rivals = without(nominated_.rivals(grants), own);
   // Its own nominated grants were checked when they were made. Later nominations may overlap the chains that are
   // still leaving, which would count that room twice.
   if (rivals.empty() || std::ranges::equal(own, grants, [](const auto& a, const auto& b) { return *a == *b; }))
     return true;
-  const auto fits = [&](const std::vector<GrantPtr>& beside, const std::vector<GrantPtr>& gone) {
-    for (const GrantPtr& grant : beside) occupancy_.book(grant);
-    const bool is_booked = book_instead(grants, gone);
-    for (const GrantPtr& grant : is_booked ? grants : std::span<const GrantPtr>()) occupancy_.release(*grant);
-    for (const GrantPtr& grant : beside) occupancy_.release(*grant);
-    return is_booked;
-  };
-  return fits(rivals, yielding) || std::ranges::any_of(old_rooms(*this, decide), [&](const OldRoom& room) {
-           std::vector<GrantPtr> gone = yielding;
-           std::ranges::copy(without(room.added, yielding), std::back_inserter(gone));
-           std::ranges::copy(without(room.changed, yielding), std::back_inserter(gone));
-           return fits(without(rivals, room.kept), yielding) && fits(rivals, gone);
-         });
+  for (const GrantPtr& grant : rivals) occupancy_.book(grant);
+  const bool fits = book_instead(grants, yielding);
+  for (const GrantPtr& grant : fits ? grants : std::span<const GrantPtr>()) occupancy_.release(*grant);
+  for (const GrantPtr& grant : rivals) occupancy_.release(*grant);
+  return fits;
 }
 
 void Ledger::end_nominations(absl::FunctionRef<bool(const Nomination&)> ends) {
@@ -158,14 +148,15 @@ bool Ledger::book_move(const Move& move, const Decide& decide) {
 ChainPtr Ledger::begin_move(const Move& move, Purpose purpose) {
   const ChainPtr before = find(move.id);
   if (before->over()) return readmit(before, move.grants);
-  Chain chain = *before;
+  Draft draft(*before);
+  Version& chain = draft.committed;
   for (Holding& holding : chain.grants) holding.superseded = true;
-  add_grants(chain, move.grants);
+  add_grants(draft, chain, move.grants);
   chain.grants[before->grants.size()].purpose = purpose;
   // Healing does not undo what was moved on purpose, and owes a chain that yields its place as good a one.
   if (!heals(purpose)) chain.home.clear();
   if (purpose == Purpose::yield && chain.home.empty()) chain.home = place_of(*before);
-  return publish(before, std::move(chain));
+  return publish(before, std::move(draft));
 }
 
 Outcome Ledger::move_each(const Decide& decide) {

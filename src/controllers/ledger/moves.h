@@ -13,7 +13,7 @@ namespace hollowmere::ledger {
 
 // Whether one of its grants is starting or draining.
 bool is_changing(const Chain& chain);
-// Only a chain that runs, lacks nothing, is not changing and has no timed change is moved.
+// Only a chain that runs, lacks nothing, is not changing and is in no open change is moved.
 bool is_movable(const Tables& tables, const Chain& chain);
 // A change of the plant also moves one that is on cordoned parts, or lacks its standby, its protection or some ends.
 bool can_make_way(const Tables& tables, const Chain& chain);

@@ -38,9 +38,12 @@ std::function<bool(const AttachedProgram&)> is_wanted(const Tables& tables) {
   // By a chain's id and by each of its programs.
   auto specs = std::make_shared<absl::flat_hash_map<std::string, std::vector<SpecPtr>>>();
   tables.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain || !chain->spec->attached || chain->state == State::retired) return;
-    (*specs)[chain->id()].push_back(chain->spec);
-    for (const Stage& stage : chain->spec->stages) (*specs)[stage.program].push_back(chain->spec);
+    if (!chain) return;
+    for (const Version* version : chain->all_versions()) {
+      if (!version->spec->attached || version->state == State::retired) continue;
+      (*specs)[chain->id()].push_back(version->spec);
+      for (const Stage& stage : version->spec->stages) (*specs)[stage.program].push_back(version->spec);
+    }
   });
   return [specs, plant = tables.plant](const AttachedProgram& program) {
     const auto could_call = [&](const Stage& stage) {

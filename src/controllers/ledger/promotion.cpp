@@ -33,16 +33,20 @@ bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallb
          (trigger == Trigger::link && !any_part(*tables.plant, *twin.grant, is_silent_node));
 }
 
-bool has_yet_to_take_over(const Chain& chain, const Holding& holding) {
-  return chain.is_upcoming(holding) || (waits_behind(chain) && holding.generation == chain.generation);
+const Version& version_with(const Chain& chain, const Holding& holding) {
+  const auto all = chain.all_versions();
+  return **std::ranges::find_if(all, [&](const Version* one) {
+    return std::ranges::count(one->grants, holding.id, &Holding::id) > 0;
+  });
 }
 
 // Whether the chain's frames would stop without a fallback of that grant.
 bool depends_on(const Tables& tables, const Chain& chain, const Holding& twin) {
-  if (has_yet_to_take_over(chain, twin) || twin.phase == Phase::draining) return false;
-  const Roster roster(tables, chain, twin.generation);
+  const Version& version = version_with(chain, twin);
+  if (!version.has_frames || twin.phase == Phase::draining) return false;
+  const Roster roster(tables, version);
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
-  return (carrier != roster.grants.end() ? *carrier : roster.grants.front()).holding == &twin;
+  return (carrier != roster.grants.end() ? *carrier : roster.grants.front()).holding->id == twin.id;
 }
 
 // A fallback that is in the way of a promotion.
@@ -103,7 +107,7 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
   // A chain that only leaves a degraded link takes nothing that another's frames depend on.
   const Standing claim{.has_reserve = has_reserve(tables_, *need.best, *need.fallback),
-                       .is_needed = !has_yet_to_take_over(*before, *need.best),
+                       .is_needed = need.version->has_frames,
                        .priority = need.kind == Need::carried ? priority_of(*before) : -1};
   const bool booked = book_from_reserve(claim, grant);
   if (!booked) {
@@ -115,12 +119,12 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
     if (std::ranges::any_of(rivals, is_awaited)) return;
   }
   const ChainPtr present = find(before->id());  // it may have lost another fallback of its own
-  Chain chain = *present;
+  Draft chain(*present);
+  Version& version = *chain.version_of(need.version->generation);
   if (booked) {
-    add_grants(chain, {grant});
-    assign(chain.grants.back(), chain, need);
+    add_grants(chain, version, {grant});
   } else {
-    std::erase_if(chain.grants, [&](const Holding& holding) { return holding.id == need.fallback->id; });
+    std::erase_if(version.grants, [&](const Holding& holding) { return holding.id == need.fallback->id; });
   }
   publish(present, std::move(chain));
 }
@@ -147,8 +151,9 @@ bool Ledger::book_from_reserve(const Standing& claim, const GrantPtr& grant) {
   }
   for (const Rival& rival : rivals) {
     const ChainPtr other = find(rival.chain->id());
-    Chain without = *other;
-    std::erase_if(without.grants, [&](const Holding& holding) { return holding.id == rival.fallback->id; });
+    Draft without(*other);
+    for (Version* version : without.all_versions())
+ std::erase_if(version->grants, [&](const Holding& holding) { return holding.id == rival.fallback->id; });
     publish(other, std::move(without));
   }
   return true;

@@ -3,36 +3,34 @@
 #include <fmt/core.h>
 #include <algorithm>
 
-#include "ledger/handover.h"
+#include "ledger/candidate.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
-#include "ledger/timed.h"
 #include "model/protection.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
 
-// The chain is displaced by its own failure again, and is then placed or revoked like any other.
-Chain without_repair(const Plant& plant, Chain chain, GrantId grant, const Right& winner) {
-  const auto holding = std::ranges::find(chain.grants, grant, &Holding::id);
+// The version is displaced by its own failure again, and is then placed or revoked like any other.
+void take_repair(const Plant& plant, Version& version, GrantId grant, const Right& winner) {
+  const auto holding = std::ranges::find(version.grants, grant, &Holding::id);
   Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
   trouble.message =
       fmt::format("{} on its path has failed, and {}, {}, needed its new place",
-                  describe(plant, *chain.spec, *holding->repairs), winner.chain->id(),
-                  winner.turn.first < turn_of(chain).first ? "of a higher priority" : "with a tighter deadline");
-  chain.trouble = std::make_shared<const Refusal>(std::move(trouble));
-  chain.displacement = holding->repairs;
-  chain.grants.erase(holding);
-  return chain;
+                  describe(plant, *version.spec, *holding->repairs), winner.version->id(),
+                  winner.turn.first < turn_of(*version.spec).first ? "of a higher priority" : "with a tighter deadline");
+  version.trouble = std::make_shared<const Refusal>(std::move(trouble));
+  version.displacement = holding->repairs;
+  version.grants.erase(holding);
 }
 
 // Whether a graph's new grants have no hop but those that it holds already.
-bool is_what_is_left(const Chain& chain, const Spec& spec, const std::vector<GrantPtr>& grants) {
+bool is_what_is_left(const Version& version, const std::vector<GrantPtr>& grants) {
   return std::ranges::all_of(grants, [&](const GrantPtr& grant) {
-    return std::ranges::all_of(walk(spec, *grant), [&](const WalkedHop& hop) {
-      return std::ranges::any_of(chain.grants, [&](const Holding& own) {
+    return std::ranges::all_of(walk(*version.spec, *grant), [&](const WalkedHop& hop) {
+      return std::ranges::any_of(version.grants, [&](const Holding& own) {
         return (grant->is_fallback() || !own.grant->is_fallback()) && has_hop(*own.grant, *hop.hop, hop.message);
       });
     });
@@ -44,22 +42,17 @@ bool may_run_beside_a_repair(const Tables& tables, const Holding& rest) {
   return !rest.spec->attached || remnant_of(tables, rest).spared.empty();
 }
 
-// Its revocation would free those grants, but too late for the other chains that have their last try now.
-bool forfeits_its_reservation(const Tables& tables, const Chain& chain) {
-  const std::optional<Displacement> loss =
-      chain.state == State::displaced ? loss_of_reservation(tables, chain) : std::nullopt;
-  const std::optional<Need> need = loss ? need_of(tables, chain) : std::nullopt;
-  return need && need->is_last_chance() && !need->is_move && std::ranges::all_of(chain.grants, [&](const Holding& one) {
-           return !chain.is_upcoming(one) || rank(tables, chain, one).own_grade == Grade::failed;
-         });
+// Its new spec waits for nothing but its own stages, so it is displaced until that runs.
+bool awaits_its_successor(const Draft& chain) {
+  const std::optional<Candidate>& own = chain.immediate;
+  return own && own->is_alone && own->version && own->version->state != State::displaced && !is_idle(*own->version);
 }
 
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
   return std::ranges::any_of(grants, [&](const GrantPtr& grant) {
-    return contention_.displaced.want(tables_, occupancy_, *grant) ||
-           contention_.timed.want(tables_, occupancy_, *grant);
+    return contention_.displaced.want(tables_, occupancy_, *grant);
   });
 }
 
@@ -73,7 +66,7 @@ bool Ledger::yields(const std::vector<GrantPtr>& booked) {
 bool Ledger::must_wait(const Decide& decide) const {
   return decide.plant_version == tables_.plant_version && std::ranges::any_of(decide.steps, [&](const Step& step) {
            const Put* put = std::get_if<Put>(&step);
-           return put != nullptr && (competes(put->grants) || awaits_trial(*put));
+           return put != nullptr && competes(put->grants);
          });
 }
 
@@ -91,13 +84,18 @@ void Ledger::count_opening(const Grant* freed) {
 void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
   if (contention_.displaced.empty()) return;
   for (ChainPtr& present : chains) {
-    const bool with_upcoming = forfeits_its_reservation(tables_, *present);
-    const auto goes = [&](const Holding& holding) {
-      return is_forfeit(tables_, *present, holding) || (with_upcoming && present->is_upcoming(holding));
-    };
-    if (std::ranges::none_of(present->grants, goes)) continue;
-    Chain chain = *present;
-    std::erase_if(chain.grants, goes);
+    std::vector<GrantId> lost;
+    for (const Version* version : present->all_versions()) {
+      // A status that says `admitted` has a grant for its spec.
+      if (!version->has_frames && version->generation == present->generation) continue;
+      for (const Holding& holding : version->grants) {
+        if (is_forfeit(tables_, *version, holding)) lost.push_back(holding.id);
+      }
+    }
+    if (lost.empty()) continue;
+    Draft chain(*present);
+    for (Version* version : chain.all_versions())
+      std::erase_if(version->grants, [&](const Holding& holding) { return std::ranges::count(lost, holding.id) > 0; });
     present = publish(present, std::move(chain));
   }
 }
@@ -110,14 +108,18 @@ Outcome Ledger::run(const Repair& repair) {
   for (const Repair::Item& item : repair.items) {
     // A chain may have recovered, moved or ended since the round was planned.
     const ChainPtr before = find(item.id);
-    if (!before || before->spec_revision != item.spec_revision) continue;
+    const auto is_planned_for = [&](const Version* version) {
+      return version->generation == item.generation && version->spec_revision == item.spec_revision;
+    };
+    if (!before || std::ranges::none_of(before->all_versions(), is_planned_for)) continue;
     if (item.revocation) {
       revoke(before, item, is_current);
     } else if (auto need = need_of(tables_, *before)) {
       for (const Need& later : later_needs_of(tables_, *before)) {
-        if (item.generation == later.generation) need = later;
+        if (is_planned_for(later.version)) need = later;
       }
-      if (item.twin != 0) need = need_while_stuck(tables_, *before, *need).value_or(*need);
+      if (!is_planned_for(need->version)) continue;
+      if (item.twin != 0) need = need_while_stuck(tables_, *need).value_or(*need);
       const bool waits = !place(before, *need, item);
       if (item.promotes && need->may_promote() && find(item.id) == before) {
         promote(before, *need);
@@ -129,42 +131,35 @@ Outcome Ledger::run(const Repair& repair) {
   return outcome;
 }
 
+// A version has had its last try. Only one that has the frames, and nothing to fall back on, is revoked for that.
 void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_current) {
-  if (before->state != State::revoked) {
+  Draft chain(*before);
+  Version& version = *chain.version_of(item.generation);
+  if (version.state != State::revoked) {
     const auto need = need_of(tables_, *before);
-    if (!need || !need->is_last_chance()) return;
-    if (item.generation != need->generation) return;
+    if (!need || !need->is_last_chance() || need->version->generation != item.generation) return;
     const bool has_time =
-        before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
+        version.displacement && tables_.time_us < version.displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
-    const bool is_earlier = before->is_earlier(need->generation);
-    if (!is_earlier && !before->dormant) {
-      // A new spec that loses its place before it has run must not cost the chain that the old one can still serve.
-      if (take_back(before, no_result((need->is_move ? *item.revocation : *before->trouble)->message))) return;
-    } else if (is_earlier && !before->source_missing && !before->sink_missing) {
-      // The new spec is all that is left, and is displaced until it runs.
-      Chain chain = *before;
-      std::erase_if(chain.grants, [&](const Holding& holding) {
-        return holding.phase != Phase::draining && chain.is_earlier(holding.generation);
-      });
-      chain.earlier.reset();
-      return void(publish(before, std::move(chain)));
-    }
   }
-  Chain chain = *before;
-  undergo(chain, LifeEvent::revoke, *item.revocation);
-  publish_revoked(before, std::move(chain));
+  if (chain.immediate && chain.immediate->version && &version == &*chain.immediate->version) {
+    const RefusalPtr why = no_result(item.id, (*item.revocation)->message);
+    if (drive(chain.immediate->change, {.kind = Event::no_place, .why = why})) return;
+    // It leaves a change that is made all the same, and has one more try in the room of its old spec.
+    commit(tables_, chain);
+  } else if (version.over() || (version.has_frames && !awaits_its_successor(chain))) {
+    undergo(version, LifeEvent::revoke, *item.revocation);
+    if (chain.immediate && chain.immediate->kind == Candidate::interruption) commit(tables_, chain);
+  } else {
+    version.has_no_place = true;
+  }
+  publish(before, std::move(chain));
 }
 
 ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked) {
-  Chain chain = *before;
-  chain.spec = revoked_spec(*before);
-  undergo(chain, LifeEvent::admit);
-  chain.generation = tables_.revision + 1;
-  if (before->is_waiting()) chain.spec_revision = chain.generation;
-  chain.due_us = 0;
-  if (needs_handover(tables_, chain, *chain.spec)) chain.handover_us = 0;
-  add_grants(chain, booked);
+  Draft chain(*before);
+  const Version& lost = before->committed();
+  begin_version(chain, {.spec = lost.spec, .generation = tables_.revision + 1, .spec_revision = lost.spec_revision, .home = lost.home}, booked);
   return publish(before, std::move(chain));
 }
 
@@ -172,16 +167,16 @@ ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& bo
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
   const bool moves_whole = need.kind == Need::protection && item.twin == 0;
   const bool adds_twins = need.kind == Need::protection && !moves_whole;
-  if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
+  if (item.grants.empty() || item.twin != (adds_twins ? need.best->id : 0))
     return true;
   const auto is_closed = [&](PartIndex part) {
-    return !is_open_to(tables_, *before, need, part, need.has_last_resort());
+    return !is_open_to(tables_, need, part, need.has_last_resort());
   };
   if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
         return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
       }))
     return true;
-  if (need.kind == Need::upcoming) return place_upcoming(before, need, item);
+  
   if (need.kind == Need::readmission) {
     if (!book_all(item.grants)) return true;
     if (yields(item.grants)) return false;
@@ -189,77 +184,50 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     return true;
   }
 
-  Chain chain = *before;
+  Draft chain(*before);
+  Version& version = *chain.version_of(need.version->generation);
   std::vector<GrantPtr> replaced;
-  std::erase_if(chain.grants, [&](const Holding& holding) {
+  std::erase_if(version.grants, [&](const Holding& holding) {
     const bool goes = std::ranges::count(item.replaces, holding.id) > 0 &&
-                      gives_up(tables_, *before, need, holding, need.is_last_chance());
+                      gives_up(tables_, need, holding, need.is_last_chance());
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
   if (!book_instead(item.grants, replaced) &&
-      !(need.has_last_resort() && preempt(right_of(tables_, *before, need), item, replaced)))
+      !(need.has_last_resort() && preempt(right_of(*need.version), item, replaced)))
     return true;
-  const bool is_pruned = need.mends_a_graph() && is_what_is_left(*before, spec_for(*before, need), item.grants);
-  const bool comes_first = (need.kind == Need::path && !need.is_move) || is_pruned ||
+  const bool is_pruned = need.mends_a_graph() && is_what_is_left(*need.version, item.grants);
+  const bool comes_first = (need.kind == Need::path && version.has_frames) || is_pruned ||
                            (need.has_lost_a_sink && !contention_.displaced.has_priority_above(priority_of(*before)));
   if (!comes_first && yields(item.grants)) return false;
-  for (Holding& holding : chain.grants)
-    holding.superseded |= moves_whole && !holding.grant->is_fallback() && !chain.is_upcoming(holding) &&
-                          !chain.is_earlier(holding.generation);
-  // With no duty and no grant, nothing would tell its sinks when to expect frames.
-  if (!chain.duty && !chain.handover_us && need.best == nullptr && needs_handover(tables_, chain, *chain.spec))
-    chain.handover_us = 0;
+  for (Holding& holding : version.grants)
+    holding.superseded |= moves_whole && !holding.grant->is_fallback() ;
   const bool regains_a_sink = need.has_lost_a_sink && !is_pruned;
-  if (regains_a_sink) keep_spared_sinks(chain, need, item);
-  add_grants(chain, item.grants, item.twin);
-  if (moves_whole) chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
+  if (regains_a_sink) keep_spared_sinks(chain, version, need, item);
+  add_grants(chain, version, item.grants, item.twin);
+  if (moves_whole) version.grants[version.grants.size() - item.grants.size()].purpose = Purpose::heal;
   // What stands in for a provisional grant, or beside it, is provisional too.
   const bool ends_outage = need.is_outage() && !is_pruned;
   const bool inherits =
       need.best != nullptr && (is_provisional(tables_, *need.best) || need.best->phase == Phase::installing);
-  for (Holding& added : std::span(chain.grants).last(item.grants.size())) {
-    added.repairs = ends_outage ? before->displacement : inherits ? need.best->repairs : std::nullopt;
-    assign(added, chain, need);
+  for (Holding& added : std::span(version.grants).last(item.grants.size())) {
+    added.repairs = ends_outage ? need.version->displacement : inherits ? need.best->repairs : std::nullopt;
+    
   }
   publish(before, std::move(chain));
   return true;
 }
 
-// Books the grants for a timed change that has lost its path. Of its own priority, a chain that is out comes first
-// until the verdict is final.
-Ledger::Booking Ledger::book_reservation(const Chain& chain, const Need& need, const Repair::Item& item,
-                                         const std::vector<GrantPtr>& lost) {
-  const int priority = (*chain.next().spec)->priority;
-  const auto comes_first = [&](const Contenders& others, int above) {
-    return others.has_priority_above(above) && std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
-             return others.want(tables_, occupancy_, *grant);
-           });
-  };
-  const bool fits = book_instead(item.grants, lost);
-  if (comes_first(contention_.displaced, need.is_final() ? priority : priority - 1) ||
-      comes_first(contention_.timed, priority)) {
-    if (fits) {
-      for (const GrantPtr& grant : item.grants) occupancy_.release(*grant);
-    }
-    return Booking::waits;
-  }
-  return fits || (need.has_last_resort() && preempt(right_of(tables_, chain, need), item, lost)) ? Booking::made
-                                                                                                 : Booking::lost;
-}
-
 // The graph's repair can be taken back, so what is left of its old grant runs beside that for so long.
-void Ledger::keep_spared_sinks(Chain& chain, const Need& need, const Repair::Item& item) {
-  auto rest = std::ranges::find(chain.grants, need.best->id, &Holding::id);
+void Ledger::keep_spared_sinks(Draft& chain, Version& version, const Need& need, const Repair::Item& item) {
+  auto rest = std::ranges::find(version.grants, need.best->id, &Holding::id);
   if (need.kind == Need::branch) {
-    if (!item.remnant || !is_what_is_left(chain, spec_for(chain, need), {*item.remnant}) || !book_all({*item.remnant}))
-      return;
-    add_grants(chain, {*item.remnant});
-    assign(chain.grants.back(), chain, need);
-    rest = chain.grants.end() - 1;
+    if (!item.remnant || !is_what_is_left(version, {*item.remnant}) || !book_all({*item.remnant})) return;
+    add_grants(chain, version, {*item.remnant});
+    rest = version.grants.end() - 1;
   }
-  if (rest != chain.grants.end() && may_run_beside_a_repair(tables_, *rest))
-    rest->stays_until_us = chain.displacement->began_us() + micros(timers::kPromise);
+  if (rest != version.grants.end() && may_run_beside_a_repair(tables_, *rest))
+    rest->stays_until_us = version.displacement->began_us() + micros(timers::kPromise);
 }
 
 // Books the item's grants if they fit without the yielding ones and without its victims, which then lose theirs.
@@ -278,8 +246,11 @@ bool Ledger::preempt(const Right& right, const Repair::Item& item, std::vector<G
   // Those that free come first, so that no revision is overbooked.
   for (const Repair::Victim* victim : victims) {
     const ChainPtr other = find(victim->id);
-    if (std::ranges::count(other->grants, victim->grant, &Holding::id) == 0) continue;  // it went with its twin
-    publish(other, without_repair(plant(), *other, victim->grant, right));
+    Draft loser(*other);
+    Version* version = loser.find_grant(victim->grant).version;
+    if (version == nullptr) continue;  // it went with its twin
+    take_repair(plant(), *version, victim->grant, right);
+    publish(other, std::move(loser));
   }
   return true;
 }

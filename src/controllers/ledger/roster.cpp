@@ -38,13 +38,6 @@ bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
          !tables.programs->lacks(*holding.spec, ProgramRole::sink);
 }
 
-// Its agent has not been heard since a restore, so it may have dropped the grant after the backup was made. It may as
-// well be running it, so the chain leaves as in a drain.
-bool may_have_dropped_grants(const Tables& tables, PartIndex part) {
-  return tables.health[part].condition == Condition::unreachable && !is_link_part(part) &&
-         tables.is_inherited(index_of_part(part));
-}
-
 Ranked rank_path(const Tables& tables, const Holding& holding) {
   const bool is_outdated = holding.grant->cuts_frames || holding.overbooks || holding.flaw != Flaw::none;
   Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
@@ -81,10 +74,10 @@ bool is_silent_to(const Tables& tables, const Grant& grant, PartIndex part) {
 }
 
 // One that is ready comes first.
-const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holding& holding) {
+const Holding* fallback_of(const Tables& tables, const Version& version, const Holding& holding) {
   const Holding* surest = nullptr;
   std::pair best(false, Trigger::none);
-  for (const Holding& other : chain.grants) {
+  for (const Holding& other : version.grants) {
     const std::pair merit(other.phase != Phase::installing, trigger_of(tables, holding, other));
     if (merit.second == Trigger::none || merit <= best) continue;
     best = merit;
@@ -94,20 +87,20 @@ const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holdi
 }
 
 // An agent that is out of touch keeps it and a fallback around its failure from being reported, so that one may carry.
-bool may_be_carried(const Tables& tables, const Chain& chain, const Holding& holding) {
+bool may_be_carried(const Tables& tables, const Version& version, const Holding& holding) {
   const auto strands = [&](PartIndex part) {
     return grade_of(tables, tables.health[part], holding.phase) == Grade::stranded;
   };
   return any_part(*tables.plant, *holding.grant, strands) &&
-         std::ranges::any_of(chain.grants, [&](const Holding& other) {
+         std::ranges::any_of(version.grants, [&](const Holding& other) {
            return trigger_of(tables, holding, other, true) != Trigger::none;
          });
 }
 
 // Such a fallback cannot stand in for it.
-bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Holding& holding) {
-  const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
-  if (!holding.grant->is_fallback() || twin == chain.grants.end()) return false;
+bool lacks_more_than_its_twin(const Tables& tables, const Version& version, const Holding& holding) {
+  const auto twin = std::ranges::find(version.grants, holding.twin, &Holding::id);
+  if (!holding.grant->is_fallback() || twin == version.grants.end()) return false;
   const Remnant own = remnant_of(tables, holding);
   const Remnant wanted = remnant_of(tables, *twin);
   return !std::ranges::includes(wanted.without, own.without) ||
@@ -115,6 +108,11 @@ bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Ho
 }
 
 }  // namespace
+
+bool may_have_dropped_grants(const Tables& tables, PartIndex part) {
+  return tables.health[part].condition == Condition::unreachable && !is_link_part(part) &&
+         tables.is_inherited(index_of_part(part));
+}
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
 Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback, bool may_be_stranded) {
@@ -153,19 +151,19 @@ Remnant remnant_of(const Tables& tables, const Holding& holding) {
   });
 }
 
-Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
+Ranked rank(const Tables& tables, const Version& version, const Holding& holding) {
   Ranked ranked = rank_path(tables, holding);
   ranked.lacks = holding.grant->without.size();
   if (ranked.works()) return ranked;
-  ranked.fallback = fallback_of(tables, chain, holding);
+  ranked.fallback = fallback_of(tables, version, holding);
   if (ranked.fallback != nullptr) {
     ranked.grade = Grade::carried;
   } else if (holding.phase == Phase::installing) {
-    if (may_be_carried(tables, chain, holding)) ranked.grade = Grade::stranded;
+    if (may_be_carried(tables, version, holding)) ranked.grade = Grade::stranded;
   } else if (!is_line(*holding.spec)) {
     // One that has yet to start never will, since it waits for an answer from each branch.
     const Remnant remnant = remnant_of(tables, holding);
-    if (!remnant.sinks.empty() && !lacks_more_than_its_twin(tables, chain, holding))
+    if (!remnant.sinks.empty() && !lacks_more_than_its_twin(tables, version, holding))
       std::tie(ranked.grade, ranked.lacks) = std::pair(Grade::torn, remnant.without.size());
   }
   return ranked;
@@ -180,10 +178,10 @@ bool is_stranded_twin(const Tables& tables, const Holding& holding, const Holdin
          rank_path(tables, holding).grade == Grade::stranded;
 }
 
-Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
-  for (const Holding& holding : chain.grants) {
-    if (holding.generation == generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
-      grants.push_back(rank(tables, chain, holding));
+Roster::Roster(const Tables& tables, const Version& version) {
+  for (const Holding& holding : version.grants) {
+    if (holding.generation == version.generation && holding.phase != Phase::draining && !holding.grant->is_fallback())
+      grants.push_back(rank(tables, version, holding));
   }
   if (grants.empty()) return;
   std::ranges::sort(grants, {}, [](const Ranked& r) {
@@ -203,7 +201,7 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   // A second copy may rank first only because its twin's link is the first of a dead node's to be reported.
   const GrantId original = best.twin;
   const auto is_awaited = [&](const Ranked& fallback) { return fallback.works() || fallback.grade == Grade::stranded; };
-  fallbacks_ready = std::ranges::none_of(chain.grants, [&](const Holding& holding) {
+  fallbacks_ready = std::ranges::none_of(version.grants, [&](const Holding& holding) {
     if (holding.phase == Phase::installing && is_stranded_twin(tables, holding, best)) return kept == 1;
     return holding.phase == Phase::installing && holding.grant->is_fallback() &&
            (holding.twin == best.id || holding.twin == original || holding.twin == grants[kept - 1].holding->id) &&
@@ -211,10 +209,10 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
   });
 }
 
-Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family) {
+Exposure exposure_of(const Tables& tables, const Version& version, const std::vector<const Holding*>& family) {
   std::vector<const Grant*> grants(family.size());
   std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
-  Exposure exposure = exposure_of(*tables.plant, *chain.spec, grants);
+  Exposure exposure = exposure_of(*tables.plant, *version.spec, grants);
   if (!family.empty())
     std::ranges::set_intersection(exposure.exposed, family.front()->avoidable, std::back_inserter(exposure.missing));
   return exposure;

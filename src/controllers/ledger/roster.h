@@ -60,13 +60,17 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 // What a graph's grant delivers while the silent parts carry nothing.
 Remnant remnant_of(const Tables& tables, const Holding& holding);
 
-Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding);
+// The node's agent has not been heard since a restore, so it may have dropped a grant after the backup was made. It may
+// as well be running it, so a chain leaves as in a drain.
+bool may_have_dropped_grants(const Tables& tables, PartIndex part);
+
+Ranked rank(const Tables& tables, const Version& version, const Holding& holding);
 // Whether it is the standby or the second copy of that grant, and waits for an agent that is out of touch.
 bool is_stranded_twin(const Tables& tables, const Holding& holding, const Holding& of);
 // The sources and sinks that a grant which works does without.
 std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked);
 
-// The grants for the present spec that are neither draining nor fallbacks. The first `kept` are the ones that the chain
+// The grants of a version that are neither draining nor fallbacks. The first `kept` are the ones that the chain
 // should end up with: the best, and its best standby or second copy. A graph that lacks fewer ends is better. Among
 // equals the older wins, so a chain goes back to its own grant after a false alarm.
 struct Roster {
@@ -74,9 +78,7 @@ struct Roster {
   std::size_t kept = 0;
   bool fallbacks_ready = true;  // of the kept grants, as far as they work; and no twin is awaited
 
-  Roster(const Tables& tables, const Chain& chain) : Roster(tables, chain, chain.generation) {}
-  // Of an earlier spec.
-  Roster(const Tables& tables, const Chain& chain, Revision generation);
+  Roster(const Tables& tables, const Version& version);
 
   [[nodiscard]] std::span<const Ranked> kept_grants() const { return std::span(grants).first(kept); }
   [[nodiscard]] bool works() const { return kept > 0 && grants[0].works(); }
@@ -87,14 +89,7 @@ struct Roster {
   }
 };
 
-inline bool is_protected(const Chain& chain) { return chain.spec->protection != Protection::none; }
-
-// The chain as if its earlier spec were the present one, to weigh that spec's protection.
-inline Chain as_earlier(Chain chain) {
-  chain.spec = *chain.earlier;
-  chain.generation = chain.duty->generation;
-  return chain;
-}
+inline bool is_protected(const Version& version) { return version.spec->protection != Protection::none; }
 
 inline bool lasts(const Tables& tables, const Displacement& failure) {
   return is_silent(tables.health_of(failure).condition);
@@ -102,21 +97,21 @@ inline bool lasts(const Tables& tables, const Displacement& failure) {
 
 // The first of the grants, and those of the others and of their fallbacks that pass the test.
 template <class Test>
-std::vector<const Holding*> family_of(const Tables& tables, const Chain& chain, std::span<const Ranked> grants,
+std::vector<const Holding*> family_of(const Tables& tables, const Version& version, std::span<const Ranked> grants,
                                       Test test) {
   std::vector<const Holding*> family;
   for (const Ranked& ranked : grants) {
     if (family.empty() || test(ranked)) family.push_back(ranked.holding);
   }
-  for (const Holding& holding : chain.grants) {
+  for (const Holding& holding : version.grants) {
     if (holding.grant->is_fallback() && std::ranges::count(family, holding.twin, &Holding::id) > 0 &&
-        test(rank(tables, chain, holding))) {
+        test(rank(tables, version, holding))) {
       family.push_back(&holding);
     }
   }
   return family;
 }
 
-Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector<const Holding*>& family);
+Exposure exposure_of(const Tables& tables, const Version& version, const std::vector<const Holding*>& family);
 
 }  // namespace hollowmere::ledger

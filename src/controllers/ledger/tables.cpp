@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "ledger/draft.h"
 #include "ledger/features.h"
 
 namespace hollowmere::ledger {
@@ -34,12 +35,14 @@ struct Head {
   std::vector<NodeIndex> inherited;
   bool in_pages = false;  // the long lists follow as save_tables writes them
   Micros wall_us = 0;
-  WaysBack ways_back;
+  std::vector<ChangePtr> open_changes;  // by id
+  std::vector<ChangePtr> plain_changes;
+  std::vector<ChangePtr> notable_changes;
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   std::vector<ShortKey> agent_keys;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
-       inherited = 100, in_pages = 101, ways_back = 110, past_their_condition = 111, agent_keys = 102);
+       inherited = 100, in_pages = 101, open_changes = 112, plain_changes = 113, notable_changes = 114, past_their_condition = 111, agent_keys = 102);
 };
 
 // Of a Head or of Tables.
@@ -47,7 +50,7 @@ template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
                   self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
-                  self.wall_us, self.inherited, self.ways_back, self.past_their_condition);
+                  self.wall_us, self.inherited,  self.past_their_condition);
 }
 
 template <class T>
@@ -89,6 +92,12 @@ void put_front(Encoder& out, const Tables& tables, bool in_pages, std::optional<
   Head head{.history_count = tables.history.count, .in_pages = in_pages};
   head_of(head) = head_of(tables);
   tables.agent_keys.for_each([&](ShortKey key) { head.agent_keys.push_back(key); });
+  tables.open_changes.for_each([&](const ChangePtr& change) {
+    if (change) head.open_changes.push_back(change);
+  });
+  std::ranges::sort(head.open_changes, {}, &Change::id);
+  tables.ended_changes[0].for_each([&](const ChangePtr& change) { head.plain_changes.push_back(change); });
+  tables.ended_changes[1].for_each([&](const ChangePtr& change) { head.notable_changes.push_back(change); });
   head.wall_us = wall_us.value_or(tables.wall_us);
   out.put(kVersion);
   out.put(head);
@@ -100,7 +109,7 @@ void put_front(Encoder& out, const Tables& tables, bool in_pages, std::optional<
 // The long lists, as encode_tables writes them.
 void read_items(Decoder& in, Tables& tables) {
   read_all(in, [&] { tables.chains.push_back(read_chain(in)); });
-  const auto blank = std::make_shared<const Chain>(Chain{std::make_shared<const Spec>()});
+  const auto blank = std::make_shared<const Chain>(Chain{{std::make_shared<const Spec>()}, {}, {}});
   read_all(in, [&] {
     const ChainPtr chain = in.get<bool>() ? read_chain(in) : blank;
     tables.retired.push_back(chain->id(), chain);
@@ -212,6 +221,30 @@ bool Tables::takes_grant(const Grant& grant) const {
   return closed_parts == 0 || !any_part(*plant, grant, [&](PartIndex part) { return !health[part].takes_grants(); });
 }
 
+// Newest first, since most are asked for just after they have ended.
+ChangePtr Tables::find_ended_change(ChangeId id) const {
+  for (std::size_t age = 1; age <= std::max(ended_changes[0].size(), ended_changes[1].size()); ++age) {
+    for (const SharedVector<ChangePtr>& kind : ended_changes) {
+      if (age <= kind.size() && kind[kind.end_position() - age]->id == id) return kind[kind.end_position() - age];
+    }
+  }
+  return nullptr;
+}
+
+ChangePtr Tables::find_change(ChangeId id) const {
+  for (std::size_t position = 0; position < open_changes.end_position(); ++position) {
+    if (open_changes[position] && open_changes[position]->id == id) return open_changes[position];
+  }
+  return find_ended_change(id);
+}
+
+void Tables::for_each_change(absl::FunctionRef<void(const ChangePtr&)> visit) const {
+  open_changes.for_each([&](const ChangePtr& change) {
+    if (change) visit(change);
+  });
+  for (const SharedVector<ChangePtr>& kind : ended_changes) kind.for_each(visit);
+}
+
 std::vector<ChainPtr> Tables::sorted_chains() const {
   std::vector<std::pair<std::string_view, const ChainPtr*>> by_id;
   by_id.reserve(chains.size());
@@ -284,7 +317,15 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
     do_chores(tables);
   }
   for (std::size_t position = 0; position < tables.chains.end_position(); ++position) {
-    if (const ChainPtr chain = tables.chains[position]) tables.chains.edit(position) = renumbered(chain);
+    ChainPtr chain = tables.chains[position];
+    if (!chain) continue;
+    // No verdict will come on a node that was unreachable in the backup too, so its chains say at once what is unknown.
+    if (tables.closed_parts > 0) {
+      Draft draft(*chain);
+      settle(tables, chain.get(), draft);
+      chain = std::make_shared<const Chain>(status_of(tables, std::move(draft)));
+    }
+    tables.chains.edit(position) = renumbered(chain);
   }
 }
 
@@ -383,6 +424,9 @@ Tables decode_tables(std::string_view bytes) {
   require_support(head.feature_version);
   head_of(tables) = head_of(head);
   for (const ShortKey key : head.agent_keys) tables.agent_keys.push_back(key);
+  for (const ChangePtr& change : head.open_changes) tables.open_changes.push_back(change);
+  for (const ChangePtr& change : head.plain_changes) tables.ended_changes[0].push_back(change);
+  for (const ChangePtr& change : head.notable_changes) tables.ended_changes[1].push_back(change);
   auto layout = in.get<Layout>();
   for (const Link& link : layout.links) {
     if (std::max(link.a, link.b) >= layout.nodes.size()) throw DecodeError("a link leads to no node");

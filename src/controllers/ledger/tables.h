@@ -13,10 +13,10 @@
 #include "base/tags.h"
 #include "ledger/archive.h"
 #include "ledger/below_promise.h"
+#include "ledger/change.h"
 #include "ledger/command.h"
 #include "ledger/features.h"
 #include "ledger/history.h"
-#include "ledger/way_back.h"
 
 namespace hollowmere::ledger {
 
@@ -47,7 +47,7 @@ struct Tables {
   std::uint64_t plant_version = 1;
   std::uint64_t openings = 0;  // counts the changes after which a refused chain might fit
   PlantPtr plant;
-  SharedVector<ChainPtr> chains;           // all but the retired ones that hold nothing; in no order, with null gaps
+  SharedVector<ChainPtr> chains;           // all but the retired ones that are done; in no order, with null gaps
   Archive<std::string, ChainPtr> retired;  // oldest first, with their ids; the id is empty once it is in use again
   Archive<Claim, Outcome> decisions;       // oldest first
   SharedVector<Health> health;             // by part
@@ -67,7 +67,9 @@ struct Tables {
   AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
   std::optional<BelowPromisePtr> below_promise;
   Micros wall_us = 0;  // the leader's wall clock at `time_us`; 0 in a snapshot from before 0.4.0
-  WaysBack ways_back;
+  SharedVector<ChangePtr> open_changes;  // in no order, with null gaps
+  // The recent ones, oldest first. The second has those that people look for, so that a flood does not push them out.
+  std::array<SharedVector<ChangePtr>, 2> ended_changes;
   // The last requests whose own moves have taken the ledger past the revision that they name; oldest first.
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   SharedVector<ShortKey> agent_keys;  // by node, as far as any has one: whose certificate has vouched for its address
@@ -94,6 +96,11 @@ struct Tables {
     return health_of(failure.cause, failure.program);
   }
   [[nodiscard]] bool takes_grant(const Grant& grant) const;
+  // Null if it is not among the recent ones, or for the second not among those and the open ones.
+  [[nodiscard]] ChangePtr find_ended_change(ChangeId id) const;
+  [[nodiscard]] ChangePtr find_change(ChangeId id) const;
+  // The open and the recent ones, in no order.
+  void for_each_change(absl::FunctionRef<void(const ChangePtr&)> visit) const;
   // The chains without the gaps, sorted by id.
   [[nodiscard]] std::vector<ChainPtr> sorted_chains() const;
   // Oldest first.

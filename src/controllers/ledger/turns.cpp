@@ -19,7 +19,7 @@ Loss loss_of(const Ranked& ranked) {
 
 bool runs(const Holding& holding) { return holding.phase == Phase::active && !holding.grant->is_fallback(); }
 
-bool yields_turn(const Tables& tables, const Chain& chain, const Holding& holding) {
+bool yields_turn(const Tables& tables, const Version& version, const Holding& holding) {
   const auto runs_at = [&](bool own_phase) {
     return [&holding, own_phase](const Holding& other) {
       return runs(other) && other.generation == holding.generation &&
@@ -28,21 +28,21 @@ bool yields_turn(const Tables& tables, const Chain& chain, const Holding& holdin
   };
   const auto least_loss = [&](bool own_phase) {
     Loss least = kAllIsLost;
-    for (const Holding& other : chain.grants) {
-      if (runs_at(own_phase)(other)) least = std::min(least, loss_of(rank(tables, chain, other)));
+    for (const Holding& other : version.grants) {
+      if (runs_at(own_phase)(other)) least = std::min(least, loss_of(rank(tables, version, other)));
     }
     return least;
   };
-  return std::ranges::any_of(chain.grants, runs_at(false)) && std::ranges::any_of(chain.grants, runs_at(true)) &&
+  return std::ranges::any_of(version.grants, runs_at(false)) && std::ranges::any_of(version.grants, runs_at(true)) &&
          least_loss(false) < least_loss(true);
 }
 
 }  // namespace
 
-void mark_yielding_grants(const Tables& tables, Chain& chain) {
-  for (Holding& holding : chain.grants) {
+void mark_yielding_grants(const Tables& tables, Version& version) {
+  for (Holding& holding : version.grants) {
     if (holding.spec->attached && holding.phase != Phase::draining)
-      holding.yields_turn = yields_turn(tables, chain, holding);
+      holding.yields_turn = yields_turn(tables, version, holding);
   }
 }
 

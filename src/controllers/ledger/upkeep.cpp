@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ledger/handover.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/programs.h"
@@ -12,35 +11,10 @@
 
 namespace hollowmere::ledger {
 
-Outcome Ledger::run(const Started& started) {
-  const ChainPtr before = find(started.id);
-  if (!before) return {};
-  Chain chain = *before;
-  const auto holding = std::ranges::find(chain.grants, started.grant, &Holding::id);
-  if (holding == chain.grants.end() || !is_news(chain, *holding, started)) return {};
-  if (started.has_only_heard) {
-    release_old_sources(tables_, chain, *started.switched_us);
-    publish(before, std::move(chain));
-    return {};
-  }
-  // The controller that passed this on knows the time, and a leader that has just restarted may not. The source repeats
-  // it.
-  if (started.switched_us && started.first_release_us > tables_.time_us + kSecond) return {};
-  holding->phase = Phase::active;
-  holding->start_us = started.first_release_us;
-  if (started.switched_us && holding->tenure == Tenure::on_trial) {
-    const std::optional<NodeIndex> lost = end_lost_by(tables_, *before, *holding);
-    if (lost && take_back(before, no_result("it has lost its way for " + plant().nodes()[*lost].id))) return {};
-    pass_trial(chain, *holding, *started.switched_us);
-  }
-  publish(before, std::move(chain));
-  return {};
-}
-
 void Ledger::resettle(const std::vector<PartIndex>& parts) {
   const Revision before = tables_.revision;
   resettled_ = chains_on(parts);
-  for (ChainPtr& chain : resettled_) chain = publish(chain, *chain);
+  for (ChainPtr& chain : resettled_) chain = publish(chain, Draft(*chain));
   const auto is_lost = [&](PartIndex part) {
     const auto programs =
         is_link_part(part) ? std::span<const AttachedProgram>() : tables_.programs->on(index_of_part(part));
@@ -148,7 +122,7 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
     if (previous.home(node) != plant().home(node)) parts.push_back(node_part(node));
   }
   std::vector<ChainPtr> chains = chains_on(parts);
-  std::erase_if(chains, [](const ChainPtr& chain) { return chain->spec->protection == Protection::none; });
+  std::erase_if(chains, [](const ChainPtr& chain) { return chain->spec->protection == Protection::none && !chain->versions && chain->unconfirmed.empty(); });
   absl::flat_hash_map<std::string_view, std::vector<SetPlant::WaysAround>> known;
   for (const SetPlant::WaysAround& change : set.ways_around) known[change.id].push_back(change);
   const auto has_ways = [](const Holding& holding) { return asks_for_protection(*holding.spec); };
@@ -161,10 +135,11 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
   chains.erase(std::ranges::unique(chains).begin(), chains.end());
   Ways ways(plant());
   for (const ChainPtr& before : chains) {
-    Chain chain = *before;
+    Draft chain(*before);
     for (const SetPlant::WaysAround& change :
-         before->revision > set.ways_at ? ways.changes_for(chain) : known[before->id()])
-      mark_ways(chain, change);
+         before->revision > set.ways_at ? ways.changes_for(*before) : known[before->id()]) {
+ for (Version* version : chain.all_versions()) mark_ways(*version, change);
+}
     publish(before, std::move(chain));
   }
 }

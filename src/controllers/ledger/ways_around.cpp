@@ -62,7 +62,7 @@ std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, cons
   return changed;
 }
 
-void mark_ways(Chain& chain, const SetPlant::WaysAround& ways) {
+void mark_ways(Version& chain, const SetPlant::WaysAround& ways) {
   const auto holding = std::ranges::find(chain.grants, ways.grant, &Holding::id);
   if (holding == chain.grants.end()) return;
   holding->avoidable = ways.parts;

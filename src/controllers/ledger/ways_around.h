@@ -36,6 +36,6 @@ class Ways {
 // The changes of all chains.
 std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, const Plant& next);
 
-void mark_ways(Chain& chain, const SetPlant::WaysAround& ways);
+void mark_ways(Version& chain, const SetPlant::WaysAround& ways);
 
 }  // namespace hollowmere::ledger

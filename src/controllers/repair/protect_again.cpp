@@ -24,17 +24,17 @@ Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& kept,
 
 // Copies of grants that the chain once had. Empty unless their parts are open and they still prove its spec,
 // also without the fallbacks that the ledger would let go.
-Grants proven_again(const ledger::Tables& tables, const Chain& chain, const Grants& grants) {
+Grants proven_again(const ledger::Tables& tables, const Version& version, const Grants& grants) {
   const auto is_closed = [&](PartIndex part) {
     return !tables.plant->has_part(part) || !tables.health[part].takes_grants();
   };
-  const bool keeps_phase = planner::keeps_its_phase(*chain.spec) && !chain.grants.empty();
+  const bool keeps_phase = planner::keeps_its_phase(*version.spec) && !version.grants.empty();
   for (const GrantPtr& grant : grants) {
-    if (keeps_phase && grant->release_us != chain.grants.front().grant->release_us) return {};
+    if (keeps_phase && grant->release_us != version.grants.front().grant->release_us) return {};
     if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
   }
   if (grants.empty()) return {};
-  return analysis::copy_grants(*tables.plant, *chain.spec, ledger::lasting(grants), grants.front()->without);
+  return analysis::copy_grants(*tables.plant, *version.spec, ledger::lasting(grants), grants.front()->without);
 }
 
 Grants if_free(planner::Planner& planner, const Grants& grants) {
@@ -42,22 +42,22 @@ Grants if_free(planner::Planner& planner, const Grants& grants) {
   return std::ranges::all_of(grants, [&](const GrantPtr& grant) { return trial.book(grant); }) ? grants : Grants();
 }
 
-Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Grants& grants) {
-  return if_free(planner, proven_again(tables, chain, grants));
+Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Version& version, const Grants& grants) {
+  return if_free(planner, proven_again(tables, version, grants));
 }
 
 // The search is a heuristic, and a chain's own slots can lead it astray. So two sure signs of room are tried as well:
 // the grants that last protected the chain, and those that a new chain like it would get.
-Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
+Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
   // A graph would not leave its grant for one that lacks more.
-  if (Grants former = if_free(tables, planner, chain, chain.former_grants);
-      !former.empty() && former.front()->without.size() <= chain.without.size())
+  if (Grants former = if_free(tables, planner, version, version.former_grants);
+      !former.empty() && former.front()->without.size() <= version.without.size())
     return former;
-  Spec stranger = *chain.spec;
+  Spec stranger = *version.spec;
   stranger.id += '\n';
   const planner::Plan plan = planner.plan(stranger, {.explain = false});
   const auto* grants = std::get_if<Grants>(&plan);
-  return grants != nullptr ? if_free(tables, planner, chain, *grants) : Grants();
+  return grants != nullptr ? if_free(tables, planner, version, *grants) : Grants();
 }
 
 bool is_same_way(const Grant& one, const Grant& other) {
@@ -66,11 +66,11 @@ bool is_same_way(const Grant& one, const Grant& other) {
 
 // A promoted fallback can hold the very room that the chain's fallbacks need. Then the chain first goes back to its
 // former grant alone, and gets its fallbacks when the room is free.
-Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const GrantPtr& present) {
+Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Version& version, const GrantPtr& present) {
   Grants former = [&] {
     Trial without_present(planner);
     without_present.release(present);
-    return if_free(tables, planner, chain, chain.former_grants);
+    return if_free(tables, planner, version, version.former_grants);
   }();
   if (former.empty() || former.front()->without.size() > chain.without.size() ||
       is_same_way(*former.front(), *present) || !Trial(planner).book(former.front()))
@@ -79,28 +79,28 @@ Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const C
 }
 
 // The standby that the chain last had beside this grant, if its room is free.
-Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Grant& twin) {
-  if (chain.former_grants.empty()) return {};
-  Grants pair = if_free(tables, planner, chain, chain.former_grants);
+Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, const Version& version, const Grant& twin) {
+  if (version.former_grants.empty()) return {};
+  Grants pair = if_free(tables, planner, version, version.former_grants);
   std::erase_if(pair, std::mem_fn(&Grant::is_fallback));
   const bool had_twin = std::erase_if(pair, [&](const GrantPtr& grant) { return is_same_way(*grant, twin); }) == 1;
   return had_twin && pair.size() == 1 ? pair : Grants();
 }
 
 // Those of the fallbacks that last protected this grant whose room is free.
-Grants former_fallbacks(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+Grants former_fallbacks(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                         const Grant& twin) {
-  Grants former = proven_again(tables, chain, chain.former_grants);
+  Grants former = proven_again(tables, version, version.former_grants);
   if (former.empty() || !is_same_way(*former.front(), twin)) return {};
   std::erase_if(former, [&](const GrantPtr& one) { return !one->is_fallback() || !Trial(planner).book(one); });
   return if_free(planner, former);
 }
 
-planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+planner::Plan standby_again(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                             const GrantPtr& twin, bool explain) {
-  planner::Plan plan = planner.plan(*chain.spec, {.twin = twin, .explain = explain});
+  planner::Plan plan = planner.plan(*version.spec, {.twin = twin, .explain = explain});
   if (std::holds_alternative<Grants>(plan)) return plan;
-  Grants former = former_standby(tables, planner, chain, *twin);
+  Grants former = former_standby(tables, planner, version, *twin);
   return former.empty() ? std::move(plan) : std::move(former);
 }
 
@@ -114,38 +114,23 @@ bool is_pair_apart(const Plant& plant, const Spec& spec, const planner::Plan& pl
 
 // The first grant may be in the way of any standby, so after a change of the plant the two are planned together.
 // Nothing if the standby beside it will do.
-std::optional<planner::Plan> pair_apart(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+std::optional<planner::Plan> pair_apart(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                                         const Grant& first, const Grant& standby, bool explain) {
-  const ledger::Roster roster(tables, chain);
+  const ledger::Roster roster(tables, version);
   if (roster.kept < 2 || roster.grants[1].grade != ledger::Grade::outdated ||
       roster.grants[1].holding->flaw != Flaw::too_close ||
-      !ledger::Ways(*tables.plant).are_too_close(*chain.spec, standby, first))
+      !ledger::Ways(*tables.plant).are_too_close(*version.spec, standby, first))
     return std::nullopt;
   planner::Plan plan =
-      planner.plan(*chain.spec, {.release_us = first.release_us, .may_lack = first.without, .explain = explain});
-  if (is_pair_apart(*tables.plant, *chain.spec, plan)) return plan;
+      planner.plan(*version.spec, {.release_us = first.release_us, .may_lack = first.without, .explain = explain});
+  if (is_pair_apart(*tables.plant, *version.spec, plan)) return plan;
   const bool is_refused = std::holds_alternative<Refusal>(plan);
   if (!is_refused && tables.closed_parts == 0) return std::nullopt;
   planner::Planner empty(tables.plant);
-  if (!can_be_apart(empty, *tables.plant, *chain.spec)) return std::nullopt;
+  if (!can_be_apart(empty, *tables.plant, *version.spec)) return std::nullopt;
   // The old standby keeps its mark, so the status says what it lacks until the way can be taken.
   if (is_refused) return plan;
   return Refusal{.reason = Reason::path_unhealthy, .message = "no way that is open keeps it apart from its standby"};
-}
-
-// A spec that a move is going to replace gets twins beside its grant, and is not moved for them.
-planner::Plan beside_earlier(const ledger::Tables& tables, planner::Planner& planner, const Chain& earlier,
-                             const ledger::Need& need, bool explain) {
-  const Spec& spec = *earlier.spec;
-  if (need.lacks_standby) return planner.plan(spec, {.twin = need.best->grant, .explain = explain});
-  const Grants sound = ledger::sound_grants(tables, earlier);
-  planner::Plan plan = planner.plan(spec, {.protects = sound, .explain = explain});
-  const auto* added = std::get_if<Grants>(&plan);
-  const auto exposed_with = [&](const Grants& more) {
-    return exposure_with(*tables.plant, spec, sound, more).exposed.size();
-  };
-  if (added == nullptr || exposed_with(*added) < exposed_with({})) return plan;
-  return Refusal{.reason = Reason::no_room, .message = "no fallback would protect it any better"};
 }
 
 }  // namespace
@@ -154,46 +139,42 @@ bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec)
   return is_pair_apart(plant, spec, empty.plan(spec, {.explain = false}));
 }
 
-Grants proven_home(const ledger::Tables& tables, const Chain& chain) {
-  if (chain.home.empty() || chain.home.front()->without.size() > chain.without.size()) return {};
+Grants proven_home(const ledger::Tables& tables, const Version& version) {
+  if (version.home.empty() || version.home.front()->without.size() > chain.without.size()) return {};
   // It may have been hurt while its standby was being replaced. Of the two, the ledger would keep only the first.
   Grants home;
   std::size_t copies = 0;
-  for (const GrantPtr& grant : chain.home) {
+  for (const GrantPtr& grant : version.home) {
     if (grant->is_fallback() || ++copies <= 2) home.push_back(grant);
   }
-  home = proven_again(tables, chain, home);
+  home = proven_again(tables, version, home);
   // It may have left for a way around that the plant has gained.
-  if (chain.spec->standby && !home.empty() && !is_pair_apart(*tables.plant, *chain.spec, home)) {
-    const Grants present = ledger::sound_grants(tables, chain);
+  if (version.spec->standby && !home.empty() && !is_pair_apart(*tables.plant, *version.spec, home)) {
+    const Grants present = ledger::sound_grants(tables, version);
     if (std::ranges::count(present, false, &Grant::is_fallback) > 1 &&
-        is_pair_apart(*tables.plant, *chain.spec, present))
+        is_pair_apart(*tables.plant, *version.spec, present))
       return {};
   }
   return home;
 }
 
-Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain) {
-  if (ledger::is_same_place(chain.home, ledger::place_of(chain))) return {};
-  return if_free(planner, proven_home(tables, chain));
+Grants free_home(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
+  if (ledger::is_same_place(version.home, ledger::place_of(version))) return {};
+  return if_free(planner, proven_home(tables, version));
 }
 
-planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                             const ledger::Need& need, bool explain, GrantId& twin) {
-  if (chain.is_earlier(need.generation)) {
-    twin = need.best->id;
-    return beside_earlier(tables, planner, ledger::as_earlier(chain), need, explain);
-  }
-  const Spec& spec = *chain.spec;
-  const Grants sound = ledger::sound_grants(tables, chain);
+  const Spec& spec = *version.spec;
+  const Grants sound = ledger::sound_grants(tables, version);
   Grants kept = sound;
-  for (const Holding& holding : chain.grants) {
-    if (gives_up(tables, chain, need, holding, false)) std::erase(kept, holding.grant);
+  for (const Holding& holding : version.grants) {
+    if (gives_up(tables, need, holding, false)) std::erase(kept, holding.grant);
   }
   if (need.lacks_standby) {
-    planner::Plan standby = standby_again(tables, planner, chain, need.best->grant, explain);
+    planner::Plan standby = standby_again(tables, planner, version, need.best->grant, explain);
     if (const auto* beside = std::get_if<Grants>(&standby)) {
-      if (auto pair = pair_apart(tables, planner, chain, *need.best->grant, *beside->front(), explain)) return *pair;
+      if (auto pair = pair_apart(tables, planner, version, *need.best->grant, *beside->front(), explain)) return *pair;
       twin = need.best->id;
       return standby;
     }
@@ -205,7 +186,7 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
   const Exposure left = added != nullptr ? exposure_with(*tables.plant, spec, kept, *added) : Exposure{};
   if (need.lacks_standby || added == nullptr || !left.missing.empty()) {
     // A standby that is too close is better than none, but no better than another such.
-    const ledger::Roster roster(tables, chain);
+    const ledger::Roster roster(tables, version);
     const bool may_be_close =
         need.lacks_standby && (roster.kept < 2 || roster.grants[1].grade != ledger::Grade::outdated);
     planner::Plan moved = planner.plan(spec, {.release_us = need.best->grant->release_us,
@@ -213,14 +194,14 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
                                               .may_be_close = may_be_close,
                                               .explain = explain});
     if (std::holds_alternative<Grants>(moved)) return moved;
-    if (Grants grants = by_example(tables, planner, chain); !grants.empty()) return grants;
+    if (Grants grants = by_example(tables, planner, version); !grants.empty()) return grants;
     if (!need.lacks_standby) {
-      if (Grants grants = former_fallbacks(tables, planner, chain, *need.best->grant);
+      if (Grants grants = former_fallbacks(tables, planner, version, *need.best->grant);
           !grants.empty() && exposure_with(*tables.plant, spec, kept, grants).missing.empty()) {
         twin = need.best->id;
         return grants;
       }
-      if (Grants grants = way_back(tables, planner, chain, need.best->grant); !grants.empty()) return grants;
+      if (Grants grants = way_back(tables, planner, version, need.best->grant); !grants.empty()) return grants;
     }
     // Fallbacks that are too slow are better than none.
     if (added == nullptr || left.exposed.size() >= exposure_with(*tables.plant, spec, sound, {}).exposed.size())

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/lifecycle.h"
+#include "ledger/need.h"
 #include "planner/planner.h"
 
 namespace hollowmere::repair {
@@ -8,13 +8,13 @@ namespace hollowmere::repair {
 // For a chain that runs, but lacks its standby or some of its protection. What it gives up must have been released in
 // the planner. Sets `twin` if the grants are to stand beside the chain's best one, and leaves it if the chain moves as
 // a whole.
-planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                             const ledger::Need& need, bool explain, GrantId& twin);
 
 // Copies of the chain's home grants (ledger/home.h). Empty unless it could go there if the room were free.
-std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Chain& chain);
+std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Version& version);
 // The same, if all of that room is free.
-std::vector<GrantPtr> free_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain);
+std::vector<GrantPtr> free_home(const ledger::Tables& tables, planner::Planner& planner, const Version& version);
 
 // Whether a planner with nothing booked or closed finds a grant and a standby that share no part with a way around.
 // On a ring, say, not all of those ways can be taken at once.

@@ -43,20 +43,26 @@ std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
   return parts;
 }
 
-// What ended when a spec became due is still draining, and its room is worth waiting for so long.
-Duration patience_with_drains(const ledger::Tables& tables, const Chain& chain, const Need& need) {
-  if (!need.is_last_chance() || need.is_move) return Duration::zero();
-  if (need.best == nullptr && !chain.displacement) return timers::kRecheckUntil;
-  return chain.due_us != 0 ? Duration(chain.due_us - tables.time_us) + timers::kRecheckUntil : Duration::zero();
+// What ended when a version got the frames may still be draining, and its room is worth a wait.
+bool awaits_drains(const ledger::Ledger& ledger, const Need& need) {
+  const Version& version = *need.version;
+  if (!need.is_last_chance() || !version.has_frames) return false;
+  Micros since_us = version.from_us;
+  const auto is_older = [&](const Holding& holding) { return holding.generation != version.generation; };
+  const bool has_own = std::ranges::any_of(version.grants, is_older);
+  if (has_own && version.displacement) since_us = std::max(since_us, version.displacement->began_us());
+  const Micros until_us = since_us + micros(timers::kRecheckUntil);
+  return since_us != 0 && ledger.tables().time_us < until_us && (has_own || ledger.next_drained() < until_us);
 }
 
 // As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
-// A start-up comes on top of the two seconds, and a move has none.
-Duration patience_with_doubt(const ledger::Tables& tables, const Chain& chain, const Need& need) {
+// A start-up comes on top of the two seconds, and a version without frames has none.
+Duration patience_with_doubt(const ledger::Tables& tables, const Need& need) {
+  const Version& chain = *need.version;
   const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : 0);
-  if (is_loading_unheard(tables, chain, need))
+  if (is_loading_unheard(tables, need))
     return std::max(timers::kRecheckUntil + Duration(startup_of(*need.best->spec)) - silence, timers::kDownAfter);
-  if (need.is_move) return timers::kRecheckUntil;
+  if (!chain.has_frames) return timers::kRecheckUntil;
   if (!chain.displacement) return timers::kDownAfter;
   return std::clamp(timers::kRecheckUntil - silence, timers::kDownAfter, timers::kRecheckUntil);
 }
@@ -64,11 +70,11 @@ Duration patience_with_doubt(const ledger::Tables& tables, const Chain& chain, c
 // Its frames flow, or are not due. Other chains of the same failure may be unreported until the part is down, and
 // could not take that room back.
 bool can_wait_for_verdict(const Need& need) {
-  return need.verdict == Condition::suspect && (need.kind == Need::carried || need.is_move);
+  return need.verdict == Condition::suspect && (need.kind == Need::carried || !need.version->has_frames);
 }
 
-auto key_of(const Chain& chain, const Need& need, std::size_t later_needs) {
-  return std::tuple(chain.spec_revision, need.generation, need.kind, need.verdict, later_needs);
+auto key_of(const Need& need, std::size_t later_needs) {
+ return std::tuple(need.version->spec_revision, need.version->has_frames, need.kind, need.verdict, later_needs);
 }
 
 }  // namespace
@@ -116,30 +122,29 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (need && can_wait_for_verdict(*need)) need.reset();
   const std::size_t later_needs = need ? later_needs_of(tables, chain).size() : 0;
   std::optional<PartIndex> cause;
-  if (need && chain.displacement &&
-      (need->best == nullptr || !uses(*tables.plant, *need->best->grant, chain.displacement->cause)))
-    cause = chain.displacement->cause;
+  if (need && need->version->displacement) cause = need->version->displacement->cause;
+  if (cause && need->best != nullptr && uses(*tables.plant, *need->best->grant, *cause)) cause.reset();
   bool refused = false;
   if (const auto known = entries_.empty() ? entries_.end() : entries_.find(chain.id()); known != entries_.end()) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
     entry.distant_cause = cause;
-    if (need && entry.need == key_of(chain, *need, later_needs)) return;
+    if (need && entry.need == key_of( *need, later_needs)) return;
     refused = entry.refused;
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::move,    Class::carried, Class::carried,  Class::escape, Class::protection,
-                                    Class::retreat, Class::retreat, Class::upcoming, Class::retry};
+  constexpr std::array kClassOfKind{Class::candidate,    Class::carried, Class::carried,  Class::escape, Class::protection,
+                                    Class::retreat, Class::retreat, Class::free_room, Class::retry};
   Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
-  if (later_needs > 0) rank = std::min(rank, Class::upcoming);
+  if (later_needs > 0) rank = std::min(rank, Class::free_room);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
   } else if (need->is_outage() && refused && need->verdict == Condition::down) {
     rank = Class::second_try;
   }
-  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, right_of(tables, chain, *need).turn),
-                                         .need = key_of(chain, *need, later_needs),
+  Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, ledger::turn_of(need->spec())),
+                                         .need = key_of( *need, later_needs),
                                          .distant_cause = cause,
                                          .refused = refused};
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
@@ -279,13 +284,16 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   const auto need_in_turn = [&](const Chain& chain) {
     return rank == Class::explanation ? std::nullopt : need_of(tables, chain);
   };
-  const ledger::Right first_right = right_of(tables, *first, need_in_turn(*first).value_or(Need{}));
+  const auto or_committed = [](const std::optional<Need>& need, const Chain& chain) {
+    return need.value_or(Need{.version = &chain.committed()});
+  };
+  const ledger::Right first_right = ledger::right_of(*or_committed(need_in_turn(*first), *first).version);
   std::vector<Victim> candidates;
   if (rank == Class::last_chance) {
     candidates = provisional_grants(ledger, first_right);
     options.held = parts_where(tables, &Health::is_last_resort);
   }
-  if (time_passes_ && (rank == Class::last_chance || rank == Class::move))
+  if (time_passes_ && (rank == Class::last_chance || rank == Class::candidate))
     options.doubted = parts_where(tables, is_in_doubt);
   const auto spares = [&](const ledger::Right& right) {
     return [&](const Victim& victim) {
@@ -298,7 +306,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   // The chains of a round share their last resorts, so they must have the same right to them.
   absl::flat_hash_map<std::tuple<PartIndex, Micros, std::int32_t>, bool> alike;
   const auto is_alike = [&](const ledger::Right& right) {
-    if (candidates.empty() || right.chain == first.get()) return true;
+    if (candidates.empty() || right.version == first_right.version) return true;
     const Displacement cause = right.failure.value_or(Displacement{});
     const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, right.turn.second});
     if (is_new) known->second = std::ranges::count_if(candidates, spares(right)) == spared;
@@ -319,7 +327,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     const std::optional<Need> need = need_in_turn(*chain);
-    const ledger::Right right = right_of(tables, *chain, need.value_or(Need{}));
+    const ledger::Right right = ledger::right_of(*or_committed(need, *chain).version);
     if (one_priority && right.turn.first != first_right.turn.first) break;
     stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
     const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
@@ -334,13 +342,10 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
       continue;
     }
     Entry& entry = entries_.at(chain->id());
-    if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until) {
-      entry.waits_until = now + patience_with_doubt(tables, *chain, *need);
-      if (time_passes_) entry.drains_until = now + patience_with_drains(tables, *chain, *need);
-    }
-    Task& task = tasks.emplace_back(Task{chain, need.value_or(Need{}), now < entry.waits_until.value_or(now)});
-    task.awaits_drains =
-        now < entry.drains_until && ledger.next_drained() - tables.time_us < micros(entry.drains_until - now);
+    if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
+      entry.waits_until = now + patience_with_doubt(tables, *need);
+    Task& task = tasks.emplace_back(Task{chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
+    task.awaits_drains = time_passes_ && awaits_drains(ledger, task.need);
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
   }

@@ -59,12 +59,12 @@ class Queue {
     first_try,
     second_try,  // its path is down now, so it may use its own room and that of the chains that have left
     carried,
-    move,
+    candidate,  // the path of a version that has no frames
     escape,
     waiting_retry,
     protection,
     retreat,
-    upcoming,
+    free_room,
     retry,
     explanation,
   };
@@ -76,13 +76,12 @@ class Queue {
 
     Urgency urgency;
     // A chain is due again when any of these changes.
-    std::tuple<Revision, Revision, ledger::Need::Kind, Condition, std::size_t> need;
+    std::tuple<Revision, bool, ledger::Need::Kind, Condition, std::size_t> need;
     std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
-    HostTime drains_until = kLongAgo;     // the same, for room that is about to be freed
-  };
+    };
 
   // Chains that found no place, and a count of the openings that they have seen.
   struct Parked {

@@ -47,31 +47,31 @@ Grant pruned(const Plant& plant, const Spec& spec, const Grant& grant, const Rem
 }
 
 // What is left of the best grant and its twins needs no room and no search. Empty if the first will not do.
-Grants pruned_family(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need) {
+Grants pruned_family(const ledger::Tables& tables, const Version& version, const ledger::Need& need) {
   const Plant& plant = *tables.plant;
   const Holding& best = *need.best;
-  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables, chain, need, part, false); };
+  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables, need, part, false); };
   const Remnant remnant = remnant_of(tables, best);
   Grants family;
   const auto add = [&](const Holding& holding) {
-    Grant rest = pruned(plant, spec_for(chain, need), *holding.grant, remnant);
+    Grant rest = pruned(plant, need.spec(), *holding.grant, remnant);
     if (any_part(plant, rest, is_closed) || !tables.programs->can_run(rest) ||
-        analysis::proof_fault(plant, spec_for(chain, need), rest))
+        analysis::proof_fault(plant, need.spec(), rest))
       return;
     std::erase_if(rest.covers, [&](PartIndex part) { return !uses(plant, *family.front(), part); });
     if (!holding.grant->is_fallback() || (rest.is_fallback() && rest.kept_at < rest.hops.size()))
       family.push_back(std::make_shared<const Grant>(std::move(rest)));
   };
   add(best);
-  for (const Holding& holding : chain.grants) {
+  for (const Holding& holding : version.grants) {
     if (!family.empty() && holding.twin == best.id && holding.phase != Phase::draining) add(holding);
   }
   return family;
 }
 
-planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                      const ledger::Need& need, planner::PlanOptions options) {
-  const Spec& spec = spec_for(chain, need);
+  const Spec& spec = need.spec();
   const auto plan_as = [&](bool must_gain, bool alone) {
     std::tie(options.must_gain, options.alone) = std::pair(must_gain, alone);
     return planner.plan(spec, options);
@@ -80,29 +80,29 @@ planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, co
   planner::Plan plan = plan_as(true, false);
   if (std::holds_alternative<Refusal>(plan) && has_twins) plan = plan_as(true, true);
   if (std::holds_alternative<Grants>(plan) || need.kind != ledger::Need::branch) return plan;
-  if (Grants family = pruned_family(tables, chain, need); !family.empty()) return family;
+  if (Grants family = pruned_family(tables, version, need); !family.empty()) return family;
   plan = plan_as(false, false);
   return std::holds_alternative<Refusal>(plan) && has_twins ? plan_as(false, true) : plan;
 }
 
 }  // namespace
 
-GrantPtr remnant_for(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need) {
-  const Grants family = pruned_family(tables, chain, need);
+GrantPtr remnant_for(const ledger::Tables& tables, const Version& version, const ledger::Need& need) {
+  const Grants family = pruned_family(tables, version, need);
   return family.empty() ? nullptr : family.front();
 }
 
-planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                      const ledger::Need& need, planner::PlanOptions options) {
-  planner::Plan plan = search(tables, planner, chain, need, options);
+  planner::Plan plan = search(tables, planner, version, need, options);
   if (std::holds_alternative<Grants>(plan)) return plan;
   std::vector<PartIndex> cordoned = parts_on(*tables.plant, *need.best->grant);
   std::erase_if(cordoned, [&](PartIndex part) {
-    return tables.health[part].mode == Mode::open || !is_open_to(tables, chain, need, part, false);
+    return tables.health[part].mode == Mode::open || !is_open_to(tables, need, part, false);
   });
   if (cordoned.empty()) return plan;
   for (const PartIndex part : cordoned) planner.set_open(part, true);
-  plan = search(tables, planner, chain, need, std::move(options));
+  plan = search(tables, planner, version, need, std::move(options));
   for (const PartIndex part : cordoned) planner.set_open(part, false);
   return plan;
 }

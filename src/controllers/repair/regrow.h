@@ -1,16 +1,16 @@
 #pragma once
 
-#include "ledger/lifecycle.h"
+#include "ledger/need.h"
 #include "planner/planner.h"
 
 namespace hollowmere::repair {
 
 // New grants for a graph that runs: with more of its sources and sinks, or, if it is torn, at least off the silent
 // parts. It keeps its protection, unless that would cost it a source or a sink.
-planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+planner::Plan regrow(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                      const ledger::Need& need, planner::PlanOptions options);
 
 // What is left of a torn graph's best grant. Null if that will not do.
-GrantPtr remnant_for(const ledger::Tables& tables, const Chain& chain, const ledger::Need& need);
+GrantPtr remnant_for(const ledger::Tables& tables, const Version& version, const ledger::Need& need);
 
 }  // namespace hollowmere::repair

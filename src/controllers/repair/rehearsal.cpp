@@ -61,6 +61,7 @@ ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (chain && (with_displaced || chain->state != State::displaced)) copy.chains.push_back(chain);
   });
+  tables.open_changes.for_each([&](const ledger::ChangePtr& change) { copy.open_changes.push_back(change); });
   for (PartIndex part = 0; part < tables.health.size(); ++part) copy.set_health(part, tables.health[part]);
   return copy;
 }
@@ -102,8 +103,11 @@ std::vector<ChainPtr> Rehearsal::fail(const std::vector<PartIndex>& parts) {
 void Rehearsal::pass_until(Micros time_us) {
   while (ledger_.tables().time_us < time_us) {
     ledger_.advance(std::min(time_us, ledger_.next_expiry()));
-    drain();  // a leader waits for that before it revokes a timed change
+    // A leader waits for the old specs to drain before it revokes a timed change.
+    drain();
+    waits_for_drains_ = true;
     settle();
+    waits_for_drains_ = false;
   }
 }
 
@@ -131,7 +135,7 @@ void Rehearsal::undo() {
   Journal journal = std::exchange(journal_, std::nullopt).value();
   ledger_.rewind(*journal.start, journal.changes, silent_);
   std::ranges::reverse(journal.changes);
-  for (ledger::Change& change : journal.changes) std::swap(change.before, change.after);
+  for (ledger::StatusChange& change : journal.changes) std::swap(change.before, change.after);
   job_pool::follow(planner_, journal.changes);
   for (const PartIndex part : silent_) planner_.set_open(part, ledger_.tables().health[part].takes_grants());
   queue_ = Queue(explanations_, false);
@@ -153,9 +157,15 @@ void Rehearsal::follow_changes() {
   for (auto changes = ledger_.take_changes(); !changes.empty(); changes = ledger_.take_changes()) {
     job_pool::follow(planner_, changes);
     if (journal_) journal_->changes.insert(journal_->changes.end(), changes.begin(), changes.end());
-    for (const ledger::Change& change : changes) queue_.on_change(ledger_.tables(), *change.after);
-    for (const ledger::Change& change : changes) {
-      for (const Holding& holding : change.after->grants) {
+    for (const ledger::StatusChange& change : changes) queue_.on_change(ledger_.tables(), *change.after);
+    for (const ledger::StatusChange& change : changes) {
+      const Chain& chain = *change.after;
+      if (!chain.unconfirmed.empty()) ledger_.apply({ledger::Confirm{chain.id(), chain.order, chain.unconfirmed}});
+      for (const Holding& holding : chain.grants) {
+        // Every program is taken to work, once it could have a frame.
+        const bool is_releasing = !holding.is_held && !chain.is_upcoming(holding);
+        for (const Check check : entries_of(is_releasing ? holding.checklist.untested : 0))
+          ledger_.apply({ledger::Checked{chain.id(), holding.id, check}});
         if (holding.phase != Phase::installing) continue;
         if (journal_) journal_->made_at.try_emplace(holding.id, change.after->changed_us);
         const Grant& grant = *holding.grant;
@@ -178,13 +188,15 @@ void Rehearsal::repair() {
     round->merge(workspace);
     progress_.done += round->command().items.size();
     queue_.on_round(ledger_, *round, commit({round->command()}).waits, HostTime());
+    if (waits_for_drains_) drain();
   }
 }
 
 void Rehearsal::drain() {
   // A nomination outlasts its moves, and ends with its request.
-  while (ledger_.next_drained() != kNever) ledger_.advance(ledger_.next_drained());
-  follow_changes();
+  for (follow_changes(); ledger_.next_drained() != kNever; follow_changes()) {
+    while (ledger_.next_drained() != kNever) ledger_.advance(ledger_.next_drained());
+  }
 }
 
 void Rehearsal::settle() {

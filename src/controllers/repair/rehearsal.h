@@ -58,7 +58,7 @@ class Rehearsal {
  private:
   struct Journal {
     ledger::View start;
-    std::vector<ledger::Change> changes;
+    std::vector<ledger::StatusChange> changes;
     absl::flat_hash_map<GrantId, Micros> made_at;
   };
 
@@ -73,6 +73,7 @@ class Rehearsal {
   std::size_t explanations_;
   Queue queue_{explanations_, false};
   std::optional<Journal> journal_;
+  bool waits_for_drains_ = false;  // after each round of repairs
   std::vector<PartIndex> broken_;
   std::vector<PartIndex> silent_;  // those, and what depends on them
 };

@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "ledger/drained_hosts.h"
-#include "ledger/timed.h"
 #include "model/protection.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
@@ -27,24 +26,23 @@ constexpr std::string_view kNoOtherPlace = ", and there is no other place";
 constexpr Micros kExplainWithin = 60 * kSecond;
 
 planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chain, const Need& need, bool explain) {
-  planner::PlanOptions options{.may_lack = ends_to_spare(tables, chain, need), .explain = explain};
+  planner::PlanOptions options{.may_lack = ends_to_spare(tables, need), .explain = explain};
   if (need.best != nullptr) {
     options.mends = need.best->grant;
     options.release_us = need.best->grant->release_us;
     if (need.kind <= Need::branch) options.replaces = need.best->grant;
-  } else if (chain.duty && (chain.duty->generation == chain.generation || chain.is_earlier(need.generation))) {
+  } else if (chain.duty && chain.duty->generation == need.version->generation) {
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
-  options.is_out = need.kind == Need::path && !need.is_move;
-  options.must_gain = need.kind == Need::upcoming && ledger::is_hindered_by_an_end(chain);
+  options.is_out = need.kind == Need::path && need.version->has_frames;
   // One path for each displaced chain comes before a second for any.
-  options.alone = need.kind <= Need::carried;
-  options.may_be_close = need.kind != Need::upcoming;  // the mark would hinder a timed change again
+  options.alone = need.kind <= Need::carried || need.kind == Need::free_room;
+  options.may_be_close = true;
   return options;
 }
 
-bool may_go_home(const Chain& chain, const Need& need) {
-  return !chain.home.empty() && !chain.is_earlier(need.generation) &&
+bool may_go_home(const Need& need) {
+ return !need.version->home.empty() &&
          (need.kind == Need::protection || need.kind == Need::regrowth);
 }
 
@@ -53,35 +51,30 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
                        bool explain, GrantId& twin, Round::Share share = {}) {
   twin = 0;
   if (need.kind == Need::readmission) {
-    if (const RefusalPtr why = ledger::drained_host_of(tables, spec_for(chain, need))) return *why;
+    if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
   }
-  if (may_go_home(chain, need)) {
-    if (job_pool::Grants home = free_home(tables, planner, chain); !home.empty()) return home;
+  if (may_go_home( need)) {
+    if (job_pool::Grants home = free_home(tables, planner, *need.version); !home.empty()) return home;
   }
-  const Spec& spec = spec_for(chain, need);
+  const Spec& spec = need.spec();
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   // Groups that open a batch in the same gap would lose every draft that sits in it.
   if (std::ranges::any_of(spec.stages, &Stage::can_be_batched)) std::tie(options.shares, options.share) = share;
   if (need.mends_a_graph()) {
-    planner::Plan plan = regrow(tables, planner, chain, need, options);
+    planner::Plan plan = regrow(tables, planner, *need.version, need, options);
     if (std::holds_alternative<job_pool::Grants>(plan) || need.kind == Need::branch || need.kind == Need::regrowth)
       return plan;
   }
-  if (need.kind == Need::protection) return protect_again(tables, planner, chain, need, explain, twin);
+  if (need.kind == Need::protection) return protect_again(tables, planner, *need.version, need, explain, twin);
   planner::Plan plan = planner.plan(spec, options);
   // Protection does nothing against a link that loses frames, so a chain leaves that alone rather than not at all.
   if (need.kind == Need::escape && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec)) {
     options.alone = true;
     return planner.plan(spec, options);
   }
-  if (const std::optional<Need> other = need_while_stuck(tables, chain, need);
+  if (const std::optional<Need> other = need_while_stuck(tables, need);
       other && !explain && std::holds_alternative<Refusal>(plan)) {
-    if (planner::Plan spares = protect_again(tables, planner, chain, *other, false, twin); twin != 0) return spares;
-  }
-  // A timed change that has lost its path takes one alone rather than none, and goes on looking for the rest.
-  if (need.kind == Need::upcoming && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
-      !ledger::upcoming_works(tables, chain)) {
-    return planner.plan(spec, {.alone = true, .may_lack = options.may_lack, .explain = explain});
+    if (planner::Plan spares = protect_again(tables, planner, *need.version, *other, false, twin); twin != 0) return spares;
   }
   return plan;
 }
@@ -92,29 +85,29 @@ bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, cons
   if (tables.closed_parts == 0 || (kind != Need::protection && kind != Need::readmission)) return false;
   if (!later_needs_of(tables, *task.chain).empty()) return false;
   // It may keep a grant that no new chain could get, do without some ends, or make do with less than it asks for.
-  Spec least = spec_for(*task.chain, task.need);
+  Spec least = task.need.spec();
   const auto is_open = [&](const GrantPtr& grant) { return tables.takes_grant(*grant); };
   if (kind != Need::readmission) {
-    if (!std::ranges::all_of(ledger::sound_grants(tables, *task.chain), is_open)) return false;
-    if (task.need.lacks_standby && task.chain->protection_missing) least.standby = false;
-    if (task.need.lacks_standby && !task.chain->protection_missing) least.protection = Protection::none;
+    if (!std::ranges::all_of(ledger::sound_grants(tables, *task.need.version), is_open)) return false;
+    if (task.need.lacks_standby && task.need.version->protection_missing) least.standby = false;
+    if (task.need.lacks_standby && !task.need.version->protection_missing) least.protection = Protection::none;
     least.survival_us.reset();
   }
-  return ends_to_spare(tables, *task.chain, task.need).empty() && !planner.fits_when_empty(least);
+  return ends_to_spare(tables, task.need).empty() && !planner.fits_when_empty(least);
 }
 
 // Healing readmits the revoked ones, since it alone knows whether a higher priority needs their homes.
 bool waits_for_home(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
   const Chain& chain = *task.chain;
   if (!ledger::can_be_healed(tables, chain)) return false;
-  return chain.over() || (may_go_home(chain, task.need) && free_home(tables, planner, chain).empty());
+  return chain.over() || (may_go_home( task.need) && free_home(tables, planner, chain).empty());
 }
 
 RefusalPtr revocation_of(const Task& task) {
-  const Refusal cause = task.need.is_move ? Refusal{.message = "its path is lost"} : **task.chain->trouble;
+  const Refusal& cause = **task.need.version->trouble;
   Refusal refusal = task.why ? *task.why : Refusal{};
   const std::string detail = task.why ? ": " + refusal.message : "";
-  const bool is_told = task.chain->state == State::revoked;
+  const bool is_told = task.need.version->state == State::revoked;
   refusal.message = fmt::format("{}{}{}", cause.message, is_told ? "" : kNoOtherPlace, detail);
   refusal.reason = Reason::path_failed;
   refusal.part = cause.part;
@@ -155,8 +148,8 @@ bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
 
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
   Trial trial(planner);
-  for (const Holding& holding : chain.grants) {
-    if (gives_up(tables, chain, need, holding, need.is_last_chance())) trial.release(holding.grant);
+  for (const Holding& holding : need.version->grants) {
+ if (gives_up(tables, need, holding, need.is_last_chance())) trial.release(holding.grant);
   }
   GrantId twin = 0;
   planner::Plan plan = plan_for(tables, planner, chain, need, true, twin);
@@ -194,24 +187,24 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
 }
 
 bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
-  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.chain, holding); };
+  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.need.version, holding); };
   return task.need.has_last_resort() &&
          (!options_.victims.empty() || !options_.held.empty() ||
-          !ledger::parts_to_stay_on(tables, *task.chain).empty() || std::ranges::any_of(task.chain->grants, is_kept));
+          !ledger::parts_to_stay_on(tables, *task.need.version).empty() || std::ranges::any_of(task.need.version->grants, is_kept));
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
 bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share) {
   const std::size_t before = trial.mark();
   task.replaces.clear();
-  for (const Holding& holding : task.chain->grants) {
-    if (!gives_up(tables, *task.chain, task.need, holding, means == Means::last_resort)) continue;
+  for (const Holding& holding : task.need.version->grants) {
+    if (!gives_up(tables, task.need, holding, means == Means::last_resort)) continue;
     trial.release(holding.grant);
     task.replaces.push_back(holding.id);
   }
   const std::size_t freed = trial.mark();
   const auto is_closed = [&](PartIndex part) {
-    return !is_open_to(tables, *task.chain, task.need, part, means == Means::last_resort);
+    return !is_open_to(tables, task.need, part, means == Means::last_resort);
   };
   const auto fits = [&](const GrantPtr& grant) {
     return !any_part(*tables.plant, *grant, is_closed) && tables.programs->can_run(*grant) && trial.book(grant);
@@ -219,7 +212,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
   trial.undo_to(freed);
   const std::vector<PartIndex> kept =
-      means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.chain) : std::vector<PartIndex>();
+      means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
   for (const PartIndex part : kept) trial.planner().set_open(part, true);
   planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share);
   for (const PartIndex part : kept) trial.planner().set_open(part, false);
@@ -228,7 +221,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   if (grants == nullptr || !std::ranges::all_of(*grants, [&](const GrantPtr& grant) { return trial.book(grant); })) {
     trial.undo_to(before);
     const std::vector<Need> later = later_needs_of(tables, *task.chain);
-    const auto own = std::ranges::find(later, task.need.generation, &Need::generation);
+    const auto own = std::ranges::find(later, task.need.version, &Need::version);
     const auto next = own != later.end() ? own + 1 : later.begin();
     if (next == later.end()) return false;
     Task other{task.chain, *next};
@@ -253,9 +246,9 @@ void Round::draft(job_pool::Workspace& workspace) {
       Task& task = tasks_[index];
       const bool may_gain =
           task.need.mends_a_graph() || !later_needs_of(*workspace.view, *task.chain).empty() ||
-          (task.need.has_last_resort() && !ledger::parts_to_stay_on(*workspace.view, *task.chain).empty());
+          (task.need.has_last_resort() && !ledger::parts_to_stay_on(*workspace.view, *task.need.version).empty());
       std::optional<std::string> why =
-          may_gain ? std::nullopt : connectivity_->why_cut_off(spec_for(*task.chain, task.need));
+          may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
       searches |= !why;
       if (!why) continue;
       task.result = Result::cut_off;
@@ -362,11 +355,7 @@ void Round::use_last_resort(job_pool::Workspace& workspace, Trial& trial, const 
   for (Task* task : tasks) {
     if (!place(*workspace.view, trial, *task, Means::last_resort)) continue;
     task->result = Result::placed;
-    if (task->need.kind != Need::upcoming) continue;
-    // A timed change takes others' room for one path, and not for its standby or its protection.
-    trial.undo_to(trial.mark() - (task->grants.size() - 1));
-    task->grants.resize(1);
-  }
+    }
   set_open(workspace, options_.held, false);
   for (const Victim& victim : options_.victims) {
     const std::size_t before = trial.mark();
@@ -389,26 +378,25 @@ void Round::write_command(job_pool::Workspace& workspace) {
   for (Task& task : tasks_) {
     if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
     if (task.result == Result::in_doubt) continue;
-    const Chain& chain = *task.chain;
-    ledger::Repair::Item item{
-        .id = chain.id(), .spec_revision = chain.spec_revision, .generation = task.need.generation};
+    const Version& version = *task.need.version;
+ ledger::Repair::Item item{.id = version.id(), .spec_revision = version.spec_revision, .generation = version.generation};
     item.promotes = task.promotes = task.result != Result::untried && can_promote(*workspace.view, task.need);
     if (task.result == Result::placed) {
       item.grants = task.grants;
       item.replaces = task.replaces;
       item.twin = task.twin;
       if (task.need.has_lost_a_sink && task.need.kind == Need::branch) {
-        if (GrantPtr rest = remnant_for(*workspace.view, chain, task.need)) item.remnant = std::move(rest);
+        if (GrantPtr rest = remnant_for(*workspace.view, version, task.need)) item.remnant = std::move(rest);
       }
       for (const Victim* victim : preempted_) {
         if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
       }
     } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
-      if (chain.over() && workspace.progress.abandoned) task.result = Result::untried;
+      if (version.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains && task.only_explains())
-        task.why = explain(*workspace.view, workspace.planner, chain, task.need);
-      if (chain.over() && task.result == Result::untried) continue;
-      if (chain.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
+        task.why = explain(*workspace.view, workspace.planner, version, task.need);
+      if (version.over() && task.result == Result::untried) continue;
+      if (version.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
       item.revocation = revocation_of(task);
     } else if (!item.promotes) {
       continue;

@@ -25,7 +25,7 @@ struct Task {
   };
 
   ChainPtr chain;
-  ledger::Need need;           // means nothing if the task is to explain a revocation
+  ledger::Need need;           // if the task is to explain a revocation, it has only its version
   bool may_wait = false;       // for a doubt to be settled, rather than be revoked
   bool awaits_drains = false;  // or for grants that are about to be freed
 
@@ -36,7 +36,7 @@ struct Task {
   bool promotes = false;  // failing the grants, its fallback becomes its grant
   RefusalPtr why;         // it has no place, if that is known
 
-  [[nodiscard]] bool only_explains() const { return chain->over() && need.kind < ledger::Need::upcoming; }
+  [[nodiscard]] bool only_explains() const { return need.version->over() && need.kind != ledger::Need::readmission; }
 };
 
 // A provisional grant that gives way if a chain of the round would otherwise be revoked.

@@ -13,7 +13,7 @@ void Service::reset(const ledger::Ledger& ledger) {
   queue_.reset(ledger);
 }
 
-void Service::on_change(const ledger::Ledger& ledger, const ledger::Change& change) {
+void Service::on_change(const ledger::Ledger& ledger, const ledger::StatusChange& change) {
   for_each_only_in(change.before, change.after,
                    [&](const Holding& holding) { queue_.on_freed(ledger.tables(), holding.grant); });
   queue_.on_change(ledger.tables(), *change.after);

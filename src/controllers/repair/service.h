@@ -18,7 +18,7 @@ class Service {
   Service(ledger::CommandLog& log, job_pool::Pool& pool) : log_(log), pool_(pool) {}
 
   void reset(const ledger::Ledger& ledger);
-  void on_change(const ledger::Ledger& ledger, const ledger::Change& change);
+  void on_change(const ledger::Ledger& ledger, const ledger::StatusChange& change);
   // Their health or mode has changed.
   void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now);
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "ledger/timed.h"
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "model/remnant.h"
@@ -156,7 +155,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
   std::vector<Fate*> hindered;
   for (Fate& fate : fates) {
     const Chain& chain = *fate.at_end;
-    if (chain.timed && chain.next().spec && !chain.over() && !ledger::upcoming_works(ledger.tables(), chain))
+    if (chain.timed && chain.next().spec && !chain.over() && chain.all_versions().back()->state == State::displaced)
       hindered.push_back(&fate);
   }
   std::ranges::sort(hindered, {}, [](const Fate* fate) { return fate->at_end->next().at.plant_us; });
@@ -171,7 +170,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
   for (const auto& [at_alarm, at_end, placed_us, at_switch] : fates) {
     const ChainPtr chain = ledger.find(at_alarm->id());
     const Spec& spec = *chain->spec;
-    if (at_end->state == State::revoked || (at_end->is_waiting() && !chain->is_waiting())) {
+    if (at_end->state == State::revoked ) {
       forecast.lost.push_back({chain, *at_end->trouble});
     } else if (at_switch && at_switch->state == State::revoked) {
       Refusal why = **at_switch->trouble;

@@ -1,0 +1,239 @@
+// How a request takes effect, once its new grants are booked.
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "ledger/candidate.h"
+#include "ledger/duty.h"
+#include "ledger/ledger.h"
+
+namespace hollowmere::ledger {
+
+class Ledger::Decision {
+ public:
+  // The grants in `in_the_way` are still booked, and must go at once.
+  Decision(Ledger& ledger, const Decide& decide, const Wishes& wishes, const Grants& in_the_way)
+      : ledger_(ledger), tables_(ledger.tables_), decide_(decide), wishes_(wishes), in_the_way_(in_the_way) {}
+
+  Outcome make() {
+    describe_change();
+    if (is_open_) open_change();
+    if (!change_.chains.empty()) abort_superseded_changes();
+    Outcome outcome{.statuses = std::vector<ChainPtr>(wishes_.size())};
+    // Those that free come first, so that no revision is overbooked.
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      const Wish& wish = wishes_[index];
+      outcome.statuses[index] = wish.chain;
+      if (wish.put == nullptr && takes_part(wish)) outcome.statuses[index] = retire(wish);
+      if (wish.put != nullptr && decide_.changeover && !wish.is_paired && is_in_the_way(wish)) make_way(wish);
+    }
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      if (wishes_[index].put != nullptr && takes_part(wishes_[index])) outcome.statuses[index] = put(wishes_[index]);
+    }
+    if (const ChangeId id = finish_change(); id != 0) outcome.changes = {id};
+    return outcome;
+  }
+
+ private:
+  static bool takes_part(const Wish& wish) { return !wish.is_met || wish.supersedes; }
+
+  [[nodiscard]] bool is_in_the_way(const Wish& wish) const {
+    return !in_the_way_.empty() && wish.chain && std::ranges::any_of(wish.chain->grants, [&](const Holding& holding) {
+      return in_the_way_.contains(holding.grant);
+    });
+  }
+
+  // Its committed version loses its room, and would be missed.
+  [[nodiscard]] bool is_interrupted(const Wish& wish) const {
+    if (!wish.chain || decide_.at || !is_worth_keeping(wish.chain->committed())) return false;
+    const Version& old = wish.chain->committed();
+    const auto is_taken = [&](const Holding& one) { return one.phase != Phase::draining && in_the_way_.contains(one.grant); };
+    return wish.is_paired || ((wish.put != nullptr || old.spec->attached) && std::ranges::any_of(old.grants, is_taken));
+  }
+
+  // In a change that interrupts, only a version that has kept its room has anything to hand over.
+  [[nodiscard]] bool goes_beside(const Wish& wish) const {
+    return !change_.interrupts || (wish.chain && is_worth_keeping(wish.chain->committed()) && !is_interrupted(wish));
+  }
+
+  void describe_change() {
+    change_ = {.id = tables_.revision + 1, .made = ledger_.stamp_, .changed_wall_us = ledger_.stamp_.wall_us};
+    if (decide_.at) change_.at = ledger_.instant_of(decide_);
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      const Wish& wish = wishes_[index];
+      if (!takes_part(wish) || (wish.is_paired && wish.put == nullptr)) continue;
+      change_.chains.push_back(id_of(decide_.steps[index]));
+      change_.has_programs |= (wish.put != nullptr ? wish.put->spec : wish.chain->spec)->attached;
+      change_.interrupts |= is_interrupted(wish) || (wish.is_carried_over() && wish.candidate->kind == Candidate::interruption);
+    }
+    const auto is_move = [&](const Wish& wish) { return wish.put != nullptr && takes_part(wish) && goes_beside(wish); };
+    is_open_ = !change_.chains.empty() &&
+               (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move)
+                                   : can_fail_later(decide_, wishes_));
+  }
+
+  void open_change() { ledger_.change_store_.store(tables_, change_); }
+
+  // Their chains leave them as they take their part in this one.
+  void abort_superseded_changes() {
+    for (const Wish& wish : wishes_) {
+      if (!wish.supersedes) continue;
+      const ChangePtr old = ledger_.find_change(wish.candidate->change);
+      if (old->state == ChangeState::aborting) continue;
+      const std::string why = fmt::format("change {} has taken its place", change_.id);
+      ledger_.take_step(*old, {.kind = Event::cancel, .why = make_refusal(Reason::superseded, why)});
+    }
+  }
+
+  // A request that changes nothing is answered with the change that has done what it asks.
+  ChangeId finish_change() {
+    if (tables_.revision < change_.id) {
+      const auto* known = std::ranges::find_if(wishes_, &Wish::candidate);
+      if (known != wishes_.end()) return known->candidate->change;
+      return !wishes_.empty() && wishes_.front().chain ? wishes_.front().chain->last_change : 0;
+    }
+    const ChangeId id = change_.id;
+    change_.state = ChangeState::committed;
+    if (!is_open_) ledger_.change_store_.store(tables_, std::move(change_));
+    return id;
+  }
+
+  [[nodiscard]] Candidate candidate(Candidate::Kind kind) const {
+    return {.change = change_.id,
+            .kind = kind,
+            .at = change_.at,
+            .is_alone = change_.chains.size() == 1,
+            .overlaps = tables_.programs->assumed && !change_.at};
+  }
+
+  std::optional<Candidate>& place_in(Draft& chain) const { return decide_.at ? chain.timed : chain.immediate; }
+
+  // The chain leaves the change that this one supersedes. True if it has thereby taken its part in this one.
+  bool leave_superseded(const Wish& wish, Draft& chain) const {
+    chain.last_change = change_.id;
+    std::optional<Candidate>& old = place_in(chain);
+    if (!wish.supersedes || !old) return false;
+    if (!wish.is_carried_over() || !is_open_) {
+      chain.aborting.push_back(old->change);
+      withdraw(tables_, chain, old);
+      return false;
+    }
+    const Candidate own = candidate(old->kind);
+    std::tie(old->change, old->state, old->at, old->is_alone) = std::tie(own.change, own.state, own.at, own.is_alone);
+    if (!decide_.at) return true;
+    // No source may switch unless all of the new change is ready.
+    old->from_us = 0;
+    if (old->version) std::tie(old->version->is_held, old->version->from_us) = std::pair(true, 0);
+    return true;
+  }
+
+  // It gives up the instances that were on their way there.
+  void clear_the_way(const Chain& before, Draft& chain) const {
+    if (in_the_way_.empty()) return;
+    std::erase_if(chain.committed.grants, [&](const Holding& holding) {
+      if (!in_the_way_.contains(holding.grant)) return false;
+      if (before.duty && !chain.duty && holding.generation == before.duty->generation)
+        chain.duty_ended_us = std::min(chain.duty_ended_us, tables_.time_us - latest_deadline_us(*holding.spec));
+      return true;
+    });
+  }
+
+  ChainPtr retire(const Wish& wish) {
+    const ChainPtr before = ledger_.find(wish.chain->id());
+    // It was retired long ago, and an earlier step has pushed it out of the remembered ones.
+    if (!before || (wish.is_paired && decide_.at)) return wish.chain;
+    Draft chain(*before);
+    if (leave_superseded(wish, chain)) return ledger_.publish(before, std::move(chain));
+    const bool is_gone = chain.committed.state == State::retired && !chain.immediate && !chain.timed;
+    if (!is_open_ || change_.interrupts || wish.is_paired || is_gone) {
+      stop(tables_, chain);
+      if (chain.timed) withdraw(tables_, chain, chain.timed);
+    } else {
+      place_in(chain) = candidate(Candidate::retire);
+      // An abort would give it only free room.
+      if (is_in_the_way(wish)) {
+        chain.immediate->from_us = tables_.time_us;
+        pass_frames(tables_, chain);
+        chain.committed.has_no_place = true;
+      }
+    }
+    clear_the_way(*before, chain);
+    return ledger_.publish(before, std::move(chain));
+  }
+
+  // In a changeover, another chain's new grant may be what needs its room.
+  void make_way(const Wish& wish) {
+    Draft chain(*wish.chain);
+    leave_superseded(wish, chain);
+    if (is_interrupted(wish) || !is_worth_keeping(chain.committed)) stop(tables_, chain);
+    clear_the_way(*wish.chain, chain);
+    ledger_.publish(wish.chain, std::move(chain), Telling::nothing);
+  }
+
+  ChainPtr put(const Wish& wish) {
+    const Put& put = *wish.put;
+    const ChainPtr before = wishes_.size() == 1 ? wish.chain : ledger_.find(put.spec->id);
+    Draft chain = before ? Draft(*before) : Draft(put.spec);
+    const bool is_carried_over = leave_superseded(wish, chain);
+    if (!decide_.at) chain.failed_change.reset();
+    chain.is_successor |= put.is_successor;
+    if (needs_no_plan(decide_, wish)) return ledger_.publish(before, std::move(chain));
+    if (!put.keeps.empty()) {
+      edit(put, is_carried_over, chain);
+    } else if (is_open_ && goes_beside(wish)) {
+      if (before) clear_the_way(*before, chain);
+      put_beside(put, chain);
+    } else {
+      stop(tables_, chain);
+      if (before) clear_the_way(*before, chain);
+      put_at_once(put, wish.chain && wish.chain->duty, chain);
+    }
+    if (!is_open_) drop_timed_if_done(tables_, chain);
+    return ledger_.publish(before, std::move(chain), is_interrupted(wish) && !wish.is_paired ? Telling::as_changed : Telling::as_it_looks);
+  }
+
+  void edit(const Put& put, bool is_carried_over, Draft& chain) {
+    Version& version = is_carried_over && chain.immediate->version ? *chain.immediate->version : chain.committed;
+    if (is_open_ && !is_carried_over) chain.immediate.emplace(candidate(Candidate::edit)).previous = version.spec;
+    ledger::edit(tables_, chain, version, put.spec);
+    ledger_.add_grants(chain, version, put.grants, put.keeps.front());
+  }
+
+  [[nodiscard]] Version new_version(const Put& put) const {
+    return {.spec = put.spec, .generation = tables_.revision + 1, .spec_revision = tables_.revision + 1};
+  }
+
+  void put_beside(const Put& put, Draft& chain) {
+    Candidate& own = place_in(chain).emplace(candidate(Candidate::put));
+    own.overlaps |= !own.at && own.is_alone && may_overlap(*chain.committed.spec, *put.spec);
+    Version& version = own.version.emplace(new_version(put));
+    version.is_held = !own.overlaps;
+    version.is_candidate = true;
+    version.has_frames = false;
+    ledger_.add_grants(chain, version, put.grants);
+  }
+
+  // A chain that was due stays so, and its gap is counted.
+  void put_at_once(const Put& put, bool was_due, Draft& chain) {
+    ledger_.begin_version(chain, new_version(put), put.grants);
+    if (was_due) begin_duty(chain, chain.committed, tables_.time_us);
+    if (!is_open_) return;
+    chain.immediate = candidate(Candidate::interruption);
+    chain.committed.is_candidate = true;
+  }
+
+  Ledger& ledger_;
+  Tables& tables_;
+  const Decide& decide_;
+  const Wishes& wishes_;
+  const Grants& in_the_way_;
+  Change change_;
+  bool is_open_ = false;  // otherwise it is committed at once
+};
+
+Outcome Ledger::make(const Decide& decide, const Wishes& wishes, const Grants& in_the_way) {
+  return Decision(*this, decide, wishes, in_the_way).make();
+}
+
+}  // namespace hollowmere::ledger

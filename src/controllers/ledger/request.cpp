@@ -1,0 +1,156 @@
+#include "ledger/request.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+
+#include "ledger/ledger.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+const Candidate* candidate_for(const Decide& decide, const ChainPtr& chain) {
+  if (!chain || !chain->versions) return nullptr;
+  const std::optional<Candidate>& candidate = decide.at ? (*chain->versions)->timed : (*chain->versions)->immediate;
+  return candidate ? &*candidate : nullptr;
+}
+
+// For a timed put, an immediate change must not be about to replace it.
+bool is_committed_spec(const Decide& decide, const Wish& wish) {
+  if (!wish.chain || wish.is_paired) return false;
+  const Version& committed = wish.chain->committed();
+  return !committed.over() && *committed.spec == *wish.put->spec &&
+         (!decide.at || (wish.chain->generation == committed.generation && !wish.chain->over()));
+}
+
+bool is_met(const Decide& decide, const Wish& wish) {
+  if (wish.is_paired) return false;
+  if (const Candidate* candidate = wish.candidate) {
+    if (wish.put == nullptr || candidate->kind == Candidate::retire)
+      return wish.put == nullptr && candidate->kind == Candidate::retire;
+    return *(candidate->version ? *candidate->version : wish.chain->committed()).spec == *wish.put->spec;
+  }
+  if (wish.put != nullptr) return is_committed_spec(decide, wish);
+  return !wish.chain || (wish.chain->state == State::retired && !wish.chain->versions);
+}
+
+void mark_pairs(const Decide& decide, Wishes& wishes) {
+  absl::flat_hash_map<std::string_view, Wish*> retires;
+  for (std::size_t index = 0; index < wishes.size(); ++index) {
+    if (wishes[index].put == nullptr) {
+      retires.emplace(id_of(decide.steps[index]), &wishes[index]);
+    } else if (const auto retire = retires.find(id_of(decide.steps[index])); retire != retires.end()) {
+      wishes[index].is_paired = retire->second->is_paired = true;
+    }
+  }
+}
+
+void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes) {
+  struct Named {
+    std::int64_t chains = 0;
+    bool has_put = false;
+  };
+  absl::flat_hash_map<ChangeId, Named> changes;
+  for (const Wish& wish : wishes) {
+    if (wish.candidate == nullptr || (wish.is_paired && wish.put == nullptr)) continue;
+    Named& named = changes[wish.candidate->change];
+    ++named.chains;
+    named.has_put |= wish.put != nullptr;
+  }
+  // A retire holds whatever becomes of the change, unless it comes with the rest of that change again.
+  for (Wish& wish : wishes) {
+    if (wish.candidate != nullptr && wish.put == nullptr && !decide.at)
+      wish.is_met &= changes[wish.candidate->change].has_put;
+  }
+  const bool asks_more = std::ranges::any_of(wishes, [&](const Wish& one) {
+    return !one.is_met && (one.put != nullptr || decide.at);
+  });
+  for (Wish& wish : wishes) {
+    wish.supersedes = asks_more && wish.candidate != nullptr &&
+                      changes[wish.candidate->change].chains == ledger.chains_left_in(wish.candidate->change);
+  }
+}
+
+bool gets_new_grants(const Decide& decide, const Wish& wish) {
+  return wish.put != nullptr && wish.put->keeps.empty() && !needs_no_plan(decide, wish);
+}
+
+// No source has been told to send on it, or only simulated frames that nobody counts yet.
+bool has_not_begun(const Chain& chain, const Holding& holding) {
+  if (holding.phase == Phase::draining) return false;
+  if (holding.generation == chain.committed().generation) return !is_worth_keeping(chain.committed());
+  return holding.is_held || (holding.phase == Phase::installing && !holding.spec->attached);
+}
+
+}  // namespace
+
+bool Wish::is_carried_over() const {
+  return supersedes && (is_met || (put != nullptr && !put->keeps.empty() && candidate->kind != Candidate::retire));
+}
+
+Wishes wishes_of(const Ledger& ledger, const Decide& decide) {
+  Wishes wishes;
+  wishes.reserve(decide.steps.size());
+  for (const Step& step : decide.steps) {
+    Wish& wish = wishes.emplace_back(Wish{std::get_if<Put>(&step), ledger.find(id_of(step))});
+    wish.candidate = candidate_for(decide, wish.chain);
+  }
+  if (decide.changeover) mark_pairs(decide, wishes);
+  for (Wish& wish : wishes) wish.is_met = is_met(decide, wish);
+  if (std::ranges::any_of(wishes, &Wish::candidate)) mark_superseded(ledger, decide, wishes);
+  return wishes;
+}
+
+bool needs_no_plan(const Decide& decide, const Wish& wish) {
+  return wish.put != nullptr && (wish.is_met || is_committed_spec(decide, wish));
+}
+
+bool is_worth_keeping(const Version& version) {
+  const auto has_failed = [](const Holding& holding) {
+    return holding.phase != Phase::draining && holding.checklist.failed != 0;
+  };
+  return !version.over() &&
+         (version.has_run || (version.from_us != 0 && std::ranges::none_of(version.grants, has_failed)));
+}
+
+bool can_fail_later(const Decide& decide, const Wishes& wishes) {
+  bool retires = false;
+  bool adds_programs = false;
+  for (const Wish& wish : wishes) {
+    if (wish.is_carried_over()) return true;
+    const bool is_in_force = wish.chain && !wish.chain->committed().over();
+    retires |= wish.put == nullptr && !wish.is_met && is_in_force;
+    if (!gets_new_grants(decide, wish)) continue;
+    if (is_in_force && !wish.is_paired && is_worth_keeping(wish.chain->committed())) return true;
+    adds_programs |= wish.put->spec->attached;
+  }
+  return decide.at || (retires && adds_programs);
+}
+
+const Wish* first_conflict(const Decide& decide, const Wishes& wishes) {
+  if (std::ranges::none_of(wishes, &Wish::candidate)) return nullptr;
+  const bool must_keep_retires = can_fail_later(decide, wishes);
+  const auto* found = std::ranges::find_if(wishes, [&](const Wish& wish) {
+    return wish.candidate != nullptr && !wish.supersedes && !wish.is_met && (wish.put != nullptr || must_keep_retires);
+  });
+  return found != wishes.end() ? found : nullptr;
+}
+
+std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bool interrupts) {
+  std::vector<GrantPtr> grants;
+  if (decide.at) return grants;
+  const bool may_interrupt_any = std::ranges::any_of(
+      wishes, [](const Wish& wish) { return wish.is_paired || (wish.put != nullptr && wish.put->interrupt); });
+  for (const Wish& wish : wishes) {
+    if (!wish.chain || wish.is_met || (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
+      continue;
+    const bool is_interrupted = interrupts && (wish.put != nullptr ? wish.put->interrupt : may_interrupt_any);
+    for (const Holding& holding : wish.chain->grants) {
+      const bool is_unmissed = wish.put != nullptr ? !decide.changeover && has_not_begun(*wish.chain, holding)
+                                                   : !holding.spec->attached || has_not_begun(*wish.chain, holding);
+      if ((is_interrupted || is_unmissed) && !wish.chain->is_upcoming(holding)) grants.push_back(holding.grant);
+    }
+  }
+  return grants;
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,47 @@
+#pragma once
+
+// What a client's request means for each of its chains, as the ledger stands. Nothing here changes anything.
+
+#include <absl/container/inlined_vector.h>
+#include <vector>
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+class Ledger;
+
+// One step of a request.
+struct Wish {
+  const Put* put = nullptr;  // null for a retire
+  ChainPtr chain;            // null for a new id
+  // The chain's part in the open change that the request may supersede: the timed one for a timed request, and
+  // otherwise the immediate one.
+  const Candidate* candidate = nullptr;
+  bool is_paired = false;   // the request retires the chain and puts it again
+  bool is_met = false;      // the chain is as it asks, or its open change is about to make it so
+  bool supersedes = false;  // the request replaces that open change as a whole
+
+  // It passes from the open change to the request's own, with no switch back.
+  [[nodiscard]] bool is_carried_over() const;
+};
+
+using Wishes = absl::InlinedVector<Wish, 1>;
+
+Wishes wishes_of(const Ledger& ledger, const Decide& decide);
+
+// A put of a spec that its chain has a version for needs no new grants.
+bool needs_no_plan(const Decide& decide, const Wish& wish);
+// A put keeps such a version until its successor is proven. Any other has shown nothing yet, and is simply replaced.
+bool is_worth_keeping(const Version& version);
+// Whether the request is a change that can fail later, if it fits beside the old versions. Any other is committed at
+// once.
+bool can_fail_later(const Decide& decide, const Wishes& wishes);
+// The first step that would change a chain of an open change, which the request does not supersede. Null if none does.
+const Wish* first_conflict(const Decide& decide, const Wishes& wishes);
+
+// The grants whose room the request may take if it has to, so that they stop with no drain. Without `interrupts`, those
+// are only the ones that no program would miss.
+std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bool interrupts);
+
+}  // namespace hollowmere::ledger
