@@ -9,7 +9,8 @@ namespace hollowmere {
 namespace {
 
 constexpr std::array<std::string_view, 5> kStateNames{"admitted", "running", "displaced", "revoked", "retired"};
-constexpr std::array<std::string_view, 6> kChangeStateNames{"preparing", "armed", "trial", "committed", "aborting", "aborted"};
+constexpr std::array<std::string_view, 6> kChangeStateNames{"preparing", "armed",    "trial",
+                                                            "committed", "aborting", "aborted"};
 
 }  // namespace
 
@@ -116,7 +117,7 @@ std::vector<NodeIndex> unconfirmed_of(const Chain& chain) {
 bool is_attached_duty(const Chain& chain) { return chain.leading().spec->attached; }
 
 bool is_ready_to_switch(const Chain& chain) {
-  return (!chain.timed || chain.next().is_armed) && !chain.hindrance &&
+  return (!chain.timed || chain.next().is_armed) && chain.unconfirmed.empty() && !chain.hindrance &&
          std::ranges::none_of(chain.grants, [&](const Holding& holding) {
            return chain.is_upcoming(holding) && holding.phase == Phase::installing;
          });

@@ -47,9 +47,9 @@ enum class Finding : std::uint8_t {
 };
 
 struct Checklist {
-  Checks untested = 0;  // these have had no good answer
-  Checks idle = 0;      // of those, the ones for which no frame is coming
-  Checks failed = 0;    // and the ones that have had only bad answers
+  Checks untested = 0;      // these have had no good answer
+  Checks idle = 0;          // of those, the ones for which no frame is coming
+  Checks failed = 0;        // and the ones that have had only bad answers
   bool has_result = false;  // an arrival has passed
   bool operator==(const Checklist&) const = default;
 

@@ -44,12 +44,14 @@ RefusalPtr conflict(const Decide& decide, const Wish& wish) {
   if (decide.at) {
     return make_refusal(Reason::already_timed,
                         fmt::format("chain {} is in change {}, which is set for that time already; cancel that first, "
-                                    "or send all of its chains again", wish.chain->id(), id));
+                                    "or send all of its chains again",
+                                    wish.chain->id(), id));
   }
-  return make_refusal(Reason::change_open,
-                      fmt::format("chain {} is in change {}, whose state is {}; commit or cancel that first, or send all "
-                                  "of its chains again in one changeover",
-                                  wish.chain->id(), id, name_of(wish.candidate->state)));
+  return make_refusal(
+      Reason::change_open,
+      fmt::format("chain {} is in change {}, whose state is {}; commit or cancel that first, or send all "
+                  "of its chains again in one changeover",
+                  wish.chain->id(), id, name_of(wish.candidate->state)));
 }
 
 }  // namespace
@@ -118,7 +120,8 @@ ChangePtr Ledger::change_in_the_way(const Decide& decide) const {
 }
 
 // Everything but capacity that keeps a request from taking effect.
-std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wishes, const std::vector<bool>& same) const {
+std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wishes,
+                                         const std::vector<bool>& same) const {
   const Outcome again{.again = true};
   // Its controller may have read it against an old plant, and then even "unchanged" can be wrong.
   const bool is_outdated = decide.basis && decide.plant_version != tables_.plant_version;
@@ -129,7 +132,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
   }
   const std::optional<Instant> at = decide.at ? std::optional(instant_of(decide)) : std::nullopt;
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
-    if (RefusalPtr refusal = drained_host_of(*this, decide, decide.steps[index]))
+    if (RefusalPtr refusal = drained_host_of(*this, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = at ? ledger::untimely(tables_, decide, *at, wishes[index]) : nullptr)
@@ -149,7 +152,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
     if (decide.plant_version != tables_.plant_version) return again;
     const ChainPtr& chain = wishes[index].chain;
     if (put->seen_generation != 0 && chain && chain->generation != put->seen_generation) return again;
-    if (put->keeps.empty() ? put->grants.empty() : decide.at || wishes[index].is_paired || !can_keep(chain, *put)) return again;
+    if (put->keeps.empty() ? put->grants.empty() : decide.at || wishes[index].is_paired || !can_keep(chain, *put))
+      return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
       return again;

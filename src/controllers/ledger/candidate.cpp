@@ -72,7 +72,8 @@ void drain_all(Version& version, Micros stop_us) {
 void give_frames(const Tables& tables, Version& version) {
   const bool was_out = std::exchange(version.has_frames, true) && !version.has_no_place;
   version.has_no_place = false;
-  if (version.displacement && !was_out) version.displacement->delay_us = tables.time_us - version.displacement->since_us;
+  if (version.displacement && !was_out)
+    version.displacement->delay_us = tables.time_us - version.displacement->since_us;
 }
 
 void arm(const Version& committed, Candidate& candidate, Micros instant_us) {
@@ -116,7 +117,7 @@ void undo_edit(const Tables& tables, Draft& chain, const SpecPtr& previous) {
 
 RefusalPtr why_aborted(const Change& change, const std::string& id) {
   const Refusal& why = **change.reason;
-  if (why.reason == Reason::cancelled || why.reason == Reason::superseded) return nullptr;
+  if (why.reason == Reason::superseded) return nullptr;
   if (why.chains.empty()) return make_refusal(why.reason, fmt::format("change {}: {}", change.id, why.message));
   if (why.chains.front() == id) return make_refusal(why.reason, why.message + "; so the old one keeps the chain");
   return make_refusal(Reason::undone, fmt::format("its changeover is undone, since {} failed its trial: {}",
@@ -125,7 +126,9 @@ RefusalPtr why_aborted(const Change& change, const std::string& id) {
 
 void abort(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate, const Change& change) {
   const Revision put = candidate->version ? candidate->version->spec_revision : chain.committed.spec_revision;
-  if (RefusalPtr why = why_aborted(change, chain.committed.id()))
+  // A timed change that is cancelled in time has never been the status's spec.
+  const bool is_unseen = &candidate == &chain.timed && (*change.reason)->reason == Reason::cancelled;
+  if (RefusalPtr why = is_unseen ? nullptr : why_aborted(change, chain.committed.id()))
     chain.failed_change = std::make_shared<const FailedChange>(FailedChange{put, std::move(why)});
   withdraw(tables, chain, candidate);
   chain.aborting.push_back(change.id);

@@ -111,7 +111,8 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
   after.changed = stamp_;
   after.on_fallback = stand_in_of(tables_, after) != nullptr;
   if (telling == Telling::nothing) return;
-  if (const auto request = telling == Telling::as_changed ? HistoryEntry::changed : request_in(before, after, tables_.time_us)) {
+  if (const auto request =
+          telling == Telling::as_changed ? HistoryEntry::changed : request_in(before, after, tables_.time_us)) {
     const bool is_new = before == nullptr || (stamp_.author && request != HistoryEntry::cancelled);
     after.applied = is_new ? stamp_ : before->applied;
     if (before != nullptr && before->state == State::displaced && after.state != State::displaced)

@@ -59,7 +59,7 @@ bool has_lost_an_end(const Tables& tables, const Spec& spec) {
 bool Contention::update(const Tables& tables, const Chain& chain) {
   const Version& leading = chain.leading();
   if (leading.state == State::displaced) {
- causes_[chain.id()] = distant_cause_of(*tables.plant, leading);
+    causes_[chain.id()] = distant_cause_of(*tables.plant, leading);
   } else if (!causes_.empty()) {
     causes_.erase(chain.id());
   }
@@ -75,10 +75,7 @@ std::vector<std::string> Contention::that_depend_on(std::span<const PartIndex> p
   return ids;
 }
 
-void Contention::on_new_plant(const Plant& plant) {
-  displaced.on_new_plant(plant);
-  
-}
+void Contention::on_new_plant(const Plant& plant) { displaced.on_new_plant(plant); }
 
 bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {
   const auto needs_memory = [](const Stage& stage) { return stage.memory_mb > 0; };

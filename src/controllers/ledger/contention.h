@@ -47,7 +47,7 @@ class Contenders {
 // This is an index over the tables, so every replica gives the same answers.
 struct Contention {
   Contenders displaced;
-  
+
   // After any change of the chain, or of the health of its path. True if it has stopped waiting.
   bool update(const Tables& tables, const Chain& chain);
   void on_new_plant(const Plant& plant);

@@ -48,7 +48,9 @@ class Ledger::Decision {
   [[nodiscard]] bool is_interrupted(const Wish& wish) const {
     if (!wish.chain || decide_.at || !is_worth_keeping(wish.chain->committed())) return false;
     const Version& old = wish.chain->committed();
-    const auto is_taken = [&](const Holding& one) { return one.phase != Phase::draining && in_the_way_.contains(one.grant); };
+    const auto is_taken = [&](const Holding& one) {
+      return one.phase != Phase::draining && in_the_way_.contains(one.grant);
+    };
     return wish.is_paired || ((wish.put != nullptr || old.spec->attached) && std::ranges::any_of(old.grants, is_taken));
   }
 
@@ -65,12 +67,13 @@ class Ledger::Decision {
       if (!takes_part(wish) || (wish.is_paired && wish.put == nullptr)) continue;
       change_.chains.push_back(id_of(decide_.steps[index]));
       change_.has_programs |= (wish.put != nullptr ? wish.put->spec : wish.chain->spec)->attached;
-      change_.interrupts |= is_interrupted(wish) || (wish.is_carried_over() && wish.candidate->kind == Candidate::interruption);
+      change_.interrupts |=
+          is_interrupted(wish) || (wish.is_carried_over() && wish.candidate->kind == Candidate::interruption);
     }
     const auto is_move = [&](const Wish& wish) { return wish.put != nullptr && takes_part(wish) && goes_beside(wish); };
-    is_open_ = !change_.chains.empty() &&
-               (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move)
-                                   : can_fail_later(decide_, wishes_));
+    is_open_ =
+        !change_.chains.empty() && (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move)
+                                                       : can_fail_later(decide_, wishes_));
   }
 
   void open_change() { ledger_.change_store_.store(tables_, change_); }
@@ -190,7 +193,8 @@ class Ledger::Decision {
       put_at_once(put, wish.chain && wish.chain->duty, chain);
     }
     if (!is_open_) drop_timed_if_done(tables_, chain);
-    return ledger_.publish(before, std::move(chain), is_interrupted(wish) && !wish.is_paired ? Telling::as_changed : Telling::as_it_looks);
+    return ledger_.publish(before, std::move(chain),
+                           is_interrupted(wish) && !wish.is_paired ? Telling::as_changed : Telling::as_it_looks);
   }
 
   void edit(const Put& put, bool is_carried_over, Draft& chain) {

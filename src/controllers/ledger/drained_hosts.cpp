@@ -33,9 +33,9 @@ RefusalPtr refusal_for(const Tables& tables, const Spec& spec, const Chain* pres
 
 RefusalPtr drained_host_of(const Tables& tables, const Spec& spec) { return refusal_for(tables, spec, nullptr); }
 
-RefusalPtr drained_host_of(const Ledger& ledger, const Decide& decide, const Step& step) {
+RefusalPtr drained_host_of(const Ledger& ledger, const Step& step) {
   const Put* put = std::get_if<Put>(&step);
-  if (put == nullptr ||  ledger.tables().closed_parts == 0) return nullptr;
+  if (put == nullptr || ledger.tables().closed_parts == 0) return nullptr;
   return refusal_for(ledger.tables(), *put->spec, ledger.find(put->spec->id).get());
 }
 

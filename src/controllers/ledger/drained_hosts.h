@@ -13,6 +13,6 @@ class Ledger;
 // Why a chain that holds nothing may not get this spec, if it may not.
 RefusalPtr drained_host_of(const Tables& tables, const Spec& spec);
 // The same for a step of a request. A chain keeps the ends that it has, or is set to get, and an undo gives them back.
-RefusalPtr drained_host_of(const Ledger& ledger, const Decide& decide, const Step& step);
+RefusalPtr drained_host_of(const Ledger& ledger, const Step& step);
 
 }  // namespace hollowmere::ledger

@@ -44,11 +44,10 @@ void add_exposure_of_draining(const Tables& tables, std::vector<const Holding*> 
   const Micros period_us = Cycles(*old.spec).length_us();
   const Micros rest_us = std::max<Micros>(0, old.stop_us - tables.time_us) + latest_deadline_us(*old.spec);
   if (loses_the_rest) version.gap_us += ceil_div(rest_us, period_us) * period_us;
-  version.protection_missing |= version.gap_us > chain.spec->survival_us.value_or(INT32_MAX);
+  version.protection_missing |= version.gap_us > version.spec->survival_us.value_or(INT32_MAX);
 }
 
 }  // namespace
-
 
 void add_exposure(const Tables& tables, const Version& owner, const Roster& roster, bool in_service, Version& version) {
   const auto expose = [&](const std::vector<PartIndex>& parts) {
@@ -81,11 +80,10 @@ void add_exposure(const Tables& tables, const Version& owner, const Roster& rost
   version.protection_missing |= !exposure.missing.empty();
 }
 
-
 void note_gap_of_draining(const Tables& tables, Version& version) {
   if (!is_protected(version)) return;
   for (const Holding& holding : version.grants) {
-    if (holding.phase != Phase::draining || version.over() ) continue;
+    if (holding.phase != Phase::draining || version.over()) continue;
     const std::vector<const Holding*> family = draining_family(version, holding.generation);
     if (!family.empty() && family.front() == &holding && rank(tables, version, holding).works())
       add_exposure_of_draining(tables, family, version);

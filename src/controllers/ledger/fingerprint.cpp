@@ -26,13 +26,15 @@ class Hasher {
 void add_holding(Hasher& hash, const Holding& holding) {
   const Grant& grant = *holding.grant;
   hash.add(holding.id, holding.generation, holding.phase, holding.start_us, holding.stop_us, holding.twin,
-           holding.from_us, holding.until_us, holding.checklist.untested, grant.release_us, grant.period_us, grant.covers);
+           holding.from_us, holding.until_us, holding.checklist.untested, grant.release_us, grant.period_us,
+           grant.covers);
   for (const Hop& hop : grant.hops) hash.add(hop.resource, hop.runs);
 }
 
 void add_chain(Hasher& hash, const Chain& chain) {
   hash.add(chain.id(), chain.state, chain.revision, chain.generation, chain.spec_revision, chain.changed_us,
-           chain.degraded, chain.unheard, chain.exposed, chain.gap_us, chain.protection_missing, chain.order, chain.unconfirmed);
+           chain.degraded, chain.unheard, chain.exposed, chain.gap_us, chain.protection_missing, chain.order,
+           chain.unconfirmed);
   if (chain.duty) hash.add(chain.duty->generation, chain.duty->from_us);
   if (chain.trouble) hash.add((*chain.trouble)->reason);
   if (chain.displacement) hash.add(chain.displacement->cause, chain.displacement->since_us);

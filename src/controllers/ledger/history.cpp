@@ -6,7 +6,7 @@ namespace hollowmere::ledger {
 namespace {
 
 History::Topic topic_of(HistoryEntry::Kind kind) {
-  if (kind < HistoryEntry::refused) return History::requests;
+  if (kind < HistoryEntry::refused || kind == HistoryEntry::change) return History::requests;
   if (kind == HistoryEntry::refused) return History::refusals;
   if (kind < HistoryEntry::verdict) return History::outages;
   const bool is_verdict =

@@ -96,7 +96,7 @@ void Ledger::rewind(const Tables& earlier, std::span<const StatusChange> changes
   tables_.time_us = earlier.time_us;
   tables_.next_grant = earlier.next_grant;
   tables_.ended = {};
-  
+
   for (std::size_t left = changes.size(); left > 0; --left) {
     const auto& [before, after] = changes[left - 1];
     CHECK(before != nullptr);
@@ -227,7 +227,7 @@ View Ledger::view() {
                                                tables_.below_promise,
                                                tables_.wall_us,
                                                tables_.open_changes.freeze(),
- {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
+                                               {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
                                                tables_.past_their_condition,
                                                tables_.agent_keys.freeze()});
 }
@@ -269,9 +269,14 @@ bool Ledger::book_instead(const std::vector<GrantPtr>& grants, const std::vector
 // The grants are booked already. They are twins of `twin`, or else all but the first are twins of the first.
 void Ledger::add_grants(const Draft& chain, Version& version, const std::vector<GrantPtr>& grants, GrantId twin) {
   for (const GrantPtr& grant : grants) {
-    const Checklist checklist = tables_.programs->assumed ? Checklist() : checklist_for(chain.committed, version, *grant);
-    version.grants.push_back(
-        {.id = tables_.next_grant, .generation = version.generation, .spec = version.spec, .grant = grant, .twin = twin, .checklist = checklist});
+    const Checklist checklist =
+        tables_.programs->assumed ? Checklist() : checklist_for(chain.committed, version, *grant);
+    version.grants.push_back({.id = tables_.next_grant,
+                              .generation = version.generation,
+                              .spec = version.spec,
+                              .grant = grant,
+                              .twin = twin,
+                              .checklist = checklist});
     if (grant->is_too_close && twin != 0) version.grants.back().flaw = Flaw::too_close;
     // A twin's `unavoidable` is copied from its grant's, and is as far out of date.
     const auto first = std::ranges::find(version.grants, twin, &Holding::id);
@@ -315,7 +320,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   for (const Version* version : draft.all_versions()) CHECK(is_consistent(*version));
 
   Chain after = status_of(tables_, std::move(draft));
-  after.is_successor &= after.state != State::running && !after.over();
+  after.is_successor &= (after.state != State::running || untested_of(after) != 0) && !after.over();
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const Holding& holding : before ? before->grants : std::span<const Holding>()) {
     if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;

@@ -90,7 +90,9 @@ class Ledger {
   // When advance() next has a grant to free, or kNever.
   [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first.first; }
   // The same, or when it has a nomination to end or a change to move on.
-  [[nodiscard]] Micros next_expiry() const { return std::min({nominated_.first_end(), next_drained(), change_store_.next_due()}); }
+  [[nodiscard]] Micros next_expiry() const {
+    return std::min({nominated_.first_end(), next_drained(), change_store_.next_due()});
+  }
 
  private:
   class Decision;
@@ -117,7 +119,8 @@ class Ledger {
     return amend(tables_, chronicle(), other);
   }
 
-  [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const Wishes& wishes, const std::vector<bool>& same) const;
+  [[nodiscard]] std::optional<Outcome> objection(const Decide& decide, const Wishes& wishes,
+                                                 const std::vector<bool>& same) const;
   bool book_all(const std::vector<GrantPtr>& grants);
   bool book_instead(const std::vector<GrantPtr>& grants, const std::vector<GrantPtr>& yielding);
   std::optional<Grants> make_room(const Decide& decide, const Wishes& wishes, const std::vector<GrantPtr>& grants);

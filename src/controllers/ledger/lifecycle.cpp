@@ -6,6 +6,7 @@
 #include "base/sorted.h"
 #include "ledger/checks.h"
 #include "ledger/exposure.h"
+#include "ledger/need.h"
 #include "ledger/roster.h"
 #include "ledger/turns.h"
 #include "model/hosts.h"
@@ -36,7 +37,7 @@ Holding drained_from(Holding holding, Micros stop_us) {
 // carrying until the chain would survive its parts without it, or until the verdict, which all those reports precede.
 // A program's death is reported whole, and its node may well serve the better grant's other stages.
 // The same holds for a torn graph and its twin.
-bool is_still_needed(const Tables& tables, const Version& version, const Holding& best, const Ranked& ranked) {
+bool is_still_needed(const Version& version, const Holding& best, const Ranked& ranked) {
   if (ranked.own_grade == Grade::failed) return false;
   if (ranked.grade == Grade::torn && (ranked.holding->twin == best.id || best.twin == ranked.holding->id)) return true;
   return ranked.fallback != nullptr && !ranked.worst_program &&
@@ -64,14 +65,13 @@ bool stands_by_a_repair(const Tables& tables, const Roster& roster, const Ranked
 bool awaits_agent(const Tables& tables, const Version& version, const Holding& twin) {
   const auto protects_former = [&](const Holding& other) {
     const auto former = std::ranges::find(version.grants, other.twin, &Holding::id);
-    const bool is_former =
-        former != version.grants.end() && former->id != twin.id && former->id != twin.twin && former->twin != twin.id &&
-        former->phase == Phase::active &&
-        former->id < twin.id;
+    const bool is_former = former != version.grants.end() && former->id != twin.id && former->id != twin.twin &&
+                           former->twin != twin.id && former->phase == Phase::active && former->id < twin.id;
     return is_former && other.phase == Phase::active && rank(tables, version, other).works() &&
            rank(tables, version, *former).own_grade < Grade::degraded;
   };
-  return version.is_held || rank(tables, version, twin).grade == Grade::stranded || std::ranges::any_of(version.grants, protects_former);
+  return version.is_held || rank(tables, version, twin).grade == Grade::stranded ||
+         std::ranges::any_of(version.grants, protects_former);
 }
 
 // What a real source needs to hear that its turns pass to a grant with another phase. The old one must still carry
@@ -82,7 +82,8 @@ Micros notice_of_phase(const Holding& old, const Holding& next) {
 
 void keep_grants(const Tables& tables, const Version& version, const Roster& roster, std::vector<Holding>& grants) {
   // Nothing flows, so no new grant can start, and no old one has anything to lose.
-  const bool is_relieved = is_idle(version) && version.has_frames && roster.works() && roster.grants[0].holding->checklist.failed == 0;
+  const bool is_relieved =
+      is_idle(version) && version.has_frames && roster.works() && roster.grants[0].holding->checklist.failed == 0;
   for (std::size_t index = 0; index < roster.grants.size(); ++index) {
     const Ranked& ranked = roster.grants[index];
     const Holding& holding = *ranked.holding;
@@ -96,7 +97,7 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
-          !is_still_needed(tables, version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
+          !is_still_needed(version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
         if (holding.is_held && holding.stopped_us != kNever) continue;  // it has released nothing
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started = std::max(
@@ -304,7 +305,7 @@ std::vector<GrantPtr> staying_grants(const Version& version) {
 
 bool lacks_its_standby(const Version& version, const Roster& roster) {
   return version.spec->standby && (roster.kept < 2 || roster.grants[1].holding->flaw != Flaw::none ||
-                                 (is_in_service(version) && !roster.complete()));
+                                   (is_in_service(version) && !roster.complete()));
 }
 
 // A second copy or a fallback leaves a part that is being drained once the chain is protected without it.
@@ -448,7 +449,8 @@ bool is_consistent(const Version& version) {
       return version.trouble.has_value();
     case State::revoked:
     case State::retired:
-      return version.trouble.has_value() == (version.state == State::revoked) && std::ranges::none_of(version.grants, stays);
+      return version.trouble.has_value() == (version.state == State::revoked) &&
+             std::ranges::none_of(version.grants, stays);
   }
   return false;
 }
@@ -461,8 +463,8 @@ bool same_version(const Version& a, const Version& b) {
   const auto look = [](const Version& one) {
     return std::tie(one.state, one.generation, one.spec_revision, one.from_us, one.until_us, one.is_held,
                     one.is_candidate, one.has_frames, one.has_run, one.has_no_place, one.trouble, one.displacement,
-                    one.degraded, one.unheard, one.unrestored, one.without, one.standby_missing, one.exposed, one.gap_us,
-                    one.protection_missing, one.source_missing, one.sink_missing);
+                    one.degraded, one.unheard, one.unrestored, one.without, one.standby_missing, one.exposed,
+                    one.gap_us, one.protection_missing, one.source_missing, one.sink_missing);
   };
   return look(a) == look(b) && std::ranges::equal(a.grants, b.grants, {}, of_holding, of_holding);
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-
 #include "ledger/roster.h"
 
 #include "model/protection.h"
@@ -85,7 +84,8 @@ bool came_no_later(const Tables& tables, const Displacement& first, const Displa
 
 Need need_of_graph(const Tables& tables, const Version& version, Need::Kind kind, const Holding* best) {
   const std::optional<Displacement>& failure = version.displacement;
-  if (!failure || !version.has_frames || !lasts(tables, *failure) || tables.time_us >= failure->began_us() + micros(timers::kPromise))
+  if (!failure || !version.has_frames || !lasts(tables, *failure) ||
+      tables.time_us >= failure->began_us() + micros(timers::kPromise))
     return {.kind = kind, .best = best};
   return {.kind = kind, .verdict = tables.health_of(*failure).condition, .best = best, .has_lost_a_sink = true};
 }
@@ -121,11 +121,13 @@ std::optional<Need> need_of_protection(const Tables& tables, const Version& vers
 
 std::optional<Need> present_need(const Tables& tables, const Version& version) {
   if (version.over()) {
-    return version.state == State::revoked && version.spec->readmit && version.has_frames ? std::optional(Need{Need::readmission}) : std::nullopt;
+    return version.state == State::revoked && version.spec->readmit && version.has_frames
+               ? std::optional(Need{Need::readmission})
+               : std::nullopt;
   }
-  if (tables.closed_parts == 0 && version.state != State::displaced && !version.spec->standby && !version.spec->attached &&
-      !version.protection_missing && !version.grants.front().grant->cuts_frames && version.without.empty() &&
-      version.grants.front().flaw == Flaw::none) {
+  if (tables.closed_parts == 0 && version.state != State::displaced && !version.spec->standby &&
+      !version.spec->attached && !version.protection_missing && !version.grants.front().grant->cuts_frames &&
+      version.without.empty() && version.grants.front().flaw == Flaw::none) {
     return std::nullopt;
   }
   const Roster roster(tables, version);
@@ -203,7 +205,8 @@ std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Version& ver
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort) {
   const Health& health = tables.health[part];
   return health.takes_grants() ||
-         (last_resort && (health.is_last_resort() || std::ranges::count(parts_to_stay_on(tables, *need.version), part) > 0)) ||
+         (last_resort &&
+          (health.is_last_resort() || std::ranges::count(parts_to_stay_on(tables, *need.version), part) > 0)) ||
          (need.mends_a_graph() && health.condition <= Condition::held && uses(*tables.plant, *need.best->grant, part));
 }
 
@@ -251,12 +254,12 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 }
 
 bool may_preempt(const Tables& tables, const Right& right, const Chain& other, const Holding& holding) {
-  
   // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
   if (!holding.repairs || !lasts(tables, *holding.repairs) || other.id() == right.version->id()) return false;
   const Version& leading = other.leading();
   // The failure may have spared some of its sinks, and those lose no cycle.
-  if (!leading.spec->other_sinks.empty() && right.version->state != State::displaced && std::ranges::none_of(leading.grants, &Holding::stays_until_us))
+  if (!leading.spec->other_sinks.empty() && right.version->state != State::displaced &&
+      std::ranges::none_of(leading.grants, &Holding::stays_until_us))
     return false;
   return right.failure && right.turn < turn_of(other) && is_provisional(tables, holding) &&
          came_no_later(tables, *right.failure, *holding.repairs);

@@ -35,9 +35,8 @@ bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallb
 
 const Version& version_with(const Chain& chain, const Holding& holding) {
   const auto all = chain.all_versions();
-  return **std::ranges::find_if(all, [&](const Version* one) {
-    return std::ranges::count(one->grants, holding.id, &Holding::id) > 0;
-  });
+  return **std::ranges::find_if(
+      all, [&](const Version* one) { return std::ranges::count(one->grants, holding.id, &Holding::id) > 0; });
 }
 
 // Whether the chain's frames would stop without a fallback of that grant.
@@ -153,7 +152,7 @@ bool Ledger::book_from_reserve(const Standing& claim, const GrantPtr& grant) {
     const ChainPtr other = find(rival.chain->id());
     Draft without(*other);
     for (Version* version : without.all_versions())
- std::erase_if(version->grants, [&](const Holding& holding) { return holding.id == rival.fallback->id; });
+      std::erase_if(version->grants, [&](const Holding& holding) { return holding.id == rival.fallback->id; });
     publish(other, std::move(without));
   }
   return true;

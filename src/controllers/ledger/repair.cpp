@@ -17,10 +17,10 @@ namespace {
 void take_repair(const Plant& plant, Version& version, GrantId grant, const Right& winner) {
   const auto holding = std::ranges::find(version.grants, grant, &Holding::id);
   Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
-  trouble.message =
-      fmt::format("{} on its path has failed, and {}, {}, needed its new place",
-                  describe(plant, *version.spec, *holding->repairs), winner.version->id(),
-                  winner.turn.first < turn_of(*version.spec).first ? "of a higher priority" : "with a tighter deadline");
+  trouble.message = fmt::format(
+      "{} on its path has failed, and {}, {}, needed its new place", describe(plant, *version.spec, *holding->repairs),
+      winner.version->id(),
+      winner.turn.first < turn_of(*version.spec).first ? "of a higher priority" : "with a tighter deadline");
   version.trouble = std::make_shared<const Refusal>(std::move(trouble));
   version.displacement = holding->repairs;
   version.grants.erase(holding);
@@ -51,9 +51,8 @@ bool awaits_its_successor(const Draft& chain) {
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
-  return std::ranges::any_of(grants, [&](const GrantPtr& grant) {
-    return contention_.displaced.want(tables_, occupancy_, *grant);
-  });
+  return std::ranges::any_of(
+      grants, [&](const GrantPtr& grant) { return contention_.displaced.want(tables_, occupancy_, *grant); });
 }
 
 // Gives the grants back if they take room that a displaced chain is waiting for.
@@ -159,7 +158,10 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
 ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked) {
   Draft chain(*before);
   const Version& lost = before->committed();
-  begin_version(chain, {.spec = lost.spec, .generation = tables_.revision + 1, .spec_revision = lost.spec_revision, .home = lost.home}, booked);
+  begin_version(
+      chain,
+      {.spec = lost.spec, .generation = tables_.revision + 1, .spec_revision = lost.spec_revision, .home = lost.home},
+      booked);
   return publish(before, std::move(chain));
 }
 
@@ -167,16 +169,13 @@ ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& bo
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
   const bool moves_whole = need.kind == Need::protection && item.twin == 0;
   const bool adds_twins = need.kind == Need::protection && !moves_whole;
-  if (item.grants.empty() || item.twin != (adds_twins ? need.best->id : 0))
-    return true;
-  const auto is_closed = [&](PartIndex part) {
-    return !is_open_to(tables_, need, part, need.has_last_resort());
-  };
+  if (item.grants.empty() || item.twin != (adds_twins ? need.best->id : 0)) return true;
+  const auto is_closed = [&](PartIndex part) { return !is_open_to(tables_, need, part, need.has_last_resort()); };
   if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
         return any_part(plant(), *grant, is_closed) || !tables_.programs->can_run(*grant);
       }))
     return true;
-  
+
   if (need.kind == Need::readmission) {
     if (!book_all(item.grants)) return true;
     if (yields(item.grants)) return false;
@@ -188,8 +187,8 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   Version& version = *chain.version_of(need.version->generation);
   std::vector<GrantPtr> replaced;
   std::erase_if(version.grants, [&](const Holding& holding) {
-    const bool goes = std::ranges::count(item.replaces, holding.id) > 0 &&
-                      gives_up(tables_, need, holding, need.is_last_chance());
+    const bool goes =
+        std::ranges::count(item.replaces, holding.id) > 0 && gives_up(tables_, need, holding, need.is_last_chance());
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
@@ -200,8 +199,7 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   const bool comes_first = (need.kind == Need::path && version.has_frames) || is_pruned ||
                            (need.has_lost_a_sink && !contention_.displaced.has_priority_above(priority_of(*before)));
   if (!comes_first && yields(item.grants)) return false;
-  for (Holding& holding : version.grants)
-    holding.superseded |= moves_whole && !holding.grant->is_fallback() ;
+  for (Holding& holding : version.grants) holding.superseded |= moves_whole && !holding.grant->is_fallback();
   const bool regains_a_sink = need.has_lost_a_sink && !is_pruned;
   if (regains_a_sink) keep_spared_sinks(chain, version, need, item);
   add_grants(chain, version, item.grants, item.twin);
@@ -212,7 +210,6 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
       need.best != nullptr && (is_provisional(tables_, *need.best) || need.best->phase == Phase::installing);
   for (Holding& added : std::span(version.grants).last(item.grants.size())) {
     added.repairs = ends_outage ? need.version->displacement : inherits ? need.best->repairs : std::nullopt;
-    
   }
   publish(before, std::move(chain));
   return true;

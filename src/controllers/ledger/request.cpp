@@ -61,9 +61,8 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
     if (wish.candidate != nullptr && wish.put == nullptr && !decide.at)
       wish.is_met &= changes[wish.candidate->change].has_put;
   }
-  const bool asks_more = std::ranges::any_of(wishes, [&](const Wish& one) {
-    return !one.is_met && (one.put != nullptr || decide.at);
-  });
+  const bool asks_more =
+      std::ranges::any_of(wishes, [&](const Wish& one) { return !one.is_met && (one.put != nullptr || decide.at); });
   for (Wish& wish : wishes) {
     wish.supersedes = asks_more && wish.candidate != nullptr &&
                       changes[wish.candidate->change].chains == ledger.chains_left_in(wish.candidate->change);
@@ -141,7 +140,8 @@ std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bo
   const bool may_interrupt_any = std::ranges::any_of(
       wishes, [](const Wish& wish) { return wish.is_paired || (wish.put != nullptr && wish.put->interrupt); });
   for (const Wish& wish : wishes) {
-    if (!wish.chain || wish.is_met || (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
+    if (!wish.chain || wish.is_met ||
+        (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
       continue;
     const bool is_interrupted = interrupts && (wish.put != nullptr ? wish.put->interrupt : may_interrupt_any);
     for (const Holding& holding : wish.chain->grants) {

@@ -5,7 +5,7 @@
 namespace hollowmere::ledger {
 namespace {
 
-Grade grade_of(const Tables& tables, const Health& health, Phase phase) {
+Grade grade_of(const Health& health, Phase phase) {
   if (health.condition == Condition::failed) return Grade::failed;
   if (health.condition == Condition::down) return Grade::down;
   if (health.condition == Condition::suspect) return Grade::suspect;
@@ -39,12 +39,12 @@ bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
 }
 
 Ranked rank_path(const Tables& tables, const Holding& holding) {
-  const bool is_outdated = holding.grant->cuts_frames || holding.overbooks || holding.flaw != Flaw::none;
+  const bool is_outdated = holding.grant->cuts_frames || holding.flaw != Flaw::none;
   Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
-    Grade grade = grade_of(tables, tables.health[part], holding.phase);
+    Grade grade = grade_of(tables.health[part], holding.phase);
     if (grade == Grade::degraded && is_in_vain(tables, holding, part)) grade = Grade::failed;
     if (may_have_dropped_grants(tables, part)) grade = std::max(grade, Grade::evacuated);
     if (grade > worst ||
@@ -59,7 +59,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   for (const ProgramUse& use : called_programs(*holding.grant)) {
     const Grade grade = tables.programs->is_in_doubt(use.node, use.program, holding.grant->chain)
                             ? Grade::degraded
-                            : grade_of(tables, tables.health_of(node_part(use.node), use.program), holding.phase);
+                            : grade_of(tables.health_of(node_part(use.node), use.program), holding.phase);
     if (grade > ranked.grade) ranked = {&holding, grade, grade, node_part(use.node), use.program};
   }
   return ranked;
@@ -88,9 +88,7 @@ const Holding* fallback_of(const Tables& tables, const Version& version, const H
 
 // An agent that is out of touch keeps it and a fallback around its failure from being reported, so that one may carry.
 bool may_be_carried(const Tables& tables, const Version& version, const Holding& holding) {
-  const auto strands = [&](PartIndex part) {
-    return grade_of(tables, tables.health[part], holding.phase) == Grade::stranded;
-  };
+  const auto strands = [&](PartIndex part) { return grade_of(tables.health[part], holding.phase) == Grade::stranded; };
   return any_part(*tables.plant, *holding.grant, strands) &&
          std::ranges::any_of(version.grants, [&](const Holding& other) {
            return trigger_of(tables, holding, other, true) != Trigger::none;

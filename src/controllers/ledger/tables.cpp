@@ -42,7 +42,8 @@ struct Head {
   std::vector<ShortKey> agent_keys;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
-       inherited = 100, in_pages = 101, open_changes = 112, plain_changes = 113, notable_changes = 114, past_their_condition = 111, agent_keys = 102);
+       inherited = 100, in_pages = 101, open_changes = 112, plain_changes = 113, notable_changes = 114,
+       past_their_condition = 111, agent_keys = 102);
 };
 
 // Of a Head or of Tables.
@@ -50,7 +51,7 @@ template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
                   self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
-                  self.wall_us, self.inherited,  self.past_their_condition);
+                  self.wall_us, self.inherited, self.past_their_condition);
 }
 
 template <class T>

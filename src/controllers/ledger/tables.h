@@ -66,7 +66,7 @@ struct Tables {
   History history;
   AttachedProgramsPtr programs = std::make_shared<const AttachedPrograms>();
   std::optional<BelowPromisePtr> below_promise;
-  Micros wall_us = 0;  // the leader's wall clock at `time_us`; 0 in a snapshot from before 0.4.0
+  Micros wall_us = 0;                    // the leader's wall clock at `time_us`; 0 in a snapshot from before 0.4.0
   SharedVector<ChangePtr> open_changes;  // in no order, with null gaps
   // The recent ones, oldest first. The second has those that people look for, so that a flood does not push them out.
   std::array<SharedVector<ChangePtr>, 2> ended_changes;

@@ -122,7 +122,9 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
     if (previous.home(node) != plant().home(node)) parts.push_back(node_part(node));
   }
   std::vector<ChainPtr> chains = chains_on(parts);
-  std::erase_if(chains, [](const ChainPtr& chain) { return chain->spec->protection == Protection::none && !chain->versions && chain->unconfirmed.empty(); });
+  std::erase_if(chains, [](const ChainPtr& chain) {
+    return chain->spec->protection == Protection::none && !chain->versions && chain->unconfirmed.empty();
+  });
   absl::flat_hash_map<std::string_view, std::vector<SetPlant::WaysAround>> known;
   for (const SetPlant::WaysAround& change : set.ways_around) known[change.id].push_back(change);
   const auto has_ways = [](const Holding& holding) { return asks_for_protection(*holding.spec); };
@@ -138,8 +140,8 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
     Draft chain(*before);
     for (const SetPlant::WaysAround& change :
          before->revision > set.ways_at ? ways.changes_for(*before) : known[before->id()]) {
- for (Version* version : chain.all_versions()) mark_ways(*version, change);
-}
+      for (Version* version : chain.all_versions()) mark_ways(*version, change);
+    }
     publish(before, std::move(chain));
   }
 }

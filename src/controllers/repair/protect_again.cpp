@@ -66,20 +66,22 @@ bool is_same_way(const Grant& one, const Grant& other) {
 
 // A promoted fallback can hold the very room that the chain's fallbacks need. Then the chain first goes back to its
 // former grant alone, and gets its fallbacks when the room is free.
-Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Version& version, const GrantPtr& present) {
+Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
+                const GrantPtr& present) {
   Grants former = [&] {
     Trial without_present(planner);
     without_present.release(present);
     return if_free(tables, planner, version, version.former_grants);
   }();
-  if (former.empty() || former.front()->without.size() > chain.without.size() ||
+  if (former.empty() || former.front()->without.size() > version.without.size() ||
       is_same_way(*former.front(), *present) || !Trial(planner).book(former.front()))
     return {};
   return {former.front()};
 }
 
 // The standby that the chain last had beside this grant, if its room is free.
-Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, const Version& version, const Grant& twin) {
+Grants former_standby(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
+                      const Grant& twin) {
   if (version.former_grants.empty()) return {};
   Grants pair = if_free(tables, planner, version, version.former_grants);
   std::erase_if(pair, std::mem_fn(&Grant::is_fallback));
@@ -140,7 +142,7 @@ bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec)
 }
 
 Grants proven_home(const ledger::Tables& tables, const Version& version) {
-  if (version.home.empty() || version.home.front()->without.size() > chain.without.size()) return {};
+  if (version.home.empty() || version.home.front()->without.size() > version.without.size()) return {};
   // It may have been hurt while its standby was being replaced. Of the two, the ledger would keep only the first.
   Grants home;
   std::size_t copies = 0;

@@ -74,7 +74,7 @@ bool can_wait_for_verdict(const Need& need) {
 }
 
 auto key_of(const Need& need, std::size_t later_needs) {
- return std::tuple(need.version->spec_revision, need.version->has_frames, need.kind, need.verdict, later_needs);
+  return std::tuple(need.version->spec_revision, need.version->has_frames, need.kind, need.verdict, later_needs);
 }
 
 }  // namespace
@@ -129,13 +129,14 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
     entry.distant_cause = cause;
-    if (need && entry.need == key_of( *need, later_needs)) return;
+    if (need && entry.need == key_of(*need, later_needs)) return;
     refused = entry.refused;
     remove(chain.id());
   }
   if (!need) return;
-  constexpr std::array kClassOfKind{Class::candidate,    Class::carried, Class::carried,  Class::escape, Class::protection,
-                                    Class::retreat, Class::retreat, Class::free_room, Class::retry};
+  constexpr std::array kClassOfKind{Class::candidate, Class::carried,    Class::carried,
+                                    Class::escape,    Class::protection, Class::retreat,
+                                    Class::retreat,   Class::free_room,  Class::retry};
   Class rank = need->is_outage() ? Class::first_try : kClassOfKind.at(need->kind);
   if (later_needs > 0) rank = std::min(rank, Class::free_room);
   if (need->has_last_resort()) {
@@ -144,7 +145,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     rank = Class::second_try;
   }
   Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, ledger::turn_of(need->spec())),
-                                         .need = key_of( *need, later_needs),
+                                         .need = key_of(*need, later_needs),
                                          .distant_cause = cause,
                                          .refused = refused};
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));

@@ -81,7 +81,7 @@ class Queue {
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
-    };
+  };
 
   // Chains that found no place, and a count of the openings that they have seen.
   struct Parked {

@@ -42,8 +42,7 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 }
 
 bool may_go_home(const Need& need) {
- return !need.version->home.empty() &&
-         (need.kind == Need::protection || need.kind == Need::regrowth);
+  return !need.version->home.empty() && (need.kind == Need::protection || need.kind == Need::regrowth);
 }
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
@@ -53,7 +52,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
   }
-  if (may_go_home( need)) {
+  if (may_go_home(need)) {
     if (job_pool::Grants home = free_home(tables, planner, *need.version); !home.empty()) return home;
   }
   const Spec& spec = need.spec();
@@ -74,7 +73,8 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   }
   if (const std::optional<Need> other = need_while_stuck(tables, need);
       other && !explain && std::holds_alternative<Refusal>(plan)) {
-    if (planner::Plan spares = protect_again(tables, planner, *need.version, *other, false, twin); twin != 0) return spares;
+    if (planner::Plan spares = protect_again(tables, planner, *need.version, *other, false, twin); twin != 0)
+      return spares;
   }
   return plan;
 }
@@ -100,7 +100,7 @@ bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, cons
 bool waits_for_home(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
   const Chain& chain = *task.chain;
   if (!ledger::can_be_healed(tables, chain)) return false;
-  return chain.over() || (may_go_home( task.need) && free_home(tables, planner, chain).empty());
+  return chain.over() || (may_go_home(task.need) && free_home(tables, planner, chain).empty());
 }
 
 RefusalPtr revocation_of(const Task& task) {
@@ -149,7 +149,7 @@ bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
   Trial trial(planner);
   for (const Holding& holding : need.version->grants) {
- if (gives_up(tables, need, holding, need.is_last_chance())) trial.release(holding.grant);
+    if (gives_up(tables, need, holding, need.is_last_chance())) trial.release(holding.grant);
   }
   GrantId twin = 0;
   planner::Plan plan = plan_for(tables, planner, chain, need, true, twin);
@@ -188,9 +188,9 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
 
 bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
   const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.need.version, holding); };
-  return task.need.has_last_resort() &&
-         (!options_.victims.empty() || !options_.held.empty() ||
-          !ledger::parts_to_stay_on(tables, *task.need.version).empty() || std::ranges::any_of(task.need.version->grants, is_kept));
+  return task.need.has_last_resort() && (!options_.victims.empty() || !options_.held.empty() ||
+                                         !ledger::parts_to_stay_on(tables, *task.need.version).empty() ||
+                                         std::ranges::any_of(task.need.version->grants, is_kept));
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
@@ -247,8 +247,7 @@ void Round::draft(job_pool::Workspace& workspace) {
       const bool may_gain =
           task.need.mends_a_graph() || !later_needs_of(*workspace.view, *task.chain).empty() ||
           (task.need.has_last_resort() && !ledger::parts_to_stay_on(*workspace.view, *task.need.version).empty());
-      std::optional<std::string> why =
-          may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
+      std::optional<std::string> why = may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
       searches |= !why;
       if (!why) continue;
       task.result = Result::cut_off;
@@ -355,7 +354,7 @@ void Round::use_last_resort(job_pool::Workspace& workspace, Trial& trial, const 
   for (Task* task : tasks) {
     if (!place(*workspace.view, trial, *task, Means::last_resort)) continue;
     task->result = Result::placed;
-    }
+  }
   set_open(workspace, options_.held, false);
   for (const Victim& victim : options_.victims) {
     const std::size_t before = trial.mark();
@@ -379,7 +378,8 @@ void Round::write_command(job_pool::Workspace& workspace) {
     if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
     if (task.result == Result::in_doubt) continue;
     const Version& version = *task.need.version;
- ledger::Repair::Item item{.id = version.id(), .spec_revision = version.spec_revision, .generation = version.generation};
+    ledger::Repair::Item item{
+        .id = version.id(), .spec_revision = version.spec_revision, .generation = version.generation};
     item.promotes = task.promotes = task.result != Result::untried && can_promote(*workspace.view, task.need);
     if (task.result == Result::placed) {
       item.grants = task.grants;
@@ -394,7 +394,7 @@ void Round::write_command(job_pool::Workspace& workspace) {
     } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
       if (version.over() && workspace.progress.abandoned) task.result = Result::untried;
       if (task.result == Result::no_room && options_.explains && task.only_explains())
-        task.why = explain(*workspace.view, workspace.planner, version, task.need);
+        task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
       if (version.over() && task.result == Result::untried) continue;
       if (version.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
       item.revocation = revocation_of(task);

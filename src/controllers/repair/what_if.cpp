@@ -170,7 +170,7 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
   for (const auto& [at_alarm, at_end, placed_us, at_switch] : fates) {
     const ChainPtr chain = ledger.find(at_alarm->id());
     const Spec& spec = *chain->spec;
-    if (at_end->state == State::revoked ) {
+    if (at_end->state == State::revoked) {
       forecast.lost.push_back({chain, *at_end->trouble});
     } else if (at_switch && at_switch->state == State::revoked) {
       Refusal why = **at_switch->trouble;
