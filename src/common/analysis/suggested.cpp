@@ -51,7 +51,8 @@ std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, con
 
 std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
                                       const absl::flat_hash_set<GrantId>& closed) {
-  for (const Revision generation : {chain.timed ? chain.next().generation : 0, chain.generation}) {
+  for (const Revision generation :
+       {chain.timed ? chain.next().generation : 0, chain.generation, chain.committed().generation}) {
     std::vector<GrantPtr> own;
     for (const Holding& holding : chain.grants) {
       if (holding.generation != generation || holding.phase == Phase::draining || closed.contains(holding.id)) continue;

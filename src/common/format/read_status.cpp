@@ -150,6 +150,10 @@ Holding read_fallback(const Fields& fields, const Plant& plant, const Chain& cha
   return holding;
 }
 
+Holding read_reserved(const Fields& fields, const Plant& plant, const Chain& chain) {
+  return fields.find("covers") ? read_fallback(fields, plant, chain) : read_holding(fields, plant, chain);
+}
+
 // A grant with a rate is listed once for each instance.
 template <class Read>
 void read_holdings(const Field& list, const Plant& plant, Chain& chain, Read read) {
@@ -188,7 +192,7 @@ bool is_history(const Fields& status) {
 }  // namespace
 
 std::vector<GrantPtr> read_grants(const Fields& status, const Plant& plant, const SpecPtr& spec) {
-  Chain chain{.spec = spec, .generation = 1};
+  Chain chain{{.spec = spec, .generation = 1}};
   if (const auto listed = status.find("grants")) read_holdings(*listed, plant, chain, read_holding);
   if (const auto listed = status.find("fallbacks")) read_holdings(*listed, plant, chain, read_fallback);
   std::vector<GrantPtr> grants;
@@ -209,6 +213,7 @@ Chain read_status(const Field& field, const Plant& plant) {
   chain.generation = std::max<Revision>(chain.revision, 1);
   if (const auto grants = fields.find("grants")) read_holdings(*grants, plant, chain, read_holding);
   if (const auto fallbacks = fields.find("fallbacks")) read_holdings(*fallbacks, plant, chain, read_fallback);
+  if (const auto reserved = fields.find("reserved")) read_holdings(*reserved, plant, chain, read_reserved);
   if (const auto exposed = fields.find("exposed")) chain.exposed = read_parts(*exposed, plant);
   if (const auto gap = fields.find("gap_us")) chain.gap_us = gap->integer(0, INT64_MAX);
   chain.protection_missing = fields.flag("protection_missing");

@@ -20,7 +20,10 @@ void write_event(std::string& out, const Event& event, const Plant& plant);
 std::string_view author_of(const Stamp& stamp);
 void write_stamp(std::string& out, const Stamp& stamp);
 void write_next(std::string& out, const Chain& chain, const Plant& plant);  // its timed change
-void write_status(std::string& out, const Chain& chain, const Plant& plant);
+// The members that say what a chain's change or move still waits for, each after a comma.
+void write_waits(std::string& out, const Chain& chain, const Plant& plant);
+// The answer to a request names the change that it has `made`, in place of the open one that the chain is in.
+void write_status(std::string& out, const Chain& chain, const Plant& plant, ChangeId made = 0);
 void write_ledger(std::string& out, Revision revision, std::span<const ChainPtr> chains, const Plant& plant);
 // Adds "revision" if one is given.
 void write_refusal(std::string& out, const Refusal& refusal, const Plant& plant, std::optional<Revision> revision = {});

@@ -6,6 +6,7 @@
 #include "format/listed_grants.h"
 #include "format/put.h"
 #include "format/write.h"
+#include "model/waits.h"
 
 namespace hollowmere::format {
 namespace {
@@ -51,8 +52,7 @@ void put_parts(std::string& out, std::string_view key, const std::vector<PartInd
 }
 
 // Grants stand in the order of their health, so the second may be a dead one that only awaits its verdict.
-bool is_standby(const Chain& chain, const Holding& second) {
-  const Holding& first = chain.grants.front();
+bool is_standby(const Chain& chain, const Holding& first, const Holding& second) {
   return chain.spec->standby && (!chain.standby_missing || second.twin == first.id || first.twin == second.id);
 }
 
@@ -77,13 +77,24 @@ void close_grant(std::string& out, const Chain& chain, const Holding& holding, b
   out += standby ? R"(,"standby":true})" : "}";
 }
 
-// Either its fallbacks, or its other grants. One with a rate is listed once for each instance.
-void write_holdings(std::string& out, const Chain& chain, const Plant& plant, bool fallbacks) {
+enum class Listed : std::uint8_t { grants, fallbacks, reserved };
+
+// A revoked chain has no grants. What it still holds, for a timed change or for a source that may yet send, is listed
+// apart.
+Listed list_of(const Chain& chain, const Holding& holding) {
+  if (chain.state == State::revoked) return Listed::reserved;
+  return holding.grant->is_fallback() ? Listed::fallbacks : Listed::grants;
+}
+
+// A grant with a rate is listed once for each instance.
+void write_holdings(std::string& out, const Chain& chain, const Plant& plant, Listed list) {
   int serving = 0;
-  const auto is_wanted = [&](const Holding& holding) { return holding.grant->is_fallback() == fallbacks; };
+  const Holding* first = nullptr;
+  const auto is_wanted = [&](const Holding& holding) { return list_of(chain, holding) == list; };
   write_list(out, chain.grants | std::views::filter(is_wanted), [&](const Holding& holding) {
-    const bool serves = !fallbacks && holding.phase != Phase::draining && !has_other_spec(chain, holding);
-    const bool standby = serves && ++serving == 2 && is_standby(chain, holding);
+    const bool serves = list == Listed::grants && holding.phase != Phase::draining && !has_other_spec(chain, holding);
+    if (serves && first == nullptr) first = &holding;
+    const bool standby = serves && ++serving == 2 && is_standby(chain, *first, holding);
     if (!holding.grant->rate) {
       open_grant(out, *holding.grant, plant);
       return close_grant(out, chain, holding, standby, plant);
@@ -147,6 +158,7 @@ void write_stamp(std::string& out, const Stamp& stamp) {
 void write_next(std::string& out, const Chain& chain, const Plant& plant) {
   const Timed& next = chain.next();
   put(out, R"({"change":)", std::string_view(chain.is_waiting() ? "add" : next.spec ? "move" : "retire"));
+  put(out, R"(,"change_id":)", next.change);
   write_time(out += R"(,"at":)", next.at.wall_us);
   put(out, R"(,"at_us":)", next.at.plant_us);
   put(out, R"(,"ready":)", is_ready_to_switch(chain));
@@ -158,20 +170,29 @@ void write_next(std::string& out, const Chain& chain, const Plant& plant) {
   out += '}';
 }
 
-void write_status(std::string& out, const Chain& chain, const Plant& plant) {
+void write_waits(std::string& out, const Chain& chain, const Plant& plant) {
+  put_ids(out, R"(,"unconfirmed":)", unconfirmed_of(chain), plant.nodes());
+  if (untested_of(chain) != 0 && !chain.over()) put(out, R"(,"untested":)", untested_names(chain, plant));
+  if (const std::string words = waits_for(chain, plant); !words.empty()) put(out, R"(,"waits_for":)", words);
+}
+
+void write_status(std::string& out, const Chain& chain, const Plant& plant, ChangeId made) {
   put(out, R"({"id":)", chain.id());
   put(out, R"(,"state":)", name_of(chain.state));
   put(out, R"(,"revision":)", chain.revision);
+  if (const ChangeId change = made != 0 ? made : chain.change_id(); change != 0) put(out, R"(,"change_id":)", change);
   if (chain.changed.wall_us != 0) write_stamp(out += R"(,"changed":)", chain.changed);
   if (chain.applied.wall_us != 0) write_stamp(out += R"(,"applied":)", chain.applied);
   out += R"(,"spec":)";
   write_spec(out, *chain.spec, plant);
   out += R"(,"grants":)";
-  write_holdings(out, chain, plant, false);
+  write_holdings(out, chain, plant, Listed::grants);
+  if (chain.state == State::revoked && !chain.grants.empty())
+    write_holdings(out += R"(,"reserved":)", chain, plant, Listed::reserved);
   const bool is_protected = chain.spec->protection != Protection::none;
   if (is_protected || std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant)) {
     out += R"(,"fallbacks":)";
-    write_holdings(out, chain, plant, true);
+    write_holdings(out, chain, plant, Listed::fallbacks);
   }
   if (is_protected && (chain.state == State::admitted || chain.state == State::running)) {
     put_parts(out, R"(,"exposed":)", chain.exposed, plant);
@@ -190,6 +211,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant) {
     put(out, R"(,"message":)", why.message);
     out += '}';
   }
+  write_waits(out, chain, plant);
   put_ids(out, R"(,"without":)", chain.without, plant.nodes());
   if (chain.standby_missing) out += R"(,"standby_missing":true)";
   if (chain.degraded) put(out, R"(,"degraded":)", plant.links()[*chain.degraded].id);
