@@ -41,8 +41,8 @@ class Carriers::Machine final : public carrier::Host {
     } while (core.step(now));
     core.on_programs({.taken = std::exchange(taken_, {})}, now);
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
-    if (!report.outcomes.empty() || !report.queued.empty() || !report.delays.empty() || !report.lossy_ports.empty() ||
-        !report.port_uses.empty() || !report.turns.empty())
+    if (!report.outcomes.empty() || !report.observations.empty() || !report.delays.empty() ||
+        !report.lossy_ports.empty() || !report.port_uses.empty() || !report.turns.empty())
       process.agent->on_carrier(report, now);
     std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
     std::ranges::copy(report.turns, std::back_inserter(all_.reported.turns));

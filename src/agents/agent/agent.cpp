@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/checklist_facts.h"
 #include "agent/clocks.h"
 #include "agent/hearsay.h"
 #include "agent/link_monitor.h"
@@ -93,13 +94,10 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_carrier(const carrier::Report& report) {
-    std::vector<carrier::Outcome> outcomes = report.outcomes;
-    dataplane.count(outcomes, now_);
-    probe.note(outcomes);
-    for (const carrier::Queued& queued : report.queued) probe.note(queued, now_);
+    dataplane.count(report.outcomes, now_);
+    for (const carrier::Observation& seen : report.observations) facts.note(seen, now_);
     for (const carrier::TurnEnd& turn : report.turns) {
       programs_.note(turn, now_.local);
-      probe.note(turn);
       if (turn.kind == carrier::TurnEnd::bad) next_defect_ = now_.local;
     }
     for (const auto& [program, processes, hangs] : report.presence) {
@@ -107,9 +105,7 @@ class Agent::Parts final : private dataplane::Listener {
       on_program(role, program.node, program.name, static_cast<std::int32_t>(processes));
       if (hangs) programs_.set_hung(role, program.node, program.name, now_);
     }
-    for (const carrier::PortUse& use : report.port_uses) {
-      if (!use.has_sent || all_know_new_records_) dataplane.note(use, now_);
-    }
+    for (const carrier::PortUse& use : report.port_uses) dataplane.note(use, now_);
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const auto& [link, jitter_us, allowed_us] : report.delays) {
       stopwatch_.add({link}, jitter_us, now_.local);
@@ -133,6 +129,10 @@ class Agent::Parts final : private dataplane::Listener {
 
   Output poll() {
     grants.end_batch(now_);
+    for (protocol::AskConfirm& ask : std::exchange(to_confirm_, {})) {
+      const Micros switched_us = grants.late_start_us(ask.chain, ask.generation);
+      session.send(protocol::Confirmed{std::move(ask.chain), ask.order, switched_us});
+    }
     if (const protocol::Slice* slice = shut_out_.poll(now_.local, session.is_served()))
       dataplane.configure(*slice, now_);
     if (now_.local >= next_tick_) begin_tick();
@@ -140,8 +140,9 @@ class Agent::Parts final : private dataplane::Listener {
     notices.on_changes(grants.take_changed_twins());
     notices.poll(now_);
     if (serving()) {
-      if (tick && has_hearsay_ && !session.is_served()) hearsay.ask(now_);
+      if (tick && !session.is_served()) hearsay.ask(now_);
       probe.poll(now_);
+      for (const protocol::Checked& fact : facts.take_reports(tick, now_)) session.send(fact);
       if (tick || now_.local >= next_defect_) look_for_defects();
       dataplane.poll(now_, tick, output_.datagrams);
       if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
@@ -178,7 +179,8 @@ class Agent::Parts final : private dataplane::Listener {
   Session session{settings};
   carrier::MixedDataplane dataplane{settings.boot, settings.traffic, *this};
   GrantTable grants{dataplane, settings.traffic};
-  PathProbe probe{grants, dataplane, session};
+  ChecklistFacts facts{grants};
+  PathProbe probe{grants, facts, dataplane, session};
   ProtectionSwitch protection{grants, dataplane};
   LinkNotices notices{grants, dataplane};
   Hearsay hearsay{grants, dataplane};
@@ -202,9 +204,14 @@ class Agent::Parts final : private dataplane::Listener {
   void on_terms(const protocol::Terms& terms, ResourceIndex back) override {
     if (!terms.is_answer) return hearsay.answer(terms, back, now_);
     if (session.is_served() || !hearsay.follow(terms, now_)) return;
-    if (const GrantTable::Entry* entry = grants.find(terms.grant)) probe.follow(*entry, now_);
+    if (const GrantTable::Entry* entry = grants.find(terms.grant)) follow(*entry);
     // What is on its way from a controller may be older.
     if (session.current()) session.renew();
+  }
+
+  void follow(const GrantTable::Entry& entry) {
+    facts.follow(entry, now_);
+    probe.follow(entry, now_);
   }
 
   void begin_tick() {
@@ -221,7 +228,7 @@ class Agent::Parts final : private dataplane::Listener {
     next_defect_ = now_.local;
     if (monitor.has_backlog()) return;
     for (const protocol::LinkNotice& notice : monitor.take_defects(now_, !has_real_frames))
-      all_know_new_records_ ? notices.receive(notice, now_) : protection.on_defect(notice.failed, notice.defect, now_);
+      notices.receive(notice, now_);
     if (has_real_frames) protection.check_programs(programs_, now_);
     next_defect_ = has_real_frames ? monitor.next_defect(now_) : kNever;
   }
@@ -252,10 +259,6 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Ack& ack) {
     if (!ack.clock) return;
     take(*ack.clock);
-    all_know_new_records_ = ack.feature_version >= kRelease030;
-    dataplane.set_neighbours_send_test_parcels(ack.feature_version >= kRelease040);
-    has_hearsay_ = ack.feature_version >= kRelease040;
-    dataplane.set_feature_version(ack.feature_version);
   }
 
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }
@@ -316,12 +319,14 @@ class Agent::Parts final : private dataplane::Listener {
   void take(protocol::Install install) {
     (*meanwhile_)();
     hearsay.on_news(install.at_us);
-    probe.follow(grants.install(std::move(install), now_), now_);
+    follow(grants.install(std::move(install), now_));
   }
 
   void take(const protocol::Update& update) {
-    if (const GrantTable::Entry* entry = grants.update(update, now_)) probe.follow(*entry, now_);
+    if (const GrantTable::Entry* entry = grants.update(update, now_)) follow(*entry);
   }
+
+  void take(protocol::AskConfirm ask) { to_confirm_.push_back(std::move(ask)); }
 
   void take(const protocol::Remove& remove) {
     (*meanwhile_)();
@@ -358,12 +363,11 @@ class Agent::Parts final : private dataplane::Listener {
   Micros next_tick_;
   Micros next_defect_ = kNever;
   Output output_;
-  bool has_begun_tick_ = false;  // the next poll does the rest
-  std::uint32_t speaker_ = 0;    // these two are of the controller's frame that is being read
+  std::vector<protocol::AskConfirm> to_confirm_;  // when this batch of news is over
+  bool has_begun_tick_ = false;                   // the next poll does the rest
+  std::uint32_t speaker_ = 0;                     // these two are of the controller's frame that is being read
   std::optional<absl::FunctionRef<void()>> meanwhile_;
 
-  bool all_know_new_records_ = false;
-  bool has_hearsay_ = false;
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   bool has_slice_ = false;
   bool has_table_ = false;

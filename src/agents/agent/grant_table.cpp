@@ -13,15 +13,12 @@ using dataplane::Moment;
 
 const GrantTable::Entries kNone;
 
-// Its thread hands out the turns.
-constexpr Micros kToTellCarrier = 5 * kMillisecond;
-
 void check(const protocol::Install& message) {
-  const Holding& holding = message.holding;
+  const protocol::HoldingView& holding = message.holding;
   const Grant& grant = *holding.grant;
   bool good = grant.rate.is_valid_for(grant.period_us) && protocol::has_places(message) && is_instant(message.at_us) &&
               is_instant(holding.start_us) && is_instant(holding.from_us) && is_instant(holding.until_us) &&
-              holding.phase <= Phase::draining && holding.tenure <= Tenure::on_trial;
+              holding.phase <= Phase::draining;
   for (const Hop& hop : grant.hops) {
     good &= std::ranges::all_of(hop.runs, [](const Run& run) { return run.count > 0 && run.amount > 0; });
   }
@@ -43,7 +40,7 @@ Micros GrantTable::Entry::loaded_local(HopIndex hop) const {
 }
 
 Micros GrantTable::Entry::release_from(Micros time) const {
-  return protocol::first_release(*holding.grant, std::max({time, at_us, from_us}));
+  return protocol::first_release(*holding.grant, std::max({time, at_us, term.is_empty() ? 0 : term.from_us}));
 }
 
 void GrantTable::set_nodes(const protocol::Slice& slice) {
@@ -63,36 +60,17 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
   if (is_new) {
     entry = {std::move(message)};
     entry.branches = protocol::branches_of(entry);
-    entry.from_us = entry.holding.from_us;
-    entry.until_us = entry.holding.until_us != 0 ? entry.holding.until_us : kNever;
-    // A grant that joins a trial begins where its source has switched, which may be later than the ledger has named.
-    if (entry.holding.tenure == Tenure::on_trial && is_source(entry)) {
-      for (const auto& [old_id, old] : entries_) {
-        const bool hands_over = old.holding.grant->chain == entry.holding.grant->chain && old.holding.until_us != 0 &&
-                                old.holding.until_us == entry.holding.from_us && is_source(old);
-        if (!hands_over) continue;
-        entry.is_undecided |= old.is_undecided;
-        if (!old.is_undecided) entry.from_us = std::max(entry.from_us, old.until_us);
-      }
-      if (entry.is_undecided) starting_.push_back(id);
-    }
+    if (entry.holding.is_held || entry.holding.from_us != 0) entry.term = kNoTerm;
     load_programs(entry, now.local);
   } else {
-    const bool stops = entry.holding.until_us != message.holding.until_us;
-    const bool starts = entry.holding.from_us != message.holding.from_us && entry.from_us != message.holding.from_us;
-    if ((stops || starts) && is_source(entry)) {
-      entry.is_undecided = true;
-      if (stops) stopping_.push_back(id);
-      if (starts) starting_.push_back(id);
-    }
     index(entry, false);
     entry.holding = std::move(message.holding);
     entry.is_withdrawn = false;
   }
   index(entry, true);
+  note_order(entry);
   // A process that has restarted takes over running grants as they are. One that protects runs before it is reported.
-  const bool may_run =
-      entry.holding.phase != Phase::installing || (entry.protects && !entry.holding.grant->is_fallback());
+  const bool may_run = !entry.holding.awaits_report() || (entry.protects && !entry.holding.grant->is_fallback());
   Micros loaded_local = -kNever;
   for (const Entry::Load& load : entry.loads) {
     if (!may_run) loaded_local = std::max(loaded_local, load.done_local);
@@ -123,7 +101,7 @@ bool GrantTable::is_source(const Entry& entry) const {
 }
 
 void GrantTable::index(const Entry& entry, bool is_present) {
-  const Holding& holding = entry.holding;
+  const protocol::HoldingView& holding = entry.holding;
   const Spec& spec = *holding.spec;
   if (!spec.attached && !protocol::carries_frames(spec.id, traffic_)) return;
   if (spec.attached) {
@@ -166,26 +144,37 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
   if (update.phase > Phase::draining || !is_instant(update.start_us)) throw DecodeError("a grant is not consistent");
   const auto found = entries_.find(update.grant);
   if (found == entries_.end()) return nullptr;
-  Holding& holding = found->second.holding;
-  holding.phase = update.phase;
-  holding.start_us = update.start_us;
-  holding.stop_us = update.stop_us;
-  // Who has a real source's turns depends on which grants run, and which drain.
-  if (holding.spec->attached && is_source(found->second)) dataplane_.install(found->second, -kNever, now);
-  follow_phase(found->second, now);
-  return &found->second;
+  Entry& entry = found->second;
+  // Who has a real source's turns depends on which grants run and which drain, and who is blamed for a failed turn
+  // depends on whether its spec has passed its checklist.
+  const bool concerns_carrier =
+      entry.holding.spec->attached && ((update.phase != entry.holding.phase && is_source(entry)) ||
+                                       (update.checklist.untested == 0) != (entry.holding.checklist.untested == 0));
+  update.apply_to(entry.holding);
+  if (concerns_carrier) dataplane_.install(entry, -kNever, now);
+  note_order(entry);
+  follow_phase(entry, now);
+  return &entry;
+}
+
+void GrantTable::set_probed(GrantId grant, const Moment& now) {
+  Entry& entry = entries_.at(grant);
+  if (!std::exchange(entry.is_probed, true)) follow_phase(entry, now);
 }
 
 // A new grant's source waits for its probe. A displaced chain is out anyway, so its frames cannot be too early.
 void GrantTable::follow_phase(const Entry& entry, const Moment& now) {
-  if (!is_source(entry) || !entry.may_release()) return;
-  const Holding& holding = entry.holding;
-  dataplane_.stop(holding.id, std::min(entry.until_us, holding.phase == Phase::draining ? holding.stop_us : kNever));
-  if (holding.phase != Phase::installing) {
+  if (!is_source(entry) || entry.is_undecided || entry.is_withdrawn) return;
+  const protocol::HoldingView& holding = entry.holding;
+  if (entry.term.is_empty()) return dataplane_.stop(holding.id, -kNever);
+  // The ledger keeps the room of a source that has heard late of its end, so the frames that it has taken still go.
+  const bool stops_at_once = holding.phase == Phase::draining && entry.term.until_us <= entry.ordered.until_us;
+  dataplane_.stop(holding.id, std::min(entry.term.until_us, stops_at_once ? holding.stop_us : kNever));
+  if (!holding.awaits_report()) {
     // An instant may have come nearer since the source reported its first release.
     dataplane_.start(holding.id,
                      entry.release_from(std::max(now.plant + 1, holding.from_us != 0 ? 0 : holding.start_us)));
-  } else if (entry.rescue) {
+  } else if (entry.rescue || entry.is_probed) {
     dataplane_.start(holding.id, entry.release_from(now.plant));
   }
 }
@@ -196,82 +185,77 @@ void GrantTable::remove(GrantId grant, Micros at_us, const Moment& now) {
   for (const Entry::Load& load : removed.mapped().loads)
     released_.emplace_back(removed.mapped().path[load.hop + 1], load.program);
   index(removed.mapped(), false);
+  if (const auto chain = ordered_.find(removed.mapped().holding.spec->id); chain != ordered_.end()) {
+    auto& entries = chain->second;
+    entries.erase(std::remove(entries.begin(), entries.end(), &removed.mapped()), entries.end());
+    entries.empty() ? ordered_.erase(chain) : reordered_.push_back(chain->first);
+  }
   dataplane_.remove(grant, at_us, now);
 }
 
 void GrantTable::withdraw(GrantId grant, const Moment& now) {
-  entries_.at(grant).is_withdrawn = true;
+  Entry& entry = entries_.at(grant);
+  entry.is_withdrawn = true;
   dataplane_.stop(grant, now.plant);
+  reordered_.push_back(entry.holding.spec->id);
 }
 
-// A grant stops only at an instance that its source has not begun on, and its successor begins just there.
-void GrantTable::pass_sources(const Moment& now) {
-  struct Switch {
-    Micros at_us = 0;
-    std::optional<Cycles> old_cycles;
-  };
-  absl::flat_hash_map<std::pair<ChainKey, Micros>, Switch> switches;  // by the instant that the ledger has named
-  const auto entries_of = [this](const std::vector<GrantId>& ids) {
-    std::vector<Entry*> found;
-    for (const GrantId id : ids) {
-      if (entries_.contains(id)) found.push_back(&entries_.at(id));
-    }
-    return found;
-  };
-  const auto begun_us = [&](const Holding& holding) {
-    return now.plant + (holding.spec->attached ? Cycles(*holding.grant).length_us() + kToTellCarrier : 0);
-  };
-  // A grant that has no end hands over to none, least of all to one that has no beginning.
-  const auto end_us = [](const Holding& holding) { return holding.until_us != 0 ? holding.until_us : kNever; };
-  std::vector<Entry*> stopping = entries_of(std::exchange(stopping_, {}));
-  const std::vector<Entry*> starting = entries_of(std::exchange(starting_, {}));
-  for (Entry* entry : stopping) {
-    const Holding& holding = entry->holding;
-    const Cycles cycles(*holding.grant);
-    const Micros named_us = end_us(holding);
-    const Micros can_us = std::min(entry->until_us, cycles.first_release(0, begun_us(holding) + 1));
-    Switch& own = switches[{holding.grant->chain, named_us}];
-    own = {std::max(own.at_us, named_us > begun_us(holding) ? named_us : can_us), cycles};
+// Most simulated grants never have a term, and cost nothing here.
+void GrantTable::note_order(Entry& entry) {
+  const protocol::HoldingView& holding = entry.holding;
+  if ((!holding.spec->attached && ordered_term(holding) == entry.ordered) || !is_source(entry)) return;
+  auto& entries = ordered_[holding.spec->id];
+  if (std::ranges::count(entries, &entry) == 0) entries.push_back(&entry);
+  entry.is_undecided = true;
+  if (reordered_.empty() || reordered_.back() != holding.spec->id) reordered_.push_back(holding.spec->id);
+}
+
+void GrantTable::follow_order(const std::string& chain, const Moment& now) {
+  const auto found = ordered_.find(chain);
+  if (found == ordered_.end()) return;
+  auto entries = found->second;
+  entries.erase(std::ranges::remove_if(entries, &Entry::is_withdrawn).begin(), entries.end());
+  absl::InlinedVector<OrderedGrant, 4> grants;
+  for (const Entry* entry : entries) grants.push_back({&entry->holding, entry->ordered, entry->term});
+  follow_order_at(now.plant, grants);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    Entry& entry = *entries[index];
+    entry.ordered = grants[index].ordered;
+    entry.is_undecided |= std::exchange(entry.term, grants[index].kept) != grants[index].kept;
   }
-  for (Entry* entry : starting) {
-    const Holding& holding = entry->holding;
-    Switch& own = switches[{holding.grant->chain, holding.from_us}];
-    const Cycles cycles(*holding.grant);
-    entry->has_predecessor = own.old_cycles.has_value();
-    if (!own.old_cycles) {
-      own.at_us = holding.from_us >= begun_us(holding) ? holding.from_us : cycles.first_release(0, begun_us(holding));
-    } else if (own.at_us > holding.from_us && cycles.length_us() > own.old_cycles->length_us()) {
-      // The sink tells from the first new release where the old spec has ended: at the instant named, if that release
-      // is the first since, and otherwise at the start of the old cycle that it lies in.
-      const Micros first_us =
-          protocol::first_release(*holding.grant, std::max(own.at_us, holding.from_us + cycles.length_us()));
-      own.at_us = own.old_cycles->start_of(own.old_cycles->containing(first_us));
-    }
-  }
-  for (Entry* entry : stopping) entry->until_us = switches[{entry->holding.grant->chain, end_us(entry->holding)}].at_us;
-  for (Entry* entry : starting) entry->from_us = switches[{entry->holding.grant->chain, entry->holding.from_us}].at_us;
-  // Those that stop come first.
-  stopping.insert(stopping.end(), starting.begin(), starting.end());
-  for (Entry* entry : stopping) {
+  // The carrier must know where a grant stops before it starts the next.
+  std::ranges::stable_sort(entries, {}, [](const Entry* entry) { return entry->term.until_us; });
+  for (Entry* entry : entries) {
     if (std::exchange(entry->is_undecided, false)) follow_phase(*entry, now);
   }
+}
+
+Micros GrantTable::late_start_us(const std::string& chain, Revision generation) const {
+  const auto found = ordered_.find(chain);
+  if (found == ordered_.end()) return 0;
+  for (const Entry* entry : found->second) {
+    if (entry->holding.generation == generation && entry->may_release() && entry->term.from_us > entry->ordered.from_us)
+      return entry->term.from_us;
+  }
+  return 0;
 }
 
 // A source whose clock was ahead has taken itself to be late.
 void GrantTable::on_clock_step(const Moment& now) {
   for (const GrantId id : ids()) {
     Entry& entry = entries_.at(id);
-    const Holding& holding = entry.holding;
-    const bool starts_late = entry.from_us > std::max(holding.from_us, now.plant);
-    const bool stops_late = holding.until_us != 0 && entry.until_us > std::max(holding.until_us, now.plant);
-    if (starts_late) starting_.push_back(id);
-    if (stops_late) stopping_.push_back(id);
-    entry.is_undecided |= starts_late || stops_late;
+    const bool starts_late = entry.term.from_us > std::max(entry.ordered.from_us, now.plant);
+    const bool stops_late = entry.term.until_us > std::max(entry.ordered.until_us, now.plant);
+    if (!starts_late && !stops_late) continue;
+    if (starts_late) entry.term = kNoTerm;
+    entry.ordered.until_us = kNever;
+    entry.is_undecided = true;
+    reordered_.push_back(entry.holding.spec->id);
   }
 }
 
 void GrantTable::end_batch(const Moment& now) {
-  if (!stopping_.empty() || !starting_.empty()) pass_sources(now);
+  for (const std::string& chain : std::exchange(reordered_, {})) follow_order(chain, now);
   for (const ProgramOnNode& key : std::exchange(released_, {})) {
     if (--programs_.at(key).users == 0) programs_.erase(key);
   }

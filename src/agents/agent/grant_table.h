@@ -6,9 +6,11 @@
 #include <absl/container/node_hash_map.h>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
+#include "agent/source_order.h"
 #include "dataplane/dataplane.h"
 #include "protocol/places.h"
 
@@ -29,19 +31,16 @@ class GrantTable {
     [[nodiscard]] const std::vector<Hop>& hops() const { return holding.grant->hops; }
     // When the stage on that hop can run.
     [[nodiscard]] Micros loaded_local(HopIndex hop) const;
-    [[nodiscard]] bool may_release() const {
-      return holding.tenure != Tenure::in_line && !is_undecided && !is_withdrawn;
-    }
+    [[nodiscard]] bool may_release() const { return !term.is_empty() && !is_undecided && !is_withdrawn; }
     // The first release that is not before `time`, nor before the budget and the source are the grant's.
     [[nodiscard]] Micros release_from(Micros time) const;
 
     std::vector<Load> loads;
     protocol::Branches branches;
-    // The holding's, as a source here keeps to them: later, if it has heard of them late.
-    Micros from_us = 0;
-    Micros until_us = kNever;
-    bool is_undecided = false;     // they have changed in this batch
-    bool has_predecessor = false;  // a grant here stops where this one starts
+    Term term;                  // that a source here keeps to
+    Term ordered;               // the holding's, when that was worked out
+    bool is_undecided = false;  // its chain's order has changed in this batch
+    bool is_probed = false;     // its sources here have found its path ready
     bool is_withdrawn = false;
   };
 
@@ -57,6 +56,8 @@ class GrantTable {
   const Entry& install(protocol::Install message, const dataplane::Moment& now);
   // Null if it has no such grant.
   const Entry* update(const protocol::Update& update, const dataplane::Moment& now);
+  // Its path is ready, so its sources here release as soon as their order allows.
+  void set_probed(GrantId grant, const dataplane::Moment& now);
   void remove(GrantId grant, Micros at_us, const dataplane::Moment& now);
   // A neighbour says that it has been removed, so its sources stop. Its sinks keep their frames' counts until a
   // controller has told them what was due.
@@ -66,6 +67,8 @@ class GrantTable {
   void end_batch(const dataplane::Moment& now);
 
   [[nodiscard]] const Entry* find(GrantId grant) const;
+  // Where the sources here begin that generation of the chain, if that is later than they were told. Otherwise 0.
+  [[nodiscard]] Micros late_start_us(const std::string& chain, Revision generation) const;
   // Whether any of its sources is here.
   [[nodiscard]] bool is_source(const Entry& entry) const;
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
@@ -90,7 +93,8 @@ class GrantTable {
 
   void load_programs(Entry& entry, Micros now_local);
   void index(const Entry& entry, bool is_present);
-  void pass_sources(const dataplane::Moment& now);
+  void note_order(Entry& entry);
+  void follow_order(const std::string& chain, const dataplane::Moment& now);
   void follow_phase(const Entry& entry, const dataplane::Moment& now);
 
   dataplane::Dataplane& dataplane_;
@@ -103,8 +107,9 @@ class GrantTable {
   absl::flat_hash_map<GrantId, std::vector<const Entry*>> fallbacks_;
   absl::flat_hash_map<ProgramOnNode, Program> programs_;
   std::vector<ProgramOnNode> released_;  // since the last batch
-  std::vector<GrantId> stopping_;        // likewise: those with a source here, and another `until_us`
-  std::vector<GrantId> starting_;        // or another `from_us`
+  // By chain: the grants with a source here that are attached, or have had a term.
+  absl::flat_hash_map<std::string, absl::InlinedVector<Entry*, 2>> ordered_;
+  std::vector<std::string> reordered_;  // those chains whose order has changed since the last batch
 };
 
 }  // namespace hollowmere::agent

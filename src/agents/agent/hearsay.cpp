@@ -17,11 +17,11 @@ constexpr Micros kAskEvery = 50 * kMillisecond;
 bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
   const Spec& spec = *entry.holding.spec;
   const auto had_source = [&](const auto& other) {
-    const Holding& old = other.second->holding;
+    const protocol::HoldingView& old = other.second->holding;
     return old.generation != entry.holding.generation &&
            std::ranges::count(sources_of(*old.spec), spec.source, &Source::node) > 0;
   };
-  return entry.holding.tenure == Tenure::in_line && spec.other_sources.empty() && grants.is_source(entry) &&
+  return entry.holding.is_held && spec.other_sources.empty() && grants.is_source(entry) &&
          std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
 }
 
@@ -60,7 +60,8 @@ void Hearsay::answer(const protocol::Terms& question, ResourceIndex back, const 
   if (const GrantTable::Entry* entry = grants_.find(question.grant); entry != nullptr && !entry->is_withdrawn) {
     terms.from_us = entry->holding.from_us;
     terms.until_us = entry->holding.until_us;
-    terms.tenure = entry->holding.tenure;
+    terms.is_held = entry->holding.is_held;
+    if (entry->holding.phase == Phase::draining) terms.stop_us = entry->holding.stop_us;
   } else {
     terms.is_removed = true;
   }
@@ -71,7 +72,7 @@ bool Hearsay::follow(const protocol::Terms& answer, const Moment& now) {
   const GrantTable::Entry* entry = grants_.find(answer.grant);
   if (entry == nullptr || entry->is_withdrawn || !entry->holding.spec->attached ||
       answer.known_us <= known_us(answer.grant) || !is_instant(answer.known_us) || !is_instant(answer.from_us) ||
-      !is_instant(answer.until_us) || answer.tenure > Tenure::on_trial ||
+      !is_instant(answer.until_us) || !is_instant(answer.stop_us.value_or(0)) ||
       (!answer.is_removed && is_awaited(*entry, grants_)))
     return false;
   told_us_[answer.grant] = answer.known_us;
@@ -80,8 +81,10 @@ bool Hearsay::follow(const protocol::Terms& answer, const Moment& now) {
     return true;
   }
   protocol::Install install = *entry;
-  auto own = std::tie(install.holding.from_us, install.holding.until_us, install.holding.tenure);
-  const auto told = std::tie(answer.from_us, answer.until_us, answer.tenure);
+  protocol::HoldingView& holding = install.holding;
+  auto own = std::tie(holding.from_us, holding.until_us, holding.is_held, holding.phase, holding.stop_us);
+  const std::tuple told(answer.from_us, answer.until_us, answer.is_held,
+                        answer.stop_us ? Phase::draining : holding.phase, answer.stop_us.value_or(holding.stop_us));
   if (own == told) return false;
   own = told;
   grants_.install(std::move(install), now);

@@ -20,43 +20,21 @@ constexpr std::size_t kMaxEarly = 4'096;
 // A probe's place is so many times the number of its branch, plus the hops that lie behind it there.
 constexpr std::uint32_t kForEachBranch = protocol::kMaxPlaces;
 
-// At a sink. A fallback carries nothing until a part fails, so it need not show a result. If it does show one, that
-// passes its twin's trial: the spec is on trial, and not the path.
-bool counts_as_flowing(const GrantTable::Entry& entry, NodeIndex sink, const GrantTable& grants,
-                       const dataplane::Dataplane& dataplane) {
-  const auto has_result = [&](const GrantTable::Entry* one) { return dataplane.is_flowing(one->holding.id, sink); };
-  const Holding& holding = entry.holding;
-  if (holding.grant->is_fallback() || has_result(&entry)) return true;
-  return holding.tenure == Tenure::on_trial && std::ranges::any_of(grants.fallbacks_of(holding.id), has_result);
-}
-
 }  // namespace
 
 void PathProbe::follow(const Entry& entry, const Moment& now) {
   const GrantId id = entry.holding.id;
-  const bool is_trial = entry.holding.tenure == Tenure::on_trial && !entry.holding.grant->is_fallback();
-  const bool is_over = entry.holding.phase != Phase::installing && !is_trial;
-  // An agent that was out of touch may have missed the whole trial. What it reported in line began no release.
-  const bool is_own = entry.holding.tenure == Tenure::own && !entry.holding.grant->is_fallback();
-  if (const auto known = launches_.find(id);
-      known != launches_.end() &&
-      (is_over || is_trial != known->second.is_trial || (is_own && known->second.is_in_line))) {
-    repeats_.erase({known->second.next_local, id});
-    launches_.erase(known);
+  if (!entry.holding.awaits_report()) {
+    if (const auto over = launches_.extract(id)) repeats_.erase({over.mapped().next_local, id});
+    return;
   }
-  if (is_over) return;
   if (!entry.in_flood) {
     expected_.insert(id);
     expected_until_ = now.local + kExpectFor;
   }
   if (grants_.is_source(entry)) {
-    Launch& launch = launches_.try_emplace(id, Launch{.is_trial = is_trial}).first->second;
-    launch.is_in_line = entry.holding.tenure == Tenure::in_line;
-    // A simulated frame cannot fail, so for its trial it is enough that the source has heard.
-    if (is_trial && entry.holding.phase == Phase::active && !entry.holding.spec->attached)
-      launch.first_release_us = entry.release_from(now.plant);
-    // The instant of the switch is known only after the batch.
-    is_trial ? schedule(id, launch, now.local) : repeat(entry, launch, now);
+    // When it may release is known only after the batch.
+    entry.is_undecided ? schedule(id, launches_[id], now.local) : repeat(entry, launches_[id], now);
   }
   for (auto early = early_.lower_bound({id, 0}); early != early_.end() && early->first == id;) {
     const Probe probe{id, early->second};
@@ -74,37 +52,24 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
   const auto first_release_us = launch.first_release_us;
   const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
-  // A former source goes on until it is known that this one has heard.
-  if (launch.is_trial && has_all_sources && entry.holding.phase == Phase::active && !entry.is_undecided &&
-      !entry.has_predecessor)
-    session_.send(protocol::Started{entry.holding.spec->id, entry.holding.id, 0, entry.from_us, true});
-  // A trial does not end before its instant, or the next change could be set for an earlier one.
-  // And a status may promise a new way's protection only once the frames that left before it have arrived.
-  const Micros report_from_us = !first_release_us ? -kNever
-                                : launch.is_trial ? entry.from_us
-                                : entry.protects  ? *first_release_us - Cycles(*entry.holding.grant).length_us() +
-                                                       latest_deadline_us(*entry.holding.spec)
-                                                 : -kNever;
+  // A status may promise a new way's protection only once the frames that left before it have arrived.
+  const bool protects_now = first_release_us && entry.protects && entry.term.from_us <= now.plant;
+  const Micros report_from_us = protects_now ? *first_release_us - Cycles(*entry.holding.grant).length_us() +
+                                                   latest_deadline_us(*entry.holding.spec)
+                                             : -kNever;
   // Its clock may yet be corrected meanwhile.
   if (report_from_us > now.plant)
     return schedule(entry.holding.id, launch, now.local + std::min(report_from_us - now.plant, kLongestPause));
   const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
   // An election can lose a report, and a displaced chain's two seconds are running.
-  const Micros report_every = entry.rescue || launch.is_trial ? kLongestPause : kReportEvery;
+  const Micros report_every = entry.rescue ? kLongestPause : kReportEvery;
   launch.pause_us = first_release_us ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
   schedule(entry.holding.id, launch, now.local + launch.pause_us);
   if (first_release_us) {
-    protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
-    if (launch.is_trial) started = {started.chain, started.grant, entry.release_from(0), entry.from_us};
-    started.has_no_frame = entry.holding.spec->attached && !entry.holding.grant->is_fallback() && entry.may_release() &&
-                           entry.from_us <= now.plant && !trials_.has_frame(started.grant);
+    const protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
     // A controller must hear from all sources, whichever controllers their agents follow.
     return has_all_sources ? session_.send(started) : session_.send_to_all(started);
   }
-  // The sink times a trial by its probes, and a camera that is still in the old spec's cycle switches late.
-  if (launch.is_trial && entry.holding.phase == Phase::active &&
-      entry.from_us > std::max(entry.holding.from_us, now.plant))
-    return;
   launch.answers.resize(entry.branches.size());
   for (std::uint32_t branch = 0; branch < entry.branches.size(); ++branch) {
     if (!is_here(entry.branches[branch].source)) launch.answers[branch] = Answer::flowing;
@@ -137,10 +102,7 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
     if (behind > branch.hops.size() || !dataplane_.is_running(node_after(behind))) return;
     if (behind == branch.hops.size()) {
       probe.answer = true;
-      const NodeIndex end = node_after(behind);
-      probe.flowing = !branch.ends_at_sink || counts_as_flowing(entry, end, grants_, dataplane_);
-      if (auto report = probe.flowing ? std::nullopt : trials_.ask(entry, end, now.plant))
-        session_.send(std::move(*report));
+      probe.flowing = !branch.ends_at_sink || !facts_.awaits_word(entry, node_after(behind));
     }
     if (probe.answer && behind == 0) return start(entry, number, probe.flowing ? Answer::flowing : Answer::ready, now);
 
@@ -170,18 +132,15 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
   const Answer least = std::ranges::min(launch.answers);
   if (least == Answer::none) return;
   const bool flowing = least == Answer::flowing;
-  if (entry.may_release()) dataplane_.start(entry.holding.id, entry.release_from(now.plant));
-  // While it is in line, or before its set time, nothing can flow, and the report says only that the path is ready.
-  const bool is_early = entry.holding.tenure == Tenure::in_line ||
-                        (!launch.is_trial && std::min(entry.from_us, entry.holding.from_us) > now.plant);
-  if (!flowing && !is_early) return;
+  grants_.set_probed(entry.holding.id, now);
+  // Outside its term nothing can flow, and the report says only that the path is ready.
+  if (!flowing && entry.ordered.contains(now.plant)) return;
   launch.first_release_us = entry.release_from(now.plant);
   // The report goes out at this poll.
   schedule(entry.holding.id, launch, now.local);
 }
 
 void PathProbe::poll(const Moment& now) {
-  trials_.sweep(grants_);
   if (now.local > expected_until_ && !expected_.empty()) expected_.clear();
   while (next_poll() <= now.local) {
     const auto [at_local, grant, place] = startups_.extract(startups_.begin()).value();

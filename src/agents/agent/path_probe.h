@@ -5,13 +5,12 @@
 #include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <tuple>
 #include <utility>
 
+#include "agent/checklist_facts.h"
 #include "agent/grant_table.h"
 #include "agent/session.h"
-#include "agent/trials.h"
 
 namespace hollowmere::agent {
 
@@ -22,16 +21,12 @@ class PathProbe {
   using Entry = GrantTable::Entry;
   using Moment = dataplane::Moment;
 
-  PathProbe(const GrantTable& grants, dataplane::Dataplane& dataplane, Session& session)
-      : grants_(grants), dataplane_(dataplane), session_(session) {}
+  PathProbe(GrantTable& grants, const ChecklistFacts& facts, dataplane::Dataplane& dataplane, Session& session)
+      : grants_(grants), facts_(facts), dataplane_(dataplane), session_(session) {}
 
   // The grant is new, or its phase has changed, or a Table has repeated it.
   void follow(const Entry& entry, const Moment& now);
   void receive(const protocol::Probe& probe, const Moment& now);
-
-  void note(std::span<const carrier::Outcome> outcomes) { trials_.note(outcomes, grants_); }
-  void note(const carrier::TurnEnd& turn) { trials_.note(turn, grants_); }
-  void note(const carrier::Queued& queued, const Moment& now) { trials_.note(queued, grants_, now.plant); }
 
   void poll(const Moment& now);
   [[nodiscard]] Micros next_poll() const { return startups_.empty() ? kNever : std::get<0>(*startups_.begin()); }
@@ -40,14 +35,12 @@ class PathProbe {
  private:
   enum class Answer : std::uint8_t { none, ready, flowing };
 
-  // A grant with a source here that is installing, or on trial.
+  // A grant with a source here that has yet to be reported.
   struct Launch {
     absl::InlinedVector<Answer, 8> answers;  // by branch
     Micros next_local = 0;                   // when to repeat the probe, or the report of the start
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
-    bool is_trial = false;
-    bool is_in_line = false;
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);
@@ -55,10 +48,10 @@ class PathProbe {
   void pass(const Entry& entry, protocol::Probe probe, const Moment& now);
   void start(const Entry& entry, std::size_t branch, Answer answer, const Moment& now);
 
-  const GrantTable& grants_;
+  GrantTable& grants_;
+  const ChecklistFacts& facts_;
   dataplane::Dataplane& dataplane_;
   Session& session_;
-  Trials trials_;
   absl::btree_map<GrantId, Launch> launches_;
   // By local time. Most launches are over by then, so these wait for the next poll and cause none.
   absl::btree_set<std::pair<Micros, GrantId>> repeats_;

@@ -11,15 +11,6 @@ namespace hollowmere::agent {
 using dataplane::Moment;
 using protocol::DefectNotice;
 
-void ProtectionSwitch::on_defect(ResourceIndex link, const protocol::Defect& defect, const Moment& now) {
-  for (const auto& [id, entry] : grants_.protected_on(link)) {
-    for (HopIndex hop = 0; hop < entry->hops().size(); ++hop) {
-      if (entry->hops()[hop].resource == link)
-        pass(*entry, {id, hop, FailedHop(grants_, *entry, hop).near_place(), defect}, now);
-    }
-  }
-}
-
 void ProtectionSwitch::check_programs(const ProgramWatch& programs, const Moment& now) {
   const auto before = std::exchange(stopped_, {});
   for (const NodeIndex node : programs.edge_nodes()) {

@@ -17,8 +17,6 @@ class ProtectionSwitch {
   ProtectionSwitch(const GrantTable& grants, dataplane::Dataplane& dataplane)
       : grants_(grants), dataplane_(dataplane) {}
 
-  // In place of LinkNotices::receive, while the cluster may have agents that know no such notice.
-  void on_defect(ResourceIndex link, const protocol::Defect& defect, const dataplane::Moment& now);
   // To a grant whose program is not ready on a node here, or has failed on its last frame, that node is as silent as a
   // dead one. Call it at each tick, and when a program comes, goes or fails.
   void check_programs(const ProgramWatch& programs, const dataplane::Moment& now);

@@ -119,9 +119,9 @@ class Runner final : private carrier::Host {
 
   [[nodiscard]] bool has_report() {
     const carrier::Report& report = carrier_.report();
-    return !report.outcomes.empty() || !report.queued.empty() || !report.presence.empty() || !report.delays.empty() ||
-           !report.run_times.empty() || !report.turns.empty() || !report.lossy_ports.empty() ||
-           !report.port_uses.empty();
+    return !report.outcomes.empty() || !report.observations.empty() || !report.presence.empty() ||
+           !report.delays.empty() || !report.run_times.empty() || !report.turns.empty() ||
+           !report.lossy_ports.empty() || !report.port_uses.empty();
   }
 
   void exchange_mail() {
@@ -132,7 +132,7 @@ class Runner final : private carrier::Host {
     carrier::Report& news = carrier_.report();
     CarrierThread::Report& all = mailbox_.report ? *mailbox_.report : mailbox_.report.emplace();
     move_to(all.outcomes, news.outcomes);
-    move_to(all.queued, news.queued);
+    move_to(all.observations, news.observations);
     move_to(all.presence, news.presence);
     move_to(all.delays, news.delays);
     move_to(all.run_times, news.run_times);

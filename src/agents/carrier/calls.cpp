@@ -29,9 +29,10 @@ Fate fate_of(Cause cause, bool host_was_late) {
   }
 }
 
-// A spec that is taken back releases a few more frames.
-bool is_tried(const Holding& holding) {
-  return holding.tenure == Tenure::on_trial || (holding.phase == Phase::draining && holding.until_us != 0);
+// A spec whose change is aborted releases a few more frames.
+bool is_tried(const protocol::HoldingView& holding) {
+  return (holding.is_candidate && holding.checklist.untested != 0) ||
+         (holding.phase == Phase::draining && holding.until_us != 0);
 }
 
 // The id of the node that sends or makes the message. Those that the grant is without come after its places.
@@ -81,63 +82,46 @@ std::size_t keep_one_instance(Message& message, std::span<Message> inputs) {
   return count_of(taken_us);
 }
 
-// Who has skipped on the inputs' ways, and which sources have failed.
-StageSet skips_in(const Flow& flow, std::span<const Message> inputs) {
-  const Spec& spec = *flow.holding.spec;
-  StageSet skips = 0;
+// Of what a join makes of these inputs.
+Lineage lineage_of(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
+  Lineage lineage{stages_behind(*flow.holding.spec, made_by(stage)) & ~(StageSet{1} << stage)};
   for (const Message& input : inputs) {
-    if (input.is_alive()) skips |= input.spared & marks_of(spec) & ~kIsMaimed;
-    const hollowmere::Message made = flow.places[input.label.frame.hop].message;
-    if (input.culprit() == 0) {
-      const Ends sources = sources_behind(spec, made);
-      skips |= sources.size() == 1 ? failure_of(spec, sources.front()) : kSourceFailed;
-    }
-    if (input.is_nothing() && (is_from_source(made) || (stages_passed(flow, input) >> stage_of(made) & 1) != 0))
-      skips |= skip_of(spec, made);
+    lineage.spared &= ~stages_passed(flow, input);
+    lineage.has_loan |= input.is_alive() && input.lineage.has_loan;
   }
-  return skips;
+  return lineage;
 }
 
-// Of the stages that have had a skipped period's frame, those that made something for another of them.
-StageSet makers_among(const Spec& spec, StageSet passed) {
-  StageSet taken = 0;
-  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
-    for (const hollowmere::Message input : inputs_of(spec, stage)) {
-      if ((passed >> stage & 1) != 0 && !is_from_source(input)) taken |= StageSet{1} << stage_of(input);
-    }
+// Names the checklist's entry for the program that sends or makes the message of that place.
+Observation subject_at(const Flow& flow, std::size_t place) {
+  const hollowmere::Message message = flow.places[place].message;
+  Check check{Check::source};
+  if (is_from_source(message)) {
+    const auto sources = sources_of(*flow.holding.spec);
+    check.index = std::ranges::find(sources, source_of(message), &Source::node) - sources.begin();
+  } else {
+    check = {Check::stage, static_cast<std::uint8_t>(stage_of(message))};
   }
-  return taken & passed;
-}
-
-// Those before the stage that are not known to have made anything.
-StageSet spared_by(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
-  const Spec& spec = *flow.holding.spec;
-  StageSet passed = StageSet{1} << stage;
-  bool is_maimed = inputs.size() < inputs_of(spec, stage).size();
-  for (const Message& input : inputs) {
-    if (input.cause() == Cause::none) passed |= stages_passed(flow, input);
-    if (input.is_nothing()) passed |= makers_among(spec, stages_passed(flow, input));
-    is_maimed |= input.is_alive() ? (input.spared & kIsMaimed) != 0 : input.culprit() != 0;
-  }
-  return (stages_behind(spec, made_by(stage)) & ~passed) | (is_maimed ? kIsMaimed : 0) | skips_in(flow, inputs);
+  return {flow.grant().chain, flow.holding.generation, flow.path[place], check};
 }
 
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
 void explain_lack(const Flow& flow, Message& message, std::span<const Message> inputs) {
   const std::size_t carried = flow.legs[message.label.frame.hop].inputs;
-  if (message.label.culprit == kNothing) message.spared = 0;
   const auto has_failed = [](const Message& input) {
     return !input.is_alive() && (input.cause() != Cause::absent || input.culprit() != 0);
   };
   if (const auto failed = std::ranges::find_if(inputs, has_failed); failed != inputs.end()) {
     message.label.culprit = failed->label.culprit;
+    message.label.content = failed->label.content;
     return message.drop(failed->label.frame.fate);
   }
+  message.label.content = Content::no_frame;
   // With none at all, they have been let go.
   if (inputs.size() < carried) return message.drop(inputs.empty() ? Fate::host_lag : Fate::lost);
-  message.label.culprit = kNothing;
-  message.spared = kIsKnown | skips_in(flow, inputs);
-  for (const Message& input : inputs) message.spared |= stages_passed(flow, input);
+  for (const Message& input : inputs) {
+    if (input.label.content == Content::stage_skip) message.label.content = Content::stage_skip;
+  }
   message.payload = {};
 }
 
@@ -181,7 +165,7 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
-  if (origins.size() > 1) message.spared = spared_by(flow, stage, inputs);
+  if (origins.size() > 1) message.lineage = lineage_of(flow, stage, inputs);
   message.payload = std::ranges::find(origins, Cause::none, &attachment::Origin::cause)->input;
   call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
 }
@@ -228,11 +212,10 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   }
   if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
-  Asker asker{frame, is_source ? 0 : message.spared & marks_of(spec)};
+  const Asker asker{frame, message.lineage};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
-    if (!is_source) asker.marks |= loan_from(spec, message.spared, ~call.passed);
     return call.fate ? answer(call, asker) : call.waiting.push_back(asker);
   }
   const Micros for_copies_us = stage == 0                        ? instance.end_us
@@ -249,8 +232,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .called_us = now.plant,
                      .finish_us = window.finish_us,
                      .is_on_trial = is_tried(flow.holding),
-                     .spared = message.spared & ~marks_of(spec),
-                     .passed = stages_behind(spec, flow.places[place].message) & ~message.spared,
+                     .lineage = message.lineage,
+                     .subject = subject_at(flow, place),
                      .waiting = {asker}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   const Micros taken_us = message.label.taken_us;
@@ -310,6 +293,21 @@ bool Calls::is_host_to_blame(const Call& call, const Moment& now) const {
   return slow == slow_jobs_.end() || now.plant < slow->second.from_us;
 }
 
+// A program is judged only by the frames that it has had in hand. One slow call must not count again for each frame
+// that has waited behind it.
+void Calls::observe(const Call& call, const attachment::Done& done) {
+  Observation seen = call.subject;
+  seen.fate = *call.fate;
+  const bool is_source = seen.check.kind == Check::source;
+  if (is_source && call.is_nothing) return;
+  const bool is_slow = seen.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) > call.longest_run_us;
+  if (is_slow) seen.fate = Fate::overran;
+  const bool has_overrun = seen.fate == Fate::overran && !is_source && (done.is_at_work || done.run_time);
+  const bool is_bad = seen.fate == Fate::failed || seen.fate == Fate::too_large || done.has_died || has_overrun;
+  seen.kind = is_bad ? Observation::bad : seen.fate == Fate::on_time ? Observation::good : Observation::excused;
+  report_.observations.push_back(seen);
+}
+
 void Calls::on_done(attachment::Done done, const Moment& now) {
   const auto found = calls_.find(done.tag);
   if (found == calls_.end() || found->second.fate) return;
@@ -322,8 +320,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (call.batch) --call.batch->open;
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
-  if (done.has_died && call.key.stage == 0) call.spared = kHasDied;
-  if (call.is_nothing) call.spared = call.passed | kIsKnown;
+  observe(call, done);
   if (call.fate == Fate::on_time || call.fate > Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
@@ -349,8 +346,12 @@ void Calls::on_presence(const attachment::Presence& presence) {
 
 void Calls::answer(const Call& call, Asker asker) {
   asker.frame.fate = *call.fate;
-  const Label label{asker.frame, call.taken_us, call.is_nothing ? kNothing : call.key.stage};
-  answered_.push_back({{label, call.output, call.spared | asker.marks}, call.key.stage == 0});
+  const bool is_source = call.key.stage == 0;
+  const Content content = is_source && (call.is_nothing || call.fate != Fate::on_time) ? Content::no_frame
+                          : call.is_nothing                                            ? Content::stage_skip
+                                                                                       : Content::frame;
+  const Label label{asker.frame, call.taken_us, call.key.stage, content};
+  answered_.push_back({{label, call.output, asker.lineage.after_taking(call.lineage)}, is_source});
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {

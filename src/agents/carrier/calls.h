@@ -99,10 +99,10 @@ class Calls {
     Micros until_us = 0;  // when that is forgotten
   };
 
-  // One grant's frame. Grants that share a turn share its output, but each answers for its own inputs.
+  // One grant's frame. Grants that share a turn share its output.
   struct Asker {
     protocol::Frame frame;
-    StageSet marks = 0;
+    Lineage lineage;
   };
 
   struct Call {
@@ -118,8 +118,8 @@ class Calls {
     Micros called_us = 0;
     Micros finish_us = 0;
     bool is_on_trial = false;  // a failure is then put down to the new spec, and not to the program
-    StageSet spared = 0;
-    StageSet passed = 0;  // once it has answered
+    Lineage lineage;
+    Observation subject;  // names its entry of a checklist
     absl::InlinedVector<Asker, 1> waiting;
     std::optional<Fate> fate;
     bool is_nothing = false;
@@ -132,6 +132,7 @@ class Calls {
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
+  void observe(const Call& call, const attachment::Done& done);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, Asker asker);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;

@@ -32,9 +32,9 @@ Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
 // A silent grant that it has replaced is held until the verdict on its path. But in a protected chain's move, the old
 // grant is also held while the new one waits for its fallbacks or its standby.
 bool has_taken_over(const Flow& flow) {
-  const Holding& holding = flow.holding;
+  const protocol::HoldingView& holding = flow.holding;
   const bool is_alone = holding.spec->protection == Protection::none && !holding.spec->standby;
-  return holding.phase == Phase::active && (holding.repairs || is_alone);
+  return holding.phase == Phase::active && (holding.is_repair || is_alone);
 }
 
 // A move to another phase has one picture in each cycle, which would be stale on the later grant. So the turn stays
@@ -78,10 +78,10 @@ bool leaves_turn(const dataplane::Flows& flows, Flow& flow, Micros release_us) {
 
 // A camera that hears late goes on past its instant. The slots that it shares are then the next camera's.
 bool is_of_former_camera(const Flow& flow, Micros release_us) {
-  const Holding& own = flow.holding;
+  const protocol::HoldingView& own = flow.holding;
   return own.until_us != 0 && own.until_us <= release_us &&
          std::ranges::any_of(flow.siblings->flows, [&](const Flow* other) {
-           const Holding& next = other->holding;
+           const protocol::HoldingView& next = other->holding;
            return next.from_us == own.until_us && !other->removed() &&
                   std::ranges::count(sources_of(*next.spec), own.spec->source, &Source::node) == 0;
          });
@@ -300,7 +300,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
     message = inbox_.add(*flow, head, payload);
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
-    message = Message{head.label, {}, head.same_as == 0 ? head.same_hop : 0};
+    message = Message{head.label, {}, head.lineage};
   }
   if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), came_us + head.injected_us + entry->delay_us);
 }
@@ -327,7 +327,8 @@ void Carrier::run(Arrive task) {
   for (const std::uint32_t hop : flow->places[label.frame.hop].next) {
     const Frame frame = dataplane::on_hop(label.frame, hop);
     if (flow->legs[hop].inputs > 1 && forwarder_.joins().waits(frame))
-      schedule(dataplane::turn_of(*flow, frame, slot_us()).until_us, GiveUp{{frame, label.taken_us}});
+      schedule(dataplane::turn_of(*flow, frame, slot_us()).until_us,
+               GiveUp{{frame, label.taken_us, 0, Content::no_frame}});
   }
 }
 
@@ -407,9 +408,8 @@ void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots)
   };
   const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
   if (earlier == crossings_.end())
-    return crossings_.push_back({deadline_of(flow, task.message.label), frame, task.message.payload.size(),
-                                 task.message.label.taken_us, task.message.spared});
-  task.message.spared |= loan_from(*flow.holding.spec, task.message.spared, earlier->spared);
+    return crossings_.push_back(
+        {deadline_of(flow, task.message.label), frame, task.message.payload.size(), task.message.label.taken_us});
   task.head.same_as = earlier->frame.grant;
   task.head.same_hop = earlier->frame.hop + 1;
 }
@@ -418,6 +418,7 @@ void Carrier::send_piece(Flow& flow, Depart task) {
   const Port& port = *flow.legs[task.held.frame.hop].port;
   ParcelHead& head = task.head;
   head.label = task.message.label;
+  head.lineage = task.message.lineage;
   head.label.frame.age_us = task.held.due_us - head.label.frame.release_us;
   ++head.label.frame.hop;
   head.size = task.message.payload.size();
@@ -430,13 +431,8 @@ void Carrier::send_piece(Flow& flow, Depart task) {
     head.injected_us = std::min(head.injected_us, kMostInjected);
   }
   if (port.twin != nullptr)
-    return cross(flow, {head.label, std::move(task.message.payload), task.message.spared},
-                 now_.plant + head.injected_us);
-  if (head.same_as != 0) {
-    add_own_marks(*flow.holding.spec, head.label, task.message.spared);
-    return transmit(port, head, {});
-  }
-  head.same_hop = task.message.spared;
+    return cross(flow, {head.label, std::move(task.message.payload), head.lineage}, now_.plant + head.injected_us);
+  if (head.same_as != 0) return transmit(port, head, {});
 
   const std::size_t end = task.pieces[task.sent++].end;
   do {
@@ -456,7 +452,7 @@ void Carrier::pass_news(Flow& flow, Message message) {
   if (leg.node == nullptr) return;
   if (leg.is_link && is_lost_on(*leg.port)) return;
   if (leg.is_link && leg.port->twin == nullptr)
-    return transmit(*leg.port, {.label = message.label, .same_hop = message.spared}, {});
+    return transmit(*leg.port, {.label = message.label, .lineage = message.lineage}, {});
   schedule(now_.plant, Arrive{std::move(message), now_.plant});
 }
 

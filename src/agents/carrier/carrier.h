@@ -88,7 +88,6 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     protocol::Frame frame;
     std::size_t size = 0;
     Micros taken_us = 0;
-    StageSet spared = 0;
   };
 
   void set_time(Micros now) { now_ = {now, now + clock_.offset_us}; }

@@ -15,11 +15,11 @@ void Forecast::Term::follow_grants() {
   if (last_us != -kNever) until_us = last_us;
 }
 
-void Forecast::install(const Holding& holding, const Way& way, Micros now) {
+void Forecast::install(const protocol::HoldingView& holding, const Way& way, Micros now) {
   Term& term = terms_[holding.generation];
   term.cycles = Cycles(*holding.grant);
   term.period_us = holding.grant->period_us;
-  if (holding.from_us != 0 && holding.tenure != Tenure::in_line && term.from_us > std::min(now, holding.from_us))
+  if (holding.from_us != 0 && !holding.is_held && term.from_us > std::min(now, holding.from_us))
     term.from_us = holding.from_us;
   const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
@@ -27,7 +27,7 @@ void Forecast::install(const Holding& holding, const Way& way, Micros now) {
   term.follow_grants();
 }
 
-void Forecast::remove(const Holding& holding, Micros now) {
+void Forecast::remove(const protocol::HoldingView& holding, Micros now) {
   Term& term = terms_[holding.generation];
   term.gone_us = term.cycles.after(now, 2);
   if (const auto gone = term.grants.extract(holding.id)) term.left_us[gone.mapped().way.phase_us] = term.gone_us;
@@ -42,7 +42,7 @@ void Forecast::begin(const protocol::BeginDuty& begin) {
   term.cycles = Cycles(duty);
   term.period_us = duty.period_us;
   if (is_new) term.way = {term.cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us};
-  term.from_us = std::min({term.from_us, duty.from_us, begin.tried_from_us > 0 ? begin.tried_from_us : kNever});
+  term.from_us = std::min(term.from_us, duty.from_us);
   term.has_duty = true;
   // After a backup has been restored.
   if (std::exchange(term.ended_us, std::nullopt)) term.until_us = kNever;

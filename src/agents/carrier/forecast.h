@@ -35,8 +35,8 @@ class Forecast {
     Micros until_us = -kNever;     // then the last of them is overdue
   };
 
-  void install(const Holding& holding, const Way& way, Micros now);
-  void remove(const Holding& holding, Micros now);
+  void install(const protocol::HoldingView& holding, const Way& way, Micros now);
+  void remove(const protocol::HoldingView& holding, Micros now);
   void begin(const protocol::BeginDuty& begin);
   void end(const protocol::EndDuty& end, Micros now);
   // Its spec has the source by now, whether or not an instant was named for it.
@@ -51,7 +51,7 @@ class Forecast {
   // Its source has heard late, and is then taken to go on until a frame of another spec comes.
   [[nodiscard]] bool is_past_its_term(const Frame& frame) const;
   [[nodiscard]] Chances chances_of(const Frame& frame) const;
-  // The same for a spec that is in line. Its source may have heard of an instant that this agent has not.
+  // The same for a spec that is held. Its source may have heard of an instant that this agent has not.
   [[nodiscard]] Micros unannounced_until(const Frame& frame) const;
   // Whether the other spec has the source at that frame's time, in place of its own.
   [[nodiscard]] bool is_superseded(const Frame& frame, Revision other) const;

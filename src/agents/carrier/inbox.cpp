@@ -20,7 +20,7 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
   if (is_new) {
     entry.payload = buffer_at(flow, flow.places[frame.hop], head.size);
     entry.missing = head.size;
-    entry.spared = head.same_hop;
+    entry.lineage = head.lineage;
     expiries_.emplace(deadline_of(flow, head.label), found->first);
   }
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
@@ -34,7 +34,7 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
   }
   entry.missing -= bytes.size();
   if (entry.missing > 0) return std::nullopt;
-  Message message{head.label, entry.payload, entry.spared};
+  Message message{head.label, entry.payload, entry.lineage};
   if (flow.siblings->flows.size() == 1) entries_.erase(found);
   return message;
 }
@@ -54,9 +54,7 @@ std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead
     if (other->holding.id != head.same_as) continue;
     const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
     if (found == entries_.end() || found->second.missing > 0 || found->second.payload.size() != head.size) continue;
-    Message copy{head.label, found->second.payload, found->second.spared};
-    take_own_marks(*flow.holding.spec, copy);
-    return copy;
+    return Message{head.label, found->second.payload, head.lineage.after_taking(found->second.lineage)};
   }
   return std::nullopt;
 }

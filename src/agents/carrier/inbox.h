@@ -32,7 +32,7 @@ class Inbox {
 
   struct Entry {
     attachment::Buffer payload;
-    StageSet spared = 0;
+    Lineage lineage;
     absl::InlinedVector<std::pair<std::size_t, std::size_t>, 1> filled;  // from and to, without overlap
     std::size_t missing = 0;
   };

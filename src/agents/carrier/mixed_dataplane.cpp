@@ -24,10 +24,9 @@ void MixedDataplane::send(ResourceIndex link, protocol::LinkNotice notice, const
 // The simulated side has the grant too, so that its sinks expect it and its fallbacks keep off its slots.
 void MixedDataplane::install(const protocol::Install& install, Micros loaded_local, const Moment& now) {
   SimulatedDataplane::install(install, loaded_local, now);
-  const Holding& holding = install.holding;
+  const protocol::HoldingView& holding = install.holding;
   if (!holding.spec->attached) return;
   Attached& grant = grants_[holding.id];
-  proofs_.install(install);
   if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
   orders_.emplace_back(install);
 }
@@ -52,7 +51,6 @@ void MixedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
   SimulatedDataplane::remove(grant, at_us, now);
   const auto removed = grants_.extract(grant);
   if (!removed) return;
-  proofs_.remove(grant);
   if (removed.mapped().is_protected) --protected_;
   orders_.emplace_back(protocol::Remove{grant, at_us});
 }
@@ -60,13 +58,16 @@ void MixedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {
 void MixedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& now) {
   SimulatedDataplane::begin_duty(begin, now);
   if (!begin.attached) return;
-  duties_[begin.duty.generation].chain = begin.chain;
+  duties_[begin.duty.generation] = {begin.chain, begin.duty.from_us};
   orders_.emplace_back(begin);
 }
 
 void MixedDataplane::end_duty(const protocol::EndDuty& end) {
   SimulatedDataplane::end_duty(end);
-  if (duties_.erase(end.generation) > 0) orders_.emplace_back(end);
+  const auto duty = duties_.find(end.generation);
+  if (duty == duties_.end() || duty->second.from_us > end.from_us) return;
+  duties_.erase(duty);
+  orders_.emplace_back(end);
 }
 
 void MixedDataplane::set_duties(const protocol::Table& table, const Moment& now) {
@@ -94,11 +95,9 @@ void MixedDataplane::note(const PortUse& use, const Moment& now) {
   fabric().send(*port, protocol::ParcelsSent{index_of_resource(use.port)}, now.local);
 }
 
-void MixedDataplane::count(std::vector<Outcome>& outcomes, const Moment& now) {
-  for (Outcome& outcome : outcomes) {
+void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
+  for (const Outcome& outcome : outcomes)
     sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);
-    proofs_.note(outcome, duties_.contains(outcome.generation));
-  }
 }
 
 }  // namespace hollowmere::carrier

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "carrier/orders.h"
-#include "carrier/proofs.h"
 #include "dataplane/simulated.h"
 
 namespace hollowmere::carrier {
@@ -19,9 +18,6 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   using SimulatedDataplane::SimulatedDataplane;
 
   void configure(const protocol::Slice& slice, const Moment& now) override;
-  [[nodiscard]] bool is_flowing(GrantId grant, NodeIndex sink) const override {
-    return proofs_.is_flowing(grant, sink);
-  }
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
 
@@ -38,12 +34,10 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void inject(const dataplane::Fault& fault);
   // Call it at each poll. It gives an order only if something has changed.
   void set_clock(const SetClock& clock);
-  void set_feature_version(std::uint32_t version) { proofs_.set_feature_version(version); }
 
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
-  void count(std::vector<Outcome>& outcomes, const Moment& now);
+  void count(const std::vector<Outcome>& outcomes, const Moment& now);
   void note(const PortUse& use, const Moment& now);
-  void set_neighbours_send_test_parcels(bool all_do) { neighbours_send_test_parcels_ = all_do; }
   // A real frame cannot be switched to its fallback after the event, so then no notice may wait for a tick.
   [[nodiscard]] bool protects_real_frames() const { return protected_ > 0; }
 
@@ -53,16 +47,13 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   };
   struct AttachedDuty {
     std::string chain;
+    Micros from_us = 0;
   };
 
   // Without such a grant, no carrier may be running to read them.
-  [[nodiscard]] bool may_ask_for_test_parcels() const override {
-    return neighbours_send_test_parcels_ && !grants_.empty();
-  }
+  [[nodiscard]] bool may_ask_for_test_parcels() const override { return !grants_.empty(); }
   void send_test_parcel(ResourceIndex link) override { orders_.emplace_back(SendTest{link}); }
 
-  bool neighbours_send_test_parcels_ = false;
-  Proofs proofs_;
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;
   absl::btree_map<Revision, AttachedDuty> duties_;

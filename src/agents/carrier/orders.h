@@ -47,32 +47,31 @@ struct SendTest {
 using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, SwitchOver,
                            protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
 
-// What the joins on a result's way have done without. The less the better.
-enum class Lack : std::uint8_t { none, skipped, failed };
-
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {
-  GrantId grant = 0;
   Revision generation = 0;
+  std::uint8_t sink = 0;  // its index in the spec
   Micros release_us = 0;
   protocol::Fate fate = protocol::Fate::lost;
-  std::optional<std::uint8_t> culprit;  // if a source or a stage is at fault, numbered as in attachment::Turn
-  std::uint8_t sink = 0;                // its index in the spec
-  bool is_nothing = false;              // a program has skipped the period
-  // It kept to its grant's times, but with a picture that was taken for another grant's release.
-  bool is_borrowed = false;
-  bool is_quiet = false;  // the sink's last stage has skipped the period, so the frame has passed all that lead to it
-  std::uint32_t passed = 0;  // a bit for each stage that has had a part in the result, or the frame of a skipped period
-  std::uint32_t marks = 0;   // why others have not, as in Message::spared
-  Lack lack = Lack::none;
-  bool has_died = false;    // the source or the sink is absent, and went while it had this frame
-  bool is_in_vain = false;  // its grant is on trial, and cannot pass for want of a camera that the old spec had
 };
 
-// A good result has come, and waits for the last words of the spec before it.
-struct Queued {
-  GrantId grant = 0;
-  NodeIndex sink = 0;
+// What one frame has shown about one entry of a checklist.
+struct Observation {
+  enum Kind : std::uint8_t {
+    good,      // the program has answered a real frame in time, or a real frame's result has arrived in time
+    bad,       // it had the frame and gave no good answer, or the result has missed its sink
+    excused,   // there was a real frame, but the program had no fair turn with it
+    no_frame,  // word has arrived in time that the source has skipped the cycle, or has failed
+  };
+
+  ChainKey chain = kNoChain;
+  Revision generation = 0;
+  NodeIndex node = 0;
+  Check check;
+  Kind kind = good;
+  protocol::Fate fate = protocol::Fate::on_time;
+  std::uint8_t culprit = 0;  // of an arrival whose fate is a program's fault, numbered as in attachment::Turn
+  GrantId grant = 0;         // of an arrival; a program's turn serves all grants of its generation that pass it
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far
@@ -130,7 +129,7 @@ struct Report {
   std::vector<TurnEnd> turns;
   std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
   std::vector<PortUse> port_uses;
-  std::vector<Queued> queued;
+  std::vector<Observation> observations;
   Counters counters;
 };
 

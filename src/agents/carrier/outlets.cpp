@@ -35,15 +35,14 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   std::vector<attachment::Origin> origins;
   const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
   const Spec& spec = *flow.holding.spec;
-  const StageSet behind = stages_within(spec, flow.places[message.label.frame.hop].message, message.spared);
+  const StageSet behind = stages_within(spec, flow.places[message.label.frame.hop].message, message.lineage.spared);
   for (std::size_t stage = 0; stage < std::min(passed, spec.stages.size()); ++stage) {
     const std::optional<std::string> node = node_of(flow, stage);
     if (!node || (behind >> stage & 1) == 0) continue;
     const auto runs_elsewhere = [&](const Flow* other) {
       return other->holding.generation == flow.holding.generation && node_of(*other, stage).value_or(*node) != *node;
     };
-    const bool is_unknown =
-        (message.spared & loan_of(spec)) != 0 && std::ranges::any_of(flow.siblings->flows, runs_elsewhere);
+    const bool is_unknown = message.lineage.has_loan && std::ranges::any_of(flow.siblings->flows, runs_elsewhere);
     origins.push_back({spec.stages[stage].program, is_unknown ? "" : *node, static_cast<std::uint8_t>(stage + 1)});
   }
   return origins;
@@ -51,12 +50,21 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
 
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
-Lack lack_of(const Spec& spec, const Message& message) {
-  if (message.cause() != Cause::none) return Lack::none;
-  if ((message.spared & kIsMaimed) != 0) return Lack::failed;
-  const StageSet marks = message.spared & marks_of(spec);
-  const bool has_lost_stage = (message.spared & kAllStages & ~marks) != 0 && marks != 0;
-  return has_lost_stage || (message.spared & kStageSkipped) != 0 ? Lack::skipped : Lack::none;
+// None for bad news that says nothing of the path, and is not known to be of a real frame.
+std::optional<Observation> arrival_of(const Flow& flow, const Message& message) {
+  const Label& label = message.label;
+  const bool is_real = label.content != Content::no_frame;
+  if (!is_real && label.frame.fate < Fate::absent) return std::nullopt;
+  return Observation{.chain = flow.grant().chain,
+                     .generation = flow.holding.generation,
+                     .node = flow.path[label.frame.hop],
+                     .check = {Check::arrival, static_cast<std::uint8_t>(flow.places[label.frame.hop].sink)},
+                     .kind = !is_real             ? Observation::no_frame
+                             : message.is_alive() ? Observation::good
+                                                  : Observation::bad,
+                     .fate = label.frame.fate,
+                     .culprit = label.culprit,
+                     .grant = label.frame.grant};
 }
 
 }  // namespace
@@ -178,28 +186,18 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
-  const StageSet passed = stages_passed(flow, message);
-  const hollowmere::Message last = flow.places[place].message;
-  const Outcome outcome{
-      .grant = label.frame.grant,
-      .generation = generation,
-      .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
-      .fate = label.frame.fate,
-      .culprit = message.culprit(),
-      .sink = static_cast<std::uint8_t>(flow.places[place].sink),
-      .is_nothing = message.is_nothing(),
-      .is_borrowed = message.is_alive() && label.taken_us != label.frame.release_us,
-      .is_quiet = message.is_nothing() && !is_from_source(last) && (passed >> stage_of(last) & 1) != 0,
-      .passed = passed,
-      .marks = message.spared & marks_of(*flow.holding.spec),
-      .lack = lack_of(*flow.holding.spec, message),
-      .has_died = message.cause() == Cause::absent && message.culprit() == 0 && (message.spared & kHasDied) != 0};
+  const std::optional<Observation> arrival = arrival_of(flow, message);
+  if (arrival) report_.observations.push_back(*arrival);
+  const Outcome outcome{.generation = generation,
+                        .sink = static_cast<std::uint8_t>(flow.places[place].sink),
+                        .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
+                        .fate = label.frame.fate};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
   Outlet& outlet = found->second;
   // Until a spec's source has sent something, there is nothing to tell.
-  if (outcome.fate == Fate::absent && outcome.culprit == 0 && !outlet.forecast.has_begun(generation)) return;
+  if (outcome.fate == Fate::absent && message.culprit() == 0 && !outlet.forecast.has_begun(generation)) return;
   outlet.forecast.hear(frame);
   const bool is_alive = message.is_alive();
   // Its grant has a later phase than the picture, for whose own release the chain has no way.
@@ -207,8 +205,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
   if (is_stale) word.receipt->fate = Fate::no_grant;
-  if (message.cause() == Cause::none) word.used = passed;
-  if (message.is_alive() && passed != 0) word.held_until_us = held_until(outlet, word, now);
+  word.used = stages_passed(flow, message);
+  if (message.cause() == Cause::none) (word.subject = arrival)->check.kind = Check::sink;
+  if (message.is_alive() && label.content != Content::no_frame) word.held_until_us = held_until(outlet, word, now);
   if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant))) {
     Giver& giver = outlet.givers[frame.grant];
     giver = {frame, now.plant, message.is_nothing() ? giver.used : word.used};
@@ -217,14 +216,6 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_alive) receipt->copies.push_back(outcome);
   count(*receipt);
   advance(outlet, now);
-  if (is_alive && outcome.lack != Lack::failed && is_queued({flow.holding.spec->id, flow.path[place]}, frame))
-    report_.queued.push_back({frame.grant, flow.path[place]});
-}
-
-bool Outlets::is_queued(const Key& key, const Forecast::Frame& frame) const {
-  const auto found = outlets_.find(key);
-  return found != outlets_.end() && found->second.last.generation != frame.generation &&
-         found->second.waiting.contains(frame.name_us);
 }
 
 // Returns the receipt of the word that stands for it.
@@ -264,7 +255,13 @@ void Outlets::on_taken(const attachment::Taken& taken) {
   receipt.fate = taken.cause == Cause::none     ? Fate::on_time
                  : taken.cause == Cause::absent ? Fate::absent
                                                 : Fate::overran;
-  receipt.has_died = taken.has_died;
+  if (receipt.subject) {
+    Observation& seen = report_.observations.emplace_back(*receipt.subject);
+    seen.fate = *receipt.fate;
+    seen.kind = taken.has_died               ? Observation::bad
+                : seen.fate == Fate::on_time ? Observation::good
+                                             : Observation::excused;
+  }
   count(receipt);
 }
 
@@ -272,7 +269,6 @@ void Outlets::count(Receipt& receipt) {
   if (!receipt.fate) return;
   for (Outcome& copy : std::exchange(receipt.copies, {})) {
     copy.fate = *receipt.fate;
-    copy.has_died = receipt.has_died;
     report_.outcomes.push_back(copy);
   }
 }
@@ -347,6 +343,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   ++tags_;
   if (word.message.is_alive()) {
     awaited_[tags_] = word.receipt;
+    word.receipt->subject = word.subject;
     outlet.serving = frame.generation;
   }
   host_.deliver({attachment::Role::sink, node->spec.id, chain},

@@ -46,8 +46,8 @@ class Outlets {
   // What the good copies of one cycle's result count as.
   struct Receipt {
     std::optional<Fate> fate;
-    bool has_died = false;
-    std::vector<Outcome> copies;  // that wait for it
+    std::optional<Observation> subject;  // names the sink's entry of a checklist, if it was given a real result
+    std::vector<Outcome> copies;         // that wait for it
   };
   using ReceiptPtr = std::shared_ptr<Receipt>;
 
@@ -56,8 +56,9 @@ class Outlets {
     Message message;
     std::vector<attachment::Origin> origins;
     ReceiptPtr receipt = std::make_shared<Receipt>();
-    Micros held_until_us = -kNever;  // another grant may do better
-    StageSet used = 0;               // those that have had a part in a result
+    Micros held_until_us = -kNever;      // another grant may do better
+    StageSet used = 0;                   // those that have had a part in a result
+    std::optional<Observation> subject;  // as in its receipt
   };
 
   // The last message of a grant that has brought a result.
@@ -91,7 +92,6 @@ class Outlets {
   Outlet& outlet_of(Key key);
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
-  [[nodiscard]] bool is_queued(const Key& key, const Forecast::Frame& frame) const;
   static Micros held_until(const Outlet& outlet, const Word& word, const Moment& now);
   ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);

@@ -23,13 +23,13 @@ class CycleLog {
 
   [[nodiscard]] const Duty& duty() const { return duty_; }
 
-  // An edit that keeps the grants may change the deadline. A duty that was only awaited learns its first release.
-  void follow(const Duty& duty) {
-    duty_.deadline_us = duty.deadline_us;
-    if (duty.from_us > duty_.from_us && duty.from_us - duty_.from_us <= Cycles(duty).length_us())
-      duty_.from_us = duty.from_us;
-  }
+  // An edit that keeps the grants may change the deadline.
+  void follow(const Duty& duty) { duty_.deadline_us = duty.deadline_us; }
 
+  // Whether that release lies in one of its periods.
+  [[nodiscard]] bool covers(Micros release_us) const {
+    return release_us >= duty_.from_us && (!ended() || ended_by(release_us) < end_);
+  }
   void record(Micros release_us, protocol::Fate fate, Micros now);
   // Periods that do not end by then were not due, even if they have been counted.
   void end(Micros until_us);

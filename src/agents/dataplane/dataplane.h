@@ -78,8 +78,6 @@ class Dataplane {
   virtual void configure(const protocol::Slice& slice, const Moment& now) = 0;
   // Whether the node is in this process, and works.
   [[nodiscard]] virtual bool is_running(NodeIndex node) const = 0;
-  // Of a grant that ends here. False while that sink waits for its first real result.
-  [[nodiscard]] virtual bool is_flowing(GrantId grant, NodeIndex sink) const = 0;
 
   // Stamps it with the sending node's clock. Returns false if that node has stopped.
   virtual bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) = 0;

@@ -114,7 +114,7 @@ struct Flow {
   bool has_own_turns = false;  // of a real source: it leaves none to another grant, until it is to stop
   bool is_rescue = false;      // it came to a real source while its chain was displaced
   bool is_long = false;        // a tick's wait at each link would make its frames lag too far, so they wait for none
-  Holding holding;
+  protocol::HoldingView holding;
   std::vector<Run> runs;  // of the legs that are here
   std::vector<NodeIndex> path;
   std::vector<std::string> ids;  // of its nodes, as programs are told them; empty if they are not known

@@ -146,10 +146,6 @@ void SimulatedDataplane::set_duties(const protocol::Table& table, const Moment& 
   for (const protocol::EndDuty& end : table.ended) end_duty(end);
   sinks_.keep_only(table.duties, table.at_us, now.plant);
   for (const protocol::BeginDuty& begin : table.duties) begin_duty(begin, now);
-  // A trial finds the duty that it is for only now.
-  for (const Flow* flow : flows_.all()) {
-    if (flow->holding.tenure == Tenure::on_trial && !flow->removed()) sinks_.note_terms(flow->holding);
-  }
 }
 
 std::vector<Delivery> SimulatedDataplane::tallies(const Moment& now, Micros known_us) {

@@ -15,7 +15,6 @@ class SimulatedDataplane : public Dataplane {
 
   void configure(const protocol::Slice& slice, const Moment& now) override;
   [[nodiscard]] bool is_running(NodeIndex node) const override;
-  [[nodiscard]] bool is_flowing(GrantId /*grant*/, NodeIndex /*sink*/) const override { return true; }
 
   bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
   void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <optional>
 #include <string>
 #include <utility>
@@ -13,6 +14,9 @@
 namespace hollowmere::dataplane {
 
 // Counts the cycles of every chain that ends in this process. All times are plant time.
+//
+// The ledger's duties say which cycles were due, and each has a log. A cycle counts as what reached the sink in it. For
+// an attached chain that may be a frame of any version, since the sink's program is told of them all alike.
 class Sinks {
  public:
   using Key = std::pair<Revision, std::size_t>;  // a generation, and the index of one of its sinks
@@ -21,10 +25,10 @@ class Sinks {
   void adopt(NodeIndex node, Micros now);
   void set_key(NodeIndex node, std::uint32_t sink_key) { sink_keys_[node] = sink_key; }
   // A grant of the generation ends here, or no longer does. Its frames may come before their duty.
-  void expect(const Holding& holding, std::size_t sink, Micros now);
+  void expect(const protocol::HoldingView& holding, std::size_t sink, Micros now);
   void unexpect(Key key);
   // Call it whenever such a grant's terms may have changed.
-  void note_terms(const Holding& holding);
+  void note_terms(const protocol::HoldingView& holding);
   void arrive(Key key, Micros release_us, protocol::Fate fate, Micros now);
   void prefetch(Key key) const { accounts_.prefetch(key); }
 
@@ -51,24 +55,30 @@ class Sinks {
     protocol::Fate fate;
   };
 
+  using ChainAtSink = std::pair<ChainKey, NodeIndex>;
+
+  // One generation at one sink.
   struct Account {
     std::uint32_t grants = 0;
     Micros watched_from_us = 0;
     Cycles cycles;
-    std::vector<Arrivals> early;  // while there is no log
+    absl::InlinedVector<CycleLog, 1> logs;  // oldest first; an abort gives a generation a second duty
+    // The frames that a duty may yet be dated back to: those that no log covers, and all while it has peers.
+    std::vector<Arrivals> early;
+    std::optional<ChainAtSink> place;
+    std::vector<Key> peers;  // the other generations of its chain at this sink
     std::string row;
     std::uint32_t sink_key = 0;
-    bool is_in_doubt = false;  // a new epoch or table has not spoken of its log's duty
-    std::optional<CycleLog> log;
-    Micros until_us = kNever;       // its source may have passed to another spec then, which the ledger will tell
-    std::optional<Duty> tentative;  // it begins with the first frame
-    Micros tentative_until_us = kNever;
-    Key tried_for;                      // while it is on trial: the account that has the duty
-    std::optional<Duty> trial;          // and what its own would be, if that has the same cycles and row
-    std::optional<CycleLog> trial_log;  // from its first frame; either account takes these cycles when the trial ends
-    bool is_taken_back = false;         // so its cycles are that generation's
-    bool has_trial = false;             // another generation is tried for this one
-    bool came_running = false;          // one of its grants had started when this sink heard of it
+    Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
+    bool is_attached = false;
+    bool is_in_doubt = false;   // a new epoch or table has not spoken of its last duty
+    bool came_running = false;  // one of its grants had started when this sink heard of it
+
+    // Null unless it has a duty that has not ended.
+    CycleLog* open_log() { return logs.empty() || logs.back().ended() ? nullptr : &logs.back(); }
+    // False if no log covers it.
+    bool record(Micros release_us, protocol::Fate fate, Micros now);
+    void keep_early(Micros release_us, protocol::Fate fate);
   };
 
   struct Past {
@@ -80,14 +90,14 @@ class Sinks {
   Account& account_of(Key key, Micros now);
   [[nodiscard]] std::uint32_t key_of(NodeIndex sink) const;
   [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
-  // The log of the generation that this one was tried for, or null.
-  CycleLog* log_before(const Account& account);
-  static void record_early(const Account& account, CycleLog& log, Micros now, Micros before_us = kNever);
-  void take_back_trials(Key key);
+  static void record_early(const Account& account, CycleLog& log, Micros now);
   void open(Account& account, const Duty& duty, Micros now);
+  void close_oldest(Account& account, Micros now);
   void close(Account& account, Micros now);
+  void erase(Key key);
 
   absl::flat_hash_map<Key, Account> accounts_;
+  absl::flat_hash_map<ChainAtSink, absl::InlinedVector<Key, 1>> by_place_;
   absl::flat_hash_map<std::string, Past> past_;
   absl::flat_hash_map<std::string, std::pair<NodeIndex, std::uint32_t>> sinks_of_lines_;  // by row, with their keys
   absl::flat_hash_map<NodeIndex, std::uint32_t> sink_keys_;

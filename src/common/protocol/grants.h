@@ -18,7 +18,7 @@ inline Micros first_release(const Grant& grant, Micros time) {
 
 // Of two holdings with one id. The spec may differ, after an edit that kept the grant. Anything else differs only after
 // a backup has been restored.
-inline bool is_same_grant(const Holding& one, const Holding& other) {
+inline bool is_same_grant(const HoldingView& one, const HoldingView& other) {
   return one.generation == other.generation && one.grant->hops == other.grant->hops &&
          one.grant->period_us == other.grant->period_us && one.grant->rate == other.grant->rate &&
          one.grant->release_us == other.grant->release_us;

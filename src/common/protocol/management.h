@@ -20,15 +20,15 @@
 
 namespace hollowmere::protocol {
 
-inline constexpr std::uint32_t kVersion = 3;
+inline constexpr std::uint32_t kVersion = 4;
 
 // The first message on each connection.
 struct Hello {
   std::uint32_t version = kVersion;
-  std::vector<std::string> nodes;               // switches and edge nodes; devices follow their Plant::home
-  std::string address;                          // where its neighbours send frames
-  std::uint64_t boot = 0;                       // random for each start of the process
-  std::uint32_t feature_version = kRelease020;  // the highest that it supports
+  std::vector<std::string> nodes;     // switches and edge nodes; devices follow their Plant::home
+  std::string address;                // where its neighbours send frames
+  std::uint64_t boot = 0;             // random for each start of the process
+  std::uint32_t feature_version = 0;  // the highest that it supports
   TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9);
 };
 
@@ -53,24 +53,31 @@ struct Subscribe {
 
 struct Unsubscribe {};
 
-// Sent by the source's agent until the grant is active or removed: again after each Table, and every half second, or
-// every tenth for a rescue.
+// The grant's path is probed and its programs are loaded. If it is attached and may release now, each of its sinks has
+// also had one word over it in time. A source's agent repeats this until its table shows that it has been heard.
 struct Started {
   std::string chain;
   GrantId grant = 0;
   Micros first_release_us = 0;
-  std::optional<Micros> switched_us;  // for a grant on trial, which it reports once more when results flow
-  bool has_only_heard = false;        // of the trial, and will switch then
-  bool has_no_frame = false;          // it releases, and none of this agent's sources has sent or skipped one yet
-  TAGS(chain = 1, grant = 2, first_release_us = 3, switched_us = 4, has_only_heard = 5, has_no_frame = 40);
+  TAGS(chain = 1, grant = 2, first_release_us = 3);
 };
 
-// Sent by a sink's agent, at each probe, once a grant on trial has had its time.
-struct NoResult {
+// The answer to an AskConfirm: the chain's sources in this agent keep to that order.
+struct Confirmed {
+  std::string chain;
+  Revision order = 0;
+  Micros switched_us = 0;  // where they begin the generation that was asked about, if that is later than ordered
+  TAGS(chain = 1, order = 2, switched_us = 3);
+};
+
+// A fact about one entry of a grant's checklist. The agent of the entry's node repeats it until its table shows it.
+struct Checked {
   std::string chain;
   GrantId grant = 0;
-  std::string cause;  // for the client
-  TAGS(chain = 1, grant = 2, cause = 3);
+  Check check;
+  Finding finding = Finding::passed;
+  std::string cause;  // of a failure, for the client
+  TAGS(chain = 1, grant = 2, check = 3, finding = 4, cause = 5);
 };
 
 // What this process's sinks have counted since it started, for chains that have ended too.
@@ -84,7 +91,8 @@ struct Tallies {
   TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5, waited_us = 20);
 };
 
-using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, NoResult>;
+using ToController =
+    std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed, Checked>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
@@ -102,8 +110,8 @@ enum class Offer : std::uint8_t {
 
 struct Ack {
   Offer offer = Offer::none;
-  std::optional<Clock> clock;                   // with any offer
-  std::uint32_t feature_version = kRelease020;  // the cluster's, with any offer
+  std::optional<Clock> clock;         // with any offer
+  std::uint32_t feature_version = 0;  // the cluster's, with any offer
   TAGS(offer = 1, clock = 2, feature_version = 3);
 };
 
@@ -140,9 +148,36 @@ struct Slice {
   TAGS(timing = 1, profiles = 2, nodes = 3, ports = 4);
 };
 
+// What agents need of the ledger's Holding. Fields that have the same name there mean the same.
+struct HoldingView {
+  GrantId id = 0;
+  Revision generation = 0;
+  SpecPtr spec;
+  GrantPtr grant;
+  Phase phase = Phase::installing;
+  Micros start_us = 0;
+  Micros stop_us = 0;
+  GrantId twin = 0;
+  Micros from_us = 0;
+  Micros until_us = 0;
+  bool is_held = false;
+  bool is_candidate = false;
+  bool is_repair = false;  // it was made for a displaced chain
+  bool yields_turn = false;
+  bool is_reported = false;
+  bool is_unconfirmed = false;  // one of its sources may not have heard its order; only told of attached grants
+  Checklist checklist;
+  TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, from_us = 9,
+       until_us = 10, is_held = 11, is_candidate = 12, is_repair = 13, yields_turn = 14, is_reported = 15,
+       is_unconfirmed = 16, checklist = 17);
+
+  // Its sources have yet to say Started.
+  [[nodiscard]] bool awaits_report() const { return phase == Phase::installing && !is_reported; }
+};
+
 // A grant that passes a hosted node. `path` has the node of each of its places (protocol/places.h).
 struct Install {
-  Holding holding;
+  HoldingView holding;
   std::vector<NodeIndex> path;
   Micros at_us = 0;       // the budget may have been another's until then, so nothing is released earlier
   bool rescue = false;    // its chain is displaced, so the source releases without waiting for the probe's answer
@@ -150,17 +185,38 @@ struct Install {
   std::vector<std::string>
       ids;                // of an attached chain: those of the path's nodes, and then of those that it is without
   bool protects = false;  // its chain is running, and has protection or a standby
-  bool escapes = false;   // it takes its chain off a degraded link
-  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11, escapes = 120);
+  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11);
 };
 
-// Sent to the agents of the source and the sink, and of the node that keeps frames for a fallback.
+// How far a grant has come. Sent to the agents of its sources and sinks, and of the nodes that keep frames for a
+// fallback. For an attached grant, all agents on its path get it.
 struct Update {
   GrantId grant = 0;
   Phase phase = Phase::active;
   Micros start_us = 0;
   Micros stop_us = 0;
-  TAGS(grant = 1, phase = 2, start_us = 3, stop_us = 4);
+  bool is_reported = false;
+  bool is_unconfirmed = false;
+  Checklist checklist;
+  bool operator==(const Update&) const = default;
+  TAGS(grant = 1, phase = 2, start_us = 3, stop_us = 4, is_reported = 5, is_unconfirmed = 6, checklist = 7);
+
+  void apply_to(HoldingView& holding) const {
+    holding.phase = phase;
+    holding.start_us = start_us;
+    holding.stop_us = stop_us;
+    holding.is_reported = is_reported;
+    holding.is_unconfirmed = is_unconfirmed;
+    holding.checklist = checklist;
+  }
+};
+
+// The messages before this one hold the chain's order of that revision. The agent answers with Confirmed.
+struct AskConfirm {
+  std::string chain;
+  Revision order = 0;
+  Revision generation = 0;  // of the chain's immediate candidate, if it has one
+  TAGS(chain = 1, order = 2, generation = 3);
 };
 
 // Slots before `at_us` were still the grant's, which matters to a frame on a host that lags. Later ones are not.
@@ -175,11 +231,7 @@ struct BeginDuty {
   std::string chain;
   Duty duty;
   bool attached = false;
-  // Of a chain's first duty: its sources have had turns since then. A sink that no grant reaches has not heard of them.
-  Micros tried_from_us = 0;
-  // Of a trial that is cut short. Nobody knows where its source has switched, so it is due from its first frame.
-  bool is_tentative = false;
-  TAGS(chain = 1, duty = 2, attached = 3, tried_from_us = 4, is_tentative = 5);
+  TAGS(chain = 1, duty = 2, attached = 3);
 };
 
 // Periods that do not end by `until_us` were not due.
@@ -187,7 +239,8 @@ struct EndDuty {
   std::string chain;
   Revision generation = 0;
   Micros until_us = 0;
-  TAGS(chain = 1, generation = 2, until_us = 3);
+  Micros from_us = kNever;  // a duty that began later is not meant: an abort gives a generation a second one
+  TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4);
 };
 
 // Everything that the agent should hold. Whatever else it holds ended at some unknown time before `at_us`.
@@ -208,7 +261,7 @@ struct AskTallies {
   TAGS(query = 1, known_us = 2, plant_us = 3);
 };
 
-using ToAgent =
-    std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty, AskTallies>;
+using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
+                             AskTallies, AskConfirm>;
 
 }  // namespace hollowmere::protocol

@@ -68,7 +68,7 @@ struct Probe {
   std::uint32_t place = 0;  // in the path
   bool answer = false;
   LinkIndex link = 0;    // that it is crossing
-  bool flowing = false;  // in an answer: the sink needs nothing more before the chain may be called running
+  bool flowing = false;  // in an answer: the sink has had a word over the grant, or needs none
   PACKED_FIELDS;
 };
 
@@ -123,13 +123,14 @@ struct Terms {
   Micros known_us = 0;  // the time of the ledger that the sender knows it from
   bool is_answer = false;
   bool is_removed = false;
-  Micros from_us = 0;  // these three are the Holding's
+  Micros from_us = 0;  // these and the rest are the Holding's
   Micros until_us = 0;
-  Tenure tenure = Tenure::own;
+  bool is_held = false;
+  std::optional<Micros> stop_us;  // if it drains
   PACKED_FIELDS;
 };
 
-// None of them has come, and the next may be far off. It asks for a test parcel. From feature version 3 on.
+// None of them has come, and the next may be far off. It asks for a test parcel.
 struct ParcelsMissed {
   LinkIndex link = 0;
   PACKED_FIELDS;

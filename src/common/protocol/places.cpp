@@ -35,6 +35,18 @@ Places places_before(std::span<const NodeIndex> path, const Grant& grant, const 
   return {};
 }
 
+std::optional<NodeIndex> node_of(Check check, const Spec& spec, const Grant& grant) {
+  const auto among = [&](const auto& ends) {
+    return check.index < ends.size() ? std::optional(ends[check.index].node) : std::nullopt;
+  };
+  if (check.kind == Check::source) return among(sources_of(spec));
+  if (check.kind != Check::stage) return among(sinks_of(spec));
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (job.stage() == check.index) return index_of_resource(job.resource);
+  }
+  return std::nullopt;
+}
+
 Branches branches_of(const Install& install) {
   enum class End : std::uint8_t { sink, join, none };
   const Grant& grant = *install.holding.grant;

@@ -5,6 +5,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "model/walk.h"
@@ -23,6 +24,9 @@ bool has_places(const Install& install);
 Places source_places(std::span<const NodeIndex> path, const Grant& grant);
 // From which the hop takes its messages. The hop is served by their node.
 Places places_before(std::span<const NodeIndex> path, const Grant& grant, const WalkedHop& hop);
+
+// The node whose agent reports on that entry of the grant's checklist. None if the spec or the grant has no such entry.
+std::optional<NodeIndex> node_of(Check check, const Spec& spec, const Grant& grant);
 
 // Hops in a row from a source, to a sink or to a join that another branch goes on through.
 struct Branch {

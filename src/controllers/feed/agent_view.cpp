@@ -5,6 +5,25 @@
 #include "model/graph.h"
 
 namespace hollowmere::feed {
+namespace {
+
+std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {
+  std::vector<std::string> ids;
+  if (!grant.attached) return ids;
+  for (const NodeIndex node : path_of(plant, grant)) ids.push_back(plant.nodes()[node].id);
+  for (const NodeIndex node : grant.without) ids.push_back(plant.nodes()[node].id);
+  return ids;
+}
+
+// The committed one also has the grants of the versions that have ended.
+const Version& version_of(const Chain& chain, const Holding& holding) {
+  for (const Version* version : chain.all_versions()) {
+    if (version->generation == holding.generation && !version->over()) return *version;
+  }
+  return chain.committed();
+}
+
+}  // namespace
 
 std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named) {
   std::vector<NodeIndex> hosted;
@@ -60,21 +79,48 @@ std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
   return nodes;
 }
 
-std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {
-  std::vector<std::string> ids;
-  if (!grant.attached) return ids;
-  for (const NodeIndex node : path_of(plant, grant)) ids.push_back(plant.nodes()[node].id);
-  for (const NodeIndex node : grant.without) ids.push_back(plant.nodes()[node].id);
-  return ids;
+protocol::Update update_for(const Chain& chain, const Holding& holding) {
+  const auto may_not_know = [&](NodeIndex source) {
+    return std::ranges::count(sources_of(*holding.spec), source, &Source::node) > 0 &&
+           std::ranges::count(holding.grant->without, source) == 0;
+  };
+  return {.grant = holding.id,
+          .phase = holding.phase,
+          .start_us = holding.start_us,
+          .stop_us = holding.stop_us,
+          .is_reported = holding.is_reported,
+          .is_unconfirmed = holding.spec->attached && std::ranges::any_of(chain.unconfirmed, may_not_know),
+          .checklist = holding.checklist};
 }
 
-bool protects(const Chain& chain, const Holding& holding) {
-  return chain.state == State::running && holding.generation == chain.generation &&
-         (chain.spec->protection != Protection::none || chain.spec->standby);
+protocol::Install install_for(const Plant& plant, const Chain& chain, const Holding& holding) {
+  const Version& version = version_of(chain, holding);
+  const Grant& grant = *holding.grant;
+  const bool is_protected = holding.spec->protection != Protection::none || holding.spec->standby;
+  protocol::Install install{
+      .holding = {.id = holding.id,
+                  .generation = holding.generation,
+                  .spec = holding.spec,
+                  .grant = holding.grant,
+                  .twin = holding.twin,
+                  .from_us = holding.from_us,
+                  .until_us = holding.until_us,
+                  .is_held = holding.is_held,
+                  .is_candidate = holding.is_candidate,
+                  .is_repair = holding.repairs.has_value(),
+                  .yields_turn = holding.yields_turn},
+      .path = path_of(plant, grant),
+      .at_us = chain.changed_us,
+      .rescue = version.state == State::displaced && holding.phase == Phase::installing,
+      .ids = ids_for(plant, grant),
+      .protects = version.state == State::running && holding.generation == version.generation && is_protected};
+  update_for(chain, holding).apply_to(install.holding);
+  return install;
 }
 
-bool escapes(const Plant& plant, const Chain& chain, const Holding& holding) {
-  return chain.degraded && !uses(plant, *holding.grant, link_part(*chain.degraded));
+protocol::AskConfirm ask_confirm_for(const Chain& chain) {
+  const Candidate* candidate = chain.immediate();
+  return {chain.id(), chain.order, candidate != nullptr && candidate->version ? candidate->version->generation : 0};
 }
 
 }  // namespace hollowmere::feed

@@ -23,11 +23,10 @@ absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& gra
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 // The nodes whose agents get the grant: its path, and the real sinks that it is without, which hear of each frame too.
 std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding);
-// Install::ids.
-std::vector<std::string> ids_for(const Plant& plant, const Grant& grant);
-// Install::protects.
-bool protects(const Chain& chain, const Holding& holding);
-// Install::escapes.
-bool escapes(const Plant& plant, const Chain& chain, const Holding& holding);
+
+protocol::Update update_for(const Chain& chain, const Holding& holding);
+protocol::Install install_for(const Plant& plant, const Chain& chain, const Holding& holding);
+// For the agents of the chain's unconfirmed sources.
+protocol::AskConfirm ask_confirm_for(const Chain& chain);
 
 }  // namespace hollowmere::feed

@@ -2,15 +2,17 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <iterator>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "feed/agent_view.h"
 #include "feed/welcome.h"
-#include "ledger/handover.h"
+#include "ledger/reports.h"
 #include "model/graph.h"
 #include "model/timers.h"
 #include "net/contact.h"
+#include "protocol/places.h"
 
 namespace hollowmere::feed {
 namespace {
@@ -19,6 +21,8 @@ namespace {
 constexpr Duration kJoinEvery = std::chrono::milliseconds(10);
 // When a controller stalls, all its agents come at once. Making all their tables in one go would stall this one too.
 constexpr std::size_t kNodesJoinedAtOnce = 1'300;
+// An agent answers each question once, and an election can lose the answer.
+constexpr Duration kAskAgainAfter = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -42,7 +46,8 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
                           [&](protocol::Started& started) {
                             starts_.push_back({id, std::move(started)});
                           },
-                          [&](protocol::NoResult& report) { failures_.emplace_back(id, std::move(report)); },
+                          [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
+                          [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
                           [&](protocol::Tallies& tallies) {
                             listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
                           },
@@ -176,8 +181,7 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
 
 void Feed::register_key(const Session& session, const ledger::Tables& tables) {
   const auto is_anothers = [&](NodeIndex node) { return tables.agent_key(node) != session.key; };
-  if (session.fed && tables.has_rules_of(kRelease040) && std::ranges::any_of(session.named, is_anothers) &&
-      !tables.access->has_revoked(session.key))
+  if (session.fed && std::ranges::any_of(session.named, is_anothers) && !tables.access->has_revoked(session.key))
     log_.propose({ledger::Register{session.named, session.hello.address, session.key, true}}, {});
 }
 
@@ -209,9 +213,8 @@ bool Feed::is_foreign(const Session& session) const {
 
 bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) const {
   const auto is_anothers = [&](NodeIndex node) { return tables.addresses[node] != session.hello.address; };
-  // An older agent would stop for good.
-  return session.hello.feature_version >= kRelease040 && has_devices(session) &&
-         std::ranges::any_of(session.named, is_anothers) && counts_.has_successor(session.hello.boot);
+  return has_devices(session) && std::ranges::any_of(session.named, is_anothers) &&
+         counts_.has_successor(session.hello.boot);
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
@@ -221,7 +224,15 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   }
   for (Start& start : starts_) propose_start(ledger, std::move(start), plant_now);
   starts_.clear();
-  for (auto& [id, report] : std::exchange(failures_, {})) propose_failure(ledger, id, std::move(report));
+  for (auto& [id, report] : std::exchange(reports_, {})) {
+    const auto found = sessions_.find(id);
+    if (found != sessions_.end() && found->second.fed)
+      std::visit([&](auto& one) { propose(ledger, found->second, std::move(one)); }, report);
+  }
+  if (now >= next_ask_) {
+    next_ask_ = now + kAskAgainAfter;
+    ask_for_confirmations(ledger, plant_now - kAskAgainAfter);
+  }
   for (const auto& [id, number] : std::exchange(admitting_, {})) {
     if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables(), plant_now);
   }
@@ -243,21 +254,12 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   const ChainPtr chain = ledger.find(started.chain);
   if (!chain || !is_instant(started.first_release_us)) return;
   const auto holding = std::ranges::find(chain->grants, started.grant, &Holding::id);
-  const auto command = [&] {
-    return ledger::Started{started.chain, started.grant, started.first_release_us, started.switched_us,
-                           started.has_only_heard};
-  };
-  if (holding == chain->grants.end() || !ledger::is_news(*chain, *holding, command())) return;
+  const auto command = [&] { return ledger::Started{started.chain, started.grant, started.first_release_us}; };
+  if (holding == chain->grants.end() || !ledger::is_news(ledger.tables(), *chain, command())) return;
   // The report may be old, and its chain would give up a path that works. The source repeats it.
   if (chain->duty && chain->state != State::displaced && listeners_.doubts && listeners_.doubts(*holding->grant))
     return;
   if (!is_common(*holding->grant, start, now)) return;
-  if (started.has_no_frame && !chain->duty && chain->state == State::admitted && !chain->source_missing &&
-      !holding->spec->other_sources.empty()) {
-    if (holding->tenure == Tenure::on_trial && micros(now) > holding->from_us + trial_us(*holding->spec))
-      log_.propose({ledger::FailTrial{started.chain, started.grant, "none of its sources sent a frame"}}, {});
-    return;
-  }
   // A source whose clock has jumped ahead must not put its chain's start, and the end of the old grant, into the
   // future.
   const Cycles cycles(*holding->spec);
@@ -280,34 +282,53 @@ bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
   while (!partial_starts_.empty() && partial_starts_.begin()->second.began + timers::kPromise < now)
     partial_starts_.erase(partial_starts_.begin());
   protocol::Started& started = start.started;
-  // One that is left from its time in line must not stand for a source that has sent nothing since.
-  if (started.switched_us) partial_starts_.erase({started.grant, false});
-  const auto known =
-      partial_starts_.try_emplace({started.grant, started.switched_us.has_value()}, PartialStart{now}).first;
+  const auto known = partial_starts_.try_emplace(started.grant, PartialStart{now}).first;
   for (const NodeIndex node : sources) {
     if (is_its_own(node)) known->second.by_source[node] = started;
   }
   // The first source's controller may not hear the others. So once the reports are repeated, any controller tells.
   const bool is_to_tell = first != nullptr || known->second.began + timers::kHeartbeatEvery / 2 < now;
   if (!is_to_tell || known->second.by_source.size() < sources.size()) return false;
-  for (const auto& [node, other] : known->second.by_source) {
+  for (const auto& [node, other] : known->second.by_source)
     started.first_release_us = std::max(started.first_release_us, other.first_release_us);
-    started.switched_us = std::max(started.switched_us, other.switched_us);
-    started.has_no_frame &= other.has_no_frame;
-  }
   partial_starts_.erase(known);
   return true;
 }
 
-void Feed::propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report) {
+void Feed::propose(const ledger::Ledger& ledger, const Session& session, protocol::Confirmed report) {
+  const ChainPtr chain = ledger.find(report.chain);
+  if (!chain || !is_instant(report.switched_us)) return;
+  ledger::Confirm confirm{std::move(report.chain), report.order, {}, report.switched_us};
+  std::ranges::set_intersection(chain->unconfirmed, session.hosted, std::back_inserter(confirm.sources));
+  if (ledger::is_news(ledger.tables(), *chain, confirm)) log_.propose({std::move(confirm)}, {});
+}
+
+void Feed::propose(const ledger::Ledger& ledger, const Session& session, protocol::Checked report) {
   constexpr std::size_t kLongestCause = 400;
   const ChainPtr chain = ledger.find(report.chain);
-  const auto is_theirs = [&](const Sink& sink) {
-    return owners_[sink.node] != nullptr && owners_[sink.node]->id == id;
-  };
-  if (chain && ledger::is_on_trial(*chain) && report.cause.size() <= kLongestCause &&
-      std::ranges::any_of(sinks_of(*chain->spec), is_theirs))
-    log_.propose({ledger::FailTrial{std::move(report.chain), report.grant, std::move(report.cause)}}, {});
+  if (!chain || report.cause.size() > kLongestCause) return;
+  const auto holding = std::ranges::find(chain->grants, report.grant, &Holding::id);
+  if (holding == chain->grants.end()) return;
+  const std::optional<NodeIndex> node = protocol::node_of(report.check, *holding->spec, *holding->grant);
+  if (!node || !std::ranges::binary_search(session.hosted, *node)) return;
+  // Frames may stay away since the path has failed, which the ledger does not know yet. The agent repeats its report.
+  const bool rests_on_path =
+      report.finding == Finding::idle || (report.finding == Finding::failed && report.check.kind == Check::arrival);
+  if (rests_on_path && listeners_.doubts && listeners_.doubts(*holding->grant)) return;
+  ledger::Checked checked{std::move(report.chain), report.grant, report.check, report.finding, std::move(report.cause)};
+  if (ledger::is_news(ledger.tables(), *chain, checked)) log_.propose({std::move(checked)}, {});
+}
+
+void Feed::ask_for_confirmations(const ledger::Ledger& ledger, PlantTime unchanged_since) {
+  if (subscribers_ == 0) return;
+  for (const ChainPtr& chain : ledger.unconfirmed_chains()) {
+    if (plant_time(chain->changed_us) > unchanged_since) continue;
+    const Session* asked = nullptr;
+    for (const NodeIndex source : chain->unconfirmed) {
+      const Session* session = owners_[source];
+      if (session != nullptr && std::exchange(asked, session) != session) tell(*session, ask_confirm_for(*chain));
+    }
+  }
 }
 
 void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
@@ -349,7 +370,9 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     tell(session, slice_for(ledger.tables(), session.hosted));
     register_key(session, ledger.tables());
   }
-  if (!joiners.empty()) orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
+  if (joiners.empty()) return;
+  orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
+  ask_for_confirmations(ledger, plant_time(kNever));
 }
 
 void Feed::on_change(ledger::Change change) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/clocks.h"
@@ -46,7 +47,7 @@ class Feed {
   // Query 0 goes only to agents that have devices.
   void ask_tallies(const protocol::AskTallies& ask);
 
-  // Proposes agents' addresses and starts, and makes tables. Call it only while the controller serves.
+  // Proposes agents' addresses and reports, and makes tables. Call it only while the controller serves.
   void work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] Orders take_orders() { return std::exchange(orders_, {}); }
   // When there is something to do that no event will announce.
@@ -106,7 +107,10 @@ class Feed {
   // Another process has counted its sinks' cycles, which it has itself taken for lost.
   [[nodiscard]] bool was_replaced(const Session& session, const ledger::Tables& tables) const;
   void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
-  void propose_failure(const ledger::Ledger& ledger, SessionId id, protocol::NoResult report);
+  void propose(const ledger::Ledger& ledger, const Session& session, protocol::Confirmed report);
+  void propose(const ledger::Ledger& ledger, const Session& session, protocol::Checked report);
+  // Asks the unconfirmed sources of the chains that have not changed since then.
+  void ask_for_confirmations(const ledger::Ledger& ledger, PlantTime unchanged_since);
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
   bool is_common(const Grant& grant, Start& start, PlantTime now);
   void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
@@ -127,12 +131,13 @@ class Feed {
   std::vector<Session*> owners_;  // by node
   std::size_t subscribers_ = 0;
   std::vector<Start> starts_;
-  std::map<std::pair<GrantId, bool>, PartialStart> partial_starts_;  // and by whether it is of a trial
-  std::vector<std::pair<SessionId, protocol::NoResult>> failures_;
+  std::map<GrantId, PartialStart> partial_starts_;
+  std::vector<std::pair<SessionId, std::variant<protocol::Confirmed, protocol::Checked>>> reports_;
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription
   std::vector<SessionId> joining_;
   std::vector<SessionId> old_slices_;
   HostTime next_join_ = kLongAgo;
+  HostTime next_ask_ = kLongAgo;  // for confirmations
   Orders orders_;
 };
 

@@ -7,7 +7,6 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "feed/agent_view.h"
-#include "ledger/handover.h"
 #include "ledger/lifecycle.h"
 #include "model/chain_diff.h"
 #include "model/graph.h"
@@ -106,15 +105,12 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
   const Duration usual_hold = std::max(least_hold_, Duration(flood_.hold(subscribers_, micros(now))));
   const Duration hold = rescue || was_out ? Duration::zero() : usual_hold;
   const auto install = [&](const Holding& holding) {
-    const bool in_flood = micros(hold) >= FloodGauge::kLongHold;
-    tell_hosts(
-        audience_of(*plant_, holding),
-        [&] {
-          return protocol::Install{
-              holding,  path_of(*plant_, *holding.grant), after.changed_us,         rescue,
-              in_flood, ids_for(*plant_, *holding.grant), protects(after, holding), escapes(*plant_, after, holding)};
-        },
-        hold, now);
+    const auto make = [&] {
+      protocol::Install message = install_for(*plant_, after, holding);
+      message.in_flood = micros(hold) >= FloodGauge::kLongHold;
+      return message;
+    };
+    tell_hosts(audience_of(*plant_, holding), make, hold, now);
   };
   // What is freed goes first, since what is added may take its slots.
   for_each_only_in(before, change.after, [&](const Holding& holding) {
@@ -132,56 +128,34 @@ void Outlet::on_change(const ledger::Change& change, HostTime now) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end()) continue;
     const auto terms = [](const Holding& one) {
-      return std::tie(one.spec, one.from_us, one.until_us, one.tenure, one.yields_turn, one.former_ends);
+      return std::tie(one.spec, one.from_us, one.until_us, one.is_held, one.is_candidate, one.yields_turn);
     };
     if (terms(*was) != terms(holding)) install(holding);
-    if (was->phase == holding.phase) continue;
-    const auto update = [&] { return protocol::Update{holding.id, holding.phase, holding.start_us, holding.stop_us}; };
-    tell_hosts(followers_of(*plant_, holding), update, hold, now);
+    const auto update = [&] { return update_for(after, holding); };
+    if (update() == update_for(*before, *was)) continue;
+    holding.spec->attached ? tell_hosts(audience_of(*plant_, holding), update, hold, now)
+                           : tell_hosts(followers_of(*plant_, holding), update, hold, now);
   }
   if (before->duty != after.duty) tell_duties(*before, after, hold, now);
-  tell_awaited_duty(*before, after, hold, now);
+  const auto ask = [&] { return ask_confirm_for(after); };
+  if (before->order != after.order) tell_hosts(after.unconfirmed, ask, hold, now);
 }
 
 void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold, HostTime now) {
   const auto end = [&] {
-    return protocol::EndDuty{after.id(), before.duty->generation, ledger::end_of_duty(before, after)};
+    return protocol::EndDuty{after.id(), before.duty->generation, after.duty_ended_us, before.duty->from_us};
   };
-  if (before.duty && (!after.duty || after.duty->generation != before.duty->generation)) {
+  if (before.duty && (!after.duty || after.duty->generation != before.duty->generation ||
+                      after.duty->from_us != before.duty->from_us)) {
     Ends sinks;
     for (const Duty& duty : duties_of(*before.duty)) sinks.push_back(duty.sink);
     tell_hosts(sinks, end, hold, now);
   }
-  if (const auto trial = ledger::cut_short(before, after)) {
-    for (const Duty& duty : duties_of(trial->duty)) {
-      const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, true, 0, true}; };
-      const auto cut = [&] { return protocol::EndDuty{after.id(), duty.generation, trial->until_us}; };
-      tell_hosts({&duty.sink, 1}, begin, hold, now);
-      tell_hosts({&duty.sink, 1}, cut, hold, now);
-    }
-  }
   if (!after.duty) return;
-  const Micros tried_from_us = !before.duty ? before.handover_us.value_or(0) : 0;
   for (const Duty& duty : duties_of(*after.duty)) {
-    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, is_attached_duty(after), tried_from_us}; };
+    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, is_attached_duty(after)}; };
     tell_hosts({&duty.sink, 1}, begin, hold, now);
   }
-}
-
-void Outlet::tell_awaited_duty(const Chain& before, const Chain& after, Duration hold, HostTime now) {
-  const std::optional<Duty> was = ledger::awaited_duty(before);
-  const std::optional<Duty> is = after.duty ? after.duty : ledger::awaited_duty(after);
-  if (was && is && was->generation == is->generation) return;
-  const auto tell_sinks = [&](const Duty& whole, const auto& message_for) {
-    for (const Duty& duty : duties_of(whole))
-      tell_hosts(
-          {&duty.sink, 1}, [&] { return message_for(duty); }, hold, now);
-  };
-  if (was)
-    tell_sinks(*was, [&](const Duty& duty) {
-      return protocol::EndDuty{after.id(), duty.generation, after.changed_us};
-    });
-  if (is && !after.duty) tell_sinks(*is, [&](const Duty& duty) { return protocol::BeginDuty{after.id(), duty}; });
 }
 
 Outlet::Output Outlet::take_output(HostTime now) {

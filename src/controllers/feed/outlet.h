@@ -78,7 +78,6 @@ class Outlet {
   void welcome(const Welcome& welcome);
   void on_change(const ledger::Change& change, HostTime now);
   void tell_duties(const Chain& before, const Chain& after, Duration hold, HostTime now);
-  void tell_awaited_duty(const Chain& before, const Chain& after, Duration hold, HostTime now);
   template <class Make>
   void tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now);
   // What is added goes with the next output.

@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "base/prefetch.h"
 #include "feed/agent_view.h"
-#include "ledger/handover.h"
 #include "ledger/prefetch.h"
 
 namespace hollowmere::feed {
@@ -19,21 +18,16 @@ using DraftsByNode = std::vector<Draft*>;
 
 void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& drafts) {
   for (const Holding& holding : chain.grants) {
-    const std::vector<NodeIndex> path = path_of(plant, *holding.grant);
-    const bool rescue = chain.state == State::displaced && holding.phase == Phase::installing;
     for (const NodeIndex node : audience_of(plant, holding)) {
       if (drafts[node] == nullptr) continue;
       std::vector<protocol::Install>& grants = drafts[node]->table.grants;
       if (grants.empty() || grants.back().holding.id != holding.id)
-        grants.push_back({holding, path, chain.changed_us, rescue, false, ids_for(plant, *holding.grant),
-                          protects(chain, holding), escapes(plant, chain, holding)});
+        grants.push_back(install_for(plant, chain, holding));
     }
   }
-  const std::optional<Duty> due = chain.duty ? chain.duty : ledger::awaited_duty(chain);
-  if (!due) return;
-  for (const Duty& duty : duties_of(*due)) {
-    if (Draft* sink = drafts[duty.sink])
-      sink->table.duties.push_back({chain.id(), duty, chain.duty && is_attached_duty(chain)});
+  if (!chain.duty) return;
+  for (const Duty& duty : duties_of(*chain.duty)) {
+    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
   }
 }
 
@@ -41,7 +35,7 @@ std::string finish(Draft draft) {
   std::string bytes;
   const auto tell = [&](const protocol::ToAgent& message) { Encoder(bytes).put(message); };
   const auto end_of = [](const ledger::EndedDuty& ended) {
-    return protocol::EndDuty{ended.chain, ended.duty.generation, ended.until_us};
+    return protocol::EndDuty{ended.chain, ended.duty.generation, ended.until_us, ended.duty.from_us};
   };
   for (const ledger::EndedDuty& ended : draft.joiner->missed) draft.table.ended.push_back(end_of(ended));
   tell(std::move(draft.table));
@@ -72,11 +66,6 @@ Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const de
     }
   }
   chains = ledger.chains_on(parts);
-  if (const std::vector<ChainPtr> awaited = ledger.awaited_chains(); !awaited.empty()) {
-    chains.insert(chains.end(), awaited.begin(), awaited.end());
-    std::ranges::sort(chains, {}, [](const ChainPtr& chain) { return chain->revision; });
-    chains.erase(std::ranges::unique(chains).begin(), chains.end());
-  }
   ledger.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
     for (const Duty& duty : duties_of(ended.duty)) {
       Joiner* sink = by_node.at(duty.sink);

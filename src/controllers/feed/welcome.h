@@ -34,7 +34,7 @@ struct Welcome {
   Revision revision;
   Micros time_us;
   std::vector<Joiner> joiners;
-  std::vector<ChainPtr> chains;  // on any of their nodes, and all that are due but have yet to start
+  std::vector<ChainPtr> chains;  // on any of their nodes
 };
 
 }  // namespace hollowmere::feed

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/grant_table.h"
+#include "carrier/orders.h"
+
+namespace hollowmere::agent {
+
+// Finds out how the entries of attached grants' checklists fare, for those whose nodes are in this agent. It reports
+// facts about single programs and sinks. What they mean for a change or a migration is the ledger's business.
+class ChecklistFacts {
+ public:
+  using Moment = dataplane::Moment;
+
+  explicit ChecklistFacts(const GrantTable& grants) : grants_(grants) {}
+
+  // Call it whenever the grant is new or has changed.
+  void follow(const GrantTable::Entry& entry, const Moment& now);
+  void note(const carrier::Observation& seen, const Moment& now);
+  // The facts that the table does not show yet. Call it at each poll. Time is only judged at a tick.
+  [[nodiscard]] std::vector<protocol::Checked> take_reports(bool is_tick, const Moment& now);
+
+  // Whether that sink has yet to get a word in time over the new grant, of whatever content.
+  [[nodiscard]] bool awaits_word(const GrantTable::Entry& entry, NodeIndex sink) const;
+
+ private:
+  // What is known of one untested entry. The times are local, so that a step of plant time proves nothing.
+  struct Record {
+    Check check;
+    NodeIndex node = 0;
+    bool has_passed = false;
+    int bad_answers = 0;
+    carrier::Observation first_bad;
+    Micros first_bad_local = 0;
+    Micros last_bad_local = 0;
+    Micros busy_local = 0;          // it has had no real frame since
+    Micros silent_since_local = 0;  // of an arrival: no word has come in time since
+    bool has_word = false;
+    Micros repeat_local = -kNever;  // when `told` is to be told again
+    Checklist told;
+  };
+
+  struct Watch {
+    std::vector<Record> records;
+    std::vector<NodeIndex> sinks_with_word;
+    Micros sending_from_local = 0;  // no frame can be expected earlier
+  };
+
+  void note_arrival(const GrantTable::Entry& entry, Watch& watch, const carrier::Observation& seen, Micros now_local);
+  static void note_answer(const Spec& spec, Record& record, const carrier::Observation& seen, Micros now_local);
+  static void note_bad(Record& record, const carrier::Observation& seen, Micros now_local);
+  // The cause, if the entry has failed.
+  static std::optional<std::string> failure_of(const protocol::HoldingView& holding, const Watch& watch,
+                                               const Record& record, Micros now_local);
+  static bool is_idle(const protocol::HoldingView& holding, const Watch& watch, const Record& record, Micros now_local);
+  static void report(const protocol::HoldingView& holding, const Watch& watch, Record& record, Micros now_local,
+                     std::vector<protocol::Checked>& reports);
+
+  const GrantTable& grants_;
+  absl::btree_map<GrantId, Watch> watches_;
+  bool has_news_ = false;
+  Micros polled_local_ = -kNever;
+};
+
+}  // namespace hollowmere::agent

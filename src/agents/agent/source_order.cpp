@@ -1,0 +1,125 @@
+#include "agent/source_order.h"
+
+#include <algorithm>
+
+#include "protocol/grants.h"
+
+namespace hollowmere::agent {
+namespace {
+
+// The carrier's thread hands out the turns, and needs this long to hear of a change.
+constexpr Micros kToTellCarrier = 5 * kMillisecond;
+
+Cycles cycles_of(const OrderedGrant& grant) { return Cycles(*grant.holding->grant); }
+
+// The releases up to then can no longer be changed, since a real source has its turn a cycle ahead.
+Micros fixed_until(const OrderedGrant& grant, Micros now_us) {
+  return now_us + (grant.holding->spec->attached ? cycles_of(grant).length_us() + kToTellCarrier : 0);
+}
+
+bool has_begun(const OrderedGrant& grant, Micros now_us) { return grant.kept.from_us <= fixed_until(grant, now_us); }
+
+bool drains(const OrderedGrant& grant) { return grant.holding->phase == Phase::draining; }
+
+// While a new source has yet to confirm, the ledger names no end for the old version. A real source that is in both
+// versions cannot run both.
+Term term_in_order(const OrderedGrant& grant, std::span<const OrderedGrant> all) {
+  const protocol::HoldingView& own = *grant.holding;
+  Term term = ordered_term(own);
+  for (const OrderedGrant& other : all) {
+    const Term later = ordered_term(*other.holding);
+    if (other.holding->generation != own.generation && own.spec->attached && !drains(other) &&
+        later.from_us > term.from_us)
+      term.until_us = std::min(term.until_us, later.from_us);
+  }
+  return term;
+}
+
+// Of a grant that has begun.
+void move_end(OrderedGrant& grant, const Term& term, Micros now_us) {
+  const Micros fixed_us = fixed_until(grant, now_us);
+  Term& kept = grant.kept;
+  if (term.until_us <= fixed_us) {
+    kept.until_us = std::min(kept.until_us, cycles_of(grant).first_release(0, fixed_us + 1));
+  } else if (kept.until_us > fixed_us) {
+    kept.until_us = term.until_us;
+  } else {
+    kept = kNoTerm;  // it has stopped, and begins again like a new one
+  }
+}
+
+// Whether `old` is of another version that has the source now, and is to give it up to `next`.
+bool hands_over(const OrderedGrant& old, const OrderedGrant& next, Micros now_us) {
+  return old.holding->generation != next.holding->generation && has_begun(old, now_us) && old.kept.until_us > now_us &&
+         old.ordered.until_us <= std::max(next.ordered.from_us, fixed_until(old, now_us));
+}
+
+// Where a grant begins that has not. That can put off the end of the version before it.
+Micros find_start(const OrderedGrant& grant, std::span<OrderedGrant> all, Micros now_us) {
+  const Micros named_us = grant.ordered.from_us;
+  const Cycles cycles = cycles_of(grant);
+  const OrderedGrant* last = nullptr;
+  bool has_other_version = false;
+  for (const OrderedGrant& other : all) {
+    // A grant that joins a version begins where its source has switched.
+    if (other.holding->generation == grant.holding->generation && other.ordered == grant.ordered &&
+        has_begun(other, now_us))
+      return other.kept.from_us;
+    has_other_version |= other.holding->generation != grant.holding->generation;
+    if (hands_over(other, grant, now_us) && (last == nullptr || other.kept.until_us > last->kept.until_us))
+      last = &other;
+  }
+  if (last == nullptr) {
+    // Its first turn is a whole one, unless the chain is without frames until then.
+    const Micros fixed_us = fixed_until(grant, now_us);
+    const bool is_awaited = has_other_version || !grant.holding->is_unconfirmed;
+    return named_us >= fixed_us || is_awaited ? named_us : cycles.first_release(0, fixed_us);
+  }
+  const Cycles old_cycles = cycles_of(*last);
+  if (last->kept.until_us <= named_us || cycles.length_us() <= old_cycles.length_us())
+    return std::max(named_us, last->kept.until_us);
+  // The sink tells from the first new release where the old spec has ended: at the instant named, if that release is
+  // the first since, and otherwise at the start of the old cycle that it lies in.
+  const Micros first_us =
+      protocol::first_release(*grant.holding->grant, std::max(last->kept.until_us, named_us + cycles.length_us()));
+  const Micros at_us = old_cycles.start_of(old_cycles.containing(first_us));
+  for (OrderedGrant& old : all) {
+    if (hands_over(old, grant, now_us)) old.kept.until_us = at_us;
+  }
+  return at_us;
+}
+
+}  // namespace
+
+Term ordered_term(const protocol::HoldingView& holding) {
+  const Term term{holding.from_us, holding.until_us != 0 ? holding.until_us : kNever};
+  return holding.is_held || term.is_empty() ? kNoTerm : term;
+}
+
+void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
+  // A version gets its first turn only after the last turn of the one before it, however long its own cycle is.
+  for (OrderedGrant& grant : grants) {
+    const auto comes_first = [&](const OrderedGrant& old) {
+      return old.kept.contains(fixed_until(old, now_us)) && old.kept.until_us <= grant.kept.from_us;
+    };
+    if (std::ranges::any_of(grants, comes_first) && grant.ordered != term_in_order(grant, grants)) grant.kept = kNoTerm;
+  }
+  for (OrderedGrant& grant : grants) {
+    const Term term = term_in_order(grant, grants);
+    if (!has_begun(grant, now_us)) {
+      grant.kept = kNoTerm;
+    } else if (term.until_us != grant.ordered.until_us) {
+      move_end(grant, term, now_us);
+    }
+    grant.ordered = term;
+  }
+  for (OrderedGrant& grant : grants) {
+    // A version that was aborted before this source began it is never begun.
+    const bool is_aborted = drains(grant) && grant.holding->until_us != 0;
+    if (grant.kept != kNoTerm || grant.ordered.is_empty() || is_aborted) continue;
+    const Term term{find_start(grant, grants, now_us), grant.ordered.until_us};
+    if (!term.is_empty()) grant.kept = term;
+  }
+}
+
+}  // namespace hollowmere::agent
