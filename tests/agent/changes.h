@@ -170,7 +170,7 @@ class Changes : public testing::Test {
  private:
   void feed_agents() {
     std::vector<feed::Order> orders;
-    for (ledger::Change& change : ledger.take_changes()) orders.emplace_back(std::move(change));
+    for (ledger::StatusChange& change : ledger.take_changes()) orders.emplace_back(std::move(change));
     outlet_.take(orders, host_time(rig.now()));
     for (auto& [session, bytes] : outlet_.take_output(host_time(rig.now())).frames)
       news_.emplace_back(rig.now() + news_takes_us, std::move(bytes));

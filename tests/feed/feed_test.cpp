@@ -25,7 +25,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
 
   void propose(ledger::Command command, Done done) override {
     ledger.apply(command);
-    for (const ledger::Change& change : ledger.take_changes()) feed.on_change(change);
+    for (const ledger::StatusChange& change : ledger.take_changes()) feed.on_change(change);
     if (done) done({});
   }
   void barrier(std::function<void()> done) override { done(); }

@@ -375,7 +375,7 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   ask_for_confirmations(ledger, plant_time(kNever));
 }
 
-void Feed::on_change(ledger::Change change) {
+void Feed::on_change(ledger::StatusChange change) {
   if (subscribers_ > 0) orders_.emplace_back(std::move(change));
 }
 

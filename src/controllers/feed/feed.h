@@ -39,7 +39,7 @@ class Feed {
   void on_closed(SessionId id) { close(id); }
 
   void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
-  void on_change(ledger::Change change);
+  void on_change(ledger::StatusChange change);
   void on_registered(const std::vector<NodeIndex>& nodes);
   void on_revoked(const ledger::Tables& tables, ledger::ShortKey key);
   // The plant has changed, or a snapshot has skipped revisions: every subscriber gets a new table.

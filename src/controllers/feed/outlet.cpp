@@ -32,7 +32,7 @@ Ends followers_of(const Plant& plant, const Holding& holding) {
 }  // namespace
 
 void Outlet::take(std::span<const Order> orders, HostTime now) {
-  const Overloaded obey{[&](const ledger::Change& change) { on_change(change, now); },
+  const Overloaded obey{[&](const ledger::StatusChange& change) { on_change(change, now); },
                         [&](const order::Tell& tell) {
                           if (Session* session = find(tell.session)) outgoing(*session) += tell.messages;
                         },
@@ -97,7 +97,7 @@ void Outlet::tell_hosts(std::span<const NodeIndex> nodes, Make make, std::option
   }
 }
 
-void Outlet::on_change(const ledger::Change& change, HostTime now) {
+void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
   const ChainPtr& before = change.before;
   const Chain& after = *change.after;
   const bool rescue = after.state == State::displaced;

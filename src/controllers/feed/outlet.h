@@ -38,7 +38,7 @@ struct Close {
 }  // namespace order
 
 // A plant comes only while no session is attached.
-using Order = std::variant<ledger::Change, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
+using Order = std::variant<ledger::StatusChange, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
                            std::shared_ptr<const Welcome>>;
 using Orders = std::vector<Order>;
 
@@ -76,7 +76,7 @@ class Outlet {
   void detach(SessionId id);
   void close(SessionId id);
   void welcome(const Welcome& welcome);
-  void on_change(const ledger::Change& change, HostTime now);
+  void on_change(const ledger::StatusChange& change, HostTime now);
   void tell_duties(const Chain& before, const Chain& after, Duration hold, HostTime now);
   template <class Make>
   void tell_hosts(std::span<const NodeIndex> nodes, Make make, std::optional<Duration> hold, HostTime now);
