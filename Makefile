@@ -1,19 +1,24 @@
 # Each target installs the Debian packages that it needs, then drives CMake.
 #
-#   make            build/bin/hollowmere
-#   make demo       the steelworks, through a changeover and crashes
-#   make demo-real  real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches
-#   make test       every test; TESTS=REGEX picks some
-#   make lint       formatters and linters
-#   make package    a .deb and a tarball in build/package
+#   make                 build/bin/hollowmere
+#   make demo            the steelworks, through a changeover and crashes
+#   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches
+#   make test            every test; TESTS=REGEX picks some
+#   make test-sanitized  every test under ASan and UBSan, then those with threads under TSan; CI runs only the short ones
+#   make lint            formatters and linters
+#   make package         a .deb and a tarball in build/package
 #   make clean
 #
-# For a sanitized build: make test BUILD=build-asan SANITIZE=address,undefined
+# For one sanitized build: make test BUILD=build-asan SANITIZE=address,undefined
 
 BUILD ?= build
 SANITIZE ?=
 JOBS ?= $(shell scripts/jobs.sh)
 TESTS ?= .
+
+# With these, a clone in another folder finds its objects in the compiler cache.
+export CCACHE_BASEDIR ?= $(CURDIR)
+export CCACHE_NOHASHDIR ?= 1
 
 # CMake refuses a build folder that was copied along with the sources.
 FRESH = $(shell grep -qsxF 'CMAKE_HOME_DIRECTORY:INTERNAL=$(CURDIR)' $(BUILD)/CMakeCache.txt || echo --fresh)
@@ -21,7 +26,7 @@ COMPILE = cmake --build $(BUILD) --parallel $(JOBS) --target
 # Debian's own Python is the one that has its OpenCV.
 WITH_SDK = PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk" CPATH="$(CURDIR)/sdk" /usr/bin/python3 -B
 
-.PHONY: all configure demo demo-real test test-programs lint package clean
+.PHONY: all configure demo demo-real test test-programs test-sanitized lint package clean
 .NOTPARALLEL:
 
 all: configure
@@ -44,6 +49,10 @@ test-programs: configure
 
 test: test-programs
 	scripts/run-tests.sh $(BUILD) --parallel $(JOBS) --tests-regex '$(TESTS)'
+
+test-sanitized:
+	$(MAKE) test BUILD=build-asan SANITIZE=address,undefined; asan=$$?; \
+	$(MAKE) test BUILD=build-tsan SANITIZE=thread && exit $$asan
 
 lint: configure
 	@scripts/setup.sh lint

@@ -4,6 +4,12 @@ find_program(PYTHON python3 REQUIRED)
 add_custom_target(tests)
 add_dependencies(tests hollowmere)
 
+# Two labels tell .ci/run what to do with a test in a sanitized build:
+#   real_time  It has threads or processes that go by the real clock, so it must not run at idle priority.
+#   long       Only `make test-sanitized` runs it. That is every test in Python but these few.
+set(short_end_to_end e2e.test_api e2e.test_certificates e2e.test_real_frames faults.test_faults faults.test_moves)
+set(real_time_units agent_host api attachment cluster job_pool net replay server)
+
 # Each test_*.py in the current folder is one test. They start clusters of real processes, so each claims cores:
 # ctest runs a few side by side on a large machine, and one at a time on a small one.
 function(add_python_tests)
@@ -13,8 +19,11 @@ function(add_python_tests)
     cmake_path(GET script STEM module)
     add_test(NAME ${folder}.${module} COMMAND ${PYTHON} -B -m unittest --verbose ${module}
              WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-    set_tests_properties(${folder}.${module} PROPERTIES PROCESSORS 6
+    set_tests_properties(${folder}.${module} PROPERTIES PROCESSORS 6 LABELS real_time
                          ENVIRONMENT "HOLLOWMERE=$<TARGET_FILE:hollowmere>;HOLLOWMERE_SANITIZE=${SANITIZE}")
+    if(NOT ${folder}.${module} IN_LIST short_end_to_end)
+      set_property(TEST ${folder}.${module} APPEND PROPERTY LABELS long)
+    endif()
   endforeach()
 endfunction()
 
@@ -36,8 +45,23 @@ function(add_cpp_tests folder)
   target_include_directories(${name}_test PRIVATE tests)
   target_compile_definitions(${name}_test PRIVATE HOLLOWMERE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE hm_all GTest::gmock GTest::gtest_main rapidcheck)
-  add_test(NAME ${name} COMMAND ${name}_test)
   add_dependencies(tests ${name}_test)
+  list(LENGTH sources count)
+  math(EXPR shards "${count} / 3")
+  if(name IN_LIST real_time_units)
+    add_test(NAME ${name} COMMAND ${name}_test)
+    set_tests_properties(${name} PROPERTIES LABELS real_time)
+  elseif(shards LESS 2)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  else()
+    # A large program would take many minutes on one core under a sanitizer, so GoogleTest deals its tests out.
+    foreach(shard RANGE 1 ${shards})
+      math(EXPR index "${shard} - 1")
+      add_test(NAME ${name}.${shard} COMMAND ${name}_test)
+      set_tests_properties(${name}.${shard} PROPERTIES
+                           ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${index}")
+    endforeach()
+  endif()
 endfunction()
 
 if(SANITIZE STREQUAL thread)
@@ -50,6 +74,13 @@ endif()
 
 # A folder with a CMakeLists.txt describes itself.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true ${patterns} web)
+# Until ctest has timed the tests it starts them in this order, so the folders with the longest ones come first.
+foreach(name e2e faults networks simulation)
+  if(${PROJECT_SOURCE_DIR}/tests/${name} IN_LIST folders)
+    list(PREPEND folders ${PROJECT_SOURCE_DIR}/tests/${name})
+  endif()
+endforeach()
+list(REMOVE_DUPLICATES folders)
 foreach(folder IN LISTS folders)
   file(GLOB cases CONFIGURE_DEPENDS ${folder}/*_test.cpp)
   file(GLOB own_list CONFIGURE_DEPENDS ${folder}/CMakeLists.txt)

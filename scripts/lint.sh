@@ -43,8 +43,9 @@ check() {
 
 failed=()
 for name in "${checks[@]}"; do
-  echo "lint: $name"
+  began=$SECONDS
   check "$name" || failed+=("$name")
+  echo "lint: $name took $((SECONDS - began)) s"
 done
 ((${#failed[@]} == 0)) || {
   echo "lint: failed: ${failed[*]}" >&2

@@ -13,8 +13,14 @@ export ASAN_OPTIONS="log_path='$reports/address':detect_stack_use_after_return=1
 export UBSAN_OPTIONS="log_path='$reports/undefined':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$reports/thread':second_deadlock_stack=1"
 
+# ctest starts the tests that took longest first. A copy of its timings outlives the build folder, for a fresh clone.
+timings=$build/Testing/Temporary/CTestCostData.txt
+kept_timings=${XDG_CACHE_HOME:-${HOME:-$build}/.cache}/hollowmere/test-timings-$(basename "$build")
+[[ -e $timings || ! -e $kept_timings ]] || install -D -m 644 "$kept_timings" "$timings"
+
 status=0
 ctest --test-dir "$build" --output-on-failure --no-tests=error --timeout 1200 "${@:2}" || status=$?
+install -D -m 644 "$timings" "$kept_timings" || true
 
 # With HOLLOWMERE_NO_SKIPS set, a test may not skip itself for lack of a tool or a right.
 if [[ -n ${HOLLOWMERE_NO_SKIPS-} ]]; then
