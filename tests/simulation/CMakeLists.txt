@@ -1,11 +1,20 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cpp$")
 add_library(simulation_parts OBJECT EXCLUDE_FROM_ALL ${sources} ../replica/group.cpp ../replica/havoc.cpp)
 target_include_directories(simulation_parts PUBLIC ..)
 target_link_libraries(simulation_parts PUBLIC hm_controller hm_agent)
 
+add_library(simulation_main OBJECT EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(simulation_main PUBLIC simulation_parts)
+
 add_executable(simulation EXCLUDE_FROM_ALL)
-target_link_libraries(simulation PRIVATE simulation_parts allocator)
-add_dependencies(tests simulation)
+target_link_libraries(simulation PRIVATE simulation_main simulation_parts allocator)
+
+file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
+add_executable(scripts_test EXCLUDE_FROM_ALL ${scripts})
+target_link_libraries(scripts_test PRIVATE simulation_parts GTest::gmock GTest::gtest_main)
+add_test(NAME simulation.scripts COMMAND scripts_test)
+add_dependencies(tests simulation scripts_test)
 
 if(SANITIZE)
   set(runs 100)
@@ -84,7 +93,7 @@ function(plant_bug name file right wrong symptom)
                      COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DCOPY=${copy} "-DRIGHT=${right}" "-DWRONG=${wrong}"
                              -P ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.cmake)
   add_executable(planted_${name} EXCLUDE_FROM_ALL ${copy})
-  target_link_libraries(planted_${name} PRIVATE simulation_parts allocator)
+  target_link_libraries(planted_${name} PRIVATE simulation_main simulation_parts allocator)
   add_dependencies(tests planted_${name})
   add_test(NAME simulation.catches_${name} COMMAND planted_${name} --runs 3000 --expect ${symptom} ${ARGN})
 endfunction()

@@ -38,6 +38,7 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
     if (const Host& host = host_of(*plant_->find_node(program.node)); host.machine) host.machine->on_program(program);
   };
   if (mix.has(Feature::attached)) programs.start_models(*plant_);
+  if (mix.has(Feature::attached) && mix.has(Feature::broken_model)) programs.start_broken_models(*plant_);
 }
 
 Agents::Host& Agents::host_of(NodeIndex node) { return *std::ranges::find(hosts_, plant_->home(node), &Host::node); }

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "job_pool/mirror.h"
+#include "model/graph.h"
 #include "model/protection.h"
 #include "model/timers.h"
 
@@ -24,11 +25,37 @@ constexpr Micros kRestartTime = 20 * kMillisecond;
 // It looks like a failure for a while, but loses no simulated frame.
 constexpr Micros kLongestBriefStall = 150 * kMillisecond;
 
-Feature feature_of(Kind kind) {
-  return static_cast<Feature>(static_cast<int>(Feature::agent_killed) + static_cast<int>(kind));
-}
+// By Kind.
+constexpr std::array kFeaturesOfKinds{
+    Feature::agent_killed,    Feature::agent_paused,  Feature::node_silent,         Feature::link_silent,
+    Feature::clock_skewed,    Feature::agent_deaf,    Feature::link_one_way,        Feature::program_dies,
+    Feature::program_hangs,   Feature::program_fails, Feature::program_overruns,    Feature::process_dies,
+    Feature::program_crashes, Feature::end_off,       Feature::camera_cold,         Feature::camera_late,
+    Feature::agent_cut_off,   Feature::bad_link,      Feature::agent_clock_stepped, Feature::agent_stalled};
+static_assert(kFeaturesOfKinds.size() == static_cast<std::size_t>(Kind::stall) + 1);
 
-bool is_of_a_program(Kind kind) { return kind >= Kind::program_dies && kind <= Kind::process_dies; }
+Feature feature_of(Kind kind) { return kFeaturesOfKinds[static_cast<std::size_t>(kind)]; }
+
+bool is_of_a_program(Kind kind) { return kind >= Kind::program_dies && kind <= Kind::camera_late; }
+
+Programs::State sickened(Kind kind, std::size_t processes) {
+  switch (kind) {
+    case Kind::program_hangs:
+      return {processes, Mood::hung};
+    case Kind::program_fails:
+    case Kind::camera_cold:
+      return {processes, Mood::failing};
+    case Kind::program_overruns:
+    case Kind::camera_late:
+      return {processes, Mood::overrunning};
+    case Kind::program_crashes:
+      return {processes, Mood::crashing};
+    case Kind::process_dies:
+      return {processes - 1};
+    default:
+      return {};
+  }
+}
 
 bool hides_the_ledger(Kind kind) {
   return kind <= Kind::pause || kind == Kind::deaf || kind == Kind::cut_management || kind >= Kind::clock_step;
@@ -47,7 +74,7 @@ bool calls(const Plant& plant, const Holding& holding, const Program& program) {
 }  // namespace
 
 Kind Breakdowns::kind_of(Feature feature) {
-  return static_cast<Kind>(static_cast<int>(feature) - static_cast<int>(Feature::agent_killed));
+  return static_cast<Kind>(std::ranges::find(kFeaturesOfKinds, feature) - kFeaturesOfKinds.begin());
 }
 
 Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& controllers, Agents& agents)
@@ -73,12 +100,21 @@ void Breakdowns::strike_for_good(std::optional<NodeIndex> edge) {
                               Kind::deaf, Kind::silence_link, Kind::cut_management, Kind::one_way};
   constexpr std::size_t kOfANode = 5;
   if (!edge) return strike(world_.any_of(kKinds), nullptr, kPromise + kWatchEvery);
-  if (Breakdown* breakdown = inflict(kKinds[world_.below(kOfANode)], *edge))
-    world_.after(kPromise + kWatchEvery, [this, breakdown] { mend(*breakdown); });
+  mend_after(inflict(kKinds[world_.below(kOfANode)], *edge), kPromise + kWatchEvery);
 }
 
 void Breakdowns::strike(Kind kind, const Holding* aim, Micros lasts) {
-  Breakdown* breakdown = is_of_a_program(kind) ? sicken(kind, aim) : strike_part(kind, aim);
+  mend_after(is_of_a_program(kind) ? sicken(kind, aim) : strike_part(kind, aim), lasts);
+}
+
+void Breakdowns::strike(Kind kind, const Program& program, Micros lasts) { mend_after(sicken(kind, program), lasts); }
+
+void Breakdowns::cut_off_hall(NodeIndex cell, Micros lasts) {
+  mix_.note(Feature::hall_cut_off);
+  for (const NodeIndex node : {switch_of(cell), edge_of(cell)}) mend_after(inflict(Kind::cut_management, node), lasts);
+}
+
+void Breakdowns::mend_after(Breakdown* breakdown, Micros lasts) {
   if (breakdown != nullptr) world_.after(lasts, [this, breakdown] { mend(*breakdown); });
 }
 
@@ -115,9 +151,9 @@ Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
   }
 }
 
-// Mostly a stage. A source or a sink can only die.
+// Mostly a stage. A source or a sink can only die or crash.
 Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
-  const bool of_an_end = kind == Kind::program_dies && world_.percent(25);
+  const bool of_an_end = (kind == Kind::program_dies || kind == Kind::program_crashes) && world_.percent(25);
   std::vector<Program> programs;
   for (const auto& [program, state] : agents_.programs.all()) {
     const bool is_well = state.mood == Mood::well && state.processes > (kind == Kind::process_dies ? 1U : 0U);
@@ -125,18 +161,15 @@ Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
   }
   const auto is_aside = [&](const Program& program) { return aim != nullptr && !calls(*plant_, *aim, program); };
   if (!std::ranges::all_of(programs, is_aside)) std::erase_if(programs, is_aside);
-  if (programs.empty()) return nullptr;
-  const Program program = world_.any_of(programs);
+  return programs.empty() ? nullptr : sicken(kind, world_.any_of(programs));
+}
+
+Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Program& program) {
   const NodeIndex node = *plant_->find_node(program.node);
   if (std::ranges::any_of(present_, [&](const Breakdown* each) { return !each->mended && each->program == program; }))
     return nullptr;
   const Programs::State was = agents_.programs.state_of(program);
-  const Mood mood = kind == Kind::program_hangs      ? Mood::hung
-                    : kind == Kind::program_fails    ? Mood::failing
-                    : kind == Kind::program_overruns ? Mood::overrunning
-                                                     : Mood::well;
-  agents_.programs.set(program,
-                       {kind == Kind::program_dies ? 0 : was.processes - (kind == Kind::process_dies ? 1 : 0), mood});
+  agents_.programs.set(program, sickened(kind, was.processes));
   return &begin({kind, &agents_.host_of(node), {}, {node_part(node)}, nullptr, program, was});
 }
 
@@ -348,6 +381,14 @@ bool Breakdowns::touches(const Breakdown& breakdown, const Holding& holding) con
   return holding.phase == Phase::installing && crosses(holding, parts_in(*breakdown.host));
 }
 
+bool Breakdowns::is_broken_model(const Stage& stage) const {
+  return agents_.programs.is_broken_model(stage.program, world_.now() - kAftermath);
+}
+
+bool Breakdowns::has_broken_model(const Spec& spec) const {
+  return spec.attached && std::ranges::any_of(spec.stages, std::bind_front(&Breakdowns::is_broken_model, this));
+}
+
 bool Breakdowns::is_one_part(const Breakdown& breakdown) {
   return breakdown.kind < Kind::process_dies && (breakdown.kind != Kind::one_way || breakdown.parts.size() == 1);
 }
@@ -465,7 +506,13 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
 // Until another node has succeeded, a stage that answers badly cannot be told from bad frames. So it is only marked,
 // and its chains stay if they have no other place.
 bool Breakdowns::may_stay(const Spec& spec, const Breakdown& breakdown) const {
-  if (breakdown.kind != Kind::program_fails && breakdown.kind != Kind::program_overruns) return false;
+  if (breakdown.kind < Kind::program_hangs || breakdown.kind > Kind::program_overruns) return false;
+  // Nobody can know that a program is sick while no frame gets to it.
+  const auto was_stopped = [&](const Source& source) {
+    return agents_.programs.was_stopped(plant_->nodes()[source.node].id, breakdown.struck_at);
+  };
+  if (std::ranges::any_of(sources_of(spec), was_stopped) || has_broken_model(spec)) return true;
+  if (breakdown.kind == Kind::program_hangs) return false;
   const ledger::Tables& tables = record_.tables();
   const NodeIndex node = index_of_part(breakdown.parts.front());
   const ProgramKey key = key_of_name(breakdown.program->name);

@@ -16,7 +16,6 @@ namespace hollowmere::simulation {
 // failed path is dealt with in two seconds.
 class Breakdowns {
  public:
-  // In the order of their features.
   enum class Kind : std::uint8_t {
     kill,
     pause,
@@ -31,6 +30,10 @@ class Breakdowns {
     program_overruns,
     // The rest need not stop a chain, so the two seconds say nothing of them.
     process_dies,
+    program_crashes,
+    end_off,
+    camera_cold,
+    camera_late,
     cut_management,
     bad_link,
     clock_step,
@@ -59,6 +62,10 @@ class Breakdowns {
   void strike_for_good(std::optional<NodeIndex> edge = {});
   // A part on that grant's path if there is one of the right kind, and otherwise any.
   void strike(Kind kind, const Holding* aim, Micros lasts);
+  // Nothing happens if the program is sick already.
+  void strike(Kind kind, const attachment::Program& program, Micros lasts);
+  // The agents of the cell's switch and edge node lose the controllers.
+  void cut_off_hall(NodeIndex cell, Micros lasts);
   // These three last until healing, and give null if the agent is broken already. A link is silenced at `node`.
   Breakdown* inflict(Kind kind, NodeIndex node, LinkIndex link = 0);
   // By the fault socket, or else to all that passes between the link's two agents.
@@ -75,6 +82,9 @@ class Breakdowns {
   [[nodiscard]] bool harms(const Breakdown& breakdown, const Holding& holding) const;
   // Or may not get to all its agents.
   [[nodiscard]] bool touches(const Breakdown& breakdown, const Holding& holding) const;
+  // Whether it is one of the new models that answer no frame well, or was until a moment ago.
+  [[nodiscard]] bool is_broken_model(const Stage& stage) const;
+  [[nodiscard]] bool has_broken_model(const Spec& spec) const;
   // Whether protection is meant for it. A device fails with its switch.
   [[nodiscard]] static bool is_one_part(const Breakdown& breakdown);
   // Whether something is wrong with the part's agents or their neighbours.
@@ -99,7 +109,7 @@ class Breakdowns {
 
   void require_each_cycle_counted_once();
 
-  std::function<void(const Breakdown&)> on_begin;
+  std::function<void(const Breakdown&)> on_begin = [](const Breakdown&) {};
 
  private:
   struct Span {
@@ -109,6 +119,8 @@ class Breakdowns {
 
   Breakdown* strike_part(Kind kind, const Holding* aim);
   Breakdown* sicken(Kind kind, const Holding* aim);
+  Breakdown* sicken(Kind kind, const attachment::Program& program);
+  void mend_after(Breakdown* breakdown, Micros lasts);
   Breakdown* cut_one_way(LinkIndex link);
   Breakdown& begin(Breakdown breakdown);
   [[nodiscard]] bool is_broken(const Agents::Host& host) const;

@@ -11,6 +11,11 @@ using attachment::Role;
 
 constexpr std::size_t kSocketParcels = 400;
 
+template <class Item>
+Micros first_of(const std::multimap<Micros, Item>& pending) {
+  return pending.empty() ? kNever : pending.begin()->first;
+}
+
 }  // namespace
 
 Machine::Machine(World& world, Process& process, Programs& programs, std::int32_t lanes, Send send)
@@ -34,7 +39,8 @@ void Machine::on_parcel(std::string from, std::string parcel) {
 void Machine::on_program(const Program& program) {
   const Programs::State state = programs_.state_of(program);
   crews_[program].has_hung = false;
-  std::erase_if(stuck_at_, [&](const auto& entry) { return entry.second == program; });
+  for (auto* pending : {&stuck_at_, &dies_at_, &back_at_})
+    std::erase_if(*pending, [&](const auto& entry) { return entry.second == program; });
   set_ready(program, state.processes);
   for (auto& [at, answer] : answers_) {
     if (answer.program == program && state.processes == 0) answer.done = {answer.done.tag, Cause::absent};
@@ -46,6 +52,11 @@ void Machine::set_ready(const Program& program, std::size_t processes) {
   crews_[program].free_at.resize(processes);
   events_.presence.push_back({program, processes, crews_[program].has_hung});
   wake(process_.now());
+}
+
+void Machine::crash(const Program& program, Micros at) {
+  world_.count("deaths of a program with a frame in hand");
+  dies_at_.emplace(at, program);
 }
 
 carrier::Report Machine::take_report() { return std::exchange(core_.report(), {.counters = core_.report().counters}); }
@@ -98,7 +109,8 @@ void Machine::call(const Program& program, attachment::Turn turn) {
                    micros(each.instance.name), each.instance.chain, run_time, micros(each.finish_by) - now);
     }
     const auto end = [&](Micros time, Cause cause, attachment::Buffer output = {}, std::optional<Duration> took = {}) {
-      answers_.emplace(time, Answer{program, {each.tag, cause, std::move(output), took}});
+      programs_.note_turn(program, each, cause);
+      return &answers_.emplace(time, Answer{program, {each.tag, cause, std::move(output), took}})->second.done;
     };
     if (!is_there) {
       end(now, mood == Mood::hung ? Cause::overran : Cause::absent);
@@ -106,6 +118,11 @@ void Machine::call(const Program& program, attachment::Turn turn) {
       end(micros(each.finish_by), Cause::overran);
     } else if (mood == Mood::failing) {
       end(at, Cause::failed, {}, Duration(run_time));
+    } else if (mood == Mood::crashing) {
+      end(at, Cause::absent)->has_died = true;
+      if (&each == &batch.front()) crash(program, at);
+    } else if (is_source && programs_.was_stopped(program.node, world_.now())) {
+      end(at, Cause::nothing, {}, Duration(run_time));
     } else {
       end(at, Cause::none, programs_.work(program, each), Duration(run_time));
     }
@@ -113,6 +130,10 @@ void Machine::call(const Program& program, attachment::Turn turn) {
 }
 
 void Machine::deliver(const Program& sink, attachment::Result result) {
+  if (ready(sink) > 0 && programs_.state_of(sink).mood == Mood::crashing && result.cause == Cause::none) {
+    events_.taken.push_back({result.tag, Cause::absent, true});
+    return crash(sink, process_.now());
+  }
   const bool is_late = process_.now() > micros(result.deadline);
   events_.taken.push_back({result.tag, ready(sink) == 0 ? Cause::absent : is_late ? Cause::overran : Cause::none});
   if (ready(sink) > 0) programs_.hear(sink, result);
@@ -135,6 +156,14 @@ void Machine::run() {
   for (const auto& [from, came, parcel] : std::exchange(parcels_, {})) core_.on_parcel(from, parcel, now, now - came);
   for (; !stuck_at_.empty() && stuck_at_.begin()->first <= now; stuck_at_.erase(stuck_at_.begin()))
     set_ready(stuck_at_.begin()->second, 0);
+  for (; !dies_at_.empty() && dies_at_.begin()->first <= now; dies_at_.erase(dies_at_.begin())) {
+    const Program& program = dies_at_.begin()->second;
+    if (ready(program) == 0) continue;
+    set_ready(program, ready(program) - 1);
+    back_at_.emplace(now + world_.spread(10 * kMillisecond, 400 * kMillisecond), program);
+  }
+  for (; !back_at_.empty() && back_at_.begin()->first <= now; back_at_.erase(back_at_.begin()))
+    set_ready(back_at_.begin()->second, ready(back_at_.begin()->second) + 1);
   do {
     for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
       events_.done.push_back(std::move(answers_.begin()->second.done));
@@ -142,8 +171,7 @@ void Machine::run() {
       core_.on_programs(std::exchange(events_, {}), now);
   } while (core_.step(now) || !events_.taken.empty());
   if (!core_.report().presence.empty()) process_.wake(0);
-  wake(std::min({core_.next_step(), answers_.empty() ? kNever : answers_.begin()->first,
-                 stuck_at_.empty() ? kNever : stuck_at_.begin()->first}));
+  wake(std::min({core_.next_step(), first_of(answers_), first_of(stuck_at_), first_of(dies_at_), first_of(back_at_)}));
 }
 
 }  // namespace hollowmere::simulation

@@ -48,6 +48,7 @@ class Machine final : private carrier::Host {
   [[nodiscard]] std::size_t ready(const attachment::Program& program) const;
   Micros take_lane(Crew& crew, Micros run_time, Micros finish_by);
   void set_ready(const attachment::Program& program, std::size_t processes);
+  void crash(const attachment::Program& program, Micros at);
   void wake(Micros at);
   void run();
 
@@ -61,6 +62,8 @@ class Machine final : private carrier::Host {
   // All times are the host's.
   std::multimap<Micros, Answer> answers_;
   std::multimap<Micros, attachment::Program> stuck_at_;
+  std::multimap<Micros, attachment::Program> dies_at_;  // one process each
+  std::multimap<Micros, attachment::Program> back_at_;
   attachment::Events events_;                                          // but for the answers
   std::vector<std::tuple<std::string, Micros, std::string>> parcels_;  // from whom, and since when
   Micros wake_at_ = kNever;                                            // in the world's time

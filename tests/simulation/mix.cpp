@@ -63,7 +63,15 @@ constexpr auto kNames = std::to_array<std::string_view>({"ring",
                                                          "clock_stepped",
                                                          "slow_handshakes",
                                                          "busy_controllers",
-                                                         "busy_agents"});
+                                                         "busy_agents",
+                                                         "program_crashes",
+                                                         "end_off",
+                                                         "camera_cold",
+                                                         "camera_late",
+                                                         "line_stopped",
+                                                         "broken_model",
+                                                         "successor",
+                                                         "hall_cut_off"});
 static_assert(kNames.size() == kFeatures && kFeatures < 64);
 
 Features traits_of(const Spec& spec) {
@@ -107,6 +115,13 @@ Features draw_features(World& world) {
   if ((drawn & bit_of(Feature::cancel)) != 0) drawn |= bit_of(Feature::timed_change);
   if ((drawn & range_of(Feature::other_camera, Feature::interrupt)) != 0) drawn |= bit_of(Feature::move);
   return drawn;
+}
+
+Features draw_troubles_of_trials(World& world) {
+  Features drawn = bit_of(Feature::attached) | bit_of(Feature::move);
+  for (Features left = range_of(Feature::program_crashes, Feature::hall_cut_off); left != 0; left &= left - 1)
+    drawn |= world.percent(40) ? left & -left : 0;
+  return (drawn & bit_of(Feature::successor)) != 0 ? drawn | bit_of(Feature::changeover) : drawn;
 }
 
 Mix::Mix(World& world, Features features, Features aims) : world_(world), features_(features), aims_(aims) {

@@ -74,9 +74,18 @@ enum class Feature : std::uint8_t {
   slow_handshakes,
   busy_controllers,
   busy_agents,
+  // What makes the trial of a new spec hard to judge.
+  program_crashes,  // with a frame in hand, again and again
+  end_off,          // the program of a camera or a PLC is off, or starts late
+  camera_cold,      // it fails its frames for a while
+  camera_late,      // it overruns them
+  line_stopped,     // it skips them
+  broken_model,
+  successor,  // a changeover retires a chain, and puts its like under a new id
+  hall_cut_off,
 };
 
-inline constexpr std::size_t kFeatures = static_cast<std::size_t>(Feature::busy_agents) + 1;
+inline constexpr std::size_t kFeatures = static_cast<std::size_t>(Feature::hall_cut_off) + 1;
 
 std::string_view name_of(Feature feature);
 
@@ -92,9 +101,12 @@ constexpr Features range_of(Feature first, Feature last) { return 2 * bit_of(las
 inline constexpr Features kShapes = range_of(Feature::ring, Feature::tree);
 inline constexpr Features kBreakdowns = range_of(Feature::agent_killed, Feature::agent_stalled);
 inline constexpr Features kControllerFaults = range_of(Feature::crash, Feature::clock_stepped);
+inline constexpr Features kTroublesOfEnds = range_of(Feature::end_off, Feature::camera_late);
 
 // A random subset. Each group of features has a density of its own, so some runs have few and some nearly all.
 Features draw_features(World& world);
+// The same for the last group, with the features that those need.
+Features draw_troubles_of_trials(World& world);
 
 // The features of one run, and which of them have met. To be drawn together is not to meet: both must have happened,
 // within two seconds of each other, and to the same chain unless one of them concerns the whole cluster.

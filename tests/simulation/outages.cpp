@@ -151,6 +151,8 @@ bool Outages::has_switched(const Chain& chain) const {
 }
 
 bool Outages::is_harmed(const Holding& holding, const WalkedHop& hop) const {
+  if (hop.is_job() && holding.spec->attached && breakdowns_.is_broken_model(holding.spec->stages[hop.stage()]))
+    return true;
   const Plant& plant = *record_.tables().plant;
   const std::vector<PartIndex> parts{part_of(hop.resource), node_part(plant.from(hop.resource)),
                                      node_part(plant.to(hop.resource))};
@@ -233,6 +235,12 @@ void Outages::review(Account& account) {
   if (has_cause) account.cover.reset();
   // Its failed grant may be gone by the time that a draining one stops.
   has_cause |= chain.state == State::displaced;
+  if (std::ranges::any_of(chain.grants,
+                          [&](const Holding& each) { return breakdowns_.has_broken_model(*each.spec); })) {
+    has_cause = true;
+    account.touched_at = world_.now();
+    account.cover.reset();
+  }
   for (const Breakdown* breakdown : breakdowns_.present()) {
     for (const Holding& holding : chain.grants) {
       has_cause |= !holding.grant->without.empty();

@@ -14,6 +14,9 @@ using attachment::Role;
 
 constexpr std::array<Micros, kModels> kTimeForABatch{200, 1'100, 2'800};
 constexpr std::array<Micros, kModels> kTimeForAFrame{400, 600, 900};
+constexpr std::array<Mood, kModels> kFlaws{Mood::failing, Mood::overrunning, Mood::crashing};
+constexpr std::string_view kBroken = "broken";
+constexpr Micros kRestartTime = 20 * kMillisecond;
 
 // The start of each payload. The rest is never read.
 struct Mark {
@@ -46,8 +49,10 @@ std::vector<std::uint64_t> trails_of(const Plant& plant, const Spec& spec, Messa
 
 std::string model_name(std::uint32_t model) { return fmt::format("model{}", model); }
 
+std::string broken_model_name(std::uint32_t model) { return fmt::format("{}{}", kBroken, model); }
+
 Micros run_time_of(std::string_view model, std::size_t frames) {
-  const std::size_t number = model.back() - '0';
+  const std::size_t number = static_cast<unsigned char>(model.back()) % kModels;
   return kTimeForABatch.at(number) + kTimeForAFrame.at(number) * static_cast<Micros>(frames);
 }
 
@@ -66,9 +71,51 @@ void Programs::start_models(const Plant& plant) {
   }
 }
 
+void Programs::start_broken_models(const Plant& plant) {
+  for (const Node& node : plant.nodes()) {
+    for (std::uint32_t model = 0; model < kModels && node.kind == NodeKind::edge; ++model)
+      set({Role::stage, node.id, broken_model_name(model)}, {static_cast<std::size_t>(node.lanes), kFlaws[model]});
+  }
+}
+
+void Programs::mend_broken_models() {
+  for (const auto& [program, state] : states_) {
+    if (!is_broken_model(program.name, world_.now())) continue;
+    world_.after(kRestartTime, std::bind_front(&Programs::set, this, program, State{state.processes}));
+    set(program, {});
+  }
+  models_mended_at_ = world_.now() + kRestartTime;
+}
+
+bool Programs::is_broken_model(std::string_view name, Micros at) const {
+  return name.starts_with(kBroken) && at < models_mended_at_;
+}
+
+void Programs::start_lines() {
+  for (auto& [camera, until] : stopped_until_) until = std::min(until, world_.now());
+}
+
+bool Programs::was_stopped(const std::string& camera, Micros since) const {
+  const auto found = stopped_until_.find(camera);
+  return found != stopped_until_.end() && found->second > since;
+}
+
+void Programs::note_turn(const Program& program, const attachment::Turn& turn, attachment::Cause end) {
+  const attachment::Instance& instance = turn.instance;
+  if (program.role == Role::stage) {
+    logs_[instance.chain].answers.push_back({program, turn.stage - 1U, world_.now(), end == attachment::Cause::none});
+  } else if (end == attachment::Cause::none) {
+    world_.trace("source {} on {} sends {}", instance.chain, program.node, micros(instance.name));
+    logs_[instance.chain].sent.push_back({program.node, micros(instance.name), micros(instance.period), world_.now()});
+  }
+}
+
 void Programs::start_ends(const Plant& plant, const Spec& spec) {
   const auto start = [&](Role role, NodeIndex node) {
-    if (const Program end{role, plant.nodes()[node].id, spec.id}; !states_.contains(end)) set(end, {1});
+    const Program end{role, plant.nodes()[node].id, spec.id};
+    if (states_.contains(end)) return;
+    set(end, {1});
+    if (on_new_end) on_new_end(end);
   };
   for (const Source& source : sources_of(spec)) start(Role::source, source.node);
   for (const Sink& sink : sinks_of(spec)) start(Role::sink, sink.node);
@@ -87,15 +134,13 @@ Programs::State Programs::state_of(const Program& program) const {
 Buffer Programs::work(const Program& program, const attachment::Turn& turn) {
   const attachment::Instance& instance = turn.instance;
   Mark mark{chain_key(instance.chain), micros(instance.name), extended(0, program.node)};
-  if (program.role == Role::source) {
-    world_.trace("source {} on {} sends {}", instance.chain, program.node, mark.instance_us);
-    logs_[instance.chain].sent.push_back({program.node, mark.instance_us, micros(instance.period), world_.now()});
-  } else {
+  if (program.role == Role::stage) {
     mark.trail = extended(mark_of(world_, turn.input, instance).trail, program.name);
     for (const attachment::Origin& origin : turn.origins) {
       if (origin.input.size() > 0) mark_of(world_, origin.input, instance);
     }
   }
+  makers_.try_emplace(mark.trail, program.role == Role::source ? program.node : program.name);
   Buffer output(world_.percent(20) ? turn.output_bytes : sizeof mark);
   std::memcpy(output.data(), &mark, sizeof mark);
   return output;
@@ -107,7 +152,8 @@ void Programs::hear(const Program& sink, const attachment::Result& result) {
   world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
                static_cast<int>(result.cause));
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
-                                         is_result ? mark_of(world_, result.payload, instance).trail : 0});
+                                         is_result ? mark_of(world_, result.payload, instance).trail : 0,
+                                         result.cause});
 }
 
 }  // namespace hollowmere::simulation

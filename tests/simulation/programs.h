@@ -15,11 +15,14 @@ inline constexpr std::uint32_t kModels = 3;
 
 // Each stage of an attached chain is one of a few models, which always takes the same time for so many frames.
 std::string model_name(std::uint32_t model);
+// A new model that answers no frame well: it fails, overruns or crashes.
+std::string broken_model_name(std::uint32_t model);
 Micros run_time_of(std::string_view model, std::size_t frames = 1);
 // Whether that spec has a way to the sink that leaves such a trail of a camera and models.
 bool leaves_trail(const Plant& plant, const Spec& spec, const std::string& sink, std::uint64_t trail);
 
-enum class Mood : std::uint8_t { well, hung, failing, overrunning };
+// A process that is `crashing` dies with each frame in hand, and is started again.
+enum class Mood : std::uint8_t { well, hung, failing, overrunning, crashing };
 
 // The users' programs of the whole plant: which are there, and all that the sources have sent and the sinks have heard.
 // They outlive their agents, and attach again.
@@ -36,32 +39,57 @@ class Programs {
     Micros period_us = 0;
     Micros at = 0;            // in the world's time
     std::uint64_t trail = 0;  // of a result; 0 for a cause
+    attachment::Cause cause = attachment::Cause::none;
+  };
+  // How one turn of a stage ended.
+  struct Answer {
+    attachment::Program program;
+    std::size_t stage = 0;  // its index in the spec
+    Micros at = 0;          // when it was called, in the world's time
+    bool is_good = false;
   };
   struct Log {
     std::vector<Frame> sent;
+    std::vector<Answer> answers;
     std::vector<Frame> heard;
   };
 
   explicit Programs(World& world) : world_(world) {}
 
   void start_models(const Plant& plant);
+  void start_broken_models(const Plant& plant);
+  // Starts sound programs under their names.
+  void mend_broken_models();
+  [[nodiscard]] bool is_broken_model(std::string_view name, Micros at) const;
   void start_ends(const Plant& plant, const Spec& spec);
   void set(const attachment::Program& program, const State& state);
   [[nodiscard]] State state_of(const attachment::Program& program) const;
   [[nodiscard]] const std::map<attachment::Program, State>& all() const { return states_; }
 
+  // While a line is stopped, all programs on its camera skip their turns. That is no fault, and excuses nothing.
+  void stop_line(const std::string& camera, Micros until) { stopped_until_[camera] = until; }
+  void start_lines();
+  [[nodiscard]] bool was_stopped(const std::string& camera, Micros since) const;
+
+  void note_turn(const attachment::Program& program, const attachment::Turn& turn, attachment::Cause end);
   // The output of a source or a stage.
   attachment::Buffer work(const attachment::Program& program, const attachment::Turn& turn);
   void hear(const attachment::Program& sink, const attachment::Result& result);
+  // The last model that a result has passed, or else its camera.
+  [[nodiscard]] const std::string& maker_of(const Frame& result) const { return makers_.at(result.trail); }
   // By chain.
   [[nodiscard]] const std::map<std::string, Log>& logs() const { return logs_; }
 
   std::function<void(const attachment::Program&)> on_change;
+  std::function<void(const attachment::Program&)> on_new_end;  // may be empty
 
  private:
   World& world_;
   std::map<attachment::Program, State> states_;
   std::map<std::string, Log> logs_;
+  std::map<std::uint64_t, std::string> makers_;  // by trail
+  std::map<std::string, Micros> stopped_until_;  // by camera
+  Micros models_mended_at_ = kNever;
 };
 
 }  // namespace hollowmere::simulation

@@ -76,6 +76,7 @@ void Record::apply(const ledger::Command& command) {
   // The clients put their secret where a message would be.
   const bool is_authorized = !command.author || std::ranges::count(tables().access->tokens, (*command.author)->message,
                                                                    &ledger::Token::sha256) > 0;
+  const Revision before = revision();
   const ledger::Outcome outcome = ledger_.apply(command);
   world_.require(is_authorized || outcome.refusal, "a revoked token has made a change");
   if (!is_authorized) mix_.note(Feature::token);
@@ -98,6 +99,9 @@ void Record::apply(const ledger::Command& command) {
       world_.trace("  a round would {} {}", item.revocation ? "revoke" : "mend", item.id);
   }
   take_changes(&command);
+  if (const auto* request = std::get_if<ledger::Decide>(&command.action);
+      request != nullptr && request->undoes == 0 && !outcome.refusal && !outcome.again && revision() != before)
+    on_accepted(*request);
   on_command(command);
 }
 

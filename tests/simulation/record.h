@@ -58,7 +58,9 @@ class Record {
   // Called for each revision.
   std::vector<std::function<void(const ledger::Change&)>> on_change;
   // Called after each command's revisions.
-  std::function<void(const ledger::Command&)> on_command;
+  std::function<void(const ledger::Command&)> on_command = [](const ledger::Command&) {};
+  // Called after the revisions of each request that was accepted.
+  std::function<void(const ledger::Decide&)> on_accepted = [](const ledger::Decide&) {};
   // During those calls: the command, or null if it is the passing of time.
   [[nodiscard]] const ledger::Command* cause() const { return cause_; }
 

@@ -60,6 +60,13 @@ ledger::Command Clients::changeover() {
     if (!named.insert(id).second) continue;
     const bool retires = record_.status_at(id, record_.revision()) && world_.percent(60);
     if (retires) decide.steps.emplace_back(ledger::Retire{id});
+    if (retires && mix_.percent(Feature::successor, 50)) {
+      Spec successor = *edited_spec(*record_.status_at(id, record_.revision())->spec);
+      successor.id = *named.insert(ids_.emplace_back(fmt::format("c{}", ids_.size()))).first;
+      decide.steps.emplace_back(ledger::Put{std::make_shared<const Spec>(std::move(successor))});
+      mix_.note(Feature::successor, id);
+      continue;
+    }
     if (!retires || world_.percent(20)) decide.steps.emplace_back(put(id));
   }
   if (world_.percent(15)) decide.if_ledger = record_.revision();

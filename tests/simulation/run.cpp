@@ -7,6 +7,7 @@
 #include "ledger/drained_hosts.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
+#include "simulation/change_rules.h"
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
 #include "simulation/rules.h"
@@ -31,6 +32,8 @@ class Run {
  public:
   Run(World& world, Mix& mix, std::uint32_t members, Layout layout)
       : world_(world), mix_(mix), members_(members), plant_(std::make_shared<const Plant>(std::move(layout))) {}
+
+  void check_changes() { change_rules_.emplace(world_, record_, agents_.programs, breakdowns_); }
 
   void start() {
     controllers_.group.start_all();
@@ -72,7 +75,13 @@ class Run {
     storm_.end();
     havoc_.heal();
     breakdowns_.heal();
+    agents_.programs.start_lines();
+    if (mix_.has(Feature::broken_model)) {
+      world_.run_for(2 * kSecond);  // so that the trials which waited for a frame meet the broken model
+      agents_.programs.mend_broken_models();
+    }
     await(15 * kSecond, "healing");
+    if (change_rules_) change_rules_->require_kept_at_rest();
     controllers_.require_equal_ledgers();
     require_readmitted();
     if (world_.percent(50)) require_healing_to_end();
@@ -249,9 +258,10 @@ class Run {
   Outages outages_{world_, mix_, record_, agents_, breakdowns_};
   Rules rules_{world_, record_, breakdowns_};
   Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};
-  Storm storm_{world_, mix_, record_, controllers_, breakdowns_, havoc_};
+  Storm storm_{world_, mix_, record_, controllers_, agents_.programs, breakdowns_, havoc_};
   Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};
   DeliveryReader delivery_reader_{world_, controllers_};
+  std::optional<ChangeRules> change_rules_;
 };
 
 Features features_of(Kind kind) { return kPlain | (kind == Kind::attrition ? bit_of(Feature::attached) : 0); }
@@ -270,9 +280,11 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
-  Mix mix(world, ((kind == Kind::mix ? draw_features(world) : features_of(kind)) | choice.with) & ~choice.without,
-          choice.with);
+  Features features = kind == Kind::mix ? draw_features(world) : features_of(kind);
+  if (choice.changes) features |= draw_troubles_of_trials(world);
+  Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
   Run run(world, mix, members, plant_for(world, mix, kind));
+  if (choice.changes) run.check_changes();
   run.start();
   kind == Kind::mix ? run.storm() : run.drill(kind);
   run.heal();

@@ -161,6 +161,10 @@ SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, st
     const Stage old = std::exchange(stage, random_stage(world, mix, cells, spec));
     std::tie(stage.name, stage.from, stage.min_inputs) = std::tie(old.name, old.from, old.min_inputs);
   }
+  if (spec.attached && !spec.stages.empty() && mix.percent(Feature::broken_model, 30)) {
+    std::string& program = spec.stages[world.below(spec.stages.size())].program;
+    program = broken_model_name(program.back() - '0');
+  }
   if (mix.percent(Feature::standby, 15)) spec.standby = !spec.standby;
   if (mix.percent(Feature::protection, 10)) spec.protection = static_cast<Protection>(world.below(3));
   if (spec.protection == Protection::none) spec.survival_us.reset();

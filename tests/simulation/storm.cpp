@@ -35,11 +35,13 @@ Harm harm_of(World& world, Feature feature) {
 
 }  // namespace
 
-Storm::Storm(World& world, Mix& mix, Record& record, Controllers& controllers, Breakdowns& breakdowns, Havoc& havoc)
+Storm::Storm(World& world, Mix& mix, Record& record, Controllers& controllers, Programs& programs,
+             Breakdowns& breakdowns, Havoc& havoc)
     : world_(world),
       mix_(mix),
       record_(record),
       controllers_(controllers),
+      programs_(programs),
       breakdowns_(breakdowns),
       havoc_(havoc),
       one_at_a_time_(world.percent(60)) {
@@ -53,6 +55,47 @@ void Storm::rage() {
                     &Storm::plan_breakdown);
   if (mix_.has_any(kControllerFaults))
     again_and_again(world_.spread(150 * kMillisecond, 4 * kSecond), &Storm::harm_controllers);
+  if (mix_.has(Feature::line_stopped)) again_and_again(2 * kSecond, &Storm::stop_a_line);
+  programs_.on_new_end = [this](const attachment::Program& end) {
+    if (!ended_ && mix_.has_any(kTroublesOfEnds) && world_.percent(10)) trouble_end(end);
+  };
+}
+
+void Storm::stop_a_line() { stop_line(camera_of(world_.below(cells_of(*record_.tables().plant)))); }
+
+void Storm::stop_line(NodeIndex camera) {
+  const std::string& id = record_.tables().plant->nodes()[camera].id;
+  const Micros lasts = world_.spread(200 * kMillisecond, 8 * kSecond);
+  world_.trace("the line of {} stops for {} us", id, lasts);
+  world_.count("lines stopped");
+  mix_.note(Feature::line_stopped);
+  programs_.stop_line(id, world_.now() + lasts);
+}
+
+void Storm::trouble_end(const attachment::Program& end) {
+  const Feature trouble = mix_.any_of(kTroublesOfEnds);
+  if (end.role == attachment::Role::sink && trouble != Feature::end_off) return;
+  breakdowns_.strike(Breakdowns::kind_of(trouble), end, world_.spread(20 * kMillisecond, 3 * kSecond));
+}
+
+// `next` is a grant that has just been booked.
+void Storm::trouble_change(const Holding& next) {
+  using attachment::Role;
+  const Spec& spec = *next.spec;
+  const NodeIndex camera = world_.any_of(sources_of(spec)).node;
+  if (mix_.percent(Feature::hall_cut_off, 5)) {
+    later(world_.spread(kMillisecond, kSecond), [this, camera] {
+      breakdowns_.cut_off_hall(camera / kNodesInCell, world_.spread(100 * kMillisecond, 4 * kSecond));
+    });
+  }
+  if (!spec.attached) return;
+  if (mix_.percent(Feature::line_stopped, 10)) stop_line(camera);
+  if (mix_.percent(Feature::program_crashes, 10))
+    breakdowns_.strike(Breakdowns::Kind::program_crashes, &next, world_.spread(20 * kMillisecond, 3 * kSecond));
+  if (!mix_.has_any(kTroublesOfEnds) || !world_.percent(20)) return;
+  const bool of_a_sink = world_.percent(25);
+  const NodeIndex node = of_a_sink ? world_.any_of(sinks_of(spec)).node : camera;
+  trouble_end({of_a_sink ? Role::sink : Role::source, record_.tables().plant->nodes()[node].id, spec.id});
 }
 
 void Storm::later(Micros delay, World::Action action) {
@@ -84,6 +127,9 @@ bool Storm::is_worth_a_strike(const Chain& chain) {
 
 void Storm::on_change(const ledger::Change& change) {
   const Chain& chain = *change.after;
+  if (const std::vector<Holding> added = new_holdings(change);
+      !added.empty() && change.before && mix_.has_any(range_of(Feature::program_crashes, Feature::hall_cut_off)))
+    later(0, [this, next = added.front()] { trouble_change(next); });
   if (!lies_in_wait_ || new_holdings(change).empty() || !is_worth_a_strike(chain)) return;
   lies_in_wait_ = false;
   const Micros until_switch = chain.timed ? chain.next().at.plant_us - record_.plant_now() : 0;

@@ -9,7 +9,8 @@ namespace hollowmere::simulation {
 // changes, or a controller while a part fails, so it often waits for such a moment.
 class Storm {
  public:
-  Storm(World& world, Mix& mix, Record& record, Controllers& controllers, Breakdowns& breakdowns, Havoc& havoc);
+  Storm(World& world, Mix& mix, Record& record, Controllers& controllers, Programs& programs, Breakdowns& breakdowns,
+        Havoc& havoc);
 
   void rage();
   void end() { ended_ = true; }
@@ -22,11 +23,16 @@ class Storm {
   void on_change(const ledger::Change& change);
   void break_down(const std::string& chain);
   void harm_controllers();
+  void stop_a_line();
+  void stop_line(NodeIndex camera);
+  void trouble_end(const attachment::Program& end);
+  void trouble_change(const Holding& next);
 
   World& world_;
   Mix& mix_;
   Record& record_;
   Controllers& controllers_;
+  Programs& programs_;
   Breakdowns& breakdowns_;
   Havoc& havoc_;
   bool one_at_a_time_;  // then more is promised
