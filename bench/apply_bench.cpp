@@ -22,7 +22,7 @@ double processor_us() { return 1e6 * static_cast<double>(std::clock()) / CLOCKS_
 
 void run(const replica::Stored& stored) {
   ledger::Ledger ledger(ledger::decode_tables(*stored.snapshot.data));
-  std::deque<ledger::Change> kept;  // as a controller keeps them for its watchers
+  std::deque<ledger::StatusChange> kept;  // as a controller keeps them for its watchers
   double decoding_us = 0;
   double applying_us = 0;
   double decisions = 0;

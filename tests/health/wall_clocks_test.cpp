@@ -115,7 +115,7 @@ TEST(WallClocks, ABackupHasTheMedianOfThemThoughTheLeadersIsWrong) {
 TEST(WallClocks, OfAnEarlierReleasesLeaderMakeNoTimedChangeEarly) {
   ledger::Tables tables = logged();
   tables.wall_us = 0;
-  Chain chain{testing::share(testing::chain_spec("c"))};
+  Chain chain{{testing::share(testing::chain_spec("c"))}};
   chain.timed = std::make_shared<const Timed>(Timed{.at = {micros(30min), kLead + micros(30min)}});
   tables.chains.push_back(std::make_shared<const Chain>(chain));
   WallClocks wall(0, 1, std::nullopt);

@@ -174,7 +174,7 @@ TEST_F(Admission, AnOverbookedSnapshotIsNotLoaded) {
   Tables tables = genesis(small_plant(), 1);
   for (const char* id : {"a", "b"}) {
     const SpecPtr spec = share(chain_spec(id));
-    tables.chains.push_back(std::make_shared<Chain>(Chain{spec, {}, 1, 1, 0, {{1, 1, spec, grant_on(kEdgeA)}}}));
+    tables.chains.push_back(std::make_shared<Chain>(Chain{ {spec, {}, 1, 1, {{1, 1, spec, grant_on(kEdgeA)}}}, {1}}));
   }
   EXPECT_THROW(Ledger{std::move(tables)}, DecodeError);
 }

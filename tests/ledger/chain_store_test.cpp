@@ -16,7 +16,7 @@ TEST(ChainStore, IdsWithTheSameHashStayApart) {
   ChainStore store(tables, kChains);
   const auto state_of = [](int number) { return number % 7 == 0 ? State::retired : State::revoked; };
   const auto keep = [&](int number, State state) {
-    store.store(tables, std::make_shared<const Chain>(Chain{share({.id = std::to_string(number)}), state}));
+    store.store(tables, std::make_shared<const Chain>(Chain{{share({.id = std::to_string(number)}), state}}));
   };
   for (int number = 0; number < kChains; ++number) keep(number, State::revoked);
   for (int number = 0; number < kChains; number += 7) keep(number, State::retired);

@@ -4,6 +4,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "support/obedient_agents.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::ledger {
@@ -31,10 +32,9 @@ class LedgerTest : public ::testing::Test {
     watch();
   }
 
-  // Every source of the chain reports that it releases.
+  // The chain's agents do all that is asked of them.
   void start(const std::string& id) {
-    const ChainPtr chain = ledger.find(id);
-    for (const Holding& holding : chain->grants) apply({Started{id, holding.id, ledger.tables().time_us + 500}});
+    obey(ledger, id, 500, [&](const Command& command) { apply(command); }, [&](Micros time) { pass(time); });
   }
 
   void run(const std::string& id, NodeIndex edge) {
@@ -48,7 +48,9 @@ class LedgerTest : public ::testing::Test {
 
   Outcome repair(const std::string& id, Repair::Item item) {
     item.id = id;
-    item.spec_revision = ledger.find(id)->spec_revision;
+    const std::optional<Need> own = need(id);
+ const Version& version = own ? *own->version : *ledger.find(id);
+ std::tie(item.generation, item.spec_revision) = std::tie(version.generation, version.spec_revision);
     return apply({Repair{{std::move(item)}, 1, ledger.tables().reliefs}});
   }
 

@@ -44,27 +44,25 @@ TEST_F(Succession, ANewSpecThatLosesItsOnlyPlaceBeforeItHasRunIsTakenBack) {
   }
 }
 
-TEST_F(Succession, AHandoverAtOneCameraDoesNotStopTheOtherThatHasTheDuty) {
+TEST_F(Succession, ASupersededSpecOfAnotherCameraDoesNotStopTheOneThatHasTheDuty) {
   Put pair = from_the_other_camera(kEdgeB);
   Spec spec = *pair.spec;
   spec.standby = true;
   apply(request(Put{.spec = share(spec), .grants = {pair.grants[0], from_the_other_camera(kEdgeC).grants[0]}}));
   apply({Started{"c", chain()->grants.front().id, ledger.tables().time_us}});
   apply(request(from_the_other_camera(kEdgeC, 5)));
-  apply({Started{"c", chain()->grants.front().id, ledger.tables().time_us}});
-  ASSERT_GT(chain()->handover_us.value_or(0), 0);
-  for (const Holding& holding : chain()->grants)
-    EXPECT_EQ(holding.until_us, edge_of(holding) == kEdgeB ? *chain()->handover_us : 0);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}, {kEdgeA, Phase::active}, {kEdgeB, Phase::draining}}));
+  EXPECT_EQ(chain()->committed().until_us, 0);
 }
 
 TEST_F(Succession, NoSpecTakesOverPastATimedRetire) {
   const Instant at{3 * kSecond, 6};
   apply({Decide{.steps = {Retire{"c"}}, .at = at}});
-  const Revision generation = chain()->duty->generation;
+  
   pass(at.plant_us - ledger.tables().time_us - 100);
   apply(request(from_the_other_camera(kEdgeB)));
   start("c");
-  EXPECT_EQ(chain()->duty->generation, generation);
+  EXPECT_EQ(chain()->until_us, at.plant_us);
   pass(100);
   EXPECT_EQ(state("c"), State::retired);
 }
@@ -87,22 +85,21 @@ TEST_F(Succession, APeriodWhoseFrameAHandoverWithholdsIsNotDue) {
   apply(request(Put{.spec = share(chain_spec("c", 5'000)), .grants = {with_phase(kEdgeC, 5, 3)}}));
   const GrantId next = chain()->grants.front().id;
   apply({Started{"c", next, kSecond + 3'000}});
-  ASSERT_EQ(chain()->handover_us, kSecond + 10'000);
-  apply({Started{"c", next, kSecond + 13'000, kSecond + 10'000}});
+  ASSERT_EQ(chain()->from_us, kSecond + 10'000);
+ start("c");
   const auto& ended = ledger.tables().ended;
   ASSERT_EQ(ended.size(), 1U);
   EXPECT_EQ(cycles_ended_by(duty, ended[ended.begin_position()].until_us), cycles_ended_by(duty, kSecond + 10'000));
 }
 
 // After a restart of all controllers, the followers may have the agents' time before the leader does.
-TEST_F(Succession, ATrialDoesNotPassWhileTheLedgersTimeIsBehind) {
+TEST_F(Succession, ASwitchIsNotConfirmedWhileTheLedgersTimeIsBehind) {
   apply(request(put_on("c", kEdgeB, 5)));
-  const GrantId next = chain()->grants.front().id;
-  apply({Started{"c", next, ledger.tables().time_us}});
-  const Micros switched_us = chain()->handover_us.value() + 3 * kSecond;
+  apply({Started{"c", chain()->grants.front().id, ledger.tables().time_us}});
+  const Micros switched_us = chain()->from_us + 3 * kSecond;
   for (const Micros passed_us : {Micros{0}, 3 * kSecond + 100 * kMillisecond}) {
     pass(passed_us);
-    apply({Started{"c", next, switched_us, switched_us}});
+    apply({Confirm{"c", chain()->order, {kCamera}, switched_us}});
   }
   EXPECT_EQ(chain()->duty->generation, chain()->generation);
   EXPECT_EQ(chain()->duty->from_us, switched_us);

@@ -72,7 +72,7 @@ TEST(Graphs, ASecondGrantForRealCamerasHasThePhaseOfTheFirst) {
 }
 
 ChainPtr chain_with(const Spec& spec, const std::vector<GrantPtr>& grants) {
-  Chain chain{.spec = std::make_shared<const Spec>(spec), .state = State::running};
+  Chain chain{{.spec = std::make_shared<const Spec>(spec), .state = State::running}};
   for (const GrantPtr& grant : grants)
     chain.grants.push_back({.spec = chain.spec, .grant = grant, .phase = Phase::active});
   return std::make_shared<const Chain>(std::move(chain));

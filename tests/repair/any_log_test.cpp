@@ -107,6 +107,10 @@ class AnyLog {
     if (kind == 1 || below(5) == 0) decide.steps.emplace_back(Retire{id});
     if (decide.steps.empty() || (decide.changeover && below(2) == 0))
       decide.steps.emplace_back(Put{.spec = any_spec(id), .interrupt = kind == 1 || kind == 3});
+    for (const char* other : kIds) {
+      if (!decide.changeover || other == id || below(3) > 0) continue;
+      decide.steps.push_back(below(4) == 0 ? Step(Retire{other}) : Put{.spec = any_spec(other), .interrupt = kind == 1});
+    }
     planner::Planner planner = job_pool::planner_for(ledger_.tables());
     job_pool::Progress progress;
     admission::read_ledger(ledger_, request);
@@ -117,10 +121,13 @@ class AnyLog {
   void report() {
     const ChainPtr chain = ledger_.find(any_id());
     for (const Holding& holding : chain ? chain->grants : std::vector<Holding>()) {
-      if (below(12) == 0) send({FailTrial{chain->id(), holding.id, "none"}});
-      const std::optional<Micros> switched_us = below(3) > 0 ? std::optional(now()) : std::nullopt;
-      if (below(5) > 0) send({Started{chain->id(), holding.id, now() + holding.grant->release_us, switched_us}});
+      if (below(5) > 0) send({Started{chain->id(), holding.id, now() + holding.grant->release_us}});
+      for (const Check check : entries_of(holding.checklist.untested))
+        send({Checked{chain->id(), holding.id, check, static_cast<Finding>(std::max(0, below(16) - 13)), "none"}});
     }
+    if (chain && below(4) > 0) send({Confirm{chain->id(), chain->order, chain->unconfirmed, below(2) * now()}});
+    if (chain && below(12) == 0)
+      send(below(2) == 0 ? Command{Commit{chain->change_id()}} : Command{Cancel{.change = chain->change_id()}});
   }
 
   void set_program() {

@@ -4,7 +4,6 @@
 
 #include "admission/plan_request.h"
 #include "admission/plant_change.h"
-#include "admission/undoer.h"
 #include "fixture.h"
 
 namespace hollowmere::repair {
@@ -94,7 +93,7 @@ class DrainedHome : public RepairTest {
   }
 };
 
-TEST_F(DrainedHome, AnUndoBringsBackTheChainThatWasThere) {
+TEST_F(DrainedHome, AnAbortBringsBackTheChainThatWasThere) {
   Spec tried = chain_spec("tried", 2'000);
   tried.attached = true;
   tried.stages[0].program = "find";
@@ -109,12 +108,9 @@ TEST_F(DrainedHome, AnUndoBringsBackTheChainThatWasThere) {
   ASSERT_TRUE(is_admitted({.steps = {Retire{"old"}, Put{share(tried)}}, .changeover = true}));
   const GrantId grant = std::ranges::max(ledger.find("tried")->grants, {}, &Holding::id).id;
   leader.apply({Started{"tried", grant, ledger.tables().time_us}});
-  leader.apply({FailTrial{"tried", grant, "it is broken"}});
-  leader.pass(100 * kMillisecond);
-  const auto undos = admission::Undoer().tend(ledger, 0);
-  ASSERT_EQ(undos.size(), 1);
-  EXPECT_TRUE(is_admitted(std::get<Decide>(undos.front().second.command.action)));
-  EXPECT_EQ(state("old"), State::admitted);
+  leader.apply({Checked{"tried", grant, {Check::stage}, Finding::failed, "it is broken"}});
+  start("old");
+  EXPECT_EQ(state("old"), State::running);
   EXPECT_FALSE(is_admitted({{Put{share(chain_spec("new", 1'000))}}}));
 }
 

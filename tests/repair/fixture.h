@@ -81,7 +81,7 @@ class Leader final : public CommandLog {
  private:
   // No revision may be overbooked.
   void follow() {
-    const std::vector<Change> changes = ledger_.take_changes();
+    const std::vector<StatusChange> changes = ledger_.take_changes();
     pool_.on_changes(changes);
     for (const auto& [before, after] : changes) {
       service_.on_change(ledger_, {before, after});
@@ -122,16 +122,15 @@ class RepairTest : public ::testing::Test {
   }
 
   void start(const std::string& id) {
-    const ChainPtr chain = ledger.find(id);
-    for (const Holding& holding : chain->grants) leader.apply({Started{id, holding.id, ledger.tables().time_us}});
-    // And again, for a trial.
-    if (const ChainPtr ready = ledger.find(id); ready->handover_us)
-      leader.apply({Started{id, ready->grants.front().id, ledger.tables().time_us, ready->handover_us}});
+    obey(ledger, id, 0, [&](const Command& command) { leader.apply(command); }, [&](Micros time) { leader.pass(time); });
   }
+
+  const Version& timed_version(const std::string& id) { return ledger.find(id)->versions.value()->timed.value().version.value(); }
 
   void retire(const std::string& id) {
     leader.apply({Decide{.steps = {Retire{id}}}});
-    leader.pass(50 * kMillisecond);
+    if (ledger.find(id)) start(id);
+ leader.pass(50 * kMillisecond);
   }
 
   void judge(NodeIndex edge, Condition condition, Micros since_us = 0) {

@@ -2,7 +2,7 @@
 
 #include "analysis/suggested.h"
 #include "fixture.h"
-#include "ledger/timed.h"
+
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "repair/what_if.h"
@@ -199,11 +199,11 @@ TEST_P(GraphTest, ATimedChangeGoesWithoutAnEndOnlyWhileThatIsAway) {
   settle();
   judge(kDisplay, Condition::failed);
   settle();
-  EXPECT_THAT(best_upcoming(*chain())->grant->without, ElementsAre(kDisplay));
+  EXPECT_THAT(timed_version(chain()->id()).grants.front().grant->without, ElementsAre(kDisplay));
   EXPECT_EQ(chain()->hindrance, node_part(kDisplay));
   judge(kDisplay, Condition::healthy);
   settle();
-  EXPECT_THAT(best_upcoming(*chain())->grant->without, IsEmpty());
+  EXPECT_THAT(timed_version(chain()->id()).grants.front().grant->without, IsEmpty());
   EXPECT_THAT(chain()->without, IsEmpty());
   EXPECT_FALSE(chain()->hindrance);
 }

@@ -57,7 +57,7 @@ TEST_F(OpenRepairs, ADrainLeavesATimedChangeItsReadyGrantUntilTheNextIsReady) {
   leader.mend();
   const Grants held = grants("c");
   ASSERT_EQ(std::ranges::count(held, std::pair(drained == kEdgeA ? kEdgeB : kEdgeA, Phase::installing)), 1);
-  expected_failure("N282", std::ranges::count(held, std::pair(drained, Phase::active)) == 1);
+  EXPECT_EQ(std::ranges::count(held, std::pair(drained, Phase::active)), 1);
 }
 
 TEST_F(OpenRepairs, ANewChainWhoseStartCannotBeReportedIsNotDisplacedForLong) {
@@ -73,7 +73,7 @@ TEST_F(OpenRepairs, ANewChainWhoseStartCannotBeReportedIsNotDisplacedForLong) {
 TEST_F(OpenRepairs, NorIsOneWhoseFallbackCannotReportItsStart) {
   Spec spec = spec_on({kEdgeA, kEdgeB}, 2 * kSecond);
   spec.protection = Protection::edge;
-  put(spec, Instant{10 * kSecond, 6});
+  put(spec);
   set(kCamera, Condition::unreachable);
   wait(11);
   const NodeIndex edge = grants("c").at(0).first;

@@ -10,7 +10,6 @@
 #include <tuple>
 
 #include "fixture.h"
-#include "ledger/handover.h"
 #include "repair/what_if.h"
 
 namespace hollowmere::repair {
@@ -253,7 +252,7 @@ TEST_F(Programs, AGraphOfTwoCamerasComesBackAtAnInstantThatBothAreTold) {
   attach(kEdgeA);
   leader.mend();
   ASSERT_EQ(state("a"), State::admitted);
-  EXPECT_EQ(ledger.find("a")->grants.front().tenure, Tenure::in_line);
+  EXPECT_TRUE(ledger.find("a")->grants.front().is_held);
 }
 
 TEST_F(Programs, AGraphRunsOnWithoutAProgramThatItCanSpareOnTheNodeOfItsJoin) {
@@ -276,7 +275,7 @@ TEST_F(Programs, TwoCamerasGetTheNoticeOfATimedChangeForANewSpec) {
   spec.bytes += 1;
   leader.apply({decide(spec)});
   leader.apply({Started{"a", ledger.find("a")->grants.front().id, ledger.tables().time_us}});
-  EXPECT_GE(ledger.find("a")->handover_us, ledger.tables().time_us + kSecond);
+  EXPECT_GE(ledger.find("a")->from_us, ledger.tables().time_us + kSecond);
 }
 
 TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
@@ -340,7 +339,7 @@ TEST_F(Programs, AChainThatComesBackByItselfReleasesNothingBeforeItsSinkKnowsThe
   ASSERT_EQ(state("a"), State::revoked);
   attach(kEdgeA);
   leader.mend();
-  EXPECT_EQ(ledger.find("a")->grants.at(0).tenure, Tenure::in_line);
+  EXPECT_TRUE(ledger.find("a")->grants.at(0).is_held);
 }
 
 TEST_F(Programs, AWaitingChainIsPlacedWhenItsProgramStartsElsewhere) {
@@ -431,10 +430,12 @@ TEST_F(Programs, AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard) {
     leader.apply({SetHealth{{{node_part(kCamera), condition, ledger.tables().time_us}}}});
   };
   set_camera(Condition::unreachable);
-  leader.apply({FailTrial{"a", tried, "its frames were lost on the way"}});
+  leader.apply({Checked{"a", tried, {Check::stage}, Finding::failed, "it failed on its frames"}});
   ASSERT_TRUE(ledger.find("a")->failed_change);
   EXPECT_EQ(state("a"), State::admitted);
   set_camera(Condition::healthy);
+ EXPECT_EQ(state("a"), State::admitted);
+ start("a");
   EXPECT_EQ(state("a"), State::running);
   set_camera(Condition::unreachable);
   EXPECT_EQ(state("a"), State::running);
@@ -467,7 +468,7 @@ TEST_F(Programs, ASpecThatIsPutDuringARepairTakesOverAtOneInstant) {
   ASSERT_EQ(std::ranges::count(waiting->grants, Phase::active, &Holding::phase), 0);
   spec.bytes *= 2;
   ASSERT_FALSE(leader.apply({decide(spec)}).again);
-  EXPECT_EQ(ledger.find("a")->handover_us, 0);
+  EXPECT_TRUE(ledger.find("a")->is_held);
 }
 
 TEST_F(Programs, AWhatIfAndASnapshotKnowWhereTheyAre) {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "fixture.h"
-#include "support/known.h"
+
 
 namespace hollowmere::repair {
 namespace {
@@ -55,10 +55,11 @@ TEST_F(Restored, AChainLeavesAnUnreachableNodeWithoutStopping) {
   run_on(kEdgeB, "other", 0);
   restore();
   set(kEdgeA, Condition::unreachable);
-  EXPECT_EQ(state("c"), State::running);
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}, {kEdgeA, Phase::active}}));
+  EXPECT_EQ(state("c"), State::admitted);
+ EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}, {kEdgeA, Phase::active}}));
   start_and_drain();
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}}));
+ EXPECT_EQ(state("c"), State::running);
+ EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}}));
 }
 
 TEST_F(Restored, AlsoOneThatWasUnreachableInTheBackup) {
@@ -80,7 +81,8 @@ TEST_F(Restored, ItWaitsForRoomAndTakesNobodys) {
   leader.pass(5 * kSecond);
   leader.mend();
   EXPECT_EQ(grants("c"), unmoved_);
-  expected_failure("N348", state("c") != State::running || ledger.find("c")->unheard);
+  EXPECT_EQ(state("c"), State::admitted);
+ EXPECT_EQ(unconfirmed_of(*ledger.find("c")), std::vector<NodeIndex>{kEdgeA});
   retire("other");
   leader.mend();
   EXPECT_TRUE(is_on(kEdgeC));
@@ -110,11 +112,25 @@ TEST_F(Restored, ItGoesOnLookingIfItsNewNodeFails) {
   set(kEdgeA, Condition::unreachable);
   ASSERT_TRUE(is_on(kEdgeB));
   set(kEdgeB, Condition::failed);
-  EXPECT_EQ(state("c"), State::running);
-  EXPECT_EQ(grants("c"), unmoved_);
+  EXPECT_EQ(state("c"), State::admitted);
+ EXPECT_EQ(grants("c"), unmoved_);
   set(kEdgeC, Condition::healthy);
   start_and_drain();
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}}));
+}
+
+TEST_F(Restored, ATimedChangeOnANodeThatWasUnreachableInTheBackupIsNotReady) {
+  const Put put{.spec = share(chain_spec("c")), .grants = {grant_on(kEdgeA)}};
+  leader.apply({Decide{.steps = {put}, .plant_version = 1, .at = Instant{100 * kSecond, 6}}});
+  start("c");
+  set(kEdgeA, Condition::unreachable);
+  ASSERT_TRUE(is_ready_to_switch(*ledger.find("c")));
+  restore();
+  EXPECT_FALSE(is_ready_to_switch(*ledger.find("c")));
+  leader.mend();
+  start_and_drain();
+  EXPECT_FALSE(is_on(kEdgeA));
+  EXPECT_TRUE(is_ready_to_switch(*ledger.find("c")));
 }
 
 class RestoredTwins : public Restored, public ::testing::WithParamInterface<std::tuple<bool, NodeIndex>> {};

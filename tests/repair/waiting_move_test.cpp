@@ -1,7 +1,7 @@
 // A failure while a new spec waits behind the one that has the frames, and what else a put must not cost its chain.
 
 #include "fixture.h"
-#include "ledger/timed.h"
+
 
 namespace hollowmere::repair {
 namespace {
@@ -72,7 +72,7 @@ TEST_F(WaitingMove, TheSpecThatHasTheFramesIsRepairedAndTheMoveGoesOn) {
   EXPECT_EQ(state("c"), State::admitted);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}, {kEdgeC, Phase::active}}));
   EXPECT_EQ(*chain()->grants.back().spec, spec_on({kEdgeA, kEdgeC}));
-  EXPECT_EQ(*decode_tables(encode_tables(ledger.tables())).sorted_chains().at(0)->earlier.value(),
+  EXPECT_EQ(*decode_tables(encode_tables(ledger.tables())).sorted_chains().at(0)->committed().spec,
             spec_on({kEdgeA, kEdgeC}));
 
   start_on(kEdgeB);
@@ -152,8 +152,8 @@ TEST_F(WaitingMove, NorDoTheProtectionsOfItsTwoSpecs) {
   EXPECT_EQ(std::ranges::count(chain()->grants, kEdgeB, edge_of), 1);
 }
 
-// Its standby fits only in another phase. The last check is expected to fail, for an open bug.
-TEST_F(WaitingMove, N184TheSpecThatHasTheFramesIsMovedForItsStandby) {
+// Its standby fits only in another phase.
+TEST_F(WaitingMove, TheSpecThatHasTheFramesIsMovedForItsStandby) {
   const auto gets_standby = [&](bool has_move) {
     Spec old = spec_on({kEdgeA, kEdgeB, kEdgeC});
     std::tie(old.standby, old.deadline_us, old.stages[0].wcet_us) = std::tuple(true, 9'000, 2'000);
@@ -175,7 +175,7 @@ TEST_F(WaitingMove, N184TheSpecThatHasTheFramesIsMovedForItsStandby) {
   const Put blocker{.spec = share(chain_spec("blocker")), .grants = {grant_on(kEdgeB)}};
   leader.apply({Decide{.steps = {blocker}, .plant_version = 1}});
   ASSERT_TRUE(gets_standby(false));
-  EXPECT_FALSE(gets_standby(true)) << "N184 no longer shows, so take its mark off";
+  EXPECT_TRUE(gets_standby(true));
 }
 
 TEST_F(WaitingMove, ItDoesNotTakeOverBareWhileItsSpareIsOutOfTouch) {
@@ -277,27 +277,35 @@ TEST_F(WaitingMove, OneThatIsStrandedDoesNotKeepItsChainFromBeingRevoked) {
   EXPECT_EQ(state("c"), State::revoked);
 }
 
-TEST_F(WaitingMove, ATimedChangeWhoseCameraIsOutOfTouchKeepsItsGrantAndItsFallback) {
+TEST_F(WaitingMove, ATimedChangeWhoseCameraIsOutOfTouchIsArmedWhenThatIsBack) {
   run(spec_on({kEdgeA}), kEdgeA);
   Spec next = spec_on({kEdgeB, kEdgeC}, 2 * kSecond);
   next.protection = Protection::edge;
   put_anywhere(next, kTomorrow);
   set(kCamera, Condition::unreachable);
-  wait(kTomorrow.plant_us);
   for (int second = 0; second < 10; ++second) wait(kSecond);
-  ASSERT_NE(state("c"), State::revoked);
   EXPECT_EQ(grants("c", true).size(), 1U);
   set(kCamera, Condition::healthy);
   start("c");
+  wait(kTomorrow.plant_us);
   EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(*chain()->spec, next);
   EXPECT_FALSE(chain()->protection_missing);
 }
 
-TEST_F(WaitingMove, ATimedChangeThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed) {
+TEST_F(WaitingMove, ATimedChangeThatIsStrandedUntilItsTimeLeavesTheOldSpecRunning) {
   run(spec_on({kEdgeA}), kEdgeA);
   put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
   set(kEdgeB, Condition::unreachable);
   wait(kTomorrow.plant_us);
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  EXPECT_EQ(chain()->failed_change.value()->why->reason, Reason::too_late);
+}
+
+TEST_F(WaitingMove, AChainThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed) {
+  put(spec_on({kEdgeB}), kEdgeB);
+  set(kEdgeB, Condition::unreachable);
   wait(10 * kSecond);
   EXPECT_EQ(state("c"), State::displaced);
   fail(kEdgeB);
@@ -306,13 +314,11 @@ TEST_F(WaitingMove, ATimedChangeThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed)
 }
 
 TEST_F(WaitingMove, AFallbackWhoseStartCannotBeReportedSavesItsChain) {
-  run(spec_on({kEdgeA}), kEdgeA);
   Spec next = spec_on({kEdgeB, kEdgeC}, 2 * kSecond);
   next.protection = Protection::edge;
-  put_anywhere(next, kTomorrow);
-  set(kCamera, Condition::unreachable);
-  wait(kTomorrow.plant_us);
-  wait(kSecond);
+  put_anywhere(next);
+ set(kCamera, Condition::unreachable);
+ wait(kSecond);
   ASSERT_EQ(grants("c", true).size(), 1U);
   const Grants spare = grants("c", true);
   const NodeIndex edge = grants("c").at(0).first;
@@ -341,11 +347,10 @@ TEST_F(WaitingMove, ATwinThatDrainsBesideOneThatStaysCostsNoProtection) {
 }
 
 TEST_F(WaitingMove, AnAlarmThatIsOverDoesNotGetAStrandedChainRevoked) {
-  run(spec_on({kEdgeA}), kEdgeA);
-  put(spec_on({kEdgeB}), kEdgeB, kTomorrow);
-  set(kCamera, Condition::unreachable);
-  wait(kTomorrow.plant_us);
-  judge_and_mend(kEdgeB, Condition::down, ledger.tables().time_us);
+  put(spec_on({kEdgeB}), kEdgeB);
+ set(kCamera, Condition::unreachable);
+ wait(kSecond);
+ judge_and_mend(kEdgeB, Condition::down, ledger.tables().time_us);
   judge_and_mend(kEdgeB, Condition::healthy);
   for (int second = 0; second < 10; ++second) wait(kSecond);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
@@ -364,7 +369,7 @@ TEST_F(WaitingMove, AMoveWaitsForAStandbyWhoseAgentIsOutOfTouch) {
     if (edge_of(holding) == kEdgeA) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
   }
   wait(kSecond);
-  EXPECT_TRUE(chain()->earlier);
+  EXPECT_EQ(chain()->immediate()->state, ChangeState::preparing);
   set(kEdgeC, Condition::healthy);
   start("c");
   EXPECT_EQ(state("c"), State::running);
@@ -402,7 +407,7 @@ class TornInAMove : public WaitingMove {
       leader.mend();
       const ChainPtr graph = chain();
       for (const Holding& holding : graph->grants) {
-        if (graph->is_earlier(holding.generation)) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
+        if (holding.generation == graph->committed().generation) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
       }
       leader.pass(300 * kMillisecond);
     }
@@ -625,8 +630,8 @@ TEST_F(WaitingMove, ProtectingTheNewSpecDoesNotMoveTheOneThatHasTheFrames) {
   edit(next);
   planner::Planner planner = job_pool::planner_for(ledger.tables());
   const Repair::Item whole{
-      .id = "c", .spec_revision = chain()->spec_revision, .grants = std::get<job_pool::Grants>(planner.plan(next))};
-  leader.apply({Repair{{whole}, 1, ledger.tables().reliefs}});
+      .id = "c", .spec_revision = chain()->spec_revision, .grants = std::get<job_pool::Grants>(planner.plan(next)), .generation = chain()->generation};
+ leader.apply({Repair{{whole}, 1, ledger.tables().reliefs}});
   ASSERT_EQ(grants("c", true).size(), 1U);
   EXPECT_FALSE(std::ranges::find(chain()->grants, kEdgeA, edge_of)->superseded);
 }

@@ -52,7 +52,7 @@ TEST(BrokenAnswers, NamesWhatWasLostRolledBackOrRevived) {
   recording.outcomes.resize(events.size(), {.revision = 1});
   recording.outcomes[1] = {.reason = "no_room"};
   const auto chain = [](const char* id, State state = State::running) {
-    return std::make_shared<const Chain>(Chain{spec_of(id), state, 2});
+    return std::make_shared<const Chain>(Chain{ {spec_of(id), state}, {2}});
   };
   const std::vector ledger{chain("kept"), chain("rolled back"), chain("revived"),
                            chain("revoked silently", State::revoked)};

@@ -13,7 +13,7 @@ namespace {
 void append(History& history, Revision first, Revision last) {
   std::vector<ChainPtr> events;
   for (Revision revision = first; revision <= last; ++revision) {
-    auto chain = std::make_shared<Chain>(Chain{std::make_shared<const Spec>()});
+    auto chain = std::make_shared<Chain>(Chain{{std::make_shared<const Spec>()}});
     chain->revision = revision;
     events.push_back(chain);
   }
@@ -27,7 +27,7 @@ TEST(History, LetsGoOfLargeStatusesSoon) {
   large.stages.resize(8, {.wcet_us_on = std::vector<LabelledTime>(64)});
   const auto spec = std::make_shared<const Spec>(large);
   for (Revision revision = 1; revision <= 4'096; ++revision) {
-    history.append({std::make_shared<const Chain>(Chain{.spec = spec, .revision = revision})});
+    history.append({std::make_shared<const Chain>(Chain{ {.spec = spec}, {.revision = revision}})});
     for (const ledger::Chore& chore : history.take_chores()) chore();
   }
   EXPECT_LT(spec.use_count(), 1'100);
@@ -41,7 +41,7 @@ void append_noise(History& history) {
     std::ranges::generate(spec.id, [&] { return static_cast<char>(random()); });
     spec.stages.resize(1, {.needs = std::vector<std::string>(500)});
     history.append(
-        {std::make_shared<const Chain>(Chain{.spec = std::make_shared<const Spec>(spec), .revision = revision})});
+        {std::make_shared<const Chain>(Chain{ {.spec = std::make_shared<const Spec>(spec)}, {.revision = revision}})});
     for (const ledger::Chore& chore : history.take_chores()) chore();
   }
 }

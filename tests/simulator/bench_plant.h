@@ -56,7 +56,7 @@ inline std::pair<Spec, Grant> draw_up(const Sketch& sketch) {
 }
 
 inline ChainPtr chain_of(const Spec& spec, const std::vector<Grant>& grants) {
-  auto chain = std::make_shared<Chain>(Chain{.spec = std::make_shared<Spec>(spec), .state = State::running});
+  auto chain = std::make_shared<Chain>(Chain{{.spec = std::make_shared<Spec>(spec), .state = State::running}});
   for (const Grant& grant : grants) {
     chain->grants.push_back({.spec = chain->spec, .grant = std::make_shared<Grant>(grant), .phase = Phase::active});
   }

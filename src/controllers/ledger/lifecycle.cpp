@@ -199,10 +199,12 @@ void explain_displacement(const Tables& tables, const Roster& roster, Version& v
   const Ranked& worst = *std::ranges::max_element(roster.grants, {}, &Ranked::grade);
   const Reason reason = worst.grade >= Grade::down ? Reason::path_failed : Reason::path_suspect;
   if (version.trouble && ((*version.trouble)->reason == reason || reason == Reason::path_suspect)) return;
-  Refusal trouble{.reason = reason, .part = worst.worst_part};
+  Displacement named = failure_of(tables, worst);
+  if (!named.program && worst.grade != Grade::stranded) named.cause = cause_of_silence(tables, named.cause);
+  Refusal trouble{.reason = reason, .part = named.cause};
   const char* fate = worst.worst_program ? "has gone" : reason == Reason::path_failed ? "has failed" : "is not heard";
   trouble.message =
-      fmt::format("{} on its path {}", describe(*tables.plant, *version.spec, failure_of(tables, worst)), fate);
+      fmt::format("{} on its path {}", describe(*tables.plant, *version.spec, named), fate);
   version.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 

@@ -28,14 +28,14 @@ bool awaits_verdict(const Health& health) {
 
 // The verdict is final once no part that could bring the chain a path back is still in doubt.
 Condition verdict_on(const Tables& tables, const Version& version, const Roster& roster) {
+  // No verdict comes on a stranded grant. If it has the frames, its agents may well be running it, so it waits for them.
+  const Condition if_stranded = version.has_frames ? Condition::healthy : Condition::failed;
   if (!version.trouble || (*version.trouble)->reason != Reason::path_failed) {
-    // No verdict comes on a stranded grant. Its agents may well be running it, so it waits for them.
-    return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect
-                                                                                 : Condition::healthy;
+    return std::ranges::count(roster.grants, Grade::suspect, &Ranked::grade) > 0 ? Condition::suspect : if_stranded;
   }
   const bool is_over = version.displacement && !lasts(tables, *version.displacement);
   if (is_over && roster.kept > 0 && roster.grants[0].grade == Grade::stranded && !roster.grants[0].holding->repairs)
-    return Condition::healthy;
+ return if_stranded;
   // The failure that displaced it may be over, and its repair held up by another that has only just begun.
   const auto is_doubted = [&](const Ranked& ranked) {
     return any_part(*tables.plant, *ranked.holding->grant,

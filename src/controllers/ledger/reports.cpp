@@ -13,8 +13,12 @@ bool is_news(const Tables& /*tables*/, const Chain& chain, const Started& starte
   return holding != chain.grants.end() && holding->phase == Phase::installing && !holding->is_reported;
 }
 
-bool is_news(const Tables& /*tables*/, const Chain& chain, const Confirm& confirm) {
-  return confirm.order == chain.order &&
+// A switch far in the future comes from a clock that has jumped ahead, or meets a leader whose time is still behind.
+// The source is asked again.
+bool is_news(const Tables& tables, const Chain& chain, const Confirm& confirm) {
+  const Micros named_us = std::max(tables.time_us, chain.immediate() != nullptr ? chain.immediate()->from_us : 0);
+  const Micros latest_us = named_us + 2 * Micros{tables.plant->timing().hyperperiod_us} + kSecond;
+  return confirm.order == chain.order && confirm.switched_us <= latest_us &&
          std::ranges::find_first_of(chain.unconfirmed, confirm.sources) != chain.unconfirmed.end();
 }
 
@@ -44,12 +48,9 @@ Outcome Ledger::run(const Confirm& confirm) {
   if (!before || !is_news(tables_, *before, confirm)) return {};
   Draft chain(*before);
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return std::ranges::count(confirm.sources, source) > 0; });
-  if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched) {
-    // A source whose clock has jumped ahead must not put the end of the old grants far into the future.
-    const Micros latest_us = tables_.time_us + 2 * Micros{plant().timing().hyperperiod_us} + kSecond;
-    chain.immediate->switched_us = std::max(chain.immediate->switched_us, std::min(confirm.switched_us, latest_us));
-  }
-  publish(before, std::move(chain));
+  if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched)
+ chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
+publish(before, std::move(chain));
   return {};
 }
 

@@ -107,6 +107,20 @@ bool lacks_more_than_its_twin(const Tables& tables, const Version& version, cons
 
 }  // namespace
 
+PartIndex cause_of_silence(const Tables& tables, PartIndex part) {
+  const Plant& plant = *tables.plant;
+  const auto is_dead_switch = [&](NodeIndex node) {
+    return plant.nodes()[node].kind == NodeKind::network_switch && is_silent(tables.health[node_part(node)].condition);
+  };
+  if (is_link_part(part)) {
+    const Link& link = plant.links()[index_of_part(part)];
+    return is_dead_switch(link.a) ? node_part(link.a) : is_dead_switch(link.b) ? node_part(link.b) : part;
+  }
+  const auto& ports = plant.ports(index_of_part(part));
+  const bool is_cut_off = !is_dead_switch(index_of_part(part)) && ports.size() == 1 && is_dead_switch(ports.front().to);
+  return is_cut_off ? node_part(ports.front().to) : part;
+}
+
 bool may_have_dropped_grants(const Tables& tables, PartIndex part) {
   return tables.health[part].condition == Condition::unreachable && !is_link_part(part) &&
          tables.is_inherited(index_of_part(part));

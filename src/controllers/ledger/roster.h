@@ -60,6 +60,9 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 // What a graph's grant delivers while the silent parts carry nothing.
 Remnant remnant_of(const Tables& tables, const Holding& holding);
 
+// The verdicts on one failure come a moment apart, so a silent part may only hang on a switch that has died.
+PartIndex cause_of_silence(const Tables& tables, PartIndex part);
+
 // The node's agent has not been heard since a restore, so it may have dropped a grant after the backup was made. It may
 // as well be running it, so a chain leaves as in a drain.
 bool may_have_dropped_grants(const Tables& tables, PartIndex part);
