@@ -133,6 +133,7 @@ bool restore(World& world) {
   world.ledger.apply({Register{{kSwitch}, "before"}});
   Tables tables = decode_tables(encode_tables(world.ledger.tables(), Form::backup));
   begin_epoch(tables, 2, tables.revision + 1'000);
+  tables.plant_version = 1;  // which the requests here are planned for
   world.ledger = Ledger(std::move(tables));
   world.ledger.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, world.ledger.tables().time_us}}}});
   return world.outside.is_unheard = true;

@@ -39,7 +39,7 @@ inline Command request(std::vector<Step> steps, std::optional<Instant> at = {}) 
 }
 
 inline void obey(Ledger& ledger, const std::string& id) {
-  obey(
+  testing::obey(
       ledger, id, 0, [&](const Command& command) { ledger.apply(command); },
       [&](Micros time) { ledger.advance(ledger.tables().time_us + time); });
 }

@@ -82,8 +82,20 @@ bool Ledger::drive(ChangeId id, Event event) {
   const ChangePtr change = take_step(*before, std::move(event));
   const bool has_moved_on = change && change->state != before->state;
   if (has_moved_on) for_each_member([&](const ChainPtr& chain) { publish_following(chain, *change); });
+  if (has_moved_on && change->state == ChangeState::aborting) await_former_chains(*change);
   stamp_ = stamp;
   return has_moved_on;
+}
+
+// A chain may have left the change by a retire that its source has yet to hear of.
+void Ledger::await_former_chains(const Change& change) {
+  for (const std::string& name : change.chains) {
+    const ChainPtr before = find(name);
+    if (!before || before->unconfirmed.empty() || std::ranges::count(before->aborting, change.id) > 0) continue;
+    Draft chain(*before);
+    chain.aborting.push_back(change.id);
+    publish(before, std::move(chain));
+  }
 }
 
 void Ledger::publish_following(const ChainPtr& before, const Change& change) {

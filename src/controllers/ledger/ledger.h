@@ -133,6 +133,7 @@ class Ledger {
   [[nodiscard]] std::vector<ChangePtr> changes_set_for(Micros wall_us) const;
   ChangePtr take_step(const Change& change, Event event);
   bool drive(ChangeId id, Event event);
+  void await_former_chains(const Change& change);
   void publish_following(const ChainPtr& before, const Change& change);
   [[nodiscard]] Stamp stamp_of_switch(const Change& timed) const;
   void advance_changes();
