@@ -148,5 +148,38 @@ TEST_P(Seats, TwoFallbacksOfAChainThatBringDifferentInstancesToABatchNeedTwoSeat
   EXPECT_THAT(suffering(), Each(false));
 }
 
+using RealSeats = Seats;
+INSTANTIATE_TEST_SUITE_P(Attached, RealSeats, testing::Values(true));
+
+TEST_P(RealSeats, ATurnWhoseProcessDiesIsABadOne) {
+  seat(1, kEdge1);
+  carriers.answer = [](const Carriers::Called& call) {
+    const bool dies = call.program.role == attachment::Role::stage;
+    return Carriers::Answer{100, dies ? attachment::Cause::absent : attachment::Cause::none, dies};
+  };
+  carriers.reported.turns.clear();
+  rig.run(2 * kPeriod);
+  EXPECT_THAT(carriers.reported.turns,
+              testing::Contains(testing::Field(&carrier::TurnEnd::kind, carrier::TurnEnd::bad)));
+}
+
+TEST_P(RealSeats, TheChainWhoseFramesKillABatchIsFoundAndLeftOut) {
+  seat(3, kEdge1);
+  std::optional<std::string> culprit;  // the first of its batch, so that the script knows the fate of the others
+  Micros fatal_at_us = 0;
+  carriers.answer = [&](const Carriers::Called& call) {
+    if (call.program.role != attachment::Role::stage) return Carriers::Answer{};
+    culprit = culprit.value_or(call.chain);
+    if (call.chain == culprit) fatal_at_us = call.at_us;
+    return call.at_us == fatal_at_us ? Carriers::Answer{100, attachment::Cause::absent, true} : Carriers::Answer{};
+  };
+  rig.run(kSecond);
+  for (const Way& way : ways) {
+    const Delivery counted = rig.delivery(way.chain);
+    // Two deaths, the culprit's own try, and a period in which the other chain is tried.
+    EXPECT_EQ(counted.cycles() - counted.on_time > 4, way.chain == culprit) << way.chain;
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

@@ -20,6 +20,7 @@ bool Streaks::Record::is_long_failure() const {
 bool Streaks::Record::goes_on(Micros now) const { return now - last_local_us <= 3 * period_us + kFailingAfter / 2; }
 
 void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
+  if (turn.kind == carrier::TurnEnd::absent) return;
   Record& record = latest_[{turn.chain, turn.stage}];
   const bool goes_on = record.frames > 0 && record.goes_on(now);
   if (turn.kind == carrier::TurnEnd::spared) {

@@ -121,7 +121,7 @@ class Runner final : private carrier::Host {
     const carrier::Report& report = carrier_.report();
     return !report.outcomes.empty() || !report.queued.empty() || !report.presence.empty() || !report.delays.empty() ||
            !report.run_times.empty() || !report.turns.empty() || !report.lossy_ports.empty() ||
-           !report.port_uses.empty();
+           !report.port_uses.empty() || !report.casualties.empty();
   }
 
   void exchange_mail() {
@@ -137,6 +137,7 @@ class Runner final : private carrier::Host {
     move_to(all.delays, news.delays);
     move_to(all.run_times, news.run_times);
     move_to(all.turns, news.turns);
+    move_to(all.casualties, news.casualties);
     move_to(all.lossy_ports, news.lossy_ports);
     move_to(all.port_uses, news.port_uses);
     all.counters = news.counters;

@@ -174,6 +174,9 @@ class Attachments::State {
   bool read_one(int socket, HostTime now) {
     std::array<char, kLongestRequest + 1> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     const ssize_t size = recv(socket, bytes.data(), bytes.size(), MSG_DONTWAIT);
+    // The kernel reports a reset if the other end was closed with records that it had not read.
+    if (const auto& entry = connections_.at(socket).entry; entry && size < 0 && errno == ECONNRESET)
+      (*entry)->second.crew->note_unread_at_exit(socket);
     if (size == 0 || (size < 0 && errno != EAGAIN)) drop(socket, {});
     if (size <= 0) return false;
     try {

@@ -73,13 +73,19 @@ struct Done {
   Buffer output;                     // as long as the program made it
   std::optional<Duration> run_time;  // from the hand-over to the answer, if one came in time
   bool is_at_work = false;           // it overran in a process, and not while it waited for one
-  bool has_died = false;             // it is `absent`, and its process had the turn
+  bool has_died = false;             // it is `absent`, and its process had read the turn
 };
 
 // An answer that came after its turn had ended as `overran`. Only its run time is of use.
 struct Overrun {
   std::uint64_t tag = 0;
   Duration run_time{};
+};
+
+// A turn has ended as `overran`, and the process that read it has still not answered.
+struct Unanswered {
+  std::uint64_t tag = 0;
+  bool is_final = false;  // the process has died or counts as hung; otherwise it is timers::kFailingAfter overdue
 };
 
 // What a sink hears of one period.
@@ -110,6 +116,7 @@ struct Presence {
 struct Events {
   std::vector<Done> done;
   std::vector<Overrun> overruns;
+  std::vector<Unanswered> unanswered;
   std::vector<Presence> presence;
   std::vector<Taken> taken;
 };

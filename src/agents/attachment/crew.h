@@ -21,6 +21,7 @@ class Crew {
   void join(int socket, const Attach& greeting);
   void on_ready(int socket, HostTime now);
   virtual void on_answer(int socket, const Answer& answer, HostTime now) = 0;
+  void note_unread_at_exit(int socket) { processes_.at(socket).left_some_unread = true; }
   virtual void leave(int socket) = 0;
 
   [[nodiscard]] uid_t user() const { return user_; }

@@ -23,6 +23,7 @@ class Process {
     std::uint64_t tag = 0;
     HostTime began;
     bool is_over = false;            // the caller has been told how it ended
+    bool is_stuck = false;           // it is timers::kFailingAfter overdue
     Duration excused{};              // the agent's own stalls since it began
     std::optional<HostTime> missed;  // when the caller was told that a sink has missed it
 
@@ -55,7 +56,8 @@ class Process {
   [[nodiscard]] bool minds_deadlines() const { return takes_details_; }
 
   bool hangs = false;
-  std::uint64_t failures = 0;  // since its last good answer
+  bool left_some_unread = false;  // it has gone, and never saw at least the last of its loans
+  std::uint64_t failures = 0;     // since its last good answer
 
  private:
   std::optional<std::size_t> share(const Buffer& bytes, Loan& loan);

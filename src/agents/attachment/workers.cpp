@@ -16,7 +16,8 @@ Cause cause_of(const Answer& answer, std::size_t room) {
 }
 
 HostTime expiry_of(const Process::Loan& loan) {
-  return loan.is_over ? loan.finish_by() + loan.excused + timers::kHungAfter : loan.finish_by();
+  if (!loan.is_over) return loan.finish_by();
+  return loan.finish_by() + loan.excused + (loan.is_stuck ? timers::kHungAfter : timers::kFailingAfter);
 }
 
 }  // namespace
@@ -71,8 +72,11 @@ Duration Workers::least_time_for(const Turn& turn) const {
 void Workers::leave(int socket) {
   const auto gone = processes_.extract(socket);
   if (!gone) return;
-  for (const Process::Loan& loan : gone.mapped().loans()) {
-    if (!loan.is_over) events_.done.push_back({.tag = loan.tag, .cause = Cause::absent, .has_died = true});
+  const Process& process = gone.mapped();
+  for (const Process::Loan& loan : process.loans()) {
+    const bool was_read = !process.left_some_unread || &loan != &process.loans().back();
+    if (!loan.is_over) events_.done.push_back({.tag = loan.tag, .cause = Cause::absent, .has_died = was_read});
+    if (loan.is_over && was_read && !process.hangs) events_.unanswered.push_back({loan.tag, true});
   }
   if (ready() > 0) return;
   for (const auto& [finish_by, batch] : std::exchange(waiting_, {})) {
@@ -127,12 +131,16 @@ void Workers::lend(Process& process, Batch batch, HostTime now) {
 void Workers::expire(HostTime now) {
   drop_overdue(now);
   for (auto& [socket, process] : processes_) {
-    for (Process::Loan& loan : process.loans()) {
-      if (expiry_of(loan) > now) continue;
-      if (std::exchange(loan.is_over, true)) {
-        process.hangs = true;
-      } else {
+    const bool was_hung = process.hangs;
+    for (std::size_t left = process.loans().size(); Process::Loan & loan : process.loans()) {
+      --left;
+      if (expiry_of(loan) <= now && !std::exchange(loan.is_over, true)) {
         events_.done.push_back({.tag = loan.tag, .cause = Cause::overran, .is_at_work = true});
+      } else if (expiry_of(loan) <= now && !was_hung) {
+        loan.is_stuck = true;
+        const bool hangs = expiry_of(loan) <= now;
+        process.hangs |= hangs;
+        if (process.unread() <= left) events_.unanswered.push_back({loan.tag, hangs});
       }
     }
   }

@@ -253,6 +253,12 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .passed = stages_behind(spec, flow.places[place].message) & ~message.spared,
                      .waiting = {asker}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
+  if (!is_source) {
+    Call& call = calls_.at(tags_);
+    if (quarantine_.withholds(program, call.frames(), flow.period_us, now.plant))
+      return on_done({.tag = tags_, .cause = Cause::failed}, now);
+    call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
+  }
   const Micros taken_us = message.label.taken_us;
   attachment::Turn turn{.tag = tags_,
                         .instance = {spec.id, plant_time(taken_us), on_host(taken_us, now), Duration(flow.period_us)},
@@ -270,6 +276,12 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
 // They fill one batch after another, as the ledger has booked them.
 void Calls::start_batches(const Moment& now) {
   for (auto& [seating, turns] : std::exchange(seated_, {})) {
+    bool has_probationer = false;
+    std::erase_if(turns, [&](const attachment::Turn& turn) {
+      const bool must_wait = calls_.at(turn.tag).is_on_probation && std::exchange(has_probationer, true);
+      if (must_wait) on_done({.tag = turn.tag, .cause = Cause::absent}, now);
+      return must_wait;
+    });
     const std::size_t seats = seating.lengths.size();
     for (std::size_t first = 0; first < turns.size(); first += seats)
       start(seating, std::span(turns).subspan(first, std::min(seats, turns.size() - first)), now);
@@ -290,6 +302,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     if (must_wait) turn.finish_by = std::min(turn.finish_by, on_host(seating.due_us, now));
     Call& call = calls_.at(turn.tag);
     call.batch = batch;
+    batch->has_probationer |= call.is_on_probation;
     batch->run_times.push_back({.chain = turn.instance.chain,
                                 .stage = static_cast<std::uint8_t>(turn.stage - 1),
                                 .program = call.program.name,
@@ -324,12 +337,16 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   call.is_nothing = done.cause == Cause::nothing;
   if (done.has_died && call.key.stage == 0) call.spared = kHasDied;
   if (call.is_nothing) call.spared = call.passed | kIsKnown;
-  if (call.fate == Fate::on_time || call.fate > Fate::absent) {
+  if (call.fate >= Fate::absent) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
-    report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.key.period_us,
-                             is_good ? TurnEnd::good : TurnEnd::bad, call.key.stage, call.is_on_trial});
+    const bool is_absent = call.fate == Fate::absent && (!done.has_died || call.is_bystander());
+    const TurnEnd::Kind kind = is_good ? TurnEnd::good : is_absent ? TurnEnd::absent : TurnEnd::bad;
+    report_.turns.push_back(
+        {call.program, call.key.chain, call.taken_us, call.key.period_us, kind, call.key.stage, call.is_on_trial});
   }
+  if (done.has_died) note_casualty(call, Casualty::dead, now);
+  if (done.run_time && !done.has_died && call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const Asker& asker : std::exchange(call.waiting, {})) answer(call, asker);
   const Micros overrun_us = done.cause == Cause::overran ? now.plant + kAwaitOverrun : -kNever;
@@ -338,11 +355,32 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
 
 void Calls::on_overrun(const attachment::Overrun& overrun) {
   const auto found = calls_.find(overrun.tag);
-  if (found != calls_.end()) note_run_time(found->second, overrun.run_time);
+  if (found == calls_.end()) return;
+  const Call& call = found->second;
+  if (call.is_stuck) report_.casualties.push_back({call.program, call.key.chain, call.key.stage, Casualty::answered});
+  if (call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
+  note_run_time(call, overrun.run_time);
+}
+
+void Calls::on_unanswered(const attachment::Unanswered& turn, const Moment& now) {
+  const auto found = calls_.find(turn.tag);
+  if (found == calls_.end() || found->second.key.stage == 0) return;
+  found->second.is_stuck = true;
+  note_casualty(found->second, turn.is_final ? Casualty::dead : Casualty::stuck, now);
+}
+
+// A source's death harms no other chain.
+void Calls::note_casualty(const Call& call, Casualty::Kind kind, const Moment& now) {
+  if (!call.batch || call.is_bystander()) return;
+  const bool is_alone = call.is_on_probation || call.batch->run_times.size() == 1;
+  const bool is_repeated = kind == Casualty::dead &&
+                           quarantine_.note_death(call.program, call.frames(), is_alone, call.called_us, now.plant);
+  report_.casualties.push_back({call.program, call.key.chain, call.key.stage, kind, is_alone, is_repeated});
 }
 
 void Calls::on_presence(const attachment::Presence& presence) {
   if (presence.program.role != attachment::Role::stage) return;
+  quarantine_.note_presence(presence);
   presence.processes == 0 ? void(crews_.erase(presence.program))
                           : void(crews_[presence.program].processes = presence.processes);
 }
@@ -370,6 +408,7 @@ void Calls::sweep(Micros now_plant) {
   }
   if (now_plant < swept_us_ + dataplane::kMaxCatchUp) return;
   swept_us_ = now_plant;
+  quarantine_.sweep(now_plant);
   absl::erase_if(slow_jobs_, [&](const auto& slow) { return slow.second.until_us < now_plant; });
   absl::erase_if(last_turns_,
                  [&](const auto& last) { return last.second.end_us < now_plant - dataplane::kMaxCatchUp; });
@@ -383,6 +422,7 @@ void Calls::clear() {
   swept_us_ = -kNever;
   expiries_.clear();
   seated_.clear();
+  quarantine_.clear();
   for (auto& [program, crew] : crews_) crew.busy.clear();
   answered_.clear();
 }

@@ -13,6 +13,7 @@
 #include "carrier/instance.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
+#include "carrier/quarantine.h"
 
 namespace hollowmere::carrier {
 
@@ -44,6 +45,7 @@ class Calls {
 
   void on_done(attachment::Done done, const Moment& now);
   void on_overrun(const attachment::Overrun& overrun);
+  void on_unanswered(const attachment::Unanswered& turn, const Moment& now);
   void on_presence(const attachment::Presence& presence);
 
   struct Answered {
@@ -71,9 +73,10 @@ class Calls {
   struct Batch {
     std::vector<RunTime> run_times;  // one for each frame, to be filled in when the last is answered
     std::size_t answered = 0;
-    Micros allowed_us = 0;  // from the hand-over to the end of its slots
-    Micros due_us = 0;      // of those that its own frames need, after which the next batch may be booked
-    std::size_t open = 0;   // turns that have not ended
+    Micros allowed_us = 0;         // from the hand-over to the end of its slots
+    Micros due_us = 0;             // of those that its own frames need, after which the next batch may be booked
+    std::size_t open = 0;          // turns that have not ended
+    bool has_probationer = false;  // one of its frames is on probation, and takes the blame for a death
   };
 
   // Of a stage's program.
@@ -117,7 +120,9 @@ class Calls {
     Micros longest_run_us = kNever;  // the result of a longer one is passed on, but counts against the program
     Micros called_us = 0;
     Micros finish_us = 0;
-    bool is_on_trial = false;  // a failure is then put down to the new spec, and not to the program
+    bool is_on_trial = false;      // a failure is then put down to the new spec, and not to the program
+    bool is_on_probation = false;  // see Quarantine
+    bool is_stuck = false;         // it has been reported as such
     StageSet spared = 0;
     StageSet passed = 0;  // once it has answered
     absl::InlinedVector<Asker, 1> waiting;
@@ -127,6 +132,8 @@ class Calls {
 
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
+    [[nodiscard]] Quarantine::Frames frames() const { return {key.chain, key.generation_or_bytes, key.stage}; }
+    [[nodiscard]] bool is_bystander() const { return batch && batch->has_probationer && !is_on_probation; }
   };
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
@@ -135,6 +142,7 @@ class Calls {
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, Asker asker);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
+  void note_casualty(const Call& call, Casualty::Kind kind, const Moment& now);
   void note_run_time(const Call& call, Duration run_time);
 
   Host& host_;
@@ -148,6 +156,7 @@ class Calls {
   Micros swept_us_ = -kNever;
   absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
   absl::btree_map<attachment::Program, Crew> crews_;
+  Quarantine quarantine_;
   std::vector<Answered> answered_;
 };
 

@@ -231,6 +231,7 @@ void Carrier::on_programs(attachment::Events events, Micros now) {
   set_time(now);
   for (attachment::Done& done : events.done) calls_.on_done(std::move(done), now_);
   for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun);
+  for (const attachment::Unanswered& turn : events.unanswered) calls_.on_unanswered(turn, now_);
   for (const attachment::Taken& taken : events.taken) outlets_.on_taken(taken);
   for (const attachment::Presence& presence : events.presence) calls_.on_presence(presence);
   std::ranges::move(events.presence, std::back_inserter(report_.presence));

@@ -94,9 +94,14 @@ struct RunTime {
   std::uint8_t frames = 1;  // in the batch that took so long
 };
 
-// How a source or a stage did on a frame. One that was absent, or was called late, is not told of.
+// How a source or a stage did on a frame. A turn that the host began too late is not told of.
 struct TurnEnd {
-  enum Kind : std::uint8_t { good, bad, spared };  // the last if there was nothing to call it with
+  enum Kind : std::uint8_t {
+    good,
+    bad,     // it gave up, overran or died with the frame, or has died on such frames and was not given this one
+    spared,  // there was nothing to call it with
+    absent,  // no process took the frame
+  };
 
   attachment::Program program;
   ChainKey chain = kNoChain;
@@ -105,6 +110,22 @@ struct TurnEnd {
   Kind kind = good;
   std::uint8_t stage = 0;  // as in attachment::Turn
   bool is_on_trial = false;
+};
+
+// A stage's process has a frame in hand that it does not get over. This comes beside the turn's TurnEnd, or after it.
+struct Casualty {
+  enum Kind : std::uint8_t {
+    stuck,     // it is far overdue, and may be about to count as hung
+    answered,  // it was only slow
+    dead,      // or hung
+  };
+
+  attachment::Program program;
+  ChainKey chain = kNoChain;
+  std::uint8_t stage = 0;  // as in attachment::Turn
+  Kind kind = dead;
+  bool is_alone = true;      // no other frame of its batch can have been the cause
+  bool is_repeated = false;  // so the chain's frames are now withheld from the program
 };
 
 // Parcels have left by a port, or have come to it.
@@ -128,6 +149,7 @@ struct Report {
   std::vector<LinkDelay> delays;
   std::vector<RunTime> run_times;
   std::vector<TurnEnd> turns;
+  std::vector<Casualty> casualties;
   std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
   std::vector<PortUse> port_uses;
   std::vector<Queued> queued;
