@@ -51,6 +51,25 @@ TEST_F(Sheets, GiveTheSamePlantAsJsonHoweverTheyWereSaved) {
   }
 }
 
+TEST_F(Sheets, DescribePassiveSwitchesAndHosts) {
+  const Layout layout = load(
+      "id,kind,lanes,Passive,Buffer (bytes),host,carry_mbps\nsw,switch,,TRUE,128000,,\nedge,edge,2,no,,,9000\n"
+      "007,device,,,,edge,\n",
+      kLinks);
+  EXPECT_TRUE(layout.nodes.at(0).passive);
+  EXPECT_EQ(layout.nodes.at(0).buffer_bytes, 128'000);
+  EXPECT_EQ(layout.nodes.at(1).carry_mbps, 9'000);
+  EXPECT_THAT(layout.nodes.at(2).hosts, ElementsAre(1));
+  EXPECT_THAT(mistakes("id,kind,lanes,host\nsw,switch,,\nedge,edge,2,\n007,device,,egde\n", kLinks),
+              ElementsAre(HasSubstr("nodes.csv: line 4: host[0]: the plant has no node \"egde\"")));
+}
+
+TEST_F(Sheets, TakeNoEverydayHeadingForAFieldOfPassiveSwitches) {
+  const Layout layout = load(
+      "id,kind,lanes,Hostname,Port,Installed,Cost,Sender\nsw,switch,,a,b,c,d,e\nedge,edge,2\n007,device\n", kLinks);
+  EXPECT_EQ(layout.nodes.at(0).description, "Hostname: a; Port: b; Installed: c; Cost: d; Sender: e");
+}
+
 TEST_F(Sheets, TakeAMarkInsideACellForNoQuote) {
   const Layout layout =
       load("id;kind;lanes;description\nsw;switch;;19 \" rack\nedge;edge;2; \"a;b\"\n007;device;;19,\" deep\n", kLinks);

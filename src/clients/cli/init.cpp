@@ -45,14 +45,19 @@ int report(const Arguments& arguments, const server::Seeded& seeded, std::string
   return kOk;
 }
 
+PlantPtr runnable_plant(const std::string& path) {
+  PlantPtr plant = format::load_plant(path);
+  require_runnable(plant->layout());
+  return plant;
+}
+
 int init(const Arguments& arguments) {
   if (arguments.has("--plant") == arguments.has("--backup")) throw InputError("give either --plant or --backup");
   const std::string directory = arguments.text("--data-dir");
   const bool replace = arguments.has("--replace");
   const server::Seeded seeded =
-      arguments.has("--plant")
-          ? server::found_cluster(directory, format::load_plant(arguments.text("--plant")), replace)
-          : server::restore_cluster(directory, load_backup(arguments.text("--backup")), replace);
+      arguments.has("--plant") ? server::found_cluster(directory, runnable_plant(arguments.text("--plant")), replace)
+                               : server::restore_cluster(directory, load_backup(arguments.text("--backup")), replace);
   return report(arguments, seeded, "Now start every controller. Run init on no other: they copy from this one.");
 }
 

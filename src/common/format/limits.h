@@ -26,6 +26,10 @@ inline constexpr std::size_t kMaxLabels = 64;
 inline constexpr std::size_t kMaxTablePoints = 10'000;
 inline constexpr std::int32_t kMaxLanes = 4'096;
 inline constexpr std::int32_t kMaxMemoryMb = 1'000'000'000;
+inline constexpr std::int64_t kMaxBufferBytes = 1'000'000'000'000;
+inline constexpr std::int32_t kMaxCarryMbps = 10'000'000;
+inline constexpr std::int32_t kMaxSendWindowUs = 100'000;
+inline constexpr std::size_t kMaxHosts = 8;
 
 // Twenty such times, or two such amounts with their framing, still add up within 32 bits.
 inline constexpr std::int32_t kMaxTimeUs = 100'000'000;

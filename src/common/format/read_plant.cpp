@@ -11,6 +11,7 @@
 #include "format/read.h"
 #include "format/sheet.h"
 #include "format/text.h"
+#include "model/passive.h"
 
 namespace hollowmere::format {
 namespace {
@@ -117,15 +118,22 @@ std::string description_of(const Fields& fields) {
   return std::string(description->text());
 }
 
-constexpr std::array<Column, 8> kNodeColumns{{{"id", Column::text, true},
-                                              {"kind", Column::word, true},
-                                              {"zone"},
-                                              {"lanes", Column::number},
-                                              {"labels", Column::list, false, "tags capabilities"},
-                                              {"jitter", Column::text, false, "pdv profile"},
-                                              {"memory_mb", Column::number, false, "mem ram vram mb mib gb gib"},
-                                              {"description"}}};
-constexpr std::array<Column, 8> kLinkColumns{
+constexpr std::array<Column, 15> kNodeColumns{{{"id", Column::text, true},
+                                               {"kind", Column::word, true},
+                                               {"zone"},
+                                               {"lanes", Column::number},
+                                               {"labels", Column::list, false, "tags capabilities"},
+                                               {"jitter", Column::text, false, "pdv profile"},
+                                               {"memory_mb", Column::number, false, "mem ram vram mb mib gb gib"},
+                                               {"passive", Column::flag},
+                                               {"buffer_bytes", Column::number, false, "", true},
+                                               {"port_buffer_bytes", Column::number, false, "buffer buffers", true},
+                                               {"stall", Column::text, false, "stall stalls", true},
+                                               {"send_window_us", Column::number, false, "", true},
+                                               {"host", Column::list, false, "", true},
+                                               {"carry_mbps", Column::number, false, "carry", true},
+                                               {"description"}}};
+constexpr std::array<Column, 9> kLinkColumns{
     {{"id", Column::text, true},
      {"a", Column::text, true},
      {"b", Column::text, true},
@@ -133,6 +141,7 @@ constexpr std::array<Column, 8> kLinkColumns{
      {"delay_us", Column::number, false, "latency lag propagation ns us ms"},
      {"jitter", Column::text, false, "pdv profile"},
      {"reservable", Column::number, false, "reserve reserved bookable usable share percent"},
+     {"other_bytes", Column::number, false, "", true},
      {"description"}}};
 
 class LayoutReader {
@@ -150,8 +159,20 @@ class LayoutReader {
     mistakes_.attempt([&] { read_profiles(plant); });
     has_nodes_ = mistakes_.attempt(
         [&] { read_parts(plant, nodes_, kMaxNodes, kNodeColumns, [&](const Field& node) { read_node(node); }); });
+    // A device may come before its hosts, and the way between them shows only when all links have been read.
+    const auto for_each_hosted = [&](auto check) {
+      if (!mistakes_.empty()) return;
+      for (const NodeIndex device : hosted_)
+        visit_part(plant, nodes_, device, [&](const Field& node) { check(Fields(node).get("host"), device); });
+    };
+    for_each_hosted([&](const Field& hosts, NodeIndex device) { read_hosts(hosts, device); });
     mistakes_.attempt(
         [&] { read_parts(plant, links_, kMaxLinks, kLinkColumns, [&](const Field& link) { read_link(link); }); });
+    if (!hosted_.empty() && mistakes_.empty()) {
+      const Plant cabled(layout_);
+      const PassiveNetworks networks(cabled);
+      for_each_hosted([&](const Field& hosts, NodeIndex device) { check_ways_to_hosts(hosts, device, networks); });
+    }
     mistakes_.raise();
     return std::move(layout_);
   }
@@ -160,7 +181,8 @@ class LayoutReader {
   using Indices = absl::flat_hash_map<std::string_view, std::uint32_t>;
   struct Parts {
     std::string_view key;
-    Sheet sheet;  // if they come from one
+    Sheet sheet;       // if they come from one
+    std::string path;  // of that sheet
     Indices by_id;
     std::uint32_t next = 0;
   };
@@ -179,21 +201,30 @@ class LayoutReader {
   void read_parts(const Fields& plant, Parts& parts, std::size_t most, std::span<const Column> columns,
                   absl::FunctionRef<void(const Field&)> read) {
     const Field list = plant.get(parts.key);
-    if (!folder_ || !list.value().is_string()) {
-      for (const Items items = list.items(most); parts.next < items.size(); ++parts.next)
-        mistakes_.attempt([&] { read(items[parts.next]); });
+    const bool is_sheet = folder_ && list.value().is_string();
+    if (is_sheet) {
+      parts.path = folder_.value_or("") / list.name();
+      parts.sheet = load_sheet(parts.path, columns, most, mistakes_);
+      if (remarks_ != nullptr && !parts.sheet.others.empty()) {
+        remarks_->push_back(
+            fmt::format("{}: kept only as descriptions: {}", parts.path, fmt::join(parts.sheet.others, ", ")));
+      }
+    }
+    const std::size_t count = is_sheet ? parts.sheet.rows.size() : list.items(most).size();
+    for (; parts.next < count; ++parts.next) visit_part(plant, parts, parts.next, read);
+  }
+
+  // Notes the mistakes that `visit` finds in one node or link, with their place in the file or the sheet.
+  void visit_part(const Fields& plant, const Parts& parts, std::size_t index,
+                  absl::FunctionRef<void(const Field&)> visit) {
+    if (parts.path.empty()) {
+      mistakes_.attempt([&] { visit(plant.get(parts.key).items()[index]); });
       return;
     }
-    const std::string path = *folder_ / list.name();
-    parts.sheet = load_sheet(path, columns, most, mistakes_);
-    if (remarks_ != nullptr && !parts.sheet.others.empty())
-      remarks_->push_back(fmt::format("{}: kept only as descriptions: {}", path, fmt::join(parts.sheet.others, ", ")));
-    for (; parts.next < parts.sheet.rows.size(); ++parts.next) {
-      try {
-        read(Field(parts.sheet.rows[parts.next]));
-      } catch (const InputError& error) {
-        mistakes_.attempt([&] { rethrow_at(fmt::format("{}: line {}", path, parts.sheet.lines[parts.next]), error); });
-      }
+    try {
+      visit(Field(parts.sheet.rows[index]));
+    } catch (const InputError& error) {
+      mistakes_.attempt([&] { rethrow_at(fmt::format("{}: line {}", parts.path, parts.sheet.lines[index]), error); });
     }
   }
 
@@ -212,16 +243,17 @@ class LayoutReader {
     name.fail(fmt::format("the plant has no {} {}{}", kind, quote(name.text()), nearest.hint()));
   }
 
-  [[nodiscard]] JitterIndex jitter_of(const Fields& part) const {
-    const auto name = part.find("jitter");
+  [[nodiscard]] JitterIndex jitter_of(const Fields& part, std::string_view key = "jitter") const {
+    const auto name = part.find(key);
     if (!name || name->value().is_null()) return kNoJitter;
     return static_cast<JitterIndex>(look_up(*name, profile_by_name_, "jitter profile"));
   }
 
   void read_node(const Field& field) {
     Mistakes mistakes;
-    const Fields fields =
-        mistakes.fields_of(field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "description"});
+    const Fields fields = mistakes.fields_of(
+        field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "passive", "buffer_bytes",
+                "port_buffer_bytes", "stall", "send_window_us", "host", "carry_mbps", "description"});
     Node& node = layout_.nodes.emplace_back();
     mistakes.attempt([&] { node.id = new_id(fields.get("id"), nodes_); });
     const bool has_kind = mistakes.attempt([&] {
@@ -251,7 +283,83 @@ class LayoutReader {
         fields.get("jitter").fail(fmt::format("{} is a switch: declare its jitter on its links", quote(node.id)));
     });
     mistakes.attempt([&] { node.description = description_of(fields); });
+    if (has_kind && mistakes.attempt([&] { read_buffers(fields, node); })) read_sender(fields, node, mistakes);
     mistakes.raise_for("node", node.id);
+  }
+
+  static void read_buffers(const Fields& fields, Node& node) {
+    node.passive = fields.flag("passive");
+    if (node.passive && node.kind != NodeKind::network_switch)
+      fields.get("passive").fail("only a switch can be passive, and this is not one");
+    if (!node.passive) {
+      for (const std::string_view key : {"buffer_bytes", "port_buffer_bytes"}) {
+        if (fields.find(key)) fields.get(key).fail("only a passive switch states its buffers, and this is not one");
+      }
+      return;
+    }
+    node.buffer_bytes = fields.get("buffer_bytes").integer(kLeastBufferBytes, kMaxBufferBytes);
+    if (const auto port = fields.find("port_buffer_bytes"))
+      node.port_buffer_bytes = port->integer(kLeastBufferBytes, node.buffer_bytes);
+  }
+
+  void read_sender(const Fields& fields, Node& node, Mistakes& mistakes) {
+    const auto read = [&](std::string_view key, auto take) {
+      if (!fields.find(key)) return;
+      mistakes.attempt([&] {
+        if (node.passive) fields.get(key).fail("a passive switch runs no agent and sends nothing of its own");
+        take(fields.get(key));
+      });
+    };
+    read("stall", [&](const Field& /*name*/) {
+      if (const JitterIndex profile = jitter_of(fields, "stall"); profile != kNoJitter) node.stall = profile;
+    });
+    read("send_window_us",
+         [&](const Field& us) { node.send_window_us = us.integer<std::int32_t>(0, kMaxSendWindowUs); });
+    read("host", [&](const Field& hosts) {
+      if (node.kind != NodeKind::device) hosts.fail("only a device has a host, and this is not one");
+      hosted_.emplace_back(nodes_.next);
+    });
+    read("carry_mbps", [&](const Field& mbps) {
+      if (fields.find("host")) mbps.fail("a device with a host runs no agent: declare this on its hosts");
+      node.carry_mbps = mbps.integer<std::int32_t>(1, kMaxCarryMbps);
+    });
+  }
+
+  // One id, or a list of them.
+  void read_hosts(const Field& field, NodeIndex device) {
+    std::vector<NodeIndex>& hosts = layout_.nodes[device].hosts;
+    const auto add = [&](const Field& id) {
+      const NodeIndex host = look_up(id, nodes_.by_id, "node");
+      if (layout_.nodes[host].kind == NodeKind::device || layout_.nodes[host].passive)
+        id.fail(fmt::format("{} is neither an edge node nor a switch with an agent", quote(id.text())));
+      if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+    };
+    if (field.value().is_string()) return add(field);
+    for (const Field id : field.items(kMaxHosts)) add(id);
+    if (hosts.empty()) field.fail("needs at least one node");
+  }
+
+  void check_ways_to_hosts(const Field& field, NodeIndex device, const PassiveNetworks& networks) const {
+    for (const NodeIndex host : layout_.nodes[device].hosts) {
+      if (networks.joins(device, host)) continue;
+      field.fail(fmt::format("{} reaches {} neither by a cable nor across passive switches alone",
+                             quote(layout_.nodes[device].id), quote(layout_.nodes[host].id)));
+    }
+  }
+
+  // A frame that can be held up for any time can meet any number of others in the next queue.
+  void check_jitter_ends(const Fields& fields, const Link& link) const {
+    if (link.jitter == kNoJitter || layout_.profiles.size() != profile_by_name_.size() ||
+        layout_.nodes.size() != nodes_.next)
+      return;
+    for (const NodeIndex end : {link.a, link.b}) {
+      const Node& node = layout_.nodes[end];
+      if ((!node.passive && node.hosts.empty()) || longest_us(layout_.profiles[link.jitter]) <= kMaxTimeUs) continue;
+      fields.get("jitter").fail(fmt::format(
+          "{} runs no agent, so the jitter of its links must be a table that ends in a chance of 0; declare "
+          "a sender's own delays as its stall",
+          quote(node.id)));
+    }
   }
 
   void read_ends(const Fields& fields, Link& link, Mistakes& mistakes) const {
@@ -279,8 +387,8 @@ class LayoutReader {
 
   void read_link(const Field& field) {
     Mistakes mistakes;
-    const Fields fields =
-        mistakes.fields_of(field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "description"});
+    const Fields fields = mistakes.fields_of(
+        field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "other_bytes", "description"});
     Link& link = layout_.links.emplace_back();
     mistakes.attempt([&] { link.id = new_id(fields.get("id"), links_); });
     if (has_nodes_) read_ends(fields, link, mistakes);
@@ -289,6 +397,10 @@ class LayoutReader {
       if (const auto delay = fields.find("delay_us")) link.delay_us = delay->integer(0, kMaxTimeUs);
     });
     mistakes.attempt([&] { link.jitter = jitter_of(fields); });
+    if (has_nodes_ && mistakes.empty()) mistakes.attempt([&] { check_jitter_ends(fields, link); });
+    mistakes.attempt([&] {
+      if (const auto bytes = fields.find("other_bytes")) link.other_bytes = bytes->integer<std::int32_t>(0, kMaxBytes);
+    });
     mistakes.attempt([&] { link.description = description_of(fields); });
     mistakes.raise_for("link", link.id);
   }
@@ -300,7 +412,8 @@ class LayoutReader {
   Indices profile_by_name_;
   Parts nodes_{"nodes"};
   Parts links_{"links"};
-  bool has_nodes_ = false;  // without their list, every link would seem to lead nowhere
+  std::vector<NodeIndex> hosted_;  // the devices that name hosts
+  bool has_nodes_ = false;         // without their list, every link would seem to lead nowhere
 };
 
 }  // namespace

@@ -46,12 +46,14 @@ bool is_near(std::string_view word, std::string_view name) {
 // Passing over a column such as "Cable delay" or "lable" would prove deadlines on a plant that is not the user's.
 bool may_mean(std::string_view heading, const Column& column) {
   const Words words = words_of(heading);
+  if (has_one_of(words, column.other_words)) return true;
+  const std::string name = as_field_name(heading);
+  if (column.has_common_stem) return name.starts_with(column.name.front()) && is_near(name, column.name);
   const std::string_view stem = column.name.substr(0, column.name.find('_'));
   const auto is_like = [&](const std::string& word) {
     return (word[0] == stem[0] && is_near(word, stem)) || word.find(stem) != std::string::npos;
   };
-  return is_near(as_field_name(heading), column.name) || has_one_of(words, column.other_words) ||
-         (stem.size() > 2 && std::ranges::any_of(words, is_like));
+  return is_near(name, column.name) || (stem.size() > 2 && std::ranges::any_of(words, is_like));
 }
 
 // Why a column that is not listed cannot pass for a description, if so.
@@ -113,7 +115,15 @@ json::value list_in(std::string_view cell) {
   return items;
 }
 
+// What is neither stays text, for the field's reader to refuse.
+json::value flag_in(std::string_view cell) {
+  const Words word{absl::AsciiStrToLower(text_in(cell))};
+  if (has_one_of(word, "true yes 1")) return true;
+  return has_one_of(word, "false no 0") ? json::value(false) : json::value(cell);
+}
+
 json::value value_in(std::string_view cell, const Column& column, Mistakes& mistakes) {
+  if (column.kind == Column::flag) return flag_in(cell);
   if (column.kind == Column::list) return list_in(cell);
   if (column.kind == Column::text) return json::value(text_in(cell));
   if (column.kind == Column::word) return json::value(absl::AsciiStrToLower(text_in(cell)));

@@ -19,11 +19,13 @@ struct Column {
     word,  // spreadsheets give it a capital letter
     number,
     list,
+    flag,  // true or yes, false or no
   };
   std::string_view name;
   Kind kind = text;
   bool required = false;
   std::string_view other_words;  // with spaces between them: what else a heading may call it
+  bool has_common_stem = false;  // its first word, such as "port", also turns up in headings that mean something else
 };
 
 struct Sheet {

@@ -28,6 +28,12 @@ void write_node(std::string& out, const Node& node, const Layout& layout) {
   if (node.memory_mb) put(out, R"(,"memory_mb":)", *node.memory_mb);
   if (!node.labels.empty()) put(out, R"(,"labels":)", node.labels);
   put_jitter(out, node.jitter, layout);
+  if (node.passive) put(out, R"(,"passive":true,"buffer_bytes":)", node.buffer_bytes);
+  if (node.port_buffer_bytes) put(out, R"(,"port_buffer_bytes":)", *node.port_buffer_bytes);
+  if (node.stall) put(out, R"(,"stall":)", layout.profiles[*node.stall].name);
+  if (node.send_window_us) put(out, R"(,"send_window_us":)", *node.send_window_us);
+  put_ids(out, R"(,"host":)", node.hosts, layout.nodes);
+  if (node.carry_mbps) put(out, R"(,"carry_mbps":)", *node.carry_mbps);
   if (!node.description.empty()) put(out, R"(,"description":)", node.description);
   out += '}';
 }
@@ -40,6 +46,7 @@ void write_link(std::string& out, const Link& link, const Layout& layout) {
   if (link.delay_us != 0) put(out, R"(,"delay_us":)", link.delay_us);
   put_jitter(out, link.jitter, layout);
   if (link.reservable != 1) put(out, R"(,"reservable":)", link.reservable);
+  if (link.other_bytes) put(out, R"(,"other_bytes":)", *link.other_bytes);
   if (!link.description.empty()) put(out, R"(,"description":)", link.description);
   out += '}';
 }

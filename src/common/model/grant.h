@@ -23,14 +23,27 @@ struct Run {
   PACKED_FIELDS;
 };
 
+// A hop's place in a segment (model/segment.h), which has one hop for each of its links.
+enum class Pacing : std::uint8_t {
+  none,    // the hop holds slots
+  first,   // it leaves the sender
+  onward,  // it leaves a passive switch, and has the same run as the hop before it
+};
+
 struct Hop {
   ResourceIndex resource = 0;
   absl::InlinedVector<Run, 2> runs;  // ascending, without overlap
   // Zero, or 2 and more: then the job is a seat in a batch of up to so many frames, and has one run of that length.
   std::uint8_t seats = 0;
+  Pacing pacing = Pacing::none;
+  std::uint16_t frame_bytes = 0;  // in a segment: the message's largest frame, on the wire
+  std::uint16_t queue_us = 0;     // in a segment: the longest stay in this link's queue that the proof allows for
+  std::uint16_t pacer = 0;        // in a segment: which of its pacers for this message the sender uses
   bool operator==(const Hop&) const = default;
 
-  TAGS(resource = 1, runs = 2, seats = 3);
+  [[nodiscard]] bool is_paced() const { return pacing != Pacing::none; }
+
+  TAGS(resource = 1, runs = 2, seats = 3, pacing = 4, frame_bytes = 5, queue_us = 6, pacer = 7);
 };
 
 using HopIndex = std::uint32_t;
@@ -64,6 +77,15 @@ struct Seat {
   TAGS(hop = 1, program = 2, lengths = 3);
 };
 
+// The bytes of one of an attached chain's messages.
+struct Payload {
+  Message message = Message::none;
+  std::int32_t bytes = 0;
+  bool operator==(const Payload&) const = default;
+
+  TAGS(message = 1, bytes = 2);
+};
+
 // The ways from a chain's sources to its sinks, with a budget on each hop for each instance.
 struct Grant {
   std::int32_t release_us = 0;
@@ -88,13 +110,15 @@ struct Grant {
   std::vector<NodeIndex> without;  // the sources and sinks of the spec that it leaves out
   bool books_headers = false;      // its links have room for what agents put around real bytes (model/frames.h)
   bool is_too_close = false;       // a standby that shares a part with its twin, which a plan of both would avoid
+  // What the agents of an attached chain carry (model/carry.h). A grant that release 0.4.0 stored has none.
+  std::vector<Payload> payloads;
   bool operator==(const Grant&) const = default;
 
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
        kept_at = 9, rate = 10, attached = 11, seats = 12, books_headers = 15, wiring = 20, without = 21,
-       is_too_close = 22);
+       is_too_close = 22, payloads = 30);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;

@@ -1,9 +1,11 @@
 #include "model/plant.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/core.h>
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.h"
 #include "base/sorted.h"
 
 namespace hollowmere {
@@ -42,6 +44,10 @@ Plant::Plant(Layout layout)
     zones_.push_back(zones.try_emplace(node.zone, zones.size()).first->second);
     if (node.removed) continue;
     node_by_id_.emplace(node.id, index);
+    if (node.passive || !node.hosts.empty()) {
+      roles_.resize(nodes().size());
+      roles_[index] = node.passive ? Role::passive : Role::hosted;
+    }
     capacity_[node_resource(index)] = node.lanes;
     if (node.kind == NodeKind::edge) edge_labels_.insert(edge_labels_.end(), node.labels.begin(), node.labels.end());
   }
@@ -93,6 +99,8 @@ const std::string& Plant::part_id(PartIndex part) const {
 
 NodeIndex Plant::home(NodeIndex node) const {
   if (nodes()[node].kind != NodeKind::device) return node;
+  if (has_segments() && std::ranges::any_of(ports(node), [&](const Port& port) { return is_paced(port.out); }))
+    return node;
   for (const NodeKind kind : {NodeKind::network_switch, NodeKind::edge}) {
     for (const Port& port : ports(node)) {
       if (nodes()[port.to].kind == kind) return port.to;
@@ -104,5 +112,16 @@ NodeIndex Plant::home(NodeIndex node) const {
 std::optional<NodeIndex> Plant::find_node(std::string_view id) const { return look_up(node_by_id_, id); }
 
 std::optional<LinkIndex> Plant::find_link(std::string_view id) const { return look_up(link_by_id_, id); }
+
+void require_runnable(const Layout& layout) {
+  for (const Node& node : layout.nodes) {
+    if (node.removed || (!node.passive && node.hosts.empty())) continue;
+    throw InputError(
+        fmt::format("{} {}. A plant with passive switches or hosted devices can be planned, with `schedule`, `verify` "
+                    "and `simulate`, but it cannot be run yet",
+                    node.id, node.passive ? "is a passive switch" : "has a host"),
+        fmt::format("nodes[{}].{}", &node - layout.nodes.data(), node.passive ? "passive" : "host"));
+  }
+}
 
 }  // namespace hollowmere

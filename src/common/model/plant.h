@@ -73,9 +73,19 @@ struct Node {
   bool removed = false;
   std::optional<std::int32_t> memory_mb;  // for programs; no limit by default
   std::string description;
+  // A passive switch runs no agent, and forwards each packet as it comes (model/segment.h).
+  bool passive = false;
+  std::int64_t buffer_bytes = 0;  // of a passive switch: the memory that reserved frames are sure to get
+  std::optional<std::int64_t> port_buffer_bytes;  // the most of that which one port can use
+  std::optional<JitterIndex> stall;               // the time that it may lose while it paces one message
+  std::optional<std::int32_t> send_window_us;     // how far ahead of its pace it may send
+  std::vector<NodeIndex> hosts;                   // of a device that runs no agent: where its programs may run
+  std::optional<std::int32_t> carry_mbps;         // the real frames that its agent can take in and send (model/carry.h)
   bool operator==(const Node&) const = default;
 
-  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7, memory_mb = 8, description = 9);
+  TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7, memory_mb = 8, description = 9,
+       passive = 10, buffer_bytes = 11, port_buffer_bytes = 12, stall = 13, send_window_us = 14, hosts = 15,
+       carry_mbps = 16);
 };
 
 struct Link {
@@ -89,10 +99,12 @@ struct Link {
   JitterIndex jitter = kNoJitter;
   bool removed = false;
   std::string description;
+  // In a segment: the most foreign bytes that can get ahead of a reserved frame in one of its two queues.
+  std::optional<std::int32_t> other_bytes;
   bool operator==(const Link&) const = default;
 
   TAGS(id = 1, a = 2, b = 3, mbps = 4, reservable = 5, slot_bytes = 6, delay_us = 7, jitter = 8, removed = 9,
-       description = 10);
+       description = 10, other_bytes = 11);
 };
 
 inline constexpr std::int32_t kMaxSlots = 20'000;  // in a hyperperiod
@@ -118,9 +130,10 @@ struct Layout {
   std::vector<Node> nodes;
   std::vector<Link> links;
   std::string description;
+  std::vector<std::int32_t> former_cycles_us;  // newest first; a retried request may have been read with one
   bool operator==(const Layout&) const = default;
 
-  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5, description = 6);
+  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5, description = 6, former_cycles_us = 20);
 };
 
 // A layout with the look-ups that its users share. Immutable, so any thread may read it.
@@ -160,8 +173,19 @@ class Plant {
   // The same number for nodes of the same zone.
   [[nodiscard]] std::uint32_t zone_of(NodeIndex node) const { return zones_[node]; }
 
-  // The node whose agent hosts this one: a device's first switch, or else its first edge node; otherwise the node
-  // itself.
+  // Whether any switch is passive, or any device has a host.
+  [[nodiscard]] bool has_segments() const { return !roles_.empty(); }
+  [[nodiscard]] bool is_passive(NodeIndex node) const { return has_segments() && roles_[node] == Role::passive; }
+  [[nodiscard]] bool is_hosted(NodeIndex node) const { return has_segments() && roles_[node] == Role::hosted; }
+  // Whether it is a link with a passive switch or a hosted device at one end. Such a link is booked by rate, and not
+  // slot by slot.
+  [[nodiscard]] bool is_paced(ResourceIndex resource) const {
+    return has_segments() && is_link_resource(resource) &&
+           (roles_[from(resource)] != Role::plain || roles_[to(resource)] != Role::plain);
+  }
+
+  // The node whose agent hosts this one: a device's first switch, or else its first edge node. For any other node,
+  // and for a device with a paced link, it is the node itself.
   [[nodiscard]] NodeIndex home(NodeIndex node) const;
 
   // Every label that an edge node has, once.
@@ -177,6 +201,8 @@ class Plant {
   [[nodiscard]] const std::shared_ptr<const Plant>& with_removed_parts() const;
 
  private:
+  enum class Role : std::uint8_t { plain, passive, hosted };
+
   [[nodiscard]] NodeIndex end_of(ResourceIndex resource, std::uint32_t end) const {
     return is_link_resource(resource) ? ends_[index_of_resource(resource)][end]
                                       : NodeIndex(index_of_resource(resource));
@@ -185,6 +211,7 @@ class Plant {
   Layout layout_;
   std::vector<std::array<NodeIndex, 2>> ends_;  // of each link, apart from the rest so that they stay in the cache
   std::vector<std::uint32_t> zones_;
+  std::vector<Role> roles_;  // by node; empty if all are plain
   std::vector<std::vector<Port>> ports_;
   std::vector<std::int32_t> capacity_;
   absl::flat_hash_map<std::string_view, NodeIndex> node_by_id_;
@@ -196,5 +223,8 @@ class Plant {
 };
 
 using PlantPtr = std::shared_ptr<const Plant>;
+
+// Throws an InputError that names the node, if the plant has one that can be planned for but that agents cannot serve.
+void require_runnable(const Layout& layout);
 
 }  // namespace hollowmere

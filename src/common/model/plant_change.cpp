@@ -25,6 +25,7 @@ std::vector<Part> all_removed(std::vector<Part> parts) {
   for (Part& part : parts) {
     part.removed = true;
     part.jitter = kNoJitter;
+    if constexpr (std::is_same_v<Part, Node>) part.stall.reset();
   }
   return parts;
 }
@@ -44,6 +45,9 @@ Layout renumber(const Plant& present, const Layout& wanted) {
   for (const Node& node : wanted.nodes) {
     const auto found = known.find({node.id, node.kind});
     moved.push_back(place(next.nodes, found == known.end() ? std::nullopt : std::optional(found->second), node));
+  }
+  for (const NodeIndex node : moved) {
+    for (NodeIndex& host : next.nodes[node].hosts) host = moved[host];
   }
   for (Link link : wanted.links) {
     link.a = moved[link.a];

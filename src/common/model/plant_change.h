@@ -1,5 +1,7 @@
 #pragma once
 
+#include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "model/plant.h"
@@ -13,11 +15,14 @@ Layout renumber(const Plant& present, const Layout& wanted);
 // Whether a node or a link has changed. Profiles are numbered afresh by each change, so they are compared by content.
 template <class Part>
 bool differs(const Layout& present, Part before, const Layout& next, const Part& after) {
-  const bool both_jitter = before.jitter != kNoJitter && after.jitter != kNoJitter;
-  if (!both_jitter) return before != after;
-  if (present.profiles[before.jitter] != next.profiles[after.jitter]) return true;
-  before.jitter = after.jitter;
-  return before != after;
+  const auto renumber_profile = [&](JitterIndex& old_index, JitterIndex new_index) {
+    if (old_index == kNoJitter || new_index == kNoJitter) return true;
+    return present.profiles[std::exchange(old_index, new_index)] == next.profiles[new_index];
+  };
+  if constexpr (std::is_same_v<Part, Node>) {
+    if (before.stall && after.stall && !renumber_profile(*before.stall, *after.stall)) return true;
+  }
+  return !renumber_profile(before.jitter, after.jitter) || before != after;
 }
 
 // The parts of `present` on which a proof may no longer hold in `next`, which keeps its indices.

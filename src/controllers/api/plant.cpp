@@ -80,7 +80,10 @@ Layout with_sorted_profiles(const Layout& given) {
 // One PUT of the plant. It starts again when grants were made on the changed parts while it was being checked.
 class PlantChange : public std::enable_shared_from_this<PlantChange> {
  public:
-  explicit PlantChange(Call& call) : options_(call), wanted_(format::read_layout(call.json())) { call.forget_body(); }
+  explicit PlantChange(Call& call) : options_(call), wanted_(format::read_layout(call.json())) {
+    call.forget_body();
+    require_runnable(wanted_);
+  }
 
   void attempt(Call& call) {
     call.with_ledger([self = shared_from_this()](Call& call, const ledger::View& view) { self->check(call, view); });

@@ -1,0 +1,55 @@
+#include "model/passive.h"
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <cmath>
+
+namespace hollowmere {
+
+Micros longest_us(const Jitter& profile) {
+  if (profile.exponential_p99_us > 0) return kNever;
+  if (profile.table.empty()) return 0;
+  const auto end = std::ranges::partition_point(profile.table, [](const Jitter::Point& at) { return at.tail > 0; });
+  return end == profile.table.end() ? kNever : static_cast<Micros>(std::ceil(end->us));
+}
+
+Micros longest_crossing_us(const Plant& plant, ResourceIndex link) {
+  const Link& cable = plant.links()[index_of_resource(link)];
+  return cable.delay_us + longest_us(plant.jitter(cable.jitter));
+}
+
+const Jitter& stall_of(const Plant& plant, NodeIndex sender) {
+  const Node& node = plant.nodes()[sender];
+  return plant.jitter(node.stall.value_or(node.jitter));
+}
+
+Micros send_window_us(const Plant& plant, NodeIndex sender) {
+  constexpr std::int32_t kDefaultUs = 250;  // a real-time thread on Linux wakes within this 99 times in 100
+  return plant.nodes()[sender].send_window_us.value_or(kDefaultUs);
+}
+
+std::int64_t other_bytes(const Plant& plant, ResourceIndex link) {
+  return plant.links()[index_of_resource(link)].other_bytes.value_or(kFullFrame);
+}
+
+std::int64_t port_buffer_bytes(const Node& passive_switch) {
+  return passive_switch.port_buffer_bytes.value_or(passive_switch.buffer_bytes);
+}
+
+PassiveNetworks::PassiveNetworks(const Plant& plant) : plant_(plant), groups_(plant.nodes().size()) {
+  boost::disjoint_sets_with_storage<> sets(groups_.size());
+  for (const Link& link : plant.links()) {
+    if (!link.removed && plant.is_passive(link.a) && plant.is_passive(link.b))
+      sets.union_set(std::size_t{link.a}, std::size_t{link.b});
+  }
+  for (std::size_t node = 0; node < groups_.size(); ++node) groups_[node] = sets.find_set(node);
+}
+
+bool PassiveNetworks::joins(NodeIndex one, NodeIndex other) const {
+  return std::ranges::any_of(plant_.ports(one), [&](const Plant::Port& near) {
+    const auto is_same_group = [&](const Plant::Port& far) { return groups_[far.to] == groups_[near.to]; };
+    return near.to == other || (plant_.is_passive(near.to) && std::ranges::any_of(plant_.ports(other), is_same_group));
+  });
+}
+
+}  // namespace hollowmere

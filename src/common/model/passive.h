@@ -1,0 +1,44 @@
+#pragma once
+
+// What a plant declares about its passive switches and about the nodes that send across them, with the defaults.
+
+#include <cstdint>
+#include <vector>
+
+#include "model/frames.h"
+#include "model/plant.h"
+
+namespace hollowmere {
+
+// A port holds a frame that waits, the one that is leaving, and a foreign one.
+inline constexpr std::int64_t kLeastBufferBytes = 3 * kFullFrame;
+
+// The longest delay that the profile allows, or kNever if its tail has no end.
+Micros longest_us(const Jitter& profile);
+// The longest time from a frame's last bit leaving one end of a paced link until it is queued at the other.
+Micros longest_crossing_us(const Plant& plant, ResourceIndex link);
+
+// The time that the sender may lose while it paces one message.
+const Jitter& stall_of(const Plant& plant, NodeIndex sender);
+// How far ahead of its pace a sender may be. It loses no time by waking up less late than this.
+Micros send_window_us(const Plant& plant, NodeIndex sender);
+// The foreign bytes that can get ahead of a reserved frame in the link's queue.
+std::int64_t other_bytes(const Plant& plant, ResourceIndex link);
+// The most memory that one port of a passive switch can use.
+std::int64_t port_buffer_bytes(const Node& passive_switch);
+
+// The groups of passive switches that are cabled to each other with no agent in between.
+class PassiveNetworks {
+ public:
+  // The plant must outlive this.
+  explicit PassiveNetworks(const Plant& plant);
+
+  // Whether a cable joins the two nodes, or both have a cable into the same group.
+  [[nodiscard]] bool joins(NodeIndex one, NodeIndex other) const;
+
+ private:
+  const Plant& plant_;
+  std::vector<std::size_t> groups_;  // by node
+};
+
+}  // namespace hollowmere
