@@ -27,12 +27,8 @@ inline Layout ladder_layout() {
 // A ledger with its leader's repairs, and clients' requests as a controller plans them.
 class Bench {
  public:
-  explicit Bench(const Layout& layout = testing::small_layout(), std::uint32_t version = kSupportedFeatureVersion)
-      : Bench([&] {
-          ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
-          tables.feature_version = version;
-          return tables;
-        }()) {}
+  explicit Bench(const Layout& layout = testing::small_layout())
+      : Bench(ledger::genesis(std::make_shared<const Plant>(layout), 1, true)) {}
   explicit Bench(ledger::Tables tables) : ledger(std::move(tables)) {}
 
   [[nodiscard]] Spec spec(std::string_view json) const {

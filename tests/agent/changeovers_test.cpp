@@ -16,7 +16,7 @@ using ledger::Retire;
 // "c" is attached, and "other" is simulated.
 class Changeovers : public Changes {
  protected:
-  Changeovers() : Changes(kSupportedFeatureVersion, true) {
+  Changeovers() : Changes(true) {
     carriers.answer = [this](const Carriers::Called& call) {
       if (call.program.role != Role::stage)
         return Carriers::Answer{0, call.program.name == "next" ? camera_of_next : camera};
@@ -374,20 +374,6 @@ TEST_F(Changeovers, AreExpectedToFailToGoBackForATimedSuccessorWhoseSinkComesLat
   attach(kPlc, ProgramRole::sink, "next");
   run_and_undo();
   expected_failure("N226", ledger.find("c")->state == State::running);
-}
-
-TEST_F(Changeovers, AreExpectedToFailToGoBackIfTheirTimeWasSetBeforeAnUpgrade) {
-  ledger::Tables before = ledger::decode_tables(save_tables(ledger.tables()));
-  before.feature_version = kRelease030;
-  ledger = ledger::Ledger(std::move(before));
-  attach(kCam, ProgramRole::source, "next");
-  attach(kPlc, ProgramRole::sink, "next");
-  set_for_later({Retire{"c"}, with("broken", false, "next")}, 3);
-  ledger.apply({ledger::RaiseFeatures{kRelease040}});
-  run(4 * kSecond);
-  ASSERT_EQ(ledger.find("c")->state, State::retired);
-  run_and_undo();
-  expected_failure("N350", ledger.find("c")->state == State::running);
 }
 
 TEST_F(Changeovers, WaitForASuccessorsPrograms) {

@@ -26,12 +26,10 @@ inline constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
 // A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
 class Changes : public testing::Test {
  protected:
-  explicit Changes(std::uint32_t feature_version = kSupportedFeatureVersion, bool one_process = false,
-                   double traffic = 0, std::int32_t hyperperiod_us = 2 * kPeriod)
+  explicit Changes(bool one_process = false, double traffic = 0, std::int32_t hyperperiod_us = 2 * kPeriod)
       : rig(one_process, traffic, {}, 1, hyperperiod_us) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
-    tables.feature_version = rig.feature_version = feature_version;
     ledger = ledger::Ledger(std::move(tables));
     const std::array<feed::Order, 2> orders{ledger.tables().plant,
                                             feed::order::Attach{1, {kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc}}};

@@ -41,33 +41,6 @@ TEST_F(FullLane, AnUpgradeSwitchesAtOneInstanceHoweverLateTheSourceHears) {
   expect_one_turn_on_a_lane();
 }
 
-class UnfinishedUpgrade : public Changes, public testing::WithParamInterface<std::tuple<std::int32_t, bool>> {
- protected:
-  UnfinishedUpgrade() : Changes(1) {}
-};
-
-TEST_P(UnfinishedUpgrade, AChangeOfSizeEndsWithIt) {
-  Spec spec = spec_of("c");
-  spec.release_us = 2'000;
-  spec.standby = std::get<bool>(GetParam());
-  ASSERT_TRUE(put(spec));
-  run(300 * kMs);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
-  spec.bytes = 900;
-  spec.release_us = std::get<std::int32_t>(GetParam());
-  spec.stages[0].program = "v2";
-  ASSERT_TRUE(put(spec));
-  run(kSecond);
-  ledger.apply({ledger::RaiseFeatures{kRelease030}});
-  run(kSecond);
-  EXPECT_EQ(ledger.find("c")->state, State::running);
-  EXPECT_EQ(ledger.find("c")->grants.size(), spec.standby ? 2 : 1);
-  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
-  expect_every_frame("c");
-}
-
-INSTANTIATE_TEST_SUITE_P(Phases, UnfinishedUpgrade, testing::Combine(testing::Values(2'000, 4'000), testing::Bool()));
-
 TEST_F(FullLane, TheOldProgramKeepsTheChainIfTheNewOneGivesNoResult) {
   change_to("broken", 2 * kSecond);
   const ChainPtr chain = ledger.find("c");
@@ -179,7 +152,7 @@ TEST_F(FullLane, NoFrameOfASpecThatIsTakenBackIsHeldAgainstItsProgram) {
 
 class SimulatedChanges : public Changes {
  protected:
-  SimulatedChanges() : Changes(kSupportedFeatureVersion, false, 1) {}
+  SimulatedChanges() : Changes(false, 1) {}
 };
 
 TEST_F(SimulatedChanges, TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts) {
@@ -222,7 +195,7 @@ TEST_P(RetireInAMove, CostsNoFrameThatWasReleasedBeforeIt) {
 // What a new grant must show before the old one goes. All nodes are in one agent.
 class Proofs : public Changes {
  protected:
-  Proofs() : Changes(kSupportedFeatureVersion, true) {
+  Proofs() : Changes(true) {
     carriers.answer = [this](const Carriers::Called& call) {
       const bool is_broken = call.program.name == "broken" || call.program.node == broken_node;
       if (call.program.role == Role::stage) return Carriers::Answer{0, is_broken ? Cause::failed : Cause::none};

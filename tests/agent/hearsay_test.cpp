@@ -135,15 +135,5 @@ TEST_F(Hearsay, ASinkThatHasHeardOfARetireGetsNoResultOfTheTimedSpec) {
   for (const Carriers::Heard& one : heard("c")) EXPECT_THAT(one.programs, testing::Not(testing::Contains("v2")));
 }
 
-TEST_F(Hearsay, AnAgentAsksNothingWhileOneOfAnEarlierReleaseMayListen) {
-  rig.feature_version = kRelease030;
-  begin();
-  rig.fault(kCam, {Fault::Kind::cut});
-  retire("c");
-  ASSERT_TRUE(put(spec_of("d")));
-  run(kSecond);
-  EXPECT_GT(sent("c").back(), rig.plant_time() - kPeriod);
-}
-
 }  // namespace
 }  // namespace hollowmere::agent

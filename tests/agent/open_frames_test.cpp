@@ -117,7 +117,7 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
 
 class OpenJoins : public OpenFrames {
  protected:
-  OpenJoins() : OpenFrames(kSupportedFeatureVersion, true) {}
+  OpenJoins() : OpenFrames(true) {}
 };
 
 TEST_F(OpenJoins, AModelWhoseCameraIsAwayPassesNoTrialUncalled) {

@@ -77,7 +77,7 @@ class InLine : public Changes {
  protected:
   static constexpr std::int32_t kLongPeriod = 400 * kMs;
 
-  InLine() : Changes(kSupportedFeatureVersion, false, 0, kLongPeriod) { run_us = 150 * kMs; }
+  InLine() : Changes(false, 0, kLongPeriod) { run_us = 150 * kMs; }
 
   void SetUp() override {
     Spec spec = spec_of("c");

@@ -134,7 +134,7 @@ TEST_F(DevicePasses, NorAreAllWhileThatAgentHearsNothing) {
 
 class OpenSwitches : public OpenOutages {
  protected:
-  OpenSwitches() : OpenOutages(kSupportedFeatureVersion, false, 1) {}
+  OpenSwitches() : OpenOutages(false, 1) {}
 };
 
 TEST_F(OpenSwitches, TheCyclesAfterATimedSwitchAreDueThoughItsGrantsAreGone) {

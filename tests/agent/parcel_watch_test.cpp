@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "model/feature_version.h"
 #include "works.h"
 
 namespace hollowmere::dataplane {
@@ -33,8 +32,7 @@ TEST(ParcelWatch, OneLostFrameOfASlowChainDoesNotThoughReportsOvertakeTheirParce
 // It has a frame every four seconds. The link into its edge node loses parcels as the test says.
 class RareFrames : public testing::Test, protected agent::Works {
  protected:
-  void lose_next_frame_and(int more_parcels, std::uint32_t feature_version = kRelease040) {
-    rig.feature_version = feature_version;
+  void lose_next_frame_and(int more_parcels) {
     rig.send(agent::attached({.period_us = 4 * kSecond}).install(rig.plant_time()));
     rig.run(9 * kSecond);
     carriers.delays = [=, this](const agent::Carriers::Sent& sent) {
@@ -58,11 +56,6 @@ TEST_F(RareFrames, CondemnNoLinkForOneLostFrame) {
   lose_next_frame_and(0);
   EXPECT_THAT(degraded(), testing::IsEmpty());
   EXPECT_EQ(parcels, 2);
-}
-
-TEST_F(RareFrames, AskNoOlderNeighbourForATest) {
-  lose_next_frame_and(100, kRelease030);
-  EXPECT_EQ(parcels, 1);
 }
 
 }  // namespace

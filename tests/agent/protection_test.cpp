@@ -129,17 +129,6 @@ TEST_P(Fallbacks, NorIsANewGrantOfAProtectedChain) {
   EXPECT_EQ(rig.started.back().grant, 2U);
 }
 
-TEST_P(Fallbacks, TheyAlsoCarryInAClusterThatMayHaveOlderAgents) {
-  rig.feature_version = kRelease020;
-  const Way way = protected_way(1, "c");
-  protect(way, fallback_for(way, 4, 0, link_part(2)));
-  rig.run(200 * kMs);
-  rig.fault(kEdge1, {.links = {"l2"}});
-  rig.run(kSecond);
-  EXPECT_NEAR(switched(), 100, 5);
-  EXPECT_EQ(missed(rig.delivery()), 0);
-}
-
 TEST_P(Fallbacks, OneThatIsInstalledWhileItsPartIsSilentCarriesAtOnce) {
   const Way way = protected_way(1, "c");
   rig.admit(way);

@@ -10,7 +10,7 @@ namespace {
 
 class SlowPredecessor : public Changes {
  protected:
-  SlowPredecessor() : Changes(kSupportedFeatureVersion, false, 0, kSecond) {}
+  SlowPredecessor() : Changes(false, 0, kSecond) {}
 
   void begin(std::int32_t release_us, std::int32_t work_us) {
     Spec slow = spec_of("c");

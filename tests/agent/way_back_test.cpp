@@ -14,7 +14,7 @@ namespace {
 
 class WayBack : public Changes {
  protected:
-  explicit WayBack(bool one_process = true) : Changes(kSupportedFeatureVersion, one_process) {
+  explicit WayBack(bool one_process = true) : Changes(one_process) {
     run_us = 800;
     spec = spec_of("c");
     carriers.answer = [this](const Carriers::Called& call) {
@@ -519,15 +519,6 @@ TEST_F(BehindAGate, AQuietOneReplacesAnotherAndNoResultNamesTheGate) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v3"));
 }
 
-TEST_F(WayBack, NoTrialWaitsForAStageWhileNoPutCouldReplaceIt) {
-  rig.feature_version = kRelease030;
-  add_join();
-  begin();
-  cameras["cam"].cause = Cause::nothing;
-  put_model("v2");
-  expect_to_run("v2");
-}
-
 TEST_F(WayBack, ASoundModelPassesWithItsCamerasFirstFrame) {
   add_join();
   begin();
@@ -650,22 +641,6 @@ TEST_F(DegradedLink, AGraphLeavesItThoughASpareCameraHasLongBeenQuiet) {
 TEST_F(DegradedLink, ButNotForABrokenModelThatIsInUse) {
   leave(Cause::none);
   EXPECT_EQ(chain().grants.size(), 2);
-}
-
-// An agent of release 0.3.0 does not say that a model has skipped, so its results look like these.
-TEST_F(WayBack, InAnUpgradeADrainDoesNotWaitForResultsWithNoSkip) {
-  rig.feature_version = kRelease030;
-  add_join();
-  begin();
-  const NodeIndex first = edge();
-  carriers.answer = [&](const Carriers::Called& call) {
-    const bool skips = call.program.name == "v1" && call.program.node != ledger.plant().nodes()[first].id;
-    return Carriers::Answer{0, skips ? Cause::nothing : Cause::none};
-  };
-  drain(first);
-  run(2 * kSecond);
-  EXPECT_EQ(chain().grants.size(), 1);
-  EXPECT_NE(edge(), first);
 }
 
 // A line gains a camera, with a model and a sink of its own.

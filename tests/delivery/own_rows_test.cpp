@@ -1,7 +1,6 @@
 #include "delivery/own_rows.h"
 
 #include "ledger/fixture.h"
-#include "model/feature_version.h"
 
 namespace hollowmere::delivery {
 namespace {
@@ -52,17 +51,6 @@ TEST_F(OwnRows, AnAgentCountsOnlyForChainsThatEndAtItsDevices) {
 TEST_F(OwnRows, ASinkMayHaveAnAgentOfItsOwn) {
   EXPECT_TRUE(keeps(kPlc, {.id = "c", .sink = kPlc}));
   EXPECT_FALSE(keeps(kFarPlc, {.id = "c", .sink = kPlc}));
-}
-
-TEST_F(OwnRows, ARowNeedNotNameItsSinkUntilTheUpgradeIsComplete) {
-  Tables tables = decode_tables(encode_tables(ledger.tables()));
-  tables.feature_version = kRelease030;
-  ledger = Ledger(std::move(tables));
-  EXPECT_TRUE(keeps(kSwitch, {.id = "c"}));
-  EXPECT_TRUE(keeps(kSwitch, {.id = "c 1"}));
-  EXPECT_FALSE(keeps(kFarSwitch, {.id = "c"}));
-  ledger.apply({RaiseFeatures{kRelease040}});
-  EXPECT_FALSE(keeps(kSwitch, {.id = "c"}));
 }
 
 TEST_F(OwnRows, AFormerSinkKeepsItsSay) {

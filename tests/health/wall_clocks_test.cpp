@@ -114,8 +114,7 @@ TEST(WallClocks, ABackupHasTheMedianOfThemThoughTheLeadersIsWrong) {
 
 TEST(WallClocks, OfAnEarlierReleasesLeaderMakeNoTimedChangeEarly) {
   ledger::Tables tables = logged();
-  tables.feature_version = kRelease030;
-  tables.wall_us -= micros(1h);
+  tables.wall_us = 0;
   Chain chain{testing::share(testing::chain_spec("c"))};
   chain.timed = std::make_shared<const Timed>(Timed{.at = {micros(30min), kLead + micros(30min)}});
   tables.chains.push_back(std::make_shared<const Chain>(chain));

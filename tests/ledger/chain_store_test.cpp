@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "fixture.h"
-#include "model/feature_version.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -53,15 +52,6 @@ class NewCable : public LedgerTest {
 
 TEST_F(NewCable, LeadsToTheSameChainsAsAfterASnapshot) {
   lose_the_grant_and_add_a_cable();
-  expect_it_on_the_cable();
-}
-
-TEST_F(NewCable, DoesSoOnceTheUpgradeIsComplete) {
-  Tables tables = decode_tables(encode_tables(ledger.tables()));
-  tables.feature_version = kRelease030;
-  ledger = Ledger(std::move(tables));
-  lose_the_grant_and_add_a_cable();
-  apply({RaiseFeatures{kRelease040}});
   expect_it_on_the_cable();
 }
 

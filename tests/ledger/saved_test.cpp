@@ -123,29 +123,6 @@ TEST_F(LedgerTest, ALedgerThatWasSavedInPagesGoesOnAsTheOriginal) {
   EXPECT_EQ(fingerprint(copy->tables()), fingerprint(original.tables()));
 }
 
-TEST_F(LedgerTest, ControllersOfAnEarlierReleaseCanReadWhatIsSavedDuringAnUpgrade) {
-  Tables tables = genesis(small_plant(), 1, true);
-  tables.feature_version = kRelease030;
-  EXPECT_EQ(save_tables(tables), encode_tables(tables));
-}
-
-TEST_F(LedgerTest, NoConditionNamesWhatAnOlderControllerWouldSkip) {
-  Tables tables = genesis(small_plant(), 1, true);
-  tables.feature_version = kRelease020;
-  Put put = put_on("a", kEdgeA);
-  put.if_spec = put.spec;
-  EXPECT_FALSE(premature(tables, {.steps = {put}}));
-  Spec batched = *put.spec;
-  batched.stages.front().batch_us = {100, 150};
-  Spec named = *put.spec;
-  named.stages.front().name = "find";
-  for (const Spec& spec : {batched, named}) {
-    put.if_spec = share(spec);
-    EXPECT_TRUE(premature(tables, {.steps = {put}}));
-    EXPECT_TRUE(premature(tables, {.steps = {Retire{.id = "a", .if_spec = put.if_spec}}}));
-  }
-}
-
 TEST_F(LedgerTest, NoPlantVersionOfAnEarlierEpochComesAgain) {
   Tables tables = genesis(small_plant(), 1, true);
   begin_epoch(tables, 2, 1'000'000);

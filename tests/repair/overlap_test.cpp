@@ -55,14 +55,9 @@ Put put_with_overlapping_fallbacks() {
   return put;
 }
 
-Tables at_version(std::uint32_t version) {
-  Tables tables = genesis(small_plant(), 1, true);
-  tables.feature_version = version;
-  return tables;
-}
-
 TEST(Overlap, TwoStagesInOneLaneAreRefused) {
-  Ledger ledger(at_version(kRelease030));
+  Ledger ledger(genesis(small_plant(), 1, true));
+  EXPECT_TRUE(ledger.apply({Decide{.steps = {put_with_overlapping_fallbacks()}, .plant_version = 1}}).again);
   EXPECT_TRUE(ledger.apply({Decide{.steps = {overlapping_put()}, .plant_version = 1}}).again);
 }
 
@@ -76,39 +71,6 @@ TEST(Overlap, TwoCamerasInOneSlotAddUp) {
   spec.source = kPlc;
   grant.hops[0].resource = link_resource(link_to(kPlc), false);
   EXPECT_FALSE(occupancy.book(bound(grant, spec)));
-}
-
-void expect_replaced(const Put& put, std::uint32_t feature_version) {
-  Ledger old(at_version(kRelease020));
-  const auto start = [](Ledger& ledger, auto apply) {
-    const ChainPtr chain = ledger.find("a");
-    for (const Holding& holding : chain->grants) apply(Command{Started{"a", holding.id, ledger.tables().time_us}});
-  };
-  ASSERT_FALSE(old.apply({Decide{.steps = {put}, .plant_version = 1}}).again);
-  start(old, [&](const Command& command) { old.apply(command); });
-  old.apply({RaiseFeatures{feature_version}});
-  EXPECT_THAT(analysis::audit(old.plant(), old.tables().sorted_chains()).faults, Contains(HasSubstr("overbooked")));
-
-  Ledger ledger(decode_tables(encode_tables(old.tables())));
-  Leader leader(ledger, 1);
-  leader.grooms = feature_version < kRelease030;
-  for (int round = 0; round < 3; ++round) {
-    leader.mend();
-    start(ledger, [&](const Command& command) { leader.apply(command); });
-    leader.pass(200 * kMillisecond);
-    EXPECT_EQ(ledger.find("a")->state, State::running);
-    EXPECT_FALSE(ledger.find("a")->protection_missing);
-  }
-  EXPECT_THAT(analysis::audit(ledger.plant(), ledger.tables().sorted_chains()).faults, IsEmpty());
-}
-
-TEST(Overlap, AStoredCopyOpensAndIsReplacedWhileItsChainRunsOn) { expect_replaced(overlapping_put(), kRelease030); }
-
-TEST(Overlap, SoIsAStoredFallback) { expect_replaced(put_with_overlapping_fallbacks(), kRelease030); }
-
-TEST(Overlap, NeitherWaitsForTheEndOfTheUpgrade) {
-  expect_replaced(overlapping_put(), kRelease020);
-  expect_replaced(put_with_overlapping_fallbacks(), kRelease020);
 }
 
 }  // namespace

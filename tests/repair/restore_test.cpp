@@ -12,9 +12,8 @@ class Restored : public RepairTest {
  protected:
   Restored() { leader.apply({Register{.nodes = {kEdgeA, kEdgeB, kEdgeC}, .address = "old"}}); }
 
-  void restore(std::uint32_t feature_version = kRelease040) {
+  void restore() {
     Tables tables = decode_tables(encode_tables(ledger.tables(), Form::backup));
-    tables.feature_version = feature_version;
     begin_epoch(tables, 2, 1'000);
     std::destroy_at(&leader);
     ledger = Ledger(std::move(tables));
@@ -100,13 +99,6 @@ TEST_F(Restored, OrIfTheAgentHasBeenHeardSince) {
   run_on(kEdgeA, "c", 5);
   restore();
   hear(kEdgeA);
-  set(kEdgeA, Condition::unreachable);
-  EXPECT_EQ(grants("c"), unmoved_);
-}
-
-TEST_F(Restored, OrUnderTheRulesOfTheLastRelease) {
-  run_on(kEdgeA, "c", 5);
-  restore(kRelease030);
   set(kEdgeA, Condition::unreachable);
   EXPECT_EQ(grants("c"), unmoved_);
 }

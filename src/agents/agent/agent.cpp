@@ -107,9 +107,7 @@ class Agent::Parts final : private dataplane::Listener {
       on_program(role, program.node, program.name, static_cast<std::int32_t>(processes));
       if (hangs) programs_.set_hung(role, program.node, program.name, now_);
     }
-    for (const carrier::PortUse& use : report.port_uses) {
-      if (!use.has_sent || all_know_new_records_) dataplane.note(use, now_);
-    }
+    for (const carrier::PortUse& use : report.port_uses) dataplane.note(use, now_);
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const auto& [link, jitter_us, allowed_us] : report.delays) {
       stopwatch_.add({link}, jitter_us, now_.local);
@@ -140,7 +138,7 @@ class Agent::Parts final : private dataplane::Listener {
     notices.on_changes(grants.take_changed_twins());
     notices.poll(now_);
     if (serving()) {
-      if (tick && has_hearsay_ && !session.is_served()) hearsay.ask(now_);
+      if (tick && !session.is_served()) hearsay.ask(now_);
       probe.poll(now_);
       if (tick || now_.local >= next_defect_) look_for_defects();
       dataplane.poll(now_, tick, output_.datagrams);
@@ -221,7 +219,7 @@ class Agent::Parts final : private dataplane::Listener {
     next_defect_ = now_.local;
     if (monitor.has_backlog()) return;
     for (const protocol::LinkNotice& notice : monitor.take_defects(now_, !has_real_frames))
-      all_know_new_records_ ? notices.receive(notice, now_) : protection.on_defect(notice.failed, notice.defect, now_);
+      notices.receive(notice, now_);
     if (has_real_frames) protection.check_programs(programs_, now_);
     next_defect_ = has_real_frames ? monitor.next_defect(now_) : kNever;
   }
@@ -252,10 +250,6 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Ack& ack) {
     if (!ack.clock) return;
     take(*ack.clock);
-    all_know_new_records_ = ack.feature_version >= kRelease030;
-    dataplane.set_neighbours_send_test_parcels(ack.feature_version >= kRelease040);
-    has_hearsay_ = ack.feature_version >= kRelease040;
-    dataplane.set_feature_version(ack.feature_version);
   }
 
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }
@@ -362,8 +356,6 @@ class Agent::Parts final : private dataplane::Listener {
   std::uint32_t speaker_ = 0;    // these two are of the controller's frame that is being read
   std::optional<absl::FunctionRef<void()>> meanwhile_;
 
-  bool all_know_new_records_ = false;
-  bool has_hearsay_ = false;
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   bool has_slice_ = false;
   bool has_table_ = false;

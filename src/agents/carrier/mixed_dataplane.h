@@ -38,12 +38,10 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void inject(const dataplane::Fault& fault);
   // Call it at each poll. It gives an order only if something has changed.
   void set_clock(const SetClock& clock);
-  void set_feature_version(std::uint32_t version) { proofs_.set_feature_version(version); }
 
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
   void count(std::vector<Outcome>& outcomes, const Moment& now);
   void note(const PortUse& use, const Moment& now);
-  void set_neighbours_send_test_parcels(bool all_do) { neighbours_send_test_parcels_ = all_do; }
   // A real frame cannot be switched to its fallback after the event, so then no notice may wait for a tick.
   [[nodiscard]] bool protects_real_frames() const { return protected_ > 0; }
 
@@ -56,12 +54,9 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   };
 
   // Without such a grant, no carrier may be running to read them.
-  [[nodiscard]] bool may_ask_for_test_parcels() const override {
-    return neighbours_send_test_parcels_ && !grants_.empty();
-  }
+  [[nodiscard]] bool may_ask_for_test_parcels() const override { return !grants_.empty(); }
   void send_test_parcel(ResourceIndex link) override { orders_.emplace_back(SendTest{link}); }
 
-  bool neighbours_send_test_parcels_ = false;
   Proofs proofs_;
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;

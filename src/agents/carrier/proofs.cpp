@@ -150,10 +150,7 @@ bool Proofs::is_enough(const Held& held, const End& end, const Outcome& outcome,
   const Spec& spec = *held.holding.spec;
   const bool has_come = outcome.fate == Fate::on_time || outcome.is_borrowed;
   const Before old = before(held, end.node);
-  // An agent of release 0.3.0 does not mark a skip, so the old grant's results may only seem whole.
-  const bool is_unfair = !tries_stages_ && outcome.lack == Lack::skipped && held.holding.tenure == Tenure::own;
-  const bool is_worse =
-      outcome.lack != Lack::none && !is_unfair && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
+  const bool is_worse = outcome.lack != Lack::none && !held.is_rescue && has_lacked_less(old, held.holding, outcome);
   // A new spec may add a branch that is quiet, which the old one says nothing about.
   const bool has_waited = held.holding.tenure == Tenure::on_trial && outcome.lack == Lack::skipped &&
                           end.lacking_since_us <= outcome.release_us - trial_us(spec);
@@ -198,7 +195,7 @@ void Proofs::note(Outcome& outcome, bool is_due) {
   StageUse::Verdict verdict = StageUse::Verdict::sound;
   if (outcome.passed != 0 && (!outcome.is_nothing || outcome.is_quiet)) {
     end.use.note(outcome);
-    const bool is_asked = tries_stages_ && !end.is_flowing && !held.is_rescue;
+    const bool is_asked = !end.is_flowing && !held.is_rescue;
     if (const StageUse* old = is_asked ? replaced_use(held.holding, end.node, outcome.release_us) : nullptr) {
       verdict = end.use.against(*old, outcome);
     } else if (is_asked && replaces_dormant_spec(held.holding, end.node)) {

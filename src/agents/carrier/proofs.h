@@ -21,8 +21,6 @@ class Proofs {
  public:
   void install(const protocol::Install& install);
   void remove(GrantId grant);
-  // Until all have that release, no put can replace a trial that waits, so none waits for a stage.
-  void set_feature_version(std::uint32_t version) { tries_stages_ = version >= kRelease040; }
   // `is_due` if its spec is the one that the sink's cycles are counted for. Its lack becomes a failure if the old spec
   // did better.
   void note(Outcome& outcome, bool is_due);
@@ -74,7 +72,6 @@ class Proofs {
   [[nodiscard]] bool is_in_vain(const Held& held, const End& end, const Outcome& outcome, bool is_worse) const;
   [[nodiscard]] bool is_enough(const Held& held, const End& end, const Outcome& outcome, bool is_due) const;
 
-  bool tries_stages_ = false;
   absl::flat_hash_map<GrantId, ChainKey> chains_;
   absl::btree_map<std::pair<ChainKey, GrantId>, Held> grants_;
 };

@@ -14,7 +14,6 @@
 #include "cli/wording.h"
 #include "controller/request.h"
 #include "format/text.h"
-#include "model/feature_version.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -306,11 +305,7 @@ bool Changeover::has_attached_specs() const {
 
 // No file says which chain succeeds which, so the ledger remembers for a later run that these may.
 void Changeover::mark_successors() {
-  const auto may_succeed = [](const Item& item) { return item.change.spec && item.change.spec->attached; };
-  if (std::ranges::none_of(items_, may_succeed) ||
-      integer_of(client::get(client_, "/v1/cluster"), "feature_version") < kRelease040)
-    return;
-  for (Item& item : items_) item.change.is_successor = may_succeed(item);
+  for (Item& item : items_) item.change.is_successor = item.change.spec && item.change.spec->attached;
 }
 
 bool Changeover::is_broken() const {

@@ -36,7 +36,6 @@ enum class Tenure : std::uint8_t {
 enum class Flaw : std::uint8_t {
   none,
   too_close,  // it is a standby that shares a part with its twin, and need not
-  unfit,      // an earlier release took it, though it proves nothing or does not fit (ledger/mending.cpp)
 };
 
 // Why a chain was moved though its path worked.
@@ -89,7 +88,6 @@ struct Holding {
   Micros from_us = 0;
   Micros until_us = 0;  // 0 for no end
   Tenure tenure = Tenure::own;
-  bool overbooks = false;           // it is to be replaced, see ledger/overlaps.h
   Purpose purpose = Purpose::none;  // of the move that made it
   Flaw flaw = Flaw::none;
   bool yields_turn = false;  // see ledger/turns.h
@@ -98,8 +96,8 @@ struct Holding {
   // On trial: the sources and sinks of the spec that it can go back to, if that holds no grant.
   std::vector<NodeIndex> former_ends;
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
-       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, overbooks = 60, purpose = 61,
-       flaw = 70, yields_turn = 79, stays_until_us = 120, former_ends = 121);
+       superseded = 10, avoidable = 11, from_us = 18, until_us = 19, tenure = 50, purpose = 61, flaw = 70,
+       yields_turn = 79, stays_until_us = 120, former_ends = 121);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -141,9 +139,8 @@ struct Timed {
   Revision generation = 0;      // of the upcoming grants, which are those for that spec
   std::optional<AuthorPtr> author;
   std::optional<SpecPtr> revoked;  // of a chain that is waiting: the spec that it lost, and is left with by a cancel
-  bool is_aligned = false;         // to the present spec's cycles, as from kRelease030
   Revision changeover = 0;         // the same for all the changes of one request, as from kRelease040
-  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5, is_aligned = 6, changeover = 110);
+  TAGS(at = 1, spec = 2, generation = 3, author = 4, revoked = 5, changeover = 110);
 };
 
 // A put that was admitted and gave no good result, so that its chain has gone back to the spec before it.

@@ -7,12 +7,7 @@
 
 namespace hollowmere {
 
-// Each feature version is named for the release that brought it.
-inline constexpr std::uint32_t kRelease020 = 1;
-inline constexpr std::uint32_t kRelease030 = 2;
-inline constexpr std::uint32_t kRelease040 = 3;
-
 // The highest that this build supports.
-inline constexpr std::uint32_t kSupportedFeatureVersion = kRelease040;
+inline constexpr std::uint32_t kSupportedFeatureVersion = 3;
 
 }  // namespace hollowmere

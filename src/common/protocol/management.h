@@ -25,10 +25,10 @@ inline constexpr std::uint32_t kVersion = 3;
 // The first message on each connection.
 struct Hello {
   std::uint32_t version = kVersion;
-  std::vector<std::string> nodes;               // switches and edge nodes; devices follow their Plant::home
-  std::string address;                          // where its neighbours send frames
-  std::uint64_t boot = 0;                       // random for each start of the process
-  std::uint32_t feature_version = kRelease020;  // the highest that it supports
+  std::vector<std::string> nodes;     // switches and edge nodes; devices follow their Plant::home
+  std::string address;                // where its neighbours send frames
+  std::uint64_t boot = 0;             // random for each start of the process
+  std::uint32_t feature_version = 0;  // the highest that it supports
   TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9);
 };
 
@@ -102,8 +102,8 @@ enum class Offer : std::uint8_t {
 
 struct Ack {
   Offer offer = Offer::none;
-  std::optional<Clock> clock;                   // with any offer
-  std::uint32_t feature_version = kRelease020;  // the cluster's, with any offer
+  std::optional<Clock> clock;         // with any offer
+  std::uint32_t feature_version = 0;  // the cluster's, with any offer
   TAGS(offer = 1, clock = 2, feature_version = 3);
 };
 

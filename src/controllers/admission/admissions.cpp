@@ -5,7 +5,6 @@
 #include "admission/conditions.h"
 #include "admission/make_room.h"
 #include "base/codec.h"
-#include "ledger/features.h"
 #include "ledger/handover.h"
 #include "model/timers.h"
 
@@ -52,20 +51,6 @@ bool takes_room(const Decide& decide) {
 
 bool keeps_old_room(const ledger::Tables& tables) {
   return std::ranges::any_of(tables.nominations, [](const auto& one) { return is_of_a_way_back(*one); });
-}
-
-// A controller of 0.2.0 cannot name the reason not_upgraded, so the log has it as `impossible`, with this field.
-constexpr const char* kFeatureVersion = "feature_version";
-
-RefusalPtr as_logged(const RefusalPtr& refusal) {
-  if (refusal->reason != Reason::not_upgraded) return refusal;
-  return std::make_shared<const Refusal>(
-      Refusal{.reason = Reason::impossible, .message = refusal->message, .field = kFeatureVersion});
-}
-
-RefusalPtr as_answered(const RefusalPtr& logged) {
-  const bool is_premature = logged && logged->reason == Reason::impossible && logged->field == kFeatureVersion;
-  return is_premature ? make_refusal(Reason::not_upgraded, logged->message) : logged;
 }
 
 }  // namespace
@@ -134,10 +119,6 @@ void Admissions::start(Iterator entry) {
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
-  if (const auto* retires = std::get_if<Decide>(&pending.write.command.action)) {
-    if (RefusalPtr refusal = ledger::premature(context_.ledger().tables(), *retires))
-      return refuse(entry, std::move(refusal));
-  }
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
     // It may be what ends a run of failures, so its wait is bounded.
     if (plant_changes_.would_delay_repairs(context_.plant_now()) &&
@@ -156,7 +137,7 @@ void Admissions::start(Iterator entry) {
 void Admissions::refuse(Iterator entry, RefusalPtr refusal) {
   const ledger::Command& asked = entry->second.write.command;
   if (!asked.claim) return finish(entry, {std::move(refusal)});
-  propose(entry, {ledger::Refuse{as_logged(refusal)}, asked.claim, asked.author, asked.token}, nullptr);
+  propose(entry, {ledger::Refuse{refusal}, asked.claim, asked.author, asked.token}, nullptr);
 }
 
 void Admissions::note_moves(Pending& pending, const std::vector<std::string>& ids) {
@@ -203,7 +184,6 @@ void Admissions::plan(Iterator entry) {
   const ledger::Ledger& ledger = context_.ledger();
   Pending& pending = entry->second;
   Request& request = *pending.request;
-  if (RefusalPtr refusal = ledger::premature(ledger.tables(), request.decide)) return refuse(entry, std::move(refusal));
   if (const PlantPtr& read = pending.write.read_against; read && read != ledger.tables().plant && pending.moved.empty())
     return finish(entry,
                   {std::make_shared<const Refusal>(Refusal{.reason = Reason::stale_revision, .field = kReadAgain})});
@@ -370,7 +350,7 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
 
 void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
   Pending& pending = entry->second;
-  Answer answer{as_answered(outcome.refusal.value_or(nullptr)), outcome.revision, outcome.repeated.value};
+  Answer answer{outcome.refusal.value_or(nullptr), outcome.revision, outcome.repeated.value};
   const Decide* decide =
       pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
   if (decide != nullptr && decide->steps.empty() && !outcome.statuses.empty()) {

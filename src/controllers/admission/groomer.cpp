@@ -6,7 +6,6 @@
 #include "admission/healing.h"
 #include "admission/merging.h"
 #include "admission/plan_request.h"
-#include "admission/untangling.h"
 #include "ledger/home.h"
 
 namespace hollowmere::admission {
@@ -91,8 +90,6 @@ void Groomer::stop() {
 void Groomer::tend(const ledger::Ledger& ledger, Micros now, bool leading, bool repairs_are_idle) {
   now_ = now;
   healing_.is_due |= std::exchange(openings_, ledger.tables().openings) != ledger.tables().openings && is_worn_;
-  if (!ledger.tables().has_rules_of(kRelease030))
-    merging_.is_due |= std::exchange(revision_, ledger.tables().revision) != ledger.tables().revision;
   if (now >= moving_until_) moving_.clear();
   if (!leading || (planning_ && pool_.background_wait() > 0)) return stop();  // or a request needs the thread
   if (planning_ || is_proposing_ || !moving_.empty() || !repairs_are_idle) return;
@@ -115,8 +112,7 @@ void Groomer::plan(Duty& duty) {
     if (!merges) {
       *found = plan_healing(planner, *view, scope, progress);
     } else {
-      *found = {view->has_rules_of(kRelease030) ? plan_merges(planner, *view, progress)
-                                                : plan_untangling(planner, *view)};
+      *found = {plan_merges(planner, *view, progress)};
     }
     return job_pool::Grants();
   };

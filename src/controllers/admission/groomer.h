@@ -45,7 +45,7 @@ class Groomer {
   Micros now_ = 0;  // of the last call of tend
   Duty homecoming_;
   Duty healing_;
-  Duty merging_;  // before there are batches, in an upgrade from 0.2.0, it untangles instead (untangling.h)
+  Duty merging_;
   Micros homecoming_began_ = 0;
   Micros homecoming_until_ = 0;
   bool is_worn_ = false;  // the last plan left a chain worse off than before its failure
@@ -60,7 +60,6 @@ class Groomer {
   std::size_t lacking_ = 0;  // chains that lack what a failure has taken
   std::size_t closed_parts_ = 0;
   std::uint64_t openings_ = 0;
-  Revision revision_ = 0;
 };
 
 }  // namespace hollowmere::admission

@@ -224,7 +224,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
       }
     }
     put->refusal.reset();
-    put->saw_timed = tables.has_rules_of(kRelease030) && request.present.back() && request.present.back()->timed;
+    put->saw_timed = request.present.back() && request.present.back()->timed;
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }

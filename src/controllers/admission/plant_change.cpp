@@ -170,7 +170,7 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
                             .proven_below = tables.next_grant,
                             .ways_around = ledger::changed_ways_around(tables, next),
                             .proven_at = tables.revision,
-                            .ways_at = tables.has_rules_of(kRelease040) ? tables.revision : 0};
+                            .ways_at = tables.revision};
   }
   refusal.message =
       fmt::format("the change would break {} chain{}, such as {}; drain the parts or move the chains first",
@@ -186,7 +186,6 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
   for (const PartIndex part : altered) now.set_open(part, false);
   planner::Planner then(next);
   then.set_attached(tables.programs);
-  then.set_books_headers(tables.has_rules_of(kRelease030));
   for (PartIndex part = 0; part < next->part_bound(); ++part) {
     const bool is_old = part < present.part_bound() && present.has_part(part);
     if (next->has_part(part)) then.set_open(part, is_old && tables.health[part].takes_grants());

@@ -94,17 +94,17 @@ std::string as_named(const Fields& body) {
   return text;
 }
 
-// Controllers before 0.4.0 know a key's request by its parts.
-void set_mode(Call& call, const WriteOptions& options, bool goes_by_names) {
+void set_mode(Call& call, const WriteOptions& options) {
   call.json();
   call.with_plant([=](Call& call, const PlantPtr& plant) {
     const Fields body(Field(call.json()), {"action", "nodes", "links", "zones"});
     constexpr std::array kModes{Mode::cordoned, Mode::draining, Mode::open};
     const ledger::SetMode set{.parts = read_parts(body, *plant),
                               .mode = kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})]};
+    // A zone's parts may change between a request and its retry, so such a request is known by the names in it.
     const auto canonical = [&] {
       return fmt::format("mode {} {}", name_of(set.mode),
-                         goes_by_names ? as_named(body) : fmt::to_string(fmt::join(set.parts, ",")));
+                         body.find("zones") ? as_named(body) : fmt::to_string(fmt::join(set.parts, ",")));
     };
     call.ask(options.write(set, canonical), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
       call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
@@ -161,11 +161,6 @@ void get_maintenance(Call& call) {
   });
 }
 
-void post_maintenance(Call& call) {
-  const WriteOptions options = unconditional_options(call);
-  if (!options.key || !Fields(Field(call.json())).find("zones")) return set_mode(call, options, false);
-  call.with_ledger(
-      [options](Call& call, const ledger::View& view) { set_mode(call, options, view->has_rules_of(kRelease040)); });
-}
+void post_maintenance(Call& call) { set_mode(call, unconditional_options(call)); }
 
 }  // namespace hollowmere::api

@@ -141,9 +141,9 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   }
 
   void write(Call& call, Action action) {
-    // Controllers before 0.4.0 take the profiles in the order given. One may have had this key, or may yet get it.
+    // A key that was stored before release 0.4.0 knows its request by the profiles in the order given.
     const auto canonical = [&] {
-      const bool as_given = !view_->has_rules_of(kRelease040) || first_use_ == options_.claim(describe(wanted_));
+      const bool as_given = first_use_ == options_.claim(describe(wanted_));
       return describe(as_given ? wanted_ : with_sorted_profiles(wanted_));
     };
     const bool can_race = std::holds_alternative<ledger::SetPlant>(action);

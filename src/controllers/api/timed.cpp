@@ -144,19 +144,12 @@ void cancel_changeover(Call& call) {
   const WriteOptions options = unconditional_options(call);
   const Micros wall_us = parse_wall_time(call.id);
   const ledger::Cancel cancel{wall_us, call.target.number("id")};
-  const auto send = [options, cancel](Call& call) {
-    const auto describe = [&] {
-      return fmt::format("cancel {}{}\n", cancel.wall_us,
-                         cancel.changeover ? fmt::format(" {}", *cancel.changeover) : "");
-    };
-    call.ask(options.write(cancel, describe), [](Call& call, controller::Reply& reply) {
-      call.answer(json([&](Object& out) { out.add("revision", reply.revision); }));
-    });
+  const auto describe = [&] {
+    return fmt::format("cancel {}{}\n", cancel.wall_us,
+                       cancel.changeover ? fmt::format(" {}", *cancel.changeover) : "");
   };
-  if (!cancel.changeover) return send(call);
-  // An older controller would pass over the id, and cancel them all.
-  call.with_ledger([send](Call& call, const ledger::View& view) {
-    view->has_rules_of(kRelease040) ? send(call) : call.refuse(Reason::not_upgraded, "id: needs feature version 3");
+  call.ask(options.write(cancel, describe), [](Call& call, controller::Reply& reply) {
+    call.answer(json([&](Object& out) { out.add("revision", reply.revision); }));
   });
 }
 

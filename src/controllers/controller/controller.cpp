@@ -387,7 +387,7 @@ class Controller::Parts final : private admission::Context {
   void retime_changes() {
     const std::optional<HostTime> resumed_at = standing.clock.resumed_at();
     if (!resumed_at || standing.now > micros(*resumed_at) + kRetimeWithin || standing.wall_us == 0 ||
-        !standing.tables().has_rules_of(kRelease030) || std::exchange(has_retimed_, true))
+        std::exchange(has_retimed_, true))
       return;
     for (const Instant& at : standing.ledger->instants())
       proposer.propose({ledger::Retime{{standing.plant_now() + at.wall_us - standing.wall_us, at.wall_us}}}, {});

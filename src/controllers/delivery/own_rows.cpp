@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "model/feature_version.h"
 #include "model/graph.h"
 
 namespace hollowmere::delivery {
@@ -35,7 +34,7 @@ void keep_own_rows(const ledger::Ledger& ledger, const Store& store, std::uint64
   };
   std::erase_if(rows, [&](const Delivery& row) {
     if (store.has_row(boot, row)) return false;
-    if (row.sink ? !is_own(*row.sink) : ledger.tables().has_rules_of(kRelease040)) return true;
+    if (!row.sink || !is_own(*row.sink)) return true;
     const std::string_view id = chain_of(row, find_spec);
     const ChainPtr chain = ledger.find(id);
     if (chain && (ends_here(chain->spec) || std::ranges::any_of(chain->grants, ends_here, &Holding::spec)))

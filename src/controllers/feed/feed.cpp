@@ -176,8 +176,7 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
 
 void Feed::register_key(const Session& session, const ledger::Tables& tables) {
   const auto is_anothers = [&](NodeIndex node) { return tables.agent_key(node) != session.key; };
-  if (session.fed && tables.has_rules_of(kRelease040) && std::ranges::any_of(session.named, is_anothers) &&
-      !tables.access->has_revoked(session.key))
+  if (session.fed && std::ranges::any_of(session.named, is_anothers) && !tables.access->has_revoked(session.key))
     log_.propose({ledger::Register{session.named, session.hello.address, session.key, true}}, {});
 }
 
@@ -209,9 +208,8 @@ bool Feed::is_foreign(const Session& session) const {
 
 bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) const {
   const auto is_anothers = [&](NodeIndex node) { return tables.addresses[node] != session.hello.address; };
-  // An older agent would stop for good.
-  return session.hello.feature_version >= kRelease040 && has_devices(session) &&
-         std::ranges::any_of(session.named, is_anothers) && counts_.has_successor(session.hello.boot);
+  return has_devices(session) && std::ranges::any_of(session.named, is_anothers) &&
+         counts_.has_successor(session.hello.boot);
 }
 
 void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {

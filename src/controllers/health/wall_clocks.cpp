@@ -9,21 +9,20 @@ namespace {
 
 // Clocks that differ by more do not bear each other out.
 constexpr Micros kMostDisagreement = 60 * kSecond;
-// A majority is up, but a follower reads its clock only once it has loaded the ledger. One of 0.3.0 never tells it.
+// A majority is up, but a follower reads its clock only once it has loaded the ledger.
 constexpr Duration kToLoad = std::chrono::seconds(10);
 
-// Before release 0.4.0 the log's wall time is one clock's, and a snapshot or a backup has none. A timed change has both
+// A ledger that was stored before release 0.4.0 has no wall time. A timed change has both
 // times, and by those it is not made early. Failing all that, the last change of a chain was no later than the
 // snapshot, so it errs towards the future.
 std::optional<Micros> lead_in(const ledger::Tables& tables) {
-  if (tables.wall_us != 0 && tables.has_rules_of(kRelease040)) return tables.wall_us - tables.time_us;
+  if (tables.wall_us != 0) return tables.wall_us - tables.time_us;
   Micros changed_us = 0;
   for (const ChainPtr& chain : tables.sorted_chains()) {
     if (chain->timed) return chain->next().at.wall_us - chain->next().at.plant_us;
     changed_us = std::max(changed_us, chain->changed.wall_us);
   }
-  const Micros wall_us = tables.wall_us != 0 ? tables.wall_us : changed_us;
-  return wall_us != 0 ? std::optional(wall_us - tables.time_us) : std::nullopt;
+  return changed_us != 0 ? std::optional(changed_us - tables.time_us) : std::nullopt;
 }
 
 }  // namespace

@@ -60,7 +60,6 @@ planner::Planner planner_for(const ledger::Tables& tables) {
     for (const Holding& holding : chain->grants) updates.push_back({holding.grant, true});
   });
   planner.set_attached(tables.programs);
-  planner.set_books_headers(tables.has_rules_of(kRelease030));
   follow_all(planner, updates);
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
     if (!tables.health[part].takes_grants()) planner.set_open(part, false);

@@ -177,9 +177,8 @@ void Pool::on_changes(std::span<const ledger::Change> changes) {
 
 void Pool::on_parts(std::span<const PartIndex> parts) {
   view_ = nullptr;
-  const bool books_headers = ledger_->tables().has_rules_of(kRelease030);
-  if (std::exchange(books_headers_, books_headers) == books_headers && parts.empty()) return;
-  task::SetOpen set{.programs = ledger_->tables().programs, .books_headers = books_headers};
+  if (parts.empty()) return;
+  task::SetOpen set{.programs = ledger_->tables().programs};
   for (const PartIndex part : parts) set.parts.emplace_back(part, ledger_->tables().health[part].takes_grants());
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
     if (threads_[worker].loaded) tasks_[worker].emplace_back(set);

@@ -115,7 +115,6 @@ class Pool {
   std::deque<Waiting> waiting_;  // for a background thread
   absl::btree_map<JobId, Running> running_;
   JobId next_job_ = 1;
-  bool books_headers_ = true;  // as the planners were last told
 };
 
 }  // namespace hollowmere::job_pool

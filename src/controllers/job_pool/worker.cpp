@@ -12,7 +12,6 @@ std::optional<Finished> Worker::run(Task task) {
                  [&](const task::SetOpen& set) {
                    for (const auto& [part, open] : set.parts) planner_->set_open(part, open);
                    planner_->set_attached(set.programs);
-                   planner_->set_books_headers(set.books_headers);
                  },
                  [&](const task::Run& job) { finished = run_job(job); }},
       task);

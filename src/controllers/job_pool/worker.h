@@ -27,7 +27,6 @@ using Updates = std::shared_ptr<const std::vector<Update>>;
 struct SetOpen {
   std::vector<std::pair<PartIndex, bool>> parts;
   AttachedProgramsPtr programs;
-  bool books_headers = true;
 };
 
 struct Run {

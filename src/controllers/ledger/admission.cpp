@@ -24,11 +24,6 @@ bool has_unseen_grant(const Chain& chain, GrantId seen_below) {
   return std::ranges::any_of(chain.grants, [&](const Holding& holding) { return holding.id >= seen_below; });
 }
 
-// A timed change outlasts other puts, unless they do at once what it was going to do.
-void drop_if_overtaken(Chain& chain, const Spec& spec) {
-  if (chain.timed && chain.next().spec && **chain.next().spec == spec) drop_timed(chain);
-}
-
 // The spec that has the frames, and keeps them while a new one waits.
 std::optional<SpecPtr> spec_on_duty(const Chain& chain) {
   const bool is_own = chain.duty && chain.duty->generation == chain.generation;
@@ -38,7 +33,7 @@ std::optional<SpecPtr> spec_on_duty(const Chain& chain) {
 // What has not started gives way to a new spec, which may take its room. But not the repair that the frames wait for.
 bool is_superseded(const Tables& tables, const Chain& chain, const Holding& holding) {
   if (holding.phase != Phase::installing || chain.is_upcoming(holding)) return false;
-  return !tables.has_rules_of(kRelease040) || !spec_on_duty(chain) || holding.generation != chain.duty->generation ||
+  return !spec_on_duty(chain) || holding.generation != chain.duty->generation ||
          Roster(tables, chain, holding.generation).delivers();
 }
 
@@ -133,7 +128,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const std::vector
   const Outcome again{.again = true};
   // Its controller may have read it against an old plant, and then even "unchanged" can be wrong.
   const bool is_outdated = decide.basis && decide.plant_version != tables_.plant_version;
-  if (is_outdated && std::ranges::count(same, true) > 0 && tables_.has_rules_of(kRelease040)) return again;
+  if (is_outdated && std::ranges::count(same, true) > 0) return again;
   if (decide.if_ledger && *decide.if_ledger != tables_.revision) {
     return Outcome{.refusal = make_refusal(Reason::stale_revision, fmt::format("the ledger is at revision {}, not {}",
                                                                                tables_.revision, *decide.if_ledger))};
@@ -176,7 +171,7 @@ std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
     const Put* put = std::get_if<Put>(&step);
     const ChainPtr chain = decide.changeover == (put == nullptr) ? find(id_of(step)) : nullptr;
     if (!chain || (put != nullptr && !put->keeps.empty())) continue;
-    const bool keeps_timed = put != nullptr || (interrupted.contains(chain->id()) && tables_.has_rules_of(kRelease040));
+    const bool keeps_timed = put != nullptr || interrupted.contains(chain->id());
     for (const Holding& holding : chain->grants) {
       const bool goes = chain->is_upcoming(holding)
                             ? !keeps_timed
@@ -205,11 +200,10 @@ std::optional<Ledger::Resources> Ledger::make_room(const Decide& decide, const s
 ChainPtr Ledger::edit(const Put& put) {
   const ChainPtr before = find(put.spec->id);
   Chain chain = *before;
-  if (!tables_.has_rules_of(kRelease040)) drop_if_overtaken(chain, *put.spec);
   chain.spec = put.spec;
   chain.spec_revision = tables_.revision + 1;
   chain.failed_change = failed_change_of(put, before);
-  chain.is_successor |= put.is_successor && tables_.has_rules_of(kRelease040);
+  chain.is_successor |= put.is_successor;
   for (Holding& holding : chain.grants) {
     if (std::ranges::count(put.keeps, holding.id) > 0) holding.spec = put.spec;
   }
@@ -237,9 +231,9 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
              .timed = before->timed,
              .hindrance = before->hindrance,
              .hindered_us = before->hindered_us};
-    tables_.has_rules_of(kRelease040) ? supersede(tables_, *before, chain) : drop_if_overtaken(chain, *put.spec);
+    supersede(tables_, *before, chain);
     if (interrupts) std::erase_if(chain.grants, [&](const Holding& holding) { return !chain.is_upcoming(holding); });
-    if (!interrupts && tables_.has_rules_of(kRelease040)) {
+    if (!interrupts) {
       chain.earlier = spec_on_duty(*before);
       const bool is_own = before->duty && before->duty->generation == before->generation;
       if (!chain.earlier) chain.dormant = is_own ? before->spec : before->dormant;
@@ -253,7 +247,7 @@ ChainPtr Ledger::admit(const Put& put, bool interrupts) {
   chain.spec = put.spec;
   chain.generation = chain.spec_revision = tables_.revision + 1;
   chain.failed_change = failed_change_of(put, before);
-  chain.is_successor = (put.is_successor || (before && before->is_successor)) && tables_.has_rules_of(kRelease040);
+  chain.is_successor = put.is_successor || (before && before->is_successor);
   add_grants(chain, put.grants);
   return publish(before, std::move(chain));
 }
@@ -295,8 +289,8 @@ Outcome Ledger::run(const Decide& decide) {
     const ChainPtr before = find(id_of(decide.steps[index]));
     if (!before) continue;  // it was retired long ago, and an earlier step has pushed it out of the remembered ones
     Chain chain = *before;
-    const bool comes_back = interrupted.contains(chain.id()) && tables_.has_rules_of(kRelease030);
-    undergo(chain, comes_back && tables_.has_rules_of(kRelease040) ? LifeEvent::interrupt : LifeEvent::retire);
+    const bool comes_back = interrupted.contains(chain.id());
+    undergo(chain, comes_back ? LifeEvent::interrupt : LifeEvent::retire);
     if (const auto& retire = std::get<Retire>(decide.steps[index]); retire.why_undone)
       chain.failed_change = failed_change_of(retire, before);
     if (chain.duty && comes_back) chain.due_us = tables_.time_us;

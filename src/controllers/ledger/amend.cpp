@@ -65,7 +65,7 @@ Outcome amend(Tables& tables, const Chronicle& chronicle, const NoteGaps& note) 
 Outcome amend(Tables& tables, const Chronicle& /*chronicle*/, const Register& agent) {
   for (const NodeIndex node : agent.nodes) {
     if (node >= tables.addresses.size() || (agent.is_only_key && tables.addresses[node] != agent.address)) continue;
-    if (tables.has_rules_of(kRelease040) && tables.agent_key(node) != agent.key) {
+    if (tables.agent_key(node) != agent.key) {
       tables.agent_keys.grow(node + 1);
       tables.agent_keys.edit(node) = agent.key;
     }

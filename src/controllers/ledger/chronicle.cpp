@@ -27,7 +27,7 @@ const Holding* stand_in_of(const Tables& tables, const Chain& chain) {
 
 // The same for the status that is being replaced. The tables alone cannot tell, since they have the newest verdicts.
 const Holding* former_stand_in_of(const Tables& tables, const Chain& before) {
-  return before.on_fallback || !tables.has_rules_of(kRelease030) ? stand_in_of(tables, before) : nullptr;
+  return before.on_fallback ? stand_in_of(tables, before) : nullptr;
 }
 
 std::vector<NodeIndex> edge_nodes_of(const Holding* holding) {
@@ -112,7 +112,7 @@ void Chronicle::record(HistoryEntry entry) const {
 
 void Chronicle::record_revision(const Chain* before, Chain& after) const {
   after.changed = stamp_;
-  after.on_fallback = tables_.has_rules_of(kRelease030) && stand_in_of(tables_, after) != nullptr;
+  after.on_fallback = stand_in_of(tables_, after) != nullptr;
   if (const auto request = request_in(before, after, tables_.time_us)) {
     const bool is_new = before == nullptr || (stamp_.author && request != HistoryEntry::cancelled);
     after.applied = is_new ? stamp_ : before->applied;

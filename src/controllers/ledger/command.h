@@ -166,10 +166,9 @@ struct Repair {
     std::optional<RefusalPtr> revocation;
     bool promotes = false;            // failing the grants, the fallback that carries the chain becomes its grant
     Revision generation = 0;          // Need::generation, as it was planned
-    bool gives_up = false;            // it must leave its grants, and there is no place beside them
     std::optional<GrantPtr> remnant;  // what is left of a torn graph's grant
     TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8,
-         generation = 18, gives_up = 70, remnant = 120);
+         generation = 18, remnant = 120);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;
@@ -178,8 +177,7 @@ struct Repair {
 };
 
 struct SetPlant {
-  // A grant's new Holding::avoidable and Flaw::too_close. Below feature version 3, the parts are for all of the
-  // chain's.
+  // A grant's new Holding::avoidable and Flaw::too_close.
   struct WaysAround {
     std::string id;
     std::vector<PartIndex> parts;

@@ -41,8 +41,7 @@ Stake stake_of(const Tables& tables, const Chain& chain, const Spec& spec) {
   const auto need = need_of(tables, chain);
   if (need && need->is_move) return Stake::none;
   if (!need || need->kind != Need::path) return startup_of(spec) == 0 ? Stake::starting : Stake::none;
-  if (tables.has_rules_of(kRelease040) && (is_loading_unheard(tables, chain, *need) || has_no_witness(tables, *need)))
-    return Stake::none;
+  if (is_loading_unheard(tables, chain, *need) || has_no_witness(tables, *need)) return Stake::none;
   return !need->is_waiting() ? Stake::none : need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 
@@ -68,7 +67,7 @@ bool has_lost_an_end(const Tables& tables, const Spec& spec) {
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
-  if (tables.has_rules_of(kRelease040) && (chain.state == State::displaced || loss_of_reservation(tables, chain))) {
+  if (chain.state == State::displaced || loss_of_reservation(tables, chain)) {
     causes_[chain.id()] = distant_cause_of(*tables.plant, chain);
   } else if (!causes_.empty()) {
     causes_.erase(chain.id());
@@ -116,7 +115,7 @@ bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {
 }
 
 bool Contenders::is_claimed(const Tables& tables, const Grant& grant) const {
-  if (placeless_.empty() || !tables.has_rules_of(kRelease040)) return false;
+  if (placeless_.empty()) return false;
   return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
     const auto may_run = [&](const Stage& stage) {
       return analysis::may_run(*tables.plant, stage, index_of_resource(hop.resource));

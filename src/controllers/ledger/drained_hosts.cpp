@@ -15,7 +15,7 @@ bool has_end(const Chain& chain, NodeIndex end) {
 }
 
 RefusalPtr refusal_for(const Tables& tables, const Spec& spec, const Chain* present) {
-  if (tables.closed_parts == 0 || !tables.has_rules_of(kRelease040)) return nullptr;
+  if (tables.closed_parts == 0) return nullptr;
   const Plant& plant = *tables.plant;
   for (const NodeIndex end : ends_of(spec)) {
     if (!plant.has_part(node_part(end)) || plant.ports(end).size() < 2) continue;

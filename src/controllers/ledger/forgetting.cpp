@@ -8,7 +8,6 @@
 namespace hollowmere::ledger {
 
 std::optional<Forget> what_to_forget(const Tables& tables, std::size_t most_bytes) {
-  if (!tables.has_rules_of(kRelease040)) return std::nullopt;
   constexpr std::uint64_t kAll = std::numeric_limits<std::uint64_t>::max();
   bool is_needed = false;
   // A list that fits may have grown by the time that the command is applied.

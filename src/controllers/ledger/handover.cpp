@@ -23,9 +23,8 @@ bool is_releasing(const Chain& chain, const Holding& holding) {
 }
 
 // It drains, and has been told its last instant.
-bool has_stopped(const Tables& tables, const Holding& holding) {
-  return holding.phase == Phase::draining && holding.until_us != 0 && holding.until_us <= holding.stop_us &&
-         tables.has_rules_of(kRelease030);
+bool has_stopped(const Holding& holding) {
+  return holding.phase == Phase::draining && holding.until_us != 0 && holding.until_us <= holding.stop_us;
 }
 
 // Simulated frames of another source simply overlap, so the new source may hear of the change as late as it likes.
@@ -43,14 +42,14 @@ bool has_other_source(const Spec& old, const Spec& spec) {
 
 // It cannot be told to stop, and would go on sending frames of its spec that no sink hears of.
 bool has_deaf_source(const Tables& tables, const Chain& chain) {
-  return tables.has_rules_of(kRelease040) && std::ranges::any_of(chain.grants, [&](const Holding& old) {
-           const auto is_deaf = [&](const Source& source) {
-             return is_out_of_touch(tables.health[node_part(source.node)].condition) &&
-                    std::ranges::count(old.grant->without, source.node) == 0;
-           };
-           return old.spec->attached && old.generation != chain.generation && is_releasing(chain, old) &&
-                  std::ranges::any_of(sources_of(*old.spec), is_deaf) && rank(tables, chain, old).works();
-         });
+  return std::ranges::any_of(chain.grants, [&](const Holding& old) {
+    const auto is_deaf = [&](const Source& source) {
+      return is_out_of_touch(tables.health[node_part(source.node)].condition) &&
+             std::ranges::count(old.grant->without, source.node) == 0;
+    };
+    return old.spec->attached && old.generation != chain.generation && is_releasing(chain, old) &&
+           std::ranges::any_of(sources_of(*old.spec), is_deaf) && rank(tables, chain, old).works();
+  });
 }
 
 // The first start of a cycle of the old spec at which the new one can take over. No program minds if a simulated source
@@ -92,7 +91,7 @@ bool can_wake(const Tables& tables, const Chain& chain) {
 }  // namespace
 
 bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec) {
-  if (!tables.has_rules_of(kRelease030) || tables.programs->assumed) return false;
+  if (tables.programs->assumed) return false;
   // The earlier spec may be out now, and have a repair that runs by then.
   if (before.earlier && hands_over(**before.earlier, spec)) return true;
   return spec.attached || std::ranges::any_of(before.grants, [&](const Holding& old) {
@@ -100,9 +99,9 @@ bool needs_handover(const Tables& tables, const Chain& before, const Spec& spec)
          });
 }
 
-Micros notice_of_phase(const Tables& tables, const Holding& old, const Holding& next) {
+Micros notice_of_phase(const Holding& old, const Holding& next) {
   const bool shifts = old.spec->attached && old.grant->release_us != next.grant->release_us;
-  return shifts && tables.has_rules_of(kRelease040) ? kLeastNotice / 2 : 0;
+  return shifts ? kLeastNotice / 2 : 0;
 }
 
 Micros timed_instant(const Chain& chain) {
@@ -115,8 +114,7 @@ Micros timed_instant(const Chain& chain) {
     });
     spec = old != chain.grants.end() ? old->spec.get() : nullptr;
   }
-  const bool has_turns =
-      spec != nullptr && spec->attached && spec->rate && !chain.is_waiting() && chain.next().is_aligned;
+  const bool has_turns = spec != nullptr && spec->attached && spec->rate && !chain.is_waiting();
   return has_turns ? Cycles(*spec).first_release(0, at_us) : at_us;
 }
 
@@ -152,8 +150,7 @@ RefusalPtr no_result(std::string_view cause) {
 }
 
 bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain) {
-  if (!(chain.source_missing || chain.sink_missing) || !chain.duty || chain.duty->generation == chain.generation ||
-      !tables.has_rules_of(kRelease040))
+  if (!(chain.source_missing || chain.sink_missing) || !chain.duty || chain.duty->generation == chain.generation)
     return false;
   const Roster old(tables, chain, chain.duty->generation);
   if (old.kept == 0) return false;
@@ -163,9 +160,7 @@ bool awaits_ends_beside_old_spec(const Tables& tables, const Chain& chain) {
 }
 
 std::optional<NodeIndex> end_lost_by(const Tables& tables, const Chain& chain, const Holding& tried) {
-  if (!chain.spec->attached || !chain.duty || chain.duty->generation == chain.generation ||
-      !tables.has_rules_of(kRelease040))
-    return std::nullopt;
+  if (!chain.spec->attached || !chain.duty || chain.duty->generation == chain.generation) return std::nullopt;
   const Roster old(tables, chain, chain.duty->generation);
   if (!old.works()) return std::nullopt;
   const Ranked& best = old.grants.front();
@@ -185,7 +180,7 @@ SpecPtr spec_to_go_back_to(const Tables& tables, const Chain& chain) {
 }
 
 bool has_stalled_trial(const Tables& tables, const Chain& chain) {
-  if (!is_on_trial(chain) || !chain.duty || !chain.spec->attached || !tables.has_rules_of(kRelease040) ||
+  if (!is_on_trial(chain) || !chain.duty || !chain.spec->attached ||
       tables.time_us <= *chain.handover_us + trial_us(*chain.spec) + kSecond)
     return false;
   const auto is_under_way = [&](const Holding& holding) {
@@ -240,13 +235,13 @@ void mark_instants(const Tables& tables, Chain& chain) {
   chain.awaits_source &= is_on_trial(chain);
   Micros back_us = 0;  // when a spec that has been taken back stops
   for (const Holding& holding : chain.grants) {
-    if (chain.failed_change && holding.generation != chain.generation && has_stopped(tables, holding))
+    if (chain.failed_change && holding.generation != chain.generation && has_stopped(holding))
       back_us = std::max(back_us, holding.until_us);
   }
   for (Holding& holding : chain.grants) {
     const bool is_draining = holding.phase == Phase::draining;
     const bool is_new = holding.generation == chain.generation;
-    if (!has_stopped(tables, holding) && (!is_draining || chain.timed)) holding.until_us = timed_us;
+    if (!has_stopped(holding) && (!is_draining || chain.timed)) holding.until_us = timed_us;
     holding.tenure = !chain.handover_us || !is_new ? Tenure::own
                      : is_on_trial(chain)          ? Tenure::on_trial
                                                    : Tenure::in_line;
@@ -277,8 +272,7 @@ void Ledger::pass_trial(Chain& chain, const Holding& holding, Micros switched_us
 
 // False if there is no old spec to go back to. One that has lost its path is then repaired.
 bool Ledger::take_back(const ChainPtr& before, RefusalPtr why) {
-  if (!before->duty || before->duty->generation == before->generation || !tables_.has_rules_of(kRelease030))
-    return false;
+  if (!before->duty || before->duty->generation == before->generation) return false;
   SpecPtr spec = spec_to_go_back_to(tables_, *before);
   if (!spec) return false;
   Chain chain = *before;

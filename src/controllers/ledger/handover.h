@@ -29,7 +29,7 @@ inline bool is_on_trial(const Chain& chain) { return chain.handover_us.value_or(
 
 // What a real source needs to hear that its turns pass to a grant with another phase. The old one must still carry
 // the frames that were taken for it meanwhile.
-Micros notice_of_phase(const Tables& tables, const Holding& old, const Holding& next);
+Micros notice_of_phase(const Holding& old, const Holding& next);
 
 // When the present spec stops for its timed change. A frame rate's cycle that has begun by then is still its own.
 Micros timed_instant(const Chain& chain);

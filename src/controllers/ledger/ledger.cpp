@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "analysis/service.h"
 #include "base/check.h"
 #include "base/codec.h"
 #include "ledger/authors.h"
@@ -12,18 +11,11 @@
 #include "ledger/handover.h"
 #include "ledger/home.h"
 #include "ledger/lifecycle.h"
-#include "ledger/overlaps.h"
 #include "ledger/prefetch.h"
 #include "model/chain_diff.h"
 
 namespace hollowmere::ledger {
 namespace {
-
-// A grant can be planned under the rules of release 0.2.0, and come after they have ended. Its twins go with it.
-bool lacks_headers(const Plant& plant, const Holding& holding) {
-  return holding.twin == 0 && holding.grant->attached && !holding.grant->books_headers &&
-         analysis::grant_fault(plant, *holding.spec, *holding.grant);
-}
 
 Micros first_expiry(const Chain& chain) {
   Micros first = kNever;
@@ -31,28 +23,14 @@ Micros first_expiry(const Chain& chain) {
   return first;
 }
 
-// False if they overbook it.
-template <class Test>
-bool book_chains(const Tables& tables, Occupancy& occupancy, Test test) {
-  bool fits = true;
+Occupancy occupancy_of(const Tables& tables) {
+  Occupancy occupancy(tables.plant);
   tables.chains.for_each([&](const ChainPtr& chain) {
-    for (const Holding& holding : chain&& test(*chain) ? chain->grants : std::span<const Holding>())
-      fits &= occupancy.book(holding.grant);
+    if (!chain) return;
+    for (const Holding& holding : chain->grants) {
+      if (!occupancy.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
+    }
   });
-  return fits;
-}
-
-// Grants from before feature version 2 may put two messages where there is room for one, and those from before version
-// 3 may not fit at all. They are booked for what they are, past the capacity, until they have been replaced.
-Occupancy occupancy_of(const Tables& tables, bool is_mended) {
-  Occupancy occupancy(tables.plant, tables.feature_version < kRelease030);
-  if (!tables.has_rules_of(kRelease040)) occupancy.overlook_wraps();
-  if (book_chains(tables, occupancy, [](const Chain& /*any*/) { return true; }) || !is_mended) return occupancy;
-  Occupancy as_admitted(tables.plant, true);
-  const auto is_fit = [](const Chain& chain) {
-    return std::ranges::count(chain.grants, Flaw::unfit, &Holding::flaw) == 0;
-  };
-  if (!book_chains(tables, as_admitted, is_fit)) throw DecodeError("the stored ledger is overbooked");
   return occupancy;
 }
 
@@ -63,12 +41,12 @@ void renew_old_room(Tables& tables, NominationIndex& index, const Ledger& ledger
 }
 
 // Sinks count a spec that is due from an instant, whether or not it has started. So they must hear of its end too.
-std::optional<EndedDuty> duty_ended_by(const Tables& tables, const Chain& before, const Chain& after) {
+std::optional<EndedDuty> duty_ended_by(const Chain& before, const Chain& after) {
   if (before.duty) {
     if (after.duty && after.duty->generation == before.duty->generation) return std::nullopt;
     return EndedDuty{before.id(), *before.duty, end_of_duty(before, after), after.changed_us};
   }
-  const std::optional<Duty> was = tables.has_rules_of(kRelease040) ? awaited_duty(before) : std::nullopt;
+  const std::optional<Duty> was = awaited_duty(before);
   if (!was) return std::nullopt;
   const std::optional<Duty> is = after.duty ? after.duty : awaited_duty(after);
   if (is && is->generation == was->generation) return std::nullopt;
@@ -81,7 +59,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     : tables_(std::move(tables)),
       remembered_(remembered),
       store_(tables_, remembered),
-      occupancy_(occupancy_of(tables_, tables_.has_rules_of(kRelease040))) {
+      occupancy_(occupancy_of(tables_)) {
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
     if (expiries_.contains({first_expiry(*chain), chain->revision}))
@@ -115,7 +93,6 @@ void Ledger::advance(Micros now, Micros wall_us) {
     });
     publish(before, std::move(chain));
   }
-  if (!tables_.has_rules_of(kRelease040)) return;
   const WaysBack ways = tables_.ways_back;
   note_switches(tables_.ways_back, *this, std::span(changes_).subspan(known));
   if (ways != tables_.ways_back) renew_old_room(tables_, nominated_, *this);
@@ -188,8 +165,7 @@ std::size_t Ledger::prefetch_expiries() const {
 
 Outcome Ledger::apply(const Command& command) {
   // The controller that took the request may not have heard of the revocation.
-  const std::uint64_t token = tables_.has_rules_of(kRelease030) ? command.token : 0;
-  if (command.author && !tables_.access->knows((*command.author)->name, token))
+  if (command.author && !tables_.access->knows((*command.author)->name, command.token))
     return {.revision = tables_.revision, .refusal = make_refusal(Reason::unauthorized, "this token is revoked")};
   if (command.claim) {
     const auto& decided = shard(*command.claim);
@@ -220,14 +196,12 @@ Outcome Ledger::apply(const Command& command) {
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
   outcome.revision = tables_.revision;
   if (outcome.refusal && !outcome.again) chronicle().record_refusal(command, outcome);
-  if (tables_.has_rules_of(kRelease040)) {
-    const WaysBack ways = tables_.ways_back;
-    note_command(tables_.ways_back, *this, command, outcome, std::span(changes_).subspan(known));
-    if (ways != tables_.ways_back || (!ways.empty() && nominations != tables_.nominations.size()) ||
-        outcome.nominated.value)
-      renew_old_room(tables_, nominated_, *this);
-    if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
-  }
+  const WaysBack ways = tables_.ways_back;
+  note_command(tables_.ways_back, *this, command, outcome, std::span(changes_).subspan(known));
+  if (ways != tables_.ways_back || (!ways.empty() && nominations != tables_.nominations.size()) ||
+      outcome.nominated.value)
+    renew_old_room(tables_, nominated_, *this);
+  if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
   stamp_.author.reset();
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
@@ -235,35 +209,8 @@ Outcome Ledger::apply(const Command& command) {
 
 Outcome Ledger::run(const RaiseFeatures& raise) {
   require_support(raise.version);
-  if (raise.version <= tables_.feature_version) return {};
-  const std::uint32_t before = std::exchange(tables_.feature_version, raise.version);
-  if (before < kRelease040) occupancy_ = occupancy_of(tables_, false);
-  if (before < kRelease030) adopt_rules_of_030();
-  if (before < kRelease040 && tables_.has_rules_of(kRelease040)) {
-    store_.renew_links(tables_);
-    mend_grants();
-    // Their needs are others now.
-    for (const ChainPtr& chain : tables_.sorted_chains()) {
-      if (chain->state == State::displaced || chain->state == State::admitted) {
-        publish(chain, *chain);
-      } else {
-        contention_.update(tables_, *chain);
-      }
-    }
-  }
+  tables_.feature_version = std::max(tables_.feature_version, raise.version);
   return {};
-}
-
-void Ledger::adopt_rules_of_030() {
-  for (const ChainPtr& before : tables_.sorted_chains()) {
-    if (before->grants.size() < 2) continue;
-    Chain chain = *before;
-    // An attached source has one turn in a period. So a new spec that runs beside the old one may never get a frame.
-    const bool gets_in_line = chain.spec->attached && chain.duty && chain.duty->generation != chain.generation &&
-                              !chain.over() && needs_handover(tables_, chain, *chain.spec);
-    if (gets_in_line) chain.handover_us = 0;
-    if (mark_overlaps(occupancy_, chain) || gets_in_line) publish(before, std::move(chain));
-  }
 }
 
 View Ledger::view() {
@@ -336,11 +283,10 @@ void Ledger::add_grants(Chain& chain, const std::vector<GrantPtr>& grants, Grant
   for (const GrantPtr& grant : grants) {
     chain.grants.push_back(
         {.id = tables_.next_grant, .generation = chain.generation, .spec = chain.spec, .grant = grant, .twin = twin});
-    if (grant->is_too_close && twin != 0 && tables_.has_rules_of(kRelease040))
-      chain.grants.back().flaw = Flaw::too_close;
+    if (grant->is_too_close && twin != 0) chain.grants.back().flaw = Flaw::too_close;
     // A twin's `unavoidable` is copied from its grant's, and is as far out of date.
     const auto first = std::ranges::find(chain.grants, twin, &Holding::id);
-    if (first != chain.grants.end() && !grant->is_fallback() && tables_.has_rules_of(kRelease040))
+    if (first != chain.grants.end() && !grant->is_fallback())
       std::ranges::set_intersection(grant->unavoidable, first->avoidable,
                                     std::back_inserter(chain.grants.back().avoidable));
     if (twin == 0) twin = tables_.next_grant;
@@ -354,10 +300,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
     return std::ranges::find(chain.grants, id, &Holding::id) != chain.grants.end();
   };
   absl::InlinedVector<std::pair<GrantId, GrantPtr>, 2> added;
-  for (Holding& holding : after.grants) {
-    if (before && holds(*before, holding.id)) continue;
-    added.emplace_back(holding.id, holding.grant);
-    if (tables_.has_rules_of(kRelease040) && lacks_headers(plant(), holding)) holding.flaw = Flaw::unfit;
+  for (const Holding& holding : after.grants) {
+    if (!before || !holds(*before, holding.id)) added.emplace_back(holding.id, holding.grant);
   }
   settle(tables_, after);
   after.is_successor &= after.state != State::running && !after.over();
@@ -373,7 +317,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
       occupancy_.release(*holding.grant);
     }
   }
-  if (before && tables_.has_rules_of(kRelease030)) note_home(*before, after);
+  if (before) note_home(*before, after);
   if (first_expiry(after) != kNever) ++tables_.openings;
   index_switch(before.get(), after);
   CHECK(is_consistent(after));
@@ -381,7 +325,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Chain after) {
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
   chronicle().record_revision(before.get(), after);
-  if (std::optional<EndedDuty> ended = before ? duty_ended_by(tables_, *before, after) : std::nullopt) {
+  if (std::optional<EndedDuty> ended = before ? duty_ended_by(*before, after) : std::nullopt) {
     tables_.ended.push_back(std::move(*ended));
     if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
   }

@@ -34,7 +34,7 @@ std::vector<GrantId> present_grants(const Chain& chain);
 // It trusts a planner's proof, and rechecks on integers all that can have changed since: capacity, health, revisions.
 class Ledger {
  public:
-  // Throws DecodeError if the tables are overbooked, other than by grants that are yet to be mended.
+  // Throws DecodeError if the tables are overbooked.
   explicit Ledger(Tables tables, std::size_t remembered = kRemembered);
 
   // Moves plant time forward, which frees the grants that have drained. An earlier time changes nothing.
@@ -108,10 +108,6 @@ class Ledger {
   Outcome run(const Repair& repair);
   Outcome run(const SetPlant& set);
   Outcome run(const RaiseFeatures& raise);
-  void adopt_rules_of_030();
-  void mend_grants();
-  void give_up_unfit(const ChainPtr& before);
-  void mark_ways_of_all_grants(const SetPlant& set);
   void follow_plant(const SetPlant& set, const Plant& previous);
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
   template <class Other>

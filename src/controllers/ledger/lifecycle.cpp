@@ -21,7 +21,6 @@ Displacement failure_of(const Tables& tables, const Ranked& ranked) {
   const Micros since_us = tables.health_of(ranked.worst_part, ranked.worst_program).since_us;
   Displacement failure{ranked.worst_part, since_us, ranked.worst_program,
                        std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
-  if (!tables.has_rules_of(kRelease040)) return failure;
   any_part(*tables.plant, *ranked.holding->grant, [&](PartIndex part) {
     if (part != failure.cause && tables.health[part].only_keeps_chains()) failure.kept.push_back(part);
     return false;
@@ -43,12 +42,9 @@ Holding drained_from(Holding holding, Micros stop_us) {
 // carrying until the chain would survive its parts without it, or until the verdict, which all those reports precede.
 // A program's death is reported whole, and its node may well serve the better grant's other stages.
 // The same holds for a torn graph and its twin.
-bool is_still_needed(const Tables& tables, const Chain& chain, const Holding& best, const Ranked& ranked) {
-  if (tables.has_rules_of(kRelease040)) {
-    if (ranked.own_grade == Grade::failed) return false;
-    if (ranked.grade == Grade::torn && (ranked.holding->twin == best.id || best.twin == ranked.holding->id))
-      return true;
-  }
+bool is_still_needed(const Chain& chain, const Holding& best, const Ranked& ranked) {
+  if (ranked.own_grade == Grade::failed) return false;
+  if (ranked.grade == Grade::torn && (ranked.holding->twin == best.id || best.twin == ranked.holding->id)) return true;
   return ranked.fallback != nullptr && !ranked.worst_program &&
          std::ranges::find_first_of(ranked.fallback->grant->covers, chain.exposed) !=
              ranked.fallback->grant->covers.end();
@@ -72,7 +68,6 @@ bool stands_by_a_repair(const Tables& tables, const Roster& roster, const Ranked
 // Whether a stranded fallback or twin of this grant waits for its agent. It does as long as the grant does, and while
 // the grant is to take over from one whose protection works.
 bool awaits_agent(const Tables& tables, const Chain& chain, const Holding& twin) {
-  if (!tables.has_rules_of(kRelease040)) return false;
   const auto protects_former = [&](const Holding& other) {
     const auto former = std::ranges::find(chain.grants, other.twin, &Holding::id);
     const bool is_former =
@@ -99,18 +94,18 @@ void keep_grants(const Tables& tables, const Chain& chain, const Roster& roster,
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       const Holding& best = *roster.grants[0].holding;
       const bool is_awaited =
-          !is_relieved && tables.has_rules_of(kRelease040) &&
+          !is_relieved &&
           (may_end_outage(roster, ranked) ||
            (roster.kept == 1 && is_stranded_twin(tables, holding, best) && awaits_agent(tables, chain, best)));
       if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) continue;
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
-          !is_still_needed(tables, chain, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
+          !is_still_needed(chain, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started = std::max(
             {tables.time_us, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
         grants.push_back(drained_from(holding, started + 2 * Cycles(*holding.grant).length_us() +
-                                                   notice_of_phase(tables, holding, *roster.grants[0].holding)));
+                                                   notice_of_phase(holding, *roster.grants[0].holding)));
         continue;
       }
     }
@@ -123,7 +118,7 @@ bool lacks_an_end(const Tables& tables, const Spec& spec) {
   const AttachedPrograms& programs = *tables.programs;
   const auto has_gone = [&](NodeIndex sink) {
     const AttachedProgram* program = programs.find(sink, ProgramRole::sink, key_of_name(spec.id));
-    return program == nullptr || program->ailment != Ailment::hangs || !tables.has_rules_of(kRelease040);
+    return program == nullptr || program->ailment != Ailment::hangs;
   };
   return programs.lacks(spec, ProgramRole::source) ||
          (programs.lacks(spec, ProgramRole::sink) &&
@@ -145,7 +140,7 @@ bool is_idle_either_way(const Tables& tables, const Chain& chain) {
 
 // The spec outlasts its grants, so that it can get new ones.
 void note_earlier(const Tables& tables, Chain& chain) {
-  if (!tables.has_rules_of(kRelease040) || !chain.duty || has_taken_over(chain)) {
+  if (!chain.duty || has_taken_over(chain)) {
     chain.dormant.reset();
     return chain.earlier.reset();
   }
@@ -178,7 +173,7 @@ void keep_leaving_grants(const Tables& tables, const Chain& chain, std::vector<H
 bool is_replaced(const Tables& tables, const Chain& chain, const Ranked& fallback) {
   const auto twin = std::ranges::find(chain.grants, fallback.holding->twin, &Holding::id);
   // One that is too slow for the survival time replaces only those that have to go.
-  const bool minds_time = chain.spec->survival_us && fallback.is_sound() && tables.has_rules_of(kRelease030);
+  const bool minds_time = chain.spec->survival_us && fallback.is_sound();
   const auto helps = [&](const Holding& one, PartIndex part) {
     if (twin == chain.grants.end()) return true;
     return stands_in(*tables.plant, *twin->grant, *one.grant, part) &&
@@ -201,9 +196,7 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
   for (const Holding& holding : chain.grants) {
     if (!holding.grant->is_fallback()) continue;
     // An edit that gives up protection must not stop a chain that runs on its fallback.
-    if (holding.spec->protection == Protection::none &&
-        !(tables.has_rules_of(kRelease030) && is_carrying(tables, chain, holding)))
-      continue;
+    if (holding.spec->protection == Protection::none && !is_carrying(tables, chain, holding)) continue;
     const auto twin = std::ranges::find(grants, holding.twin, &Holding::id);
     const Ranked ranked = rank(tables, chain, holding);
     if (twin == grants.end()) continue;
@@ -218,7 +211,7 @@ void keep_fallbacks(const Tables& tables, const Chain& chain, std::vector<Holdin
     } else if (twin->phase != Phase::draining) {
       if (!is_replaced(tables, chain, ranked)) {
         grants.push_back(holding);
-      } else if (holding.phase == Phase::active && tables.has_rules_of(kRelease030)) {
+      } else if (holding.phase == Phase::active) {
         // It may be carrying already, around a failure that has yet to be reported.
         grants.push_back(drained_from(holding, tables.time_us + Cycles(*holding.grant).length_us()));
       }
@@ -241,7 +234,7 @@ void add_exposure(const Tables& tables, const Roster& roster, bool in_service, C
   const auto former = std::find_if(roster.grants.begin() + roster.kept, roster.grants.end(), [&](const Ranked& one) {
     return one.delivers() && one.grade < Grade::carried && one.lacks == roster.grants[0].lacks;
   });
-  if (former != roster.grants.end() && !roster.complete() && tables.has_rules_of(kRelease030)) carrier = former;
+  if (former != roster.grants.end() && !roster.complete()) carrier = former;
   const bool is_moving = in_service && carrier != roster.grants.end() && carrier != roster.grants.begin();
   const std::span<const Ranked> grants = is_moving ? std::span(carrier, roster.grants.end()) : roster.kept_grants();
   if (!roster.works() || grants[0].fallback != nullptr) {
@@ -251,7 +244,7 @@ void add_exposure(const Tables& tables, const Roster& roster, bool in_service, C
     return;
   }
   const auto counts = [&](const Ranked& ranked) {
-    const bool is_coming = ranked.holding->phase == Phase::installing || !tables.has_rules_of(kRelease040);
+    const bool is_coming = ranked.holding->phase == Phase::installing;
     return ranked.works() && (ranked.active() || (!in_service && is_coming));
   };
   const Exposure exposure = exposure_of(tables, chain, family_of(tables, chain, grants, counts));
@@ -264,7 +257,7 @@ void add_exposure(const Tables& tables, const Roster& roster, bool in_service, C
 void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
   if (!is_protected(chain)) return;
   add_exposure(tables, roster, is_in_service(chain), chain);
-  if (!chain.duty || has_taken_over(chain) || is_idle(chain) || !tables.has_rules_of(kRelease030)) return;
+  if (!chain.duty || has_taken_over(chain) || is_idle(chain)) return;
   if (const Roster earlier(tables, chain, chain.duty->generation); earlier.delivers())
     add_exposure(tables, earlier, true, chain);
 }
@@ -272,8 +265,8 @@ void note_exposure(const Tables& tables, const Roster& roster, Chain& chain) {
 bool is_still_the_cause(const Tables& tables, const Chain& chain, const Ranked& best) {
   if (!chain.displacement || !lasts(tables, *chain.displacement)) return false;
   // A repair that dies before it has run does not start the two seconds again.
-  const bool is_running_out = chain.trouble && tables.has_rules_of(kRelease040) &&
-                              tables.time_us < chain.displacement->began_us() + micros(timers::kPromise);
+  const bool is_running_out =
+      chain.trouble && tables.time_us < chain.displacement->began_us() + micros(timers::kPromise);
   return is_running_out || best.grade == Grade::stranded ||
          uses(*tables.plant, *best.holding->grant, chain.displacement->cause);
 }
@@ -320,21 +313,13 @@ void add_exposure_of_draining(const Tables& tables, std::vector<const Holding*> 
 
 // The frames that left before a move are on the old grants, which may have a longer gap.
 void note_gap_of_draining(const Tables& tables, Chain& chain) {
-  if (!is_protected(chain) || !tables.has_rules_of(kRelease030)) return;
-  if (tables.has_rules_of(kRelease040)) {
-    for (const Holding& holding : chain.grants) {
-      if (holding.phase != Phase::draining || chain.over() || chain.is_waiting()) continue;
-      const std::vector<const Holding*> family = draining_family(chain, holding.generation);
-      if (!family.empty() && family.front() == &holding && rank(tables, chain, holding).works())
-        add_exposure_of_draining(tables, family, chain);
-    }
-    return;
+  if (!is_protected(chain)) return;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase != Phase::draining || chain.over() || chain.is_waiting()) continue;
+    const std::vector<const Holding*> family = draining_family(chain, holding.generation);
+    if (!family.empty() && family.front() == &holding && rank(tables, chain, holding).works())
+      add_exposure_of_draining(tables, family, chain);
   }
-  if (chain.protection_missing) return;
-  const std::vector<const Holding*> family = draining_family(chain, chain.generation);
-  if (!family.empty() && !chain.over())
-    chain.gap_us = std::max(chain.gap_us, exposure_of(tables, chain, family).gap_us);
-  chain.protection_missing = !family.empty() && chain.gap_us > chain.spec->survival_us.value_or(INT32_MAX);
 }
 
 // Once a displaced chain has seen its path fail, that stays its reason: the two seconds do not start again.
@@ -358,7 +343,7 @@ void explain_displacement(const Tables& tables, const Roster& roster, Chain& cha
 
 // A source that had stopped for a trial, and lost touch by the time that this was taken back, may still be waiting.
 bool awaits_its_source(const Tables& tables, const Chain& chain, const Holding& holding) {
-  return chain.failed_change && holding.from_us != 0 && tables.has_rules_of(kRelease040) &&
+  return chain.failed_change && holding.from_us != 0 &&
          std::ranges::any_of(sources_of(*chain.spec), [&](const Source& source) {
            const Health& health = tables.health[node_part(source.node)];
            return is_out_of_touch(health.condition) &&
@@ -371,8 +356,7 @@ State state_of(const Tables& tables, const Chain& chain, const Roster& roster) {
   if (!roster.works()) return State::displaced;
   if (waits_behind(chain)) return roster.delivers() ? State::admitted : State::displaced;
   // Its earlier spec has found no place, so nothing flows until this one does.
-  if (chain.state == State::displaced && chain.duty && !has_taken_over(chain) && !chain.earlier && !is_idle(chain) &&
-      tables.has_rules_of(kRelease040))
+  if (chain.state == State::displaced && chain.duty && !has_taken_over(chain) && !chain.earlier && !is_idle(chain))
     return State::displaced;
   if (!is_in_service(chain)) return State::admitted;
   if (roster.delivers())
@@ -403,7 +387,7 @@ void note_health(const Tables& tables, const Roster& roster, Chain& chain) {
   chain.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
     return !is_link_part(part) && tables.health[part].condition != Condition::unheard;
   });
-  if (chain.state == State::displaced && tables.has_rules_of(kRelease040))
+  if (chain.state == State::displaced)
     chain.unheard |=
         any_part(*tables.plant, *in_use.grant, [&](PartIndex part) { return is_doubt_unheard(tables, part); });
 }
@@ -428,7 +412,7 @@ void correct_causes(const Tables& tables, const Roster& roster, std::vector<Hold
   if (worst.works() || !lasts(tables, failure_of(tables, worst))) return;
   for (Holding& holding : grants) {
     // One that ran well before that failure took no room from its victims.
-    const bool is_older = holding.phase == Phase::active && tables.has_rules_of(kRelease030) &&
+    const bool is_older = holding.phase == Phase::active &&
                           holding.start_us + micros(timers::kMostPatience) < failure_of(tables, worst).since_us;
     if (holding.repairs && holding.id > worst.holding->id && !lasts(tables, *holding.repairs) && !is_older)
       holding.repairs = failure_of(tables, worst);
@@ -453,8 +437,7 @@ Micros first_due(const Chain& chain, const Holding& holding, Micros now) {
 
 // A timed change stops the old spec before the new one's first release, so the duty ends then.
 bool is_overtaken(const Tables& tables, const Chain& chain, const Holding& holding) {
-  return chain.timed && chain.duty && tables.has_rules_of(kRelease030) &&
-         first_due(chain, holding, tables.time_us) >= chain.next().at.plant_us;
+  return chain.timed && chain.duty && first_due(chain, holding, tables.time_us) >= chain.next().at.plant_us;
 }
 
 bool lacks_its_standby(const Chain& chain, const Roster& roster) {
@@ -464,7 +447,7 @@ bool lacks_its_standby(const Chain& chain, const Roster& roster) {
 
 // A second copy or a fallback leaves a part that is being drained once the chain is protected without it.
 void shed_evacuated_spares(const Tables& tables, Chain& chain) {
-  if (tables.closed_parts == 0 || !is_protected(chain) || !tables.has_rules_of(kRelease040)) return;
+  if (tables.closed_parts == 0 || !is_protected(chain)) return;
   const Roster roster(tables, chain);
   const auto counts = [&](const Ranked& one) {
     return one.is_sound() && (one.active() || (one.holding->phase == Phase::installing && is_idle(chain)));
@@ -553,8 +536,8 @@ void settle_present(const Tables& tables, Chain& chain) {
   keep_fallbacks(tables, chain, grants);
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
   const bool has_shed =
-      grants.size() < chain.grants.size() && (std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant) ||
-                                              (has_twin(*chain.spec) && tables.has_rules_of(kRelease040)));
+      grants.size() < chain.grants.size() &&
+      (std::ranges::any_of(chain.grants, &Grant::is_fallback, &Holding::grant) || has_twin(*chain.spec));
   chain.grants = std::move(grants);
   note_gap_of_draining(tables, chain);
   // A fallback or a twin that it has let go may have held up a hand-over, or have counted as protection.
@@ -562,10 +545,10 @@ void settle_present(const Tables& tables, Chain& chain) {
 }
 
 // A put of the very spec has done what the timed change was going to do, once it can no longer be taken back.
-bool is_forestalled(const Tables& tables, const Chain& chain) {
+bool is_forestalled(const Chain& chain) {
   const Revision put = std::max(chain.generation, chain.failed_change ? 0 : chain.spec_revision);
   return chain.timed && chain.next().spec && put > chain.next().generation && !chain.earlier && !chain.dormant &&
-         !chain.is_waiting() && !chain.over() && tables.has_rules_of(kRelease040) && **chain.next().spec == *chain.spec;
+         !chain.is_waiting() && !chain.over() && **chain.next().spec == *chain.spec;
 }
 
 bool has_switched(const Chain& before, const Chain& after) {
@@ -582,14 +565,11 @@ Micros instant_passed(const Chain& before, const Chain& after) {
 
 // The first release that the instant keeps from the old duty's grants. In a move they may have several phases.
 Micros first_withheld(const Chain& chain, Micros at_us) {
-  const bool weighs_all = !chain.timed || chain.next().is_aligned;  // as from kRelease030
   Micros first_us = kNever;
   for (const Holding& holding : chain.grants) {
     if (holding.generation != chain.duty->generation) continue;
     const Micros release_us = Cycles(*chain.duty).first_release(holding.grant->release_us, at_us);
-    if (holding.phase == Phase::active && !weighs_all) return release_us;
-    if (holding.phase == Phase::active || (weighs_all && release_us < holding.stop_us))
-      first_us = std::min(first_us, release_us);
+    if (holding.phase == Phase::active || release_us < holding.stop_us) first_us = std::min(first_us, release_us);
   }
   return first_us != kNever ? first_us : at_us;
 }
@@ -658,7 +638,7 @@ void settle(const Tables& tables, Chain& chain) {
     holding.repairs->kept.clear();
     if (chain.displacement) chain.displacement->kept.clear();
   }
-  if (!std::exchange(chain.hindrance, hindrance_of(tables, chain)) && tables.has_rules_of(kRelease040))
+  if (!std::exchange(chain.hindrance, hindrance_of(tables, chain)))
     chain.hindered_us = chain.hindrance ? tables.time_us : 0;
   std::vector<Holding> upcoming;
   if (chain.timed) {
@@ -667,7 +647,7 @@ void settle(const Tables& tables, Chain& chain) {
     std::erase_if(chain.grants, is_upcoming);
   }
   settle_present(tables, chain);
-  if (is_forestalled(tables, chain)) {
+  if (is_forestalled(chain)) {
     drop_timed(chain);
     chain.hindrance.reset();
     upcoming.clear();
@@ -679,9 +659,9 @@ void settle(const Tables& tables, Chain& chain) {
   if (chain.is_waiting()) {
     const Roster roster(tables, chain);
     note_exposure(tables, roster, chain);
-    if (tables.has_rules_of(kRelease040)) chain.standby_missing = !chain.over() && lacks_its_standby(chain, roster);
+    chain.standby_missing = !chain.over() && lacks_its_standby(chain, roster);
   }
-  if (tables.has_rules_of(kRelease040)) expose_hosts(*tables.plant, chain);
+  expose_hosts(*tables.plant, chain);
 }
 
 Micros end_of_duty(const Chain& before, const Chain& after) {
@@ -733,8 +713,8 @@ bool is_consistent(const Chain& chain) {
 
 bool same_status(const Chain& a, const Chain& b) {
   const auto look = [](const Holding& holding) {
-    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.overbooks, holding.flaw,
-                    holding.yields_turn, holding.stays_until_us, holding.former_ends);
+    return std::tie(holding.id, holding.phase, holding.repairs, holding.avoidable, holding.flaw, holding.yields_turn,
+                    holding.stays_until_us, holding.former_ends);
   };
   return a.state == b.state && a.standby_missing == b.standby_missing && a.trouble == b.trouble && a.duty == b.duty &&
          a.displacement == b.displacement && a.degraded == b.degraded && a.unheard == b.unheard && a.timed == b.timed &&

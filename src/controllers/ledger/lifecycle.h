@@ -50,8 +50,7 @@ struct Need {
   bool has_lost_a_sink = false;           // of a graph that runs on, in the two seconds after that failure
   bool has_lost_its_reservation = false;  // of a timed change, in the two seconds after that failure
   bool lacks_standby = false;
-  bool is_move = false;     // it is the path of a spec that waits behind an earlier one, so no cycle depends on it
-  bool must_leave = false;  // its best grant is unfit, and is given up if there is no place beside it
+  bool is_move = false;  // it is the path of a spec that waits behind an earlier one, so no cycle depends on it
 
   // It will be placed or revoked within the two seconds, and comes before new requests until then.
   [[nodiscard]] bool is_waiting() const { return kind == path && is_silent(verdict); }

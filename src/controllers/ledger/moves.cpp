@@ -41,7 +41,6 @@ bool is_movable(const Tables& tables, const Chain& chain) {
 }
 
 bool can_make_way(const Tables& tables, const Chain& chain) {
-  if (!tables.has_rules_of(kRelease040)) return is_movable(tables, chain);
   const auto is_unwell = [&](PartIndex part) { return tables.health[part].condition != Condition::healthy; };
   const auto is_well = [&](const Holding& holding) {
     return tables.programs->can_run(*holding.grant) && !any_part(*tables.plant, *holding.grant, is_unwell);
@@ -51,7 +50,7 @@ bool can_make_way(const Tables& tables, const Chain& chain) {
 }
 
 bool can_be_healed(const Tables& tables, const Chain& chain) {
-  if (!tables.has_rules_of(kRelease030) || !is_at_rest(tables, chain)) return false;
+  if (!is_at_rest(tables, chain)) return false;
   const std::optional<Need> need = need_of(tables, chain);
   if (need && need->kind == Need::readmission) return !drained_host_of(tables, *revoked_spec(chain));
   return runs_well(chain, need);
@@ -162,12 +161,10 @@ ChainPtr Ledger::begin_move(const Move& move, Purpose purpose) {
   Chain chain = *before;
   for (Holding& holding : chain.grants) holding.superseded = true;
   add_grants(chain, move.grants);
-  if (tables_.has_rules_of(kRelease030)) {
-    chain.grants[before->grants.size()].purpose = purpose;
-    // Healing does not undo what was moved on purpose, and owes a chain that yields its place as good a one.
-    if (!heals(purpose)) chain.home.clear();
-    if (purpose == Purpose::yield && chain.home.empty()) chain.home = place_of(*before);
-  }
+  chain.grants[before->grants.size()].purpose = purpose;
+  // Healing does not undo what was moved on purpose, and owes a chain that yields its place as good a one.
+  if (!heals(purpose)) chain.home.clear();
+  if (purpose == Purpose::yield && chain.home.empty()) chain.home = place_of(*before);
   return publish(before, std::move(chain));
 }
 

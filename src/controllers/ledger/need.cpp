@@ -20,8 +20,7 @@ bool is_too_slow(const Tables& tables, const Chain& chain, const Holding& fallba
   const auto twin = std::ranges::find(chain.grants, fallback.twin, &Holding::id);
   if (chain.gap_us <= most_us || twin == chain.grants.end() || is_carrying(tables, chain, fallback)) return false;
   return std::ranges::any_of(fallback.grant->covers, [&](PartIndex part) {
-    const bool is_bound = tables.has_rules_of(kRelease040) || is_named_by(chain.spec->protection, plant, part);
-    return is_bound && uses(plant, *twin->grant, part) && gap_us(plant, *twin->grant, *fallback.grant, part) > most_us;
+    return uses(plant, *twin->grant, part) && gap_us(plant, *twin->grant, *fallback.grant, part) > most_us;
   });
 }
 
@@ -37,16 +36,14 @@ Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& ros
                                                                                  : Condition::healthy;
   }
   const bool is_over = chain.displacement && !lasts(tables, *chain.displacement);
-  if (is_over && roster.kept > 0 && roster.grants[0].grade == Grade::stranded && !roster.grants[0].holding->repairs &&
-      tables.has_rules_of(kRelease040))
+  if (is_over && roster.kept > 0 && roster.grants[0].grade == Grade::stranded && !roster.grants[0].holding->repairs)
     return Condition::healthy;
   // The failure that displaced it may be over, and its repair held up by another that has only just begun.
   const auto is_doubted = [&](const Ranked& ranked) {
     return any_part(*tables.plant, *ranked.holding->grant,
                     [&](PartIndex part) { return awaits_verdict(tables.health[part]); });
   };
-  if (is_over && tables.has_rules_of(kRelease030) && std::ranges::any_of(roster.grants, is_doubted))
-    return Condition::down;
+  if (is_over && std::ranges::any_of(roster.grants, is_doubted)) return Condition::down;
   const bool in_doubt = (chain.displacement && awaits_verdict(tables.health_of(*chain.displacement))) ||
                         std::ranges::any_of(roster.grants, &Ranked::awaits_verdict);
   return in_doubt ? Condition::down : Condition::failed;
@@ -54,7 +51,7 @@ Condition verdict_on(const Tables& tables, const Chain& chain, const Roster& ros
 
 // A fallback that avoids the degraded links of its grant.
 const Holding* way_off_its_link(const Tables& tables, const Chain& chain, const Ranked& ranked) {
-  if (ranked.grade != Grade::degraded || ranked.worst_program || !tables.has_rules_of(kRelease040)) return nullptr;
+  if (ranked.grade != Grade::degraded || ranked.worst_program) return nullptr;
   const auto found = std::ranges::find_if(chain.grants, [&](const Holding& other) {
     return other.grant->is_fallback() && other.twin == ranked.holding->id && other.phase != Phase::draining &&
            rank(tables, chain, other).grade == Grade::good && tables.takes_grant(*other.grant);
@@ -122,13 +119,9 @@ std::optional<Need> need_of_path(const Tables& tables, const Chain& chain, const
   if (first.fallback != nullptr) return Need{Need::carried, verdict_on(first), best, first.fallback};
   if (first.grade == Grade::torn) return need_of_graph(tables, chain, Need::branch, best);
   if (!first.should_move()) return std::nullopt;
-  // While its own path is in doubt, a search that finds no place shows nothing.
-  const auto is_doubted = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
   return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat,
               .best = best,
-              .fallback = way_off_its_link(tables, chain, first),
-              .must_leave = best->flaw == Flaw::unfit && best->generation == chain.generation &&
-                            !any_part(*tables.plant, *best->grant, is_doubted)};
+              .fallback = way_off_its_link(tables, chain, first)};
 }
 
 // A move that is about to be made is the quickest way off a part that still works, and to new protection.
@@ -157,11 +150,8 @@ std::optional<Need> need_of_protection(const Tables& tables, const Chain& chain,
            rank(tables, chain, holding).own_grade == Grade::suspect;
   };
   const bool lacks_standby = chain.spec->standby && (roster.kept < 2 || roster.grants[1].should_move());
-  // A twin that overbooks has to go, even if the chain would be protected without it.
-  const bool overbooks =
-      is_protected(chain) && std::ranges::any_of(chain.grants, &Holding::overbooks) && !is_changing(chain);
   const bool lacks =
-      lacks_standby || overbooks ||
+      lacks_standby ||
       (is_protected(chain) &&
        !exposure_of(tables, chain, family_of(tables, chain, roster.kept_grants(), std::mem_fn(&Ranked::is_sound)))
             .missing.empty());
@@ -175,7 +165,7 @@ std::optional<Need> present_need(const Tables& tables, const Chain& chain) {
   }
   if (tables.closed_parts == 0 && chain.state != State::displaced && !chain.spec->standby && !chain.spec->attached &&
       !chain.protection_missing && !chain.grants.front().grant->cuts_frames && chain.without.empty() &&
-      chain.grants.front().flaw == Flaw::none && std::ranges::none_of(chain.grants, &Holding::overbooks)) {
+      chain.grants.front().flaw == Flaw::none) {
     return std::nullopt;
   }
   const Roster roster(tables, chain);
@@ -219,7 +209,7 @@ Need upcoming_need(const Tables& tables, const Chain& chain) {
 std::optional<Need> need_for_now(const Tables& tables, const Chain& chain) {
   if (const SpecPtr lost = revoked_spec(chain); lost && lost->readmit) {
     // A waiting chain has the generation of its timed change, whose grants prove another spec.
-    const bool is_ambiguous = chain.is_waiting() && tables.has_rules_of(kRelease040);
+    const bool is_ambiguous = chain.is_waiting();
     return Need{.kind = Need::readmission, .generation = is_ambiguous ? UINT64_MAX : chain.generation};
   }
   const std::optional<Need> present = chain.over() || chain.is_waiting() ? std::nullopt : present_need(tables, chain);
@@ -243,9 +233,7 @@ std::optional<Need> need_of(const Tables& tables, const Chain& chain) {
 }
 
 std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain) {
-  if ((!chain.hindrance && !waits_behind(chain)) ||
-      !tables.has_rules_of(chain.state == State::running ? kRelease030 : kRelease040))
-    return {};
+  if (!chain.hindrance && !waits_behind(chain)) return {};
   const std::optional<Need> first = need_of(tables, chain);
   std::vector<Need> later;
   if (!first || first->kind <= Need::branch) return later;
@@ -264,8 +252,7 @@ std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain) {
 }
 
 std::optional<Need> need_while_stuck(const Tables& tables, const Chain& chain, const Need& need) {
-  if (need.kind != Need::retreat || need.generation != 0 || need.must_leave || !tables.has_rules_of(kRelease040))
-    return std::nullopt;
+  if (need.kind != Need::retreat || need.generation != 0) return std::nullopt;
   return need_of_protection(tables, chain, Roster(tables, chain));
 }
 
@@ -341,7 +328,7 @@ bool gives_up(const Tables& tables, const Chain& chain, const Need& need, const 
   if (chain.is_earlier(need.generation) && holding.generation == chain.generation && !last_resort) return false;
   // If the alarm is false, going back is far quicker than loading again.
   if (need.kind == Need::path && !last_resort && !holding.grant->is_fallback() && startup_of(*holding.spec) > 0 &&
-      tables.has_rules_of(kRelease040) && rank(tables, chain, holding).awaits_verdict())
+      rank(tables, chain, holding).awaits_verdict())
     return false;
   // It had better go back to an old spec that works than be out while the new one starts again.
   const bool is_way_back = !chain.earlier && chain.spec->attached && chain.handover_us && chain.duty &&
@@ -367,8 +354,7 @@ bool is_provisional(const Tables& tables, const Holding& holding) {
 }
 
 std::optional<Displacement> loss_of_reservation(const Tables& tables, const Chain& chain) {
-  if (!chain.timed || !chain.next().spec || !tables.has_rules_of(kRelease040) || upcoming_works(tables, chain))
-    return std::nullopt;
+  if (!chain.timed || !chain.next().spec || upcoming_works(tables, chain)) return std::nullopt;
   Displacement loss;
   if (const Holding* best = best_upcoming(chain)) {
     const Ranked ranked = rank(tables, chain, *best);
@@ -398,11 +384,9 @@ bool may_preempt(const Tables& tables, const Right& right, const Chain& other, c
   if (may_leave_by(tables, other, holding, right.from_us)) return false;
   // The failure may have spared some of its sinks, and those lose no cycle for a chain that is not about to stop.
   if (!other.spec->other_sinks.empty() && chain.state == State::running && right.from_us == 0 &&
-      tables.has_rules_of(kRelease040) && std::ranges::none_of(other.grants, &Holding::stays_until_us))
+      std::ranges::none_of(other.grants, &Holding::stays_until_us))
     return false;
-  const bool comes_first =
-      tables.has_rules_of(kRelease040) ? right.turn < turn_of(other) : other.spec->priority < chain.spec->priority;
-  return right.failure && comes_first && is_provisional(tables, holding) &&
+  return right.failure && right.turn < turn_of(other) && is_provisional(tables, holding) &&
          came_no_later(tables, *right.failure, *holding.repairs);
 }
 

@@ -13,7 +13,6 @@ namespace {
 
 // Whoever has not started it again by then has taken it off that node on purpose.
 constexpr Micros kMissedFor = 24 * 3'600 * kSecond;
-constexpr Micros kFirstRememberedFor = 60 * kSecond;  // whether wanted or not, before kRelease030
 
 bool is_end_of(const Spec& spec, const AttachedProgram& program) {
   return spec.id == program.name && std::ranges::count(ends_of(spec), program.node) > 0;
@@ -61,11 +60,10 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
   for (const AttachedProgram& program : verdicts) programs.set(program);
   // Looking at every chain is worth it only when one more has gone.
   const bool has_loss = std::ranges::any_of(verdicts, &AttachedProgram::is_dead);
-  const auto wanted = has_loss && tables.has_rules_of(kRelease030) ? is_wanted(tables) : nullptr;
+  const auto wanted = has_loss ? is_wanted(tables) : nullptr;
   std::erase_if(programs.all, [&](const AttachedProgram& program) {
     if (!tables.plant->has_part(node_part(program.node))) return true;
-    const Micros kept_us = tables.has_rules_of(kRelease030) ? kMissedFor : kFirstRememberedFor;
-    return program.is_dead() && (tables.time_us - program.since_us > kept_us || (wanted && !wanted(program)));
+    return program.is_dead() && (tables.time_us - program.since_us > kMissedFor || (wanted && !wanted(program)));
   });
   return std::make_shared<const AttachedPrograms>(std::move(programs));
 }
@@ -73,7 +71,7 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
 std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& verdict,
                                    const std::function<std::vector<ChainPtr>()>& chains_on_node) {
   const AttachedProgram* known = tables.programs->find(verdict.node, verdict.role, key_of_name(verdict.name));
-  if (!tables.has_rules_of(kRelease030) || known == nullptr || is_well(*known) == is_well(verdict)) return {};
+  if (known == nullptr || is_well(*known) == is_well(verdict)) return {};
   const AttachedProgram& ill = is_well(verdict) ? *known : verdict;
   const bool is_stage = verdict.role == ProgramRole::stage;
   if (is_stage && ill.ailment == Ailment::none) return {};

@@ -29,7 +29,7 @@ bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallb
   const auto is_silent_node = [&](PartIndex part) {
     return !is_link_part(part) && is_silent(tables.health[part].condition);
   };
-  return !tables.has_rules_of(kRelease030) || trigger == Trigger::silent_end ||
+  return trigger == Trigger::silent_end ||
          (trigger == Trigger::link && !any_part(*tables.plant, *twin.grant, is_silent_node));
 }
 
@@ -39,7 +39,6 @@ bool has_yet_to_take_over(const Chain& chain, const Holding& holding) {
 
 // Whether the chain's frames would stop without a fallback of that grant.
 bool depends_on(const Tables& tables, const Chain& chain, const Holding& twin) {
-  if (!tables.has_rules_of(kRelease040)) return true;
   if (has_yet_to_take_over(chain, twin) || twin.phase == Phase::draining) return false;
   const Roster roster(tables, chain, twin.generation);
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
@@ -55,9 +54,7 @@ struct Rival {
   std::optional<Standing> claim;
 
   // Of equals, the one whose failure is final first has carried for longer, so the agents favour it too.
-  [[nodiscard]] bool stays(const Tables& tables, Standing other) const {
-    return tables.has_rules_of(kRelease040) ? claim > other : claim >= other;
-  }
+  [[nodiscard]] bool stays(Standing other) const { return claim > other; }
 };
 
 // Those of a grant that has been booked.
@@ -109,12 +106,12 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
                        .is_needed = !has_yet_to_take_over(*before, *need.best),
                        .priority = need.kind == Need::carried ? priority_of(*before) : -1};
   const bool booked = book_from_reserve(claim, grant);
-  if (!booked && tables_.has_rules_of(kRelease040)) {
+  if (!booked) {
     occupancy_.book(grant);
     const std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
     occupancy_.release(*grant);
     const Ranked own = rank(tables_, *before, *need.best);
-    const auto is_awaited = [&](const Rival& one) { return one.stays(tables_, claim) && may_leave(tables_, one, own); };
+    const auto is_awaited = [&](const Rival& one) { return one.stays(claim) && may_leave(tables_, one, own); };
     if (std::ranges::any_of(rivals, is_awaited)) return;
   }
   const ChainPtr present = find(before->id());  // it may have lost another fallback of its own
@@ -133,10 +130,9 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
 bool Ledger::book_from_reserve(const Standing& claim, const GrantPtr& grant) {
   if (occupancy_.book(grant)) return true;
   std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
-  std::erase_if(rivals, [&](const Rival& rival) { return rival.stays(tables_, claim); });
+  std::erase_if(rivals, [&](const Rival& rival) { return rival.stays(claim); });
   std::ranges::stable_sort(rivals, std::greater(), [&](const Rival& rival) {
-    return std::tuple(rival.claim.has_value(), tables_.has_rules_of(kRelease040) ? rival.claim : std::nullopt,
-                      rival.carries, priority_of(*rival.chain));
+    return std::tuple(rival.claim, rival.carries, priority_of(*rival.chain));
   });
 
   for (const Rival& rival : rivals) occupancy_.release(*rival.fallback->grant);

@@ -113,8 +113,6 @@ Outcome Ledger::run(const Repair& repair) {
     if (!before || before->spec_revision != item.spec_revision) continue;
     if (item.revocation) {
       revoke(before, item, is_current);
-    } else if (item.gives_up) {
-      give_up_unfit(before);
     } else if (auto need = need_of(tables_, *before)) {
       for (const Need& later : later_needs_of(tables_, *before)) {
         if (item.generation == later.generation) need = later;
@@ -135,7 +133,7 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
   if (before->state != State::revoked) {
     const auto need = need_of(tables_, *before);
     if (!need || !need->is_last_chance()) return;
-    if (item.generation != need->generation && tables_.has_rules_of(kRelease040)) return;
+    if (item.generation != need->generation) return;
     const bool has_time =
         before->displacement && tables_.time_us < before->displacement->began_us() + micros(timers::kRecheckUntil);
     if (has_time && !is_current) return;
@@ -172,8 +170,7 @@ ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& bo
 
 // False if the chain has a path, and must wait for those that have none. An item that has lost a race does nothing.
 bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item& item) {
-  const bool moves_whole =
-      need.kind == Need::protection && item.twin == 0 && (!need.lacks_standby || tables_.has_rules_of(kRelease030));
+  const bool moves_whole = need.kind == Need::protection && item.twin == 0;
   const bool adds_twins = need.kind == Need::protection && !moves_whole;
   if (item.grants.empty() || item.generation != need.generation || item.twin != (adds_twins ? need.best->id : 0))
     return true;
@@ -213,16 +210,14 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   // With no duty and no grant, nothing would tell its sinks when to expect frames.
   if (!chain.duty && !chain.handover_us && need.best == nullptr && needs_handover(tables_, chain, *chain.spec))
     chain.handover_us = 0;
-  const bool regains_a_sink = need.has_lost_a_sink && !is_pruned && tables_.has_rules_of(kRelease040);
+  const bool regains_a_sink = need.has_lost_a_sink && !is_pruned;
   if (regains_a_sink) keep_spared_sinks(chain, need, item);
   add_grants(chain, item.grants, item.twin);
-  if (moves_whole && tables_.has_rules_of(kRelease030))
-    chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
+  if (moves_whole) chain.grants[chain.grants.size() - item.grants.size()].purpose = Purpose::heal;
   // What stands in for a provisional grant, or beside it, is provisional too.
-  const bool ends_outage = tables_.has_rules_of(kRelease040) ? need.is_outage() && !is_pruned : need.kind == Need::path;
+  const bool ends_outage = need.is_outage() && !is_pruned;
   const bool inherits =
-      need.best != nullptr && (is_provisional(tables_, *need.best) || need.best->phase == Phase::installing ||
-                               !tables_.has_rules_of(kRelease040));
+      need.best != nullptr && (is_provisional(tables_, *need.best) || need.best->phase == Phase::installing);
   for (Holding& added : std::span(chain.grants).last(item.grants.size())) {
     added.repairs = ends_outage ? before->displacement : inherits ? need.best->repairs : std::nullopt;
     assign(added, chain, need);

@@ -5,13 +5,13 @@
 namespace hollowmere::ledger {
 namespace {
 
-Grade grade_of(const Tables& tables, const Health& health, Phase phase) {
+Grade grade_of(const Health& health, Phase phase) {
   if (health.condition == Condition::failed) return Grade::failed;
   if (health.condition == Condition::down) return Grade::down;
   if (health.condition == Condition::suspect) return Grade::suspect;
   // An agent that no controller reaches goes on with what it has, but cannot take anything new.
   // Where nothing at all is heard, the controllers may be the island.
-  const bool says_nothing = health.condition == Condition::unheard && tables.has_rules_of(kRelease030);
+  const bool says_nothing = health.condition == Condition::unheard;
   if (is_out_of_touch(health.condition) && phase == Phase::installing && !says_nothing) return Grade::stranded;
   if (health.condition == Condition::degraded) return Grade::degraded;
   if (health.mode == Mode::draining) return Grade::evacuated;
@@ -33,7 +33,7 @@ std::span<const ProgramUse> called_programs(const Grant& grant) {
 // It may try one that its chain was on, until its expiry.
 bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
   return holding.repairs && std::ranges::count(holding.repairs->kept, link) == 0 &&
-         holding.phase == Phase::installing && holding.grant->attached && tables.has_rules_of(kRelease030) &&
+         holding.phase == Phase::installing && holding.grant->attached &&
          !tables.programs->lacks(*holding.spec, ProgramRole::source) &&
          !tables.programs->lacks(*holding.spec, ProgramRole::sink);
 }
@@ -42,16 +42,16 @@ bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
 // well be running it, so the chain leaves as in a drain.
 bool may_have_dropped_grants(const Tables& tables, PartIndex part) {
   return tables.health[part].condition == Condition::unreachable && !is_link_part(part) &&
-         tables.is_inherited(index_of_part(part)) && tables.has_rules_of(kRelease040);
+         tables.is_inherited(index_of_part(part));
 }
 
 Ranked rank_path(const Tables& tables, const Holding& holding) {
-  const bool is_outdated = holding.grant->cuts_frames || holding.overbooks || holding.flaw != Flaw::none;
+  const bool is_outdated = holding.grant->cuts_frames || holding.flaw != Flaw::none;
   Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
-    Grade grade = grade_of(tables, tables.health[part], holding.phase);
+    Grade grade = grade_of(tables.health[part], holding.phase);
     if (grade == Grade::degraded && is_in_vain(tables, holding, part)) grade = Grade::failed;
     if (may_have_dropped_grants(tables, part)) grade = std::max(grade, Grade::evacuated);
     if (grade > worst ||
@@ -66,7 +66,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   for (const ProgramUse& use : called_programs(*holding.grant)) {
     const Grade grade = tables.programs->is_in_doubt(use.node, use.program, holding.grant->chain)
                             ? Grade::degraded
-                            : grade_of(tables, tables.health_of(node_part(use.node), use.program), holding.phase);
+                            : grade_of(tables.health_of(node_part(use.node), use.program), holding.phase);
     if (grade > ranked.grade) ranked = {&holding, grade, grade, node_part(use.node), use.program};
   }
   return ranked;
@@ -78,11 +78,6 @@ bool is_silent_to(const Tables& tables, const Grant& grant, PartIndex part) {
          std::ranges::any_of(called_programs(grant), [&](const ProgramUse& use) {
            return node_part(use.node) == part && is_silent(tables.health_of(part, use.program).condition);
          });
-}
-
-// A grant or a fallback that has yet to start holds its room all the same, so a failure finds its chain protected.
-bool counts_for_protection(const Tables& tables, const Holding& holding) {
-  return holding.phase != Phase::installing || tables.has_rules_of(kRelease030);
 }
 
 // One that is ready comes first.
@@ -100,10 +95,8 @@ const Holding* fallback_of(const Tables& tables, const Chain& chain, const Holdi
 
 // An agent that is out of touch keeps it and a fallback around its failure from being reported, so that one may carry.
 bool may_be_carried(const Tables& tables, const Chain& chain, const Holding& holding) {
-  const auto strands = [&](PartIndex part) {
-    return grade_of(tables, tables.health[part], holding.phase) == Grade::stranded;
-  };
-  return tables.has_rules_of(kRelease040) && any_part(*tables.plant, *holding.grant, strands) &&
+  const auto strands = [&](PartIndex part) { return grade_of(tables.health[part], holding.phase) == Grade::stranded; };
+  return any_part(*tables.plant, *holding.grant, strands) &&
          std::ranges::any_of(chain.grants, [&](const Holding& other) {
            return trigger_of(tables, holding, other, true) != Trigger::none;
          });
@@ -123,7 +116,7 @@ bool lacks_more_than_its_twin(const Tables& tables, const Chain& chain, const Ho
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
 Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback, bool may_be_stranded) {
-  if (!fallback.grant->is_fallback() || fallback.twin != grant.id || !counts_for_protection(tables, fallback) ||
+  if (!fallback.grant->is_fallback() || fallback.twin != grant.id ||
       (fallback.phase == Phase::draining && grant.phase != Phase::draining))
     return Trigger::none;
   const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
@@ -161,7 +154,7 @@ Remnant remnant_of(const Tables& tables, const Holding& holding) {
 Ranked rank(const Tables& tables, const Chain& chain, const Holding& holding) {
   Ranked ranked = rank_path(tables, holding);
   ranked.lacks = holding.grant->without.size();
-  if (ranked.works() || !counts_for_protection(tables, holding)) return ranked;
+  if (ranked.works()) return ranked;
   ranked.fallback = fallback_of(tables, chain, holding);
   if (ranked.fallback != nullptr) {
     ranked.grade = Grade::carried;
@@ -182,7 +175,7 @@ std::vector<NodeIndex> ends_lacking(const Tables& tables, const Ranked& ranked) 
 
 bool is_stranded_twin(const Tables& tables, const Holding& holding, const Holding& of) {
   return !holding.grant->is_fallback() && (holding.twin == of.id || of.twin == holding.id) && has_twin(*of.spec) &&
-         tables.has_rules_of(kRelease040) && rank_path(tables, holding).grade == Grade::stranded;
+         rank_path(tables, holding).grade == Grade::stranded;
 }
 
 Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
@@ -206,10 +199,8 @@ Roster::Roster(const Tables& tables, const Chain& chain, Revision generation) {
     }
   }
   // A second copy may rank first only because its twin's link is the first of a dead node's to be reported.
-  const GrantId original = tables.has_rules_of(kRelease030) ? best.twin : 0;
-  const auto is_awaited = [&](const Ranked& fallback) {
-    return fallback.works() || (fallback.grade == Grade::stranded && tables.has_rules_of(kRelease040));
-  };
+  const GrantId original = best.twin;
+  const auto is_awaited = [&](const Ranked& fallback) { return fallback.works() || fallback.grade == Grade::stranded; };
   fallbacks_ready = std::ranges::none_of(chain.grants, [&](const Holding& holding) {
     if (holding.phase == Phase::installing && is_stranded_twin(tables, holding, best)) return kept == 1;
     return holding.phase == Phase::installing && holding.grant->is_fallback() &&
@@ -222,9 +213,6 @@ Exposure exposure_of(const Tables& tables, const Chain& chain, const std::vector
   std::vector<const Grant*> grants(family.size());
   std::ranges::transform(family, grants.begin(), [](const Holding* holding) { return holding->grant.get(); });
   Exposure exposure = exposure_of(*tables.plant, *chain.spec, grants);
-  if (!tables.has_rules_of(kRelease040))
-    std::erase_if(exposure.missing,
-                  [&](PartIndex part) { return !is_named_by(chain.spec->protection, *tables.plant, part); });
   if (!family.empty())
     std::ranges::set_intersection(exposure.exposed, family.front()->avoidable, std::back_inserter(exposure.missing));
   return exposure;

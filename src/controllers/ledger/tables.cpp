@@ -250,7 +250,6 @@ std::vector<Chore> Tables::take_chores() {
 
 Tables genesis(PlantPtr plant, std::uint64_t epoch, bool without_agents) {
   Tables tables{.epoch = epoch, .plant = std::move(plant)};
-  tables.feature_version = kSupportedFeatureVersion;
   tables.programs = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = without_agents});
   tables.health.grow(tables.plant->part_bound());
   tables.addresses.grow(tables.plant->nodes().size());
@@ -339,7 +338,6 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
 
 void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece, Form form,
                  std::optional<Micros> wall_us) {
-  if (!tables.has_rules_of(kRelease040)) return encode_tables(tables, take_piece, form);
   std::string piece;
   Encoder out(piece);
   const auto between = [&] {

@@ -58,8 +58,8 @@ struct Tables {
   Archive<std::monostate, ChainPtr> changeover_statuses;
   // The nodes whose address is from before this epoch, ascending. Their agents may have been restarted since.
   std::vector<NodeIndex> inherited;
-  SharedVector<EndedDuty> ended;           // oldest first
-  std::uint32_t feature_version = 1;       // see features.h
+  SharedVector<EndedDuty> ended;  // oldest first
+  std::uint32_t feature_version = kSupportedFeatureVersion;
   std::uint64_t reliefs = 0;               // counts the openings that might help a displaced chain that is waiting
   std::vector<NominationPtr> nominations;  // oldest first
   AccessPtr access = std::make_shared<const Access>();
@@ -73,8 +73,6 @@ struct Tables {
   SharedVector<ShortKey> agent_keys;  // by node, as far as any has one: whose certificate has vouched for its address
 
   [[nodiscard]] ShortKey agent_key(NodeIndex node) const { return node < agent_keys.size() ? agent_keys[node] : 0; }
-
-  [[nodiscard]] bool has_rules_of(std::uint32_t release) const { return feature_version >= release; }
 
   [[nodiscard]] bool is_past_its_condition(const std::optional<Claim>& claim) const {
     return past_their_condition && std::ranges::count(**past_their_condition, claim) > 0;
@@ -126,8 +124,7 @@ std::string encode_tables(const Tables& tables, Form form = Form::snapshot);
 void encode_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
                    Form form = Form::snapshot);
 // For a disk or a peer. Its size, and the memory and time that reading it takes, are in proportion to the ledger's size
-// in memory. Until every controller has release 0.4.0 it is what encode_tables gives. From then on, it can give another
-// `wall_us`.
+// in memory. It can give another `wall_us`.
 void save_tables(const Tables& tables, const std::function<void(std::string_view)>& take_piece,
                  Form form = Form::snapshot, std::optional<Micros> wall_us = std::nullopt);
 std::string save_tables(const Tables& tables);

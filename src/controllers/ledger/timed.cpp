@@ -57,7 +57,7 @@ std::vector<NodeIndex> stopping_sources(const Chain& chain) {
 RefusalPtr unheard_source(const Tables& tables, const Chain& chain) {
   for (const NodeIndex node : stopping_sources(chain)) {
     const PartIndex source = node_part(node);
-    if (!is_out_of_touch(tables.health[source].condition) || !tables.has_rules_of(kRelease030)) continue;
+    if (!is_out_of_touch(tables.health[source].condition)) continue;
     return std::make_shared<const Refusal>(
         Refusal{.reason = Reason::path_unhealthy,
                 .message = fmt::format("no controller reaches {}, the source of {}, so it would switch all the same",
@@ -110,14 +110,12 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Chain& chain) 
     const Ranked ranked = rank(tables, chain, holding);
     if (ranked.own_grade > Grade::held && ranked.own_grade != Grade::suspect) return ranked.worst_part;
     if (holding.flaw != Flaw::none) return part_of(holding.grant->hops.front().resource);
-    if (!holding.avoidable.empty() && tables.has_rules_of(kRelease040)) return holding.avoidable.front();
+    if (!holding.avoidable.empty()) return holding.avoidable.front();
   }
   const Spec& spec = **chain.next().spec;
   if (grants.size() < (spec.standby ? 2 : 1)) return chain.hindrance;
   std::vector<PartIndex> missing;
   if (spec.protection != Protection::none) missing = exposure_of(*tables.plant, spec, grants).missing;
-  if (!tables.has_rules_of(kRelease040))
-    std::erase_if(missing, [&](PartIndex part) { return !is_named_by(spec.protection, *tables.plant, part); });
   for (const NodeIndex end : best_upcoming(chain)->grant->without) missing.push_back(node_part(end));
   return missing.empty() ? std::nullopt : std::optional(missing.front());
 }
@@ -191,7 +189,7 @@ void Ledger::add_upcoming(Chain& chain, const std::vector<GrantPtr>& grants) {
 ChainPtr Ledger::put_at(const ChainPtr& before, Timed timed, const std::vector<GrantPtr>& grants) {
   Chain chain = before ? *before : Chain{};
   timed.generation = tables_.revision + 1;
-  const SpecPtr lost = before && tables_.has_rules_of(kRelease030) ? revoked_spec(*before) : nullptr;
+  const SpecPtr lost = before ? revoked_spec(*before) : nullptr;
   timed.revoked = lost ? std::optional(lost) : std::nullopt;
   if (!before || before->over() || before->is_waiting()) {
     chain.spec = *timed.spec;
@@ -215,10 +213,10 @@ ChainPtr Ledger::retire_at(const ChainPtr& before, Timed timed) {
 
 // Nothing is freed before the instant, so the new grants must fit beside all that is there.
 Outcome Ledger::set_time(const Decide& decide, const std::vector<bool>& same) {
-  Timed timed{.at = instant_of(decide), .author = stamp_.author, .is_aligned = tables_.has_rules_of(kRelease030)};
+  Timed timed{.at = instant_of(decide), .author = stamp_.author};
   const Revision first = tables_.revision + 1;
   const absl::btree_set<Revision> named = changeovers_of(*this, decide);
-  if (tables_.has_rules_of(kRelease040)) timed.changeover = named.empty() ? first : *named.begin();
+  timed.changeover = named.empty() ? first : *named.begin();
   Outcome outcome;
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     ChainPtr status = find(id_of(decide.steps[index]));
@@ -279,7 +277,7 @@ RefusalPtr Ledger::refusal_of(const Cancel& request) const {
 
 std::vector<NodeIndex> Ledger::sources_to_tell(const Cancel& request) const {
   std::vector<NodeIndex> sources;
-  if (refusal_of(request) || !tables_.has_rules_of(kRelease030)) return sources;
+  if (refusal_of(request)) return sources;
   for (const std::string& id : named_by(request, *this, switches_.at(request.wall_us).ids))
     std::ranges::copy(stopping_sources(*find(id)), std::back_inserter(sources));
   std::erase_if(sources, [&](NodeIndex source) { return is_silent(tables_.health[node_part(source)].condition); });
@@ -326,14 +324,12 @@ void Ledger::publish_revoked(const ChainPtr& before, Chain revoked) {
       return false;
     });
   }
-  const bool is_sound = tables_.has_rules_of(kRelease040) ||
-                        std::ranges::all_of(grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); });
   if (!grants.empty() && !revoked.hindrance)
     revoked.hindrance = (*revoked.trouble)->part.value_or(node_part(revoked.spec->source));
-  if (tables_.has_rules_of(kRelease040)) grants = unharmed_upcoming(tables_, *before);
+  grants = unharmed_upcoming(tables_, *before);
   const ChainPtr published = publish(before, std::move(revoked));
   // Booking fails if a program has lost some of its processes since they were made.
-  if (!grants.empty() && is_sound && book_all(grants)) put_at(published, published->next(), grants);
+  if (!grants.empty() && book_all(grants)) put_at(published, published->next(), grants);
 }
 
 // False if it has to wait for displaced chains, or stays where it is.
@@ -371,10 +367,10 @@ void Ledger::switch_over(const ChainPtr& before) {
   const bool is_tried = next.spec && (*next.spec)->attached && upcoming_works(tables_, *before) &&
                         needs_handover(tables_, *before, **next.spec);
   // So it is if that put's own trial is still open, or if the chain only lacks a source's or a sink's program.
-  const bool waits = before->duty && (before->handover_us == 0 || tables_.has_rules_of(kRelease040));
   const bool holds_old =
-      is_tried && (before->state == State::running ||
-                   (waits && (before->dormant || Roster(tables_, *before, before->duty->generation).delivers())));
+      is_tried &&
+      (before->state == State::running ||
+       (before->duty && (before->dormant || Roster(tables_, *before, before->duty->generation).delivers())));
   chain.handover_us = is_tried ? std::optional(at_us) : std::nullopt;
   chain.awaits_source = false;
   for (Holding& holding : chain.grants) {
@@ -407,7 +403,7 @@ void Ledger::switch_over(const ChainPtr& before) {
   const Stamp stamp = stamp_;
   stamp_.author = next.author;
   // The sources have not waited for a controller, so neither does the date.
-  if (tables_.has_rules_of(kRelease030) && stamp_.wall_us != 0) {
+  if (stamp_.wall_us != 0) {
     const Micros made_us = stamp_.wall_us - (tables_.time_us - next.at.plant_us);
     const bool was_on_time = made_us < next.at.wall_us + plant().timing().hyperperiod_us + kLeastNotice;
     stamp_.wall_us = was_on_time ? next.at.wall_us : made_us;

@@ -40,7 +40,6 @@ bool yields_turn(const Tables& tables, const Chain& chain, const Holding& holdin
 }  // namespace
 
 void mark_yielding_grants(const Tables& tables, Chain& chain) {
-  if (!tables.has_rules_of(kRelease040)) return;
   for (Holding& holding : chain.grants) {
     if (holding.spec->attached && holding.phase != Phase::draining)
       holding.yields_turn = yields_turn(tables, chain, holding);

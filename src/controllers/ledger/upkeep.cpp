@@ -25,8 +25,7 @@ Outcome Ledger::run(const Started& started) {
   }
   // The controller that passed this on knows the time, and a leader that has just restarted may not. The source repeats
   // it.
-  if (started.switched_us && started.first_release_us > tables_.time_us + kSecond && tables_.has_rules_of(kRelease040))
-    return {};
+  if (started.switched_us && started.first_release_us > tables_.time_us + kSecond) return {};
   holding->phase = Phase::active;
   holding->start_us = started.first_release_us;
   if (started.switched_us && holding->tenure == Tenure::on_trial) {
@@ -91,7 +90,7 @@ Outcome Ledger::run(const SetMode& set) {
   for (const PartIndex part : set.parts) {
     Health health = tables_.health[part];
     // Only opening the part calls a drain off.
-    if (health.mode == Mode::draining && set.mode == Mode::cordoned && tables_.has_rules_of(kRelease040)) continue;
+    if (health.mode == Mode::draining && set.mode == Mode::cordoned) continue;
     health.mode = set.mode;
     tables_.set_health(part, health);
   }
@@ -109,7 +108,7 @@ Outcome Ledger::run(const SetPlant& set) {
   const auto next = std::make_shared<const Plant>(*set.layout);
   const std::vector<PartIndex> altered = altered_parts(plant(), *next);
   for (const ChainPtr& chain : chains_on(altered)) {
-    if (chain->spec_revision > set.proven_at && tables_.has_rules_of(kRelease040)) return stale;
+    if (chain->spec_revision > set.proven_at) return stale;
     for (const Holding& holding : chain->grants) {
       if (holding.id >= set.proven_below) return stale;
     }
@@ -126,8 +125,7 @@ Outcome Ledger::run(const SetPlant& set) {
     if (next->has_part(part)) continue;
     // A link that gets another end is a new part, but the same cable to whoever has closed it.
     const auto successor = is_link_part(part) ? next->find_link(previous->part_id(part)) : std::nullopt;
-    if (successor && tables_.has_rules_of(kRelease040))
-      tables_.set_health(link_part(*successor), {.mode = tables_.health[part].mode});
+    if (successor) tables_.set_health(link_part(*successor), {.mode = tables_.health[part].mode});
     tables_.set_health(part, {});
     if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
@@ -136,8 +134,8 @@ Outcome Ledger::run(const SetPlant& set) {
   chronicle().record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });
   contention_.on_new_plant(*next);
-  if (tables_.has_rules_of(kRelease040)) store_.renew_links(tables_);
-  tables_.has_rules_of(kRelease040) ? follow_plant(set, *previous) : mark_ways_of_all_grants(set);
+  store_.renew_links(tables_);
+  follow_plant(set, *previous);
   weigh_stakes({}, true);
   count_opening();
   return {};
@@ -167,20 +165,6 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
     for (const SetPlant::WaysAround& change :
          before->revision > set.ways_at ? ways.changes_for(chain) : known[before->id()])
       mark_ways(chain, change);
-    publish(before, std::move(chain));
-  }
-}
-
-// The rule below feature version 3.
-void Ledger::mark_ways_of_all_grants(const SetPlant& set) {
-  for (const SetPlant::WaysAround& ways : set.ways_around) {
-    const ChainPtr before = find(ways.id);
-    if (!before) continue;
-    Chain chain = *before;
-    for (Holding& holding : chain.grants) {
-      holding.avoidable.clear();
-      std::ranges::set_intersection(holding.grant->unavoidable, ways.parts, std::back_inserter(holding.avoidable));
-    }
     publish(before, std::move(chain));
   }
 }

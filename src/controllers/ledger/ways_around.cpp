@@ -45,7 +45,7 @@ std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain) {
     std::ranges::copy_if(holding.grant->unavoidable, std::back_inserter(parts), [&](PartIndex part) {
       return is_named_by(spec.protection, plant_, part) && exist(spec, part);
     });
-    const bool too_close = holding.flaw != Flaw::unfit && is_too_close(chain, holding);
+    const bool too_close = is_too_close(chain, holding);
     if (parts != holding.avoidable || too_close != (holding.flaw == Flaw::too_close))
       changes.push_back({chain.id(), std::move(parts), holding.id, too_close});
   }
@@ -57,10 +57,7 @@ std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, cons
   Ways ways(next);
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
-    for (SetPlant::WaysAround& change : ways.changes_for(*chain)) {
-      if (tables.has_rules_of(kRelease040) || change.grant == chain->grants.front().id)
-        changed.push_back(std::move(change));
-    }
+    for (SetPlant::WaysAround& change : ways.changes_for(*chain)) changed.push_back(std::move(change));
   });
   return changed;
 }
@@ -69,7 +66,7 @@ void mark_ways(Chain& chain, const SetPlant::WaysAround& ways) {
   const auto holding = std::ranges::find(chain.grants, ways.grant, &Holding::id);
   if (holding == chain.grants.end()) return;
   holding->avoidable = ways.parts;
-  if (holding->flaw != Flaw::unfit) holding->flaw = ways.is_too_close ? Flaw::too_close : Flaw::none;
+  holding->flaw = ways.is_too_close ? Flaw::too_close : Flaw::none;
 }
 
 }  // namespace hollowmere::ledger

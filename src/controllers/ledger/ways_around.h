@@ -33,7 +33,7 @@ class Ways {
   absl::btree_map<Key, bool> known_;
 };
 
-// For all chains, in the form that the ledger's feature version takes.
+// The changes of all chains.
 std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, const Plant& next);
 
 void mark_ways(Chain& chain, const SetPlant::WaysAround& ways);

@@ -397,7 +397,7 @@ void Round::write_command(job_pool::Workspace& workspace) {
       item.grants = task.grants;
       item.replaces = task.replaces;
       item.twin = task.twin;
-      if (task.need.has_lost_a_sink && task.need.kind == Need::branch && workspace.view->has_rules_of(kRelease040)) {
+      if (task.need.has_lost_a_sink && task.need.kind == Need::branch) {
         if (GrantPtr rest = remnant_for(*workspace.view, chain, task.need)) item.remnant = std::move(rest);
       }
       for (const Victim* victim : preempted_) {
@@ -410,8 +410,6 @@ void Round::write_command(job_pool::Workspace& workspace) {
       if (chain.over() && task.result == Result::untried) continue;
       if (chain.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
       item.revocation = revocation_of(task);
-    } else if (task.result != Result::untried && task.need.must_leave) {
-      item.gives_up = true;
     } else if (!item.promotes) {
       continue;
     }
