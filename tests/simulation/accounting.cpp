@@ -35,7 +35,11 @@ class Accounting {
   Accounting(World& world, const Record& record, const Breakdowns& breakdowns, const std::string& id)
       : world_(world), plant_(*record.tables().plant), breakdowns_(breakdowns), id_(id), history_(record.history(id)) {
     for (const Record::Status& status : history_) {
-      if (specs_.empty() || specs_.back() != status.chain->spec) specs_.push_back(status.chain->spec);
+      if (specs_.empty() || specs_.back() != status.chain->spec) {
+        // A spec that is superseded gives the frames back first.
+        specs_.push_back(status.chain->leading().spec);
+        specs_.push_back(status.chain->spec);
+      }
       if (status.chain->timed && status.chain->next().spec) named_.insert(*status.chain->next().spec);
       named_.insert(status.chain->spec);
       for (const Holding& holding : status.chain->grants) grants_.insert(holding.grant);
@@ -89,7 +93,7 @@ class Accounting {
         if (from + kLongestWait >= sent.at) return false;
         if (is_due_to_retire(chain) && had_status(sent.at, sent.at, is_due_to_retire)) return true;
         return !chain.spec->attached && chain.duty && chain.duty->generation == chain.generation &&
-               (chain.due_us != 0 ? chain.due_us : chain.duty->from_us) <= sent.instance_us;
+               chain.duty->from_us <= sent.instance_us;
       };
       const auto serves_all = [&](const SpecPtr& spec) {
         return std::ranges::all_of(sinks_of(*spec), [&](const Sink& sink) {

@@ -84,7 +84,7 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
       controllers_(controllers),
       agents_(agents),
       plant_(record.tables().plant) {
-  record.on_change.emplace_back([this](const ledger::Change& change) {
+  record.on_revision.emplace_back([this](const ledger::StatusChange& change) {
     require_no_grant_on_the_dead(change);
     dues_.note(change, world_.now());
   });
@@ -381,12 +381,13 @@ bool Breakdowns::touches(const Breakdown& breakdown, const Holding& holding) con
   return holding.phase == Phase::installing && crosses(holding, parts_in(*breakdown.host));
 }
 
-bool Breakdowns::is_broken_model(const Stage& stage) const {
-  return agents_.programs.is_broken_model(stage.program, world_.now() - kAftermath);
+bool Breakdowns::is_broken_model(const Stage& stage, Micros at) const {
+  return agents_.programs.is_broken_model(stage.program, std::min(at, world_.now()) - kAftermath);
 }
 
-bool Breakdowns::has_broken_model(const Spec& spec) const {
-  return spec.attached && std::ranges::any_of(spec.stages, std::bind_front(&Breakdowns::is_broken_model, this));
+bool Breakdowns::has_broken_model(const Spec& spec, Micros at) const {
+  return spec.attached &&
+         std::ranges::any_of(spec.stages, [&](const Stage& stage) { return is_broken_model(stage, at); });
 }
 
 bool Breakdowns::is_one_part(const Breakdown& breakdown) {
@@ -462,7 +463,7 @@ Micros Breakdowns::last_in_touch(NodeIndex node, Micros at) const {
 }
 
 // Its devices' links say nothing, so a dead switch must be in doubt as soon as its links to other agents are.
-void Breakdowns::require_no_grant_on_the_dead(const ledger::Change& change) const {
+void Breakdowns::require_no_grant_on_the_dead(const ledger::StatusChange& change) const {
   for (const Breakdown* breakdown : present_) {
     if (breakdown->kind > Kind::silence_node || !is_promised(*breakdown)) continue;
     const NodeIndex node = breakdown->host->node;
@@ -528,7 +529,7 @@ bool Breakdowns::may_stay(const Spec& spec, const Breakdown& breakdown) const {
 // The spec that has the frames is the one to repair, whatever waits behind it.
 void Breakdowns::require_frames_off_the_path(const Breakdown& breakdown) const {
   for (const ChainPtr& chain : record_.tables().sorted_chains()) {
-    if (!chain->duty || chain->source_missing || chain->sink_missing) continue;
+    if (!chain->duty || chain->leading().source_missing || chain->leading().sink_missing) continue;
     std::vector<Holding> own = chain->grants;
     std::erase_if(own, [&](const Holding& holding) {
       return holding.generation != chain->duty->generation || holding.phase == Phase::draining;

@@ -75,6 +75,7 @@ class Breakdowns {
   void stall(Agents::Host& host, Micros duration);
   void heal();
 
+  [[nodiscard]] const std::list<Breakdown>& all() const { return breakdowns_; }
   // Those that are not yet over.
   [[nodiscard]] const std::vector<Breakdown*>& present() const { return present_; }
   [[nodiscard]] bool crosses(const Holding& holding, const std::vector<PartIndex>& parts) const;
@@ -82,9 +83,9 @@ class Breakdowns {
   [[nodiscard]] bool harms(const Breakdown& breakdown, const Holding& holding) const;
   // Or may not get to all its agents.
   [[nodiscard]] bool touches(const Breakdown& breakdown, const Holding& holding) const;
-  // Whether it is one of the new models that answer no frame well, or was until a moment ago.
-  [[nodiscard]] bool is_broken_model(const Stage& stage) const;
-  [[nodiscard]] bool has_broken_model(const Spec& spec) const;
+  // Whether it is one of the new models that answer no frame well, or was until a moment before `at` or now.
+  [[nodiscard]] bool is_broken_model(const Stage& stage, Micros at = kNever) const;
+  [[nodiscard]] bool has_broken_model(const Spec& spec, Micros at = kNever) const;
   // Whether protection is meant for it. A device fails with its switch.
   [[nodiscard]] static bool is_one_part(const Breakdown& breakdown);
   // Whether something is wrong with the part's agents or their neighbours.
@@ -126,7 +127,7 @@ class Breakdowns {
   [[nodiscard]] bool is_broken(const Agents::Host& host) const;
   [[nodiscard]] std::vector<PartIndex> parts_in(const Agents::Host& host) const;
   [[nodiscard]] std::vector<PartIndex> links_between(const Agents::Host& one, const Agents::Host& other) const;
-  void require_no_grant_on_the_dead(const ledger::Change& change) const;
+  void require_no_grant_on_the_dead(const ledger::StatusChange& change) const;
   void mend(Breakdown& breakdown);
   void watch();
   [[nodiscard]] bool is_cleared(const Breakdown& breakdown) const;

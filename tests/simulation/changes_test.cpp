@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/script.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -57,10 +56,10 @@ TEST_P(Changes, AChangeoverGoesBackWholeHoweverLongItsLineWasStopped) {
   plant.start_line(camera_of(0));
   plant.run(6 * kSecond);
   EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
-  expected_failure("N108", plant.hears("gauge", kSecond) == Words{"old"});
+  EXPECT_EQ(plant.hears("gauge", kSecond), Words{"old"});
 }
 
-TEST_P(Changes, ARetireThatIsSaidToBeDoneStopsATimedSpec) {
+TEST_P(Changes, ARetireIsSaidToBeDoneOnlyOnceItsSourceHasStopped) {
   plant.start_model("old", edge_of(0));
   plant.start_model("new", edge_of(0));
   plant.admit(plant.line("press", "old"));
@@ -70,9 +69,13 @@ TEST_P(Changes, ARetireThatIsSaidToBeDoneStopsATimedSpec) {
   plant.run(kSecond);
 
   ASSERT_FALSE(plant.retire("press").refusal);
-  plant.run(kSecond);
-  ASSERT_THAT(plant.status("press")->grants, ::testing::IsEmpty());
-  expected_failure("K9", std::ranges::count(plant.hears("press", 3 * kSecond), "new") == 0);
+  plant.run(5 * kSecond);
+  EXPECT_EQ(plant.status("press")->unconfirmed, std::vector{camera_of(0)});
+  EXPECT_FALSE(plant.status("press")->grants.empty());
+
+  ASSERT_TRUE(plant.world.run_until(5 * kSecond, [&] { return plant.status("press")->unconfirmed.empty(); }));
+  plant.run(100 * kMillisecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{});
 }
 
 TEST_P(Changes, AColdCameraDoesNotPassTheBrokenModelBehindIt) {
@@ -96,7 +99,8 @@ TEST_P(Changes, AColdCameraDoesNotPassTheBrokenModelBehindIt) {
   plant.set_program("press", camera_of(1), {1, Mood::well});
   plant.run(3 * kSecond);
   EXPECT_EQ(plant.hears("press", kSecond, plc_of(0)), Words{"old"});
-  expected_failure("N346", plant.hears("press", kSecond, plc_of(1)).empty() && plant.status("press")->failed_change);
+  EXPECT_EQ(plant.hears("press", kSecond, plc_of(1)), Words{});
+  EXPECT_TRUE(plant.status("press")->failed_change);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "simulation/clients.h"
 
+#include <array>
+
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -12,6 +14,12 @@ bool is_undecided(const Reply& reply) {
   if (!reply.refusal) return false;
   const Reason reason = reply.refusal->reason;
   return reason == Reason::no_quorum || reason == Reason::timed_out || reason == Reason::busy;
+}
+
+// The request was accepted, and the client has waited for the end of its change.
+bool was_aborted(const Reply& reply) {
+  constexpr std::array kReasons{Reason::no_result, Reason::undone, Reason::cancelled, Reason::superseded};
+  return reply.refusal && std::ranges::count(kReasons, reply.refusal->reason) > 0;
 }
 
 const ledger::Decide* decide_of(const controller::Request& request) {
@@ -78,8 +86,7 @@ void Clients::attempt(Call& call) {
 void Clients::hear(Call& call, const Reply& reply) {
   // An earlier attempt may have been decided while the token was good.
   if (reply.refusal && reply.refusal->reason == Reason::unauthorized) return void(call.given_up = true);
-  // It was admitted, and then taken back.
-  if (reply.refusal && reply.refusal->reason == Reason::no_result) return void(call.given_up = true);
+  if (was_aborted(reply)) return void(call.given_up = true);
   if (is_undecided(reply)) {
     if (reply.refusal->reason == Reason::busy && !call.has_key)
       call.answer = reply;  // it promises that nothing changed

@@ -55,6 +55,7 @@ class Clients {
   ledger::Put put(const std::string& id);
   ledger::Command changeover();
   ledger::Command timed_change();
+  std::optional<ledger::Command> word_on_open_change();
   ledger::Command token_change();
   ledger::Command maintenance();
   ledger::Command rebalance();

@@ -59,9 +59,9 @@ void Contest::run() {
   }
   has_tenant_ = world_.percent(40);
   if (has_tenant_) admit(lane_filler("tenant", 0, {kRefuge}), {});
-  record_.on_change.emplace_back([this](const ledger::Change& change) { on_change(change); });
+  record_.on_revision.emplace_back([this](const ledger::StatusChange& change) { on_revision(change); });
   drill_.run([this] { strike(); });
-  record_.on_change.pop_back();
+  record_.on_revision.pop_back();
 }
 
 void Contest::strike() {
@@ -89,7 +89,7 @@ void Contest::send_newcomers(Micros until) {
   world_.after(world_.spread(2 * kMillisecond, 200 * kMillisecond), [this, until] { send_newcomers(until); });
 }
 
-void Contest::on_change(const ledger::Change& change) {
+void Contest::on_revision(const ledger::StatusChange& change) {
   const Chain& after = *change.after;
   const auto contender =
       std::ranges::find(contenders_, after.id(), [](const Contender& each) { return each.spec->id; });

@@ -26,7 +26,7 @@ class Contest {
   void admit(const Spec& spec, const std::vector<PartIndex>& closed);
   void strike();
   void send_newcomers(Micros until);
-  void on_change(const ledger::Change& change);
+  void on_revision(const ledger::StatusChange& change);
   void require_no_place_for(const Contender& revoked);
   void count_winners();
 

@@ -24,7 +24,7 @@ class Dues {
 
   explicit Dues(PlantPtr plant) : plant_(std::move(plant)) {}
 
-  void note(const ledger::Change& change, Micros now);
+  void note(const ledger::StatusChange& change, Micros now);
   // A process that is killed takes its counts with it.
   void keep_counts(const std::vector<Delivery>& deliveries);
   // For chains that were over by the time that `until` gives for each of their sinks. `unwatched` says for how long
@@ -53,7 +53,6 @@ class Dues {
     Micros over_at = kNever;
   };
 
-  void allow(Account& account, const Chain& chain, std::int64_t cycles) const;
   [[nodiscard]] std::string row_of(const Chain& chain, std::optional<std::uint8_t> index, NodeIndex sink) const {
     return row_id(chain.id(), index, sink, sink_key_of(plant_->nodes()[sink]));
   }

@@ -203,12 +203,8 @@ int main(int count, char** arguments) {
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");
   hollowmere::simulation::add_features(app, "--with", plan.choice.with, "Features that every mix has");
   hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");
-  app.add_flag("--changes", plan.choice.changes,
-               "Also trouble the trials of new specs, and check the rules of changes");
   app.add_flag("--all-pairs", plan.all_pairs, "Go on until every pair of features has met, or fail after 10,000 runs");
   CLI11_PARSE(app, count, arguments);
-  using hollowmere::simulation::Feature;
-  if (!plan.choice.changes) plan.choice.without |= range_of(Feature::program_crashes, Feature::hall_cut_off);
   if (plan.runs > 1) hollowmere::simulation::survive_crashes();
   return hollowmere::simulation::Campaign(plan).run() ? 0 : 1;
 }

@@ -29,6 +29,7 @@ constexpr auto kNames = std::to_array<std::string_view>({"ring",
                                                          "changeover",
                                                          "timed_change",
                                                          "cancel",
+                                                         "commit",
                                                          "make_room",
                                                          "rebalance",
                                                          "drain",
@@ -72,7 +73,7 @@ constexpr auto kNames = std::to_array<std::string_view>({"ring",
                                                          "broken_model",
                                                          "successor",
                                                          "hall_cut_off"});
-static_assert(kNames.size() == kFeatures && kFeatures < 64);
+static_assert(kNames.size() == kFeatures && kFeatures <= 64);
 
 Features traits_of(const Spec& spec) {
   const auto bit_if = [](bool holds, Feature feature) { return holds ? bit_of(feature) : 0; };
@@ -107,7 +108,12 @@ Features draw_features(World& world) {
   // Their searches take most of the time.
   for (const Feature slow : {Feature::full_plant, Feature::graphs}) drawn &= world.percent(55) ? drawn : ~bit_of(slow);
   draw(range_of(Feature::program_dies, Feature::process_dies), {0, 10, 30, 60});  // they hit fewer chains
-  if ((drawn & bit_of(Feature::attached)) == 0) drawn &= ~range_of(Feature::program_dies, Feature::process_dies);
+  draw(kTroublesOfTrials, {0, 15, 30, 60});
+  if ((drawn & kTroublesOfTrials) != 0 && world.percent(50)) drawn |= bit_of(Feature::attached) | bit_of(Feature::move);
+  if ((drawn & bit_of(Feature::successor)) != 0) drawn |= bit_of(Feature::changeover);
+  if ((drawn & bit_of(Feature::attached)) == 0)
+    drawn &= ~range_of(Feature::program_dies, Feature::process_dies) &
+             ~range_of(Feature::program_crashes, Feature::broken_model);
   if ((drawn & kBreakdowns) == 0 && world.percent(80))
     drawn |= bit_of(Feature::agent_killed)
              << world.below(std::popcount(range_of(Feature::agent_killed, Feature::link_one_way)));
@@ -115,13 +121,6 @@ Features draw_features(World& world) {
   if ((drawn & bit_of(Feature::cancel)) != 0) drawn |= bit_of(Feature::timed_change);
   if ((drawn & range_of(Feature::other_camera, Feature::interrupt)) != 0) drawn |= bit_of(Feature::move);
   return drawn;
-}
-
-Features draw_troubles_of_trials(World& world) {
-  Features drawn = bit_of(Feature::attached) | bit_of(Feature::move);
-  for (Features left = range_of(Feature::program_crashes, Feature::hall_cut_off); left != 0; left &= left - 1)
-    drawn |= world.percent(40) ? left & -left : 0;
-  return (drawn & bit_of(Feature::successor)) != 0 ? drawn | bit_of(Feature::changeover) : drawn;
 }
 
 Mix::Mix(World& world, Features features, Features aims) : world_(world), features_(features), aims_(aims) {

@@ -36,6 +36,7 @@ enum class Feature : std::uint8_t {
   changeover,
   timed_change,
   cancel,
+  commit,
   make_room,
   rebalance,
   drain,
@@ -101,12 +102,11 @@ constexpr Features range_of(Feature first, Feature last) { return 2 * bit_of(las
 inline constexpr Features kShapes = range_of(Feature::ring, Feature::tree);
 inline constexpr Features kBreakdowns = range_of(Feature::agent_killed, Feature::agent_stalled);
 inline constexpr Features kControllerFaults = range_of(Feature::crash, Feature::clock_stepped);
+inline constexpr Features kTroublesOfTrials = range_of(Feature::program_crashes, Feature::hall_cut_off);
 inline constexpr Features kTroublesOfEnds = range_of(Feature::end_off, Feature::camera_late);
 
 // A random subset. Each group of features has a density of its own, so some runs have few and some nearly all.
 Features draw_features(World& world);
-// The same for the last group, with the features that those need.
-Features draw_troubles_of_trials(World& world);
 
 // The features of one run, and which of them have met. To be drawn together is not to meet: both must have happened,
 // within two seconds of each other, and to the same chain unless one of them concerns the whole cluster.

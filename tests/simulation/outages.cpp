@@ -1,7 +1,6 @@
 #include "simulation/outages.h"
 
 #include "job_pool/mirror.h"
-#include "ledger/handover.h"
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/timers.h"
@@ -27,7 +26,7 @@ constexpr Micros kBusyPatience = 100 * kMillisecond;
 constexpr Micros kCatchUp = 700 * kMillisecond;
 
 // A changeover may take the budget of a chain that it retires at once, with frames of an earlier spec still on it.
-bool cuts_a_drain_short(const ledger::Change& change) {
+bool cuts_a_drain_short(const ledger::StatusChange& change) {
   const Chain& after = *change.after;
   return after.state == State::retired && std::ranges::any_of(change.before->grants, [&](const Holding& holding) {
            return holding.phase == Phase::draining && holding.stop_us + holding.spec->deadline_us > after.changed_us &&
@@ -37,7 +36,7 @@ bool cuts_a_drain_short(const ledger::Change& change) {
 
 // A chain that was displaced before it first ran has such a repair too, though no sink has been out. So has the old
 // spec of one whose new spec has a place, and it is then not displaced.
-bool loses_a_provisional_repair(const ledger::Change& change) {
+bool loses_a_provisional_repair(const ledger::StatusChange& change) {
   const Chain& after = *change.after;
   return change.before && std::ranges::any_of(change.before->grants, [&](const Holding& holding) {
            const bool is_of_old_spec = after.duty && after.duty->generation != after.generation &&
@@ -57,25 +56,34 @@ std::set<Revision> generations_of(const Chain& chain) {
   return generations;
 }
 
-Micros trial_from(const Chain& chain) { return chain.handover_us.value_or(0); }
+// The instant that its sources have been given for an immediate change, until they have confirmed it. Otherwise 0.
+Micros switches_from(const Chain& chain) {
+  const Candidate* own = chain.immediate();
+  return own != nullptr && !own->has_switched ? own->from_us : 0;
+}
+
+// The time that a real source is given to hear that its turn passes to a grant of another phase.
+Micros notice_of_phase(const Holding& old, const Holding& next) {
+  return old.spec->attached && old.grant->release_us != next.grant->release_us ? 500 * kMillisecond : 0;
+}
 
 bool is_in_service(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
 // A camera has one turn in a cycle. What its old grant is held for beyond the overlap, at another phase, is only for
 // the frames of a camera that hears late. It does not stand in for the new grant then.
-Micros overlaps_until(const ledger::Tables& tables, const Chain& chain, const Holding& old) {
+Micros overlaps_until(const Chain& chain, const Holding& old) {
   Micros notice_us = 0;
   for (const Holding& next : chain.grants) {
     if (next.generation == old.generation && next.phase == Phase::active && !next.grant->is_fallback())
-      notice_us = std::max(notice_us, ledger::notice_of_phase(tables, old, next));
+      notice_us = std::max(notice_us, notice_of_phase(old, next));
   }
   return old.stop_us - notice_us;
 }
 
 // Nor does the new grant stand in for the old one, until the frames that were taken for that have arrived.
-bool awaits_the_turn(const ledger::Tables& tables, const Holding& old, const Holding& next, Micros now_us) {
+bool awaits_the_turn(const Holding& old, const Holding& next, Micros now_us) {
   if (old.generation != next.generation || old.phase != Phase::draining || old.grant->is_fallback()) return false;
-  const Micros notice_us = ledger::notice_of_phase(tables, old, next);
+  const Micros notice_us = notice_of_phase(old, next);
   const Micros told_us = old.stop_us - notice_us - 2 * Cycles(*old.grant).length_us();
   return next.phase == Phase::active && notice_us != 0 && now_us <= told_us + kLongestFlight;
 }
@@ -91,10 +99,15 @@ bool knows_of_a_failure(const ledger::Tables& tables) {
   return std::ranges::any_of(tables.programs->all, is_silent, &AttachedProgram::condition);
 }
 
-// A chain that goes back only with the rest of its changeover makes a move like any other.
-bool has_failed_its_trial(const ledger::Change& change) {
-  const auto& failed = change.after->failed_change;
-  return failed && failed != change.before->failed_change && (*failed)->why->reason != Reason::undone;
+// The instant from which a source that has not heard of this revision sends other frames than its sinks expect.
+std::optional<Micros> diverges_from(const Chain& before, const Chain& after) {
+  if (before.timed && before.next().is_armed && !(after.timed && after.next().is_armed))
+    return before.next().at.plant_us;
+  const Candidate* own = before.immediate();
+  if (own != nullptr && own->from_us != 0 && after.change_id() != own->change) return own->from_us;
+  // The other cameras of a graph switch without it.
+  const bool has_several = !after.spec->other_sources.empty() || !after.committed().spec->other_sources.empty();
+  return has_several && switches_from(after) != 0 ? std::optional(switches_from(after)) : std::nullopt;
 }
 
 }  // namespace
@@ -106,7 +119,7 @@ Outages::Outages(World& world, Mix& mix, Record& record, Agents& agents, Breakdo
       agents_(agents),
       breakdowns_(breakdowns),
       readers_(agents.hosts().size()) {
-  record.on_change.emplace_back(std::bind_front(&Outages::on_change, this));
+  record.on_revision.emplace_back(std::bind_front(&Outages::on_revision, this));
   breakdowns.on_begin = std::bind_front(&Outages::on_breakdown, this);
   watch();
 }
@@ -147,7 +160,7 @@ void Outages::allow_for_clock_steps() {
 
 // The sources switch by themselves, whether or not the ledger has noticed.
 bool Outages::has_switched(const Chain& chain) const {
-  return chain.timed && record_.plant_now() + 2 * kWatchEvery >= chain.next().at.plant_us;
+  return chain.timed && chain.next().is_armed && record_.plant_now() + 2 * kWatchEvery >= chain.next().at.plant_us;
 }
 
 bool Outages::is_harmed(const Holding& holding, const WalkedHop& hop) const {
@@ -178,27 +191,26 @@ bool Outages::delivers(const Holding& holding, NodeIndex sink) const {
 
 // Each spec whose frames may be on their way to that sink has a grant that delivers all of them.
 bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
-  if (chain.state == State::revoked || chain.source_missing || chain.sink_missing) return false;
+  const auto lacks_an_end = [](const Version* version) { return version->source_missing || version->sink_missing; };
+  if (chain.state == State::revoked || lacks_an_end(&chain) || lacks_an_end(&chain.leading())) return false;
   if (has_switched(chain) && !is_ready_to_switch(chain)) return false;
-  if (!chain.duty && !chain.over() && !chain.is_waiting() && chain.due_us != 0) return false;
   return std::ranges::all_of(generations_of(chain), [&](Revision generation) {
     if (chain.timed && chain.next().spec && chain.next().generation == generation && !has_switched(chain)) return true;
-    const bool is_on_trial = generation == chain.generation && trial_from(chain) != 0;
-    const bool is_due = is_on_trial || (chain.duty && chain.duty->generation == generation);
-    const Micros due_from_us = is_on_trial ? trial_from(chain) + kLongestPeriod : is_due ? chain.duty->from_us : 0;
+    const bool is_switching = generation == chain.generation && switches_from(chain) != 0;
+    const bool is_due = is_switching || (chain.duty && chain.duty->generation == generation);
+    const Micros due_from_us = is_switching ? switches_from(chain) + kLongestPeriod : is_due ? chain.duty->from_us : 0;
     return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
       if (holding.generation != generation || holding.grant->is_fallback()) return false;
       const auto loses_its_turns = [&](const Holding& old) {
-        return awaits_the_turn(record_.tables(), old, holding, record_.plant_now()) && !delivers(old, sink);
+        return awaits_the_turn(old, holding, record_.plant_now()) && !delivers(old, sink);
       };
       if (std::ranges::any_of(chain.grants, loses_its_turns)) return false;
       const bool carries_all =
-          !is_due ||
-          ((holding.phase == Phase::active || overlaps_until(record_.tables(), chain, holding) > record_.plant_now()) &&
-           (holding.start_us <= due_from_us || holding.start_us + kLongestFlight < record_.plant_now()));
-      // If a trial fails, the old spec's sinks have missed its cycles too.
+          !is_due || ((holding.phase == Phase::active || overlaps_until(chain, holding) > record_.plant_now()) &&
+                      (holding.start_us <= due_from_us || holding.start_us + kLongestFlight < record_.plant_now()));
+      // If the switch is never confirmed, the old spec's sinks have missed its cycles too.
       return std::ranges::all_of(sinks_of(*holding.spec), [&](const Sink& one) {
-        return (one.node != sink && !is_on_trial) || (carries_all && delivers(holding, one.node));
+        return (one.node != sink && !is_switching) || (carries_all && delivers(holding, one.node));
       });
     });
   });
@@ -209,32 +221,17 @@ void Outages::review(Account& account) {
   if (account.cover && (world_.now() > account.cover->breakdown->over_at ||
                         record_.plant_now() + 2 * kWatchEvery >= account.cover->until_plant_us))
     account.cover.reset();
-  if (has_switched(chain) || trial_from(chain) != 0) account.duty_changed_at = world_.now();
-  if (const Micros from_us = chain.duty ? trial_from(chain) : std::max(trial_from(chain), chain.due_us);
-      from_us != 0 && !chain.over())
+  if (has_switched(chain) || switches_from(chain) != 0) account.duty_changed_at = world_.now();
+  if (const Micros from_us = switches_from(chain); from_us != 0)
     account.uncounted = {world_.now() - record_.plant_now() + from_us, world_.now()};
-  const auto has_not_heard = [&](Micros decided_at, NodeIndex sink) {
-    return std::ranges::any_of(sources_of(*chain.spec), [&](const Source& source) {
-      const auto is_aside = [&](const Sink& one) {
-        return one.node == sink && passes_by(*chain.spec, source.node, one);
-      };
-      return breakdowns_.last_in_touch(source.node, world_.now()) <= decided_at + kWatchEvery &&
-             std::ranges::none_of(sinks_of(*chain.spec), is_aside);
-    });
-  };
-  // A source that has lost touch as the cancel was being decided switches all the same, until it hears. And one that
-  // has stopped for a trial stays so.
-  for (auto& [sink, outlet] : account.outlets) {
-    if ((account.cancelled.until != 0 && account.cancelled.until <= world_.now() + kLongestPeriod &&
-         has_not_heard(account.cancelled.from, sink)) ||
-        (account.taken_back_at && has_not_heard(*account.taken_back_at, sink)))
-      outlet.allowed.push_back({world_.now(), world_.now() + kLongestPeriod + kWatchEvery, kAnyNumber});
-  }
+  allow_for_unconfirmed(account);
   // Its status has said so. The old spec stops all the same.
   bool has_cause = has_switched(chain) && !is_ready_to_switch(chain);
   if (has_cause) account.cover.reset();
   // Its failed grant may be gone by the time that a draining one stops.
-  has_cause |= chain.state == State::displaced;
+  has_cause |= chain.leading().state == State::displaced;
+  // A changeover has taken the room of a simulated chain that it retires, so an abort will displace that.
+  if (chain.state == State::retired && chain.committed().state == State::displaced) account.touched_at = world_.now();
   if (std::ranges::any_of(chain.grants,
                           [&](const Holding& each) { return breakdowns_.has_broken_model(*each.spec); })) {
     has_cause = true;
@@ -252,6 +249,22 @@ void Outages::review(Account& account) {
   for (auto& [sink, outlet] : account.outlets) {
     outlet.is_out = (outlet.is_out || has_cause) && !is_safe(chain, sink);
     if (outlet.is_out) allow(account, outlet);
+  }
+}
+
+// A source that is out of touch keeps to its last order, and the status names it meanwhile.
+void Outages::allow_for_unconfirmed(Account& account) {
+  const Chain& chain = *account.status;
+  if (chain.unconfirmed.empty()) account.diverges_from_us = kNever;
+  if (account.diverges_from_us > record_.plant_now() + kLongestPeriod) return;
+  for (auto& [sink, outlet] : account.outlets) {
+    const auto is_missed = [&, node = sink](NodeIndex source) {
+      const auto is_aside = [&](const Sink& one) { return one.node == node && passes_by(*chain.spec, source, one); };
+      return breakdowns_.last_in_touch(source, world_.now()) < world_.now() &&
+             std::ranges::none_of(sinks_of(*chain.spec), is_aside);
+    };
+    if (std::ranges::any_of(chain.unconfirmed, is_missed))
+      outlet.allowed.push_back({world_.now(), world_.now() + 2 * kLongestPeriod + kWatchEvery, kAnyNumber});
   }
 }
 
@@ -318,7 +331,7 @@ void Outages::on_breakdown(const Breakdown& breakdown) {
 }
 
 // Until the failure is known, a client may still get a chain a place that is exposed to it, or has a longer gap.
-void Outages::update_cover(Account& account, const ledger::Change& change) const {
+void Outages::update_cover(Account& account, const ledger::StatusChange& change) const {
   if (!account.cover) return;
   if (change.after->state == State::retired) return account.cover.reset();
   if (change.after->over() || knows_of_a_failure(record_.tables())) return;
@@ -328,7 +341,7 @@ void Outages::update_cover(Account& account, const ledger::Change& change) const
   account.cover->most_lost = before ? std::max(before, account.cover->most_lost) : std::nullopt;
 }
 
-void Outages::on_change(const ledger::Change& change) {
+void Outages::on_revision(const ledger::StatusChange& change) {
   if (ended_) return;
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
@@ -338,8 +351,8 @@ void Outages::on_change(const ledger::Change& change) {
   for (const Holding& holding : after.grants) {
     for (const Sink& sink : sinks_of(*holding.spec)) account.outlets[sink.node];
   }
-  if (change.before && change.before->timed && !after.timed && after.changed_us < change.before->next().at.plant_us)
-    account.cancelled = {world_.now(), world_.now() - record_.plant_now() + change.before->next().at.plant_us};
+  if (const auto from_us = change.before ? diverges_from(*change.before, after) : std::nullopt)
+    account.diverges_from_us = std::min(account.diverges_from_us, *from_us);
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
@@ -352,17 +365,11 @@ void Outages::on_change(const ledger::Change& change) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }
-  if (change.before && has_failed_its_trial(change)) {
-    // Until the old spec's sources have heard.
-    if (trial_from(*change.before) != 0) account.taken_back_at = world_.now();
-    for (auto& [sink, outlet] : account.outlets)
-      outlet.allowed.push_back({world_.now(), world_.now() + kLongestFlight, kAnyNumber});
-  }
   if (const ChainPtr& before = change.before; before && before->duty) {
     if (after.duty && after.duty->generation != before->duty->generation)
-      allow_for_order(account, *before->duty, *after.spec, after.duty->from_us);
-    if (!after.duty && trial_from(*before) != 0)
-      allow_for_order(account, *before->duty, *before->spec, trial_from(*before));
+      allow_for_order(account, *before->duty, *after.leading().spec, after.duty->from_us);
+    if (switches_from(*before) != 0 && after.change_id() != before->change_id() && after.spec != before->spec)
+      allow_for_order(account, *before->duty, *before->spec, switches_from(*before));
   }
   review(account);
 }
@@ -378,19 +385,17 @@ void Outages::allow_for_order(Account& account, const Duty& before, const Spec& 
     outlet.allowed.push_back({switched_at, switched_at + kLongestFlight, ceil_div(wait_us, spec.period_us)});
 }
 
-void Outages::require_reason(const Account& account, const ledger::Change& change) const {
+void Outages::require_reason(const Account& account, const ledger::StatusChange& change) const {
   const Chain& after = *change.after;
   const bool was_touched = account.touched_at + kProvisional >= world_.now();
-  world_.require(was_touched || !has_failed_its_trial(change),
-                 "a change of {} is taken back, though its path is healthy", after.id());
-  // A cancel leaves a chain that had been revoked as it was.
-  if (after.state == change.before->state || change.before->is_waiting()) return;
+  // An abort leaves a chain that had been revoked as it was.
+  if (after.state == change.before->state || change.before->committed().state == State::revoked) return;
   // A switch is in doubt when all its links are, though the chains between its own devices run on.
   const bool is_in_doubt = breakdowns_.is_cut_off(after.spec->source);
   world_.require(was_touched || is_in_doubt || after.state != State::displaced,
                  "{} is displaced, though its path is healthy", after.id());
   if (after.state != State::revoked || (is_in_doubt && !was_touched)) return;
-  const bool is_out = std::ranges::all_of(sinks_of(*change.before->spec),
+  const bool is_out = std::ranges::all_of(sinks_of(*change.before->leading().spec),
                                           [&](const Sink& sink) { return account.outlets.at(sink.node).is_out; });
   world_.require(was_touched && (is_out || !is_in_service(*change.before)), "{} is revoked, though {} is healthy",
                  after.id(), is_line(*after.spec) ? "its path" : "the way to a sink");

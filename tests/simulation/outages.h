@@ -50,8 +50,7 @@ class Outages {
     Micros duty_changed_at = 0;
     Cycles uncounted;  // the last time in which its sinks could not know which spec was due
     std::optional<Cover> cover;
-    Cycles cancelled;                     // from the last cancel of a timed change, until its instant
-    std::optional<Micros> taken_back_at;  // when a trial that had stopped the old spec last failed
+    Micros diverges_from_us = kNever;     // from then on its unconfirmed sources may send the wrong frames
     std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
   // One chain's count in one life of an agent.
@@ -69,8 +68,9 @@ class Outages {
 
   void watch();
   void on_breakdown(const Breakdowns::Breakdown& breakdown);
-  void on_change(const ledger::Change& change);
+  void on_revision(const ledger::StatusChange& change);
   void allow_for_clock_steps();
+  void allow_for_unconfirmed(Account& account);
   void review(Account& account);
   void allow(Account& account, Outlet& outlet);
   void allow_for_order(Account& account, const Duty& before, const Spec& spec, Micros from_us);
@@ -79,8 +79,8 @@ class Outages {
   [[nodiscard]] bool delivers(const Holding& holding, NodeIndex sink) const;
   [[nodiscard]] bool is_safe(const Chain& chain, NodeIndex sink) const;
   [[nodiscard]] std::optional<Cover> cover_of(const Chain& chain, const Breakdowns::Breakdown& breakdown) const;
-  void update_cover(Account& account, const ledger::Change& change) const;
-  void require_reason(const Account& account, const ledger::Change& change) const;
+  void update_cover(Account& account, const ledger::StatusChange& change) const;
+  void require_reason(const Account& account, const ledger::StatusChange& change) const;
   void require_no_doubted_place(const Chain& before) const;
   void read(Agents::Host& host, Reader& reader);
   void require_allowed(const std::string& id, Outlet& outlet) const;

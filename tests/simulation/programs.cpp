@@ -102,12 +102,21 @@ bool Programs::was_stopped(const std::string& camera, Micros since) const {
 
 void Programs::note_turn(const Program& program, const attachment::Turn& turn, attachment::Cause end) {
   const attachment::Instance& instance = turn.instance;
-  if (program.role == Role::stage) {
-    logs_[instance.chain].answers.push_back({program, turn.stage - 1U, world_.now(), end == attachment::Cause::none});
-  } else if (end == attachment::Cause::none) {
-    world_.trace("source {} on {} sends {}", instance.chain, program.node, micros(instance.name));
-    logs_[instance.chain].sent.push_back({program.node, micros(instance.name), micros(instance.period), world_.now()});
-  }
+  Log& log = logs_[instance.chain];
+  log.answers.push_back({program, world_.now(), end});
+  if (program.role != Role::source || end != attachment::Cause::none) return;
+  world_.trace("source {} on {} sends {}", instance.chain, program.node, micros(instance.name));
+  log.sent.push_back({.node = program.node,
+                      .instance_us = micros(instance.name),
+                      .period_us = micros(instance.period),
+                      .at = world_.now(),
+                      .bytes = static_cast<std::int32_t>(turn.output_bytes)});
+}
+
+const Programs::Log& Programs::log_of(const std::string& chain) const {
+  static const Log kEmpty;
+  const auto found = logs_.find(chain);
+  return found == logs_.end() ? kEmpty : found->second;
 }
 
 void Programs::start_ends(const Plant& plant, const Spec& spec) {
@@ -151,6 +160,7 @@ void Programs::hear(const Program& sink, const attachment::Result& result) {
   const bool is_result = result.cause == attachment::Cause::none;
   world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
                static_cast<int>(result.cause));
+  if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
                                          is_result ? mark_of(world_, result.payload, instance).trail : 0,
                                          result.cause});

@@ -40,13 +40,13 @@ class Programs {
     Micros at = 0;            // in the world's time
     std::uint64_t trail = 0;  // of a result; 0 for a cause
     attachment::Cause cause = attachment::Cause::none;
+    std::int32_t bytes = 0;  // that a source may send
   };
-  // How one turn of a stage ended.
+  // How a turn ended, or that a sink took a result.
   struct Answer {
     attachment::Program program;
-    std::size_t stage = 0;  // its index in the spec
-    Micros at = 0;          // when it was called, in the world's time
-    bool is_good = false;
+    Micros at = 0;  // when it was called, in the world's time
+    attachment::Cause end = attachment::Cause::none;
   };
   struct Log {
     std::vector<Frame> sent;
@@ -77,6 +77,7 @@ class Programs {
   void hear(const attachment::Program& sink, const attachment::Result& result);
   // The last model that a result has passed, or else its camera.
   [[nodiscard]] const std::string& maker_of(const Frame& result) const { return makers_.at(result.trail); }
+  [[nodiscard]] const Log& log_of(const std::string& chain) const;
   // By chain.
   [[nodiscard]] const std::map<std::string, Log>& logs() const { return logs_; }
 

@@ -14,7 +14,13 @@
 namespace hollowmere::simulation {
 
 // The grants and fallbacks that a change has added.
-std::vector<Holding> new_holdings(const ledger::Change& change);
+std::vector<Holding> new_holdings(const ledger::StatusChange& change);
+
+// Null if there is no command, or it is of another kind.
+template <class Action>
+const Action* action_of(const ledger::Command* command) {
+  return command != nullptr ? std::get_if<Action>(&command->action) : nullptr;
+}
 
 // The one true history: each entry applied at the moment when any member first hands it out. It checks every revision
 // with sums of its own, and is what the controllers' replies, events and tables are held against.
@@ -48,31 +54,27 @@ class Record {
   [[nodiscard]] ChainPtr status_at(const std::string& id, Revision revision) const;
   [[nodiscard]] std::vector<ChainPtr> statuses_at(Revision revision) const;
   [[nodiscard]] const std::vector<Status>& history(const std::string& id) const { return statuses_.at(id); }
-  // The spec that it runs, or would if it had room. Null if it is retired, or has had only a timed change.
-  [[nodiscard]] SpecPtr spec_in_force(const std::string& id) const;
+  [[nodiscard]] ledger::ChangePtr find_change(ChangeId id) const { return ledger_.find_change(id); }
+  [[nodiscard]] std::vector<ledger::ChangePtr> open_changes() const;
   [[nodiscard]] bool was_admitted(std::uint32_t serial) const { return admitted_.contains(serial); }
 
   // Requires that this status is the history's at its revision.
   void require_true(const Chain& status, std::string_view where) const;
 
   // Called for each revision.
-  std::vector<std::function<void(const ledger::Change&)>> on_change;
-  // Called after each command's revisions.
-  std::function<void(const ledger::Command&)> on_command = [](const ledger::Command&) {};
-  // Called after the revisions of each request that was accepted.
-  std::function<void(const ledger::Decide&)> on_accepted = [](const ledger::Decide&) {};
+  std::vector<std::function<void(const ledger::StatusChange&)>> on_revision;
+  // Called after the revisions of each command, and with null after those that the passing of time has made.
+  std::vector<std::function<void(const ledger::Command*, const ledger::Outcome&)>> on_applied;
   // During those calls: the command, or null if it is the passing of time.
   [[nodiscard]] const ledger::Command* cause() const { return cause_; }
 
  private:
   void note(const ChainPtr& status);
-  void take_changes(const ledger::Command* cause);
-  void check_transition(const ledger::Change& change, const ledger::Command* cause);
-  [[nodiscard]] bool check_timed(const ledger::Change& change, const ledger::Command* cause);
-  [[nodiscard]] ChainPtr status_before_changeover(const std::string& id, Revision changeover) const;
-  void check_undo(const ledger::Change& change, Revision undone, const ledger::Command& cause);
+  void take_changes(const ledger::Command* cause, const ledger::Outcome& outcome);
+  void check_transition(const ledger::StatusChange& change, const ledger::Command* cause);
+  void check_new_grants(const ledger::StatusChange& change, const ledger::Command* cause);
   void apply(const ledger::Command& command);
-  void note_features(const ledger::Change& change, const ledger::Command* cause);
+  void note_features(const ledger::StatusChange& change, const ledger::Command* cause);
   void trace(const Chain& chain) const;
 
   World& world_;
@@ -83,14 +85,11 @@ class Record {
   Micros plant_began_at_ = 0;
   replica::Index applied_ = replica::kGenesisIndex;
   Revision last_ = 0;
-  std::map<std::pair<Revision, std::string>, ChainPtr> before_restores_;  // of changeovers that may yet be undone
-  Revision last_failed_trial_ = 0;
   std::map<Revision, std::string> encoded_;
   std::set<Revision> boundaries_{0};
   std::map<std::string, std::vector<Status>> statuses_;  // by id, oldest first
   const ledger::Command* cause_ = nullptr;
   std::set<std::uint32_t> admitted_;
-  std::map<std::string, SpecPtr> in_force_;
   Bookings bookings_{world_};
 };
 

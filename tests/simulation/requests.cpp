@@ -68,6 +68,8 @@ ledger::Command Clients::changeover() {
       continue;
     }
     if (!retires || world_.percent(20)) decide.steps.emplace_back(put(id));
+    if (const auto* again = std::get_if<ledger::Put>(&decide.steps.back()); retires && again != nullptr)
+      outages_.allow_gap(*again->spec);
   }
   if (world_.percent(15)) decide.if_ledger = record_.revision();
   return {std::move(decide)};
@@ -87,6 +89,20 @@ ledger::Command Clients::timed_change() {
   const Micros delay = mix_.percent(Feature::cancel, 20) ? kDistant : world_.between(800 * kMillisecond, 3 * kSecond);
   decide.at = instants_.empty() || world_.percent(50) ? instant_in(delay) : instants_.back();
   return command;
+}
+
+// An operator cancels or commits it, or corrects it by sending all of its chains again.
+std::optional<ledger::Command> Clients::word_on_open_change() {
+  const std::vector<ledger::ChangePtr> changes = record_.open_changes();
+  if (changes.empty()) return std::nullopt;
+  const ledger::Change& change = *world_.any_of(changes);
+  if (mix_.percent(Feature::commit, change.state == ChangeState::trial ? 30 : 2)) return {{ledger::Commit{change.id}}};
+  if (mix_.percent(Feature::cancel, 8)) return {{ledger::Cancel{.change = change.id}}};
+  if (!mix_.has_any(kShapes) || !mix_.percent(Feature::changeover, 4)) return std::nullopt;
+  ledger::Decide decide{.changeover = true, .at = change.state < ChangeState::trial ? change.at : std::nullopt};
+  for (const std::string& id : change.chains)
+    decide.steps.push_back(world_.percent(20) ? ledger::Step(ledger::Retire{id}) : put(id));
+  return {{std::move(decide)}};
 }
 
 void Clients::cancel_distant_changes() {
@@ -132,6 +148,7 @@ ledger::Command Clients::rebalance() {
 }
 
 std::optional<ledger::Command> Clients::rare_command() {
+  if (auto command = word_on_open_change()) return command;
   if (mix_.percent(Feature::drain, 6)) return maintenance();
   if (mix_.percent(Feature::token, 6)) return token_change();
   if (mix_.percent(Feature::rebalance, 3)) return rebalance();

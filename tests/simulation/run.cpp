@@ -10,7 +10,7 @@
 #include "simulation/change_rules.h"
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
-#include "simulation/rules.h"
+#include "simulation/repair_rules.h"
 #include "simulation/scenes.h"
 #include "simulation/storm.h"
 
@@ -32,8 +32,6 @@ class Run {
  public:
   Run(World& world, Mix& mix, std::uint32_t members, Layout layout)
       : world_(world), mix_(mix), members_(members), plant_(std::make_shared<const Plant>(std::move(layout))) {}
-
-  void check_changes() { change_rules_.emplace(world_, record_, agents_.programs, breakdowns_); }
 
   void start() {
     controllers_.group.start_all();
@@ -81,7 +79,6 @@ class Run {
       agents_.programs.mend_broken_models();
     }
     await(15 * kSecond, "healing");
-    if (change_rules_) change_rules_->require_kept_at_rest();
     controllers_.require_equal_ledgers();
     require_readmitted();
     if (world_.percent(50)) require_healing_to_end();
@@ -110,6 +107,7 @@ class Run {
   void check_whole_history() {
     controllers_.require_equal_ledgers();
     clients_.require_refusals_stood();
+    change_rules_.require_frames_of_specs_in_force();
     breakdowns_.require_each_cycle_counted_once();
     outages_.require_no_lost_cycle();
     require_frames_accounted_for(world_, record_, agents_.programs, breakdowns_);
@@ -154,8 +152,8 @@ class Run {
   [[nodiscard]] std::string left_out() const {
     std::optional<planner::Planner> planner;
     for (const ChainPtr& chain : record_.tables().sorted_chains()) {
-      const SpecPtr spec = record_.spec_in_force(chain->id());
-      const bool is_out = spec && spec->readmit && (chain->state == State::revoked || chain->is_waiting());
+      const SpecPtr& spec = chain->committed().spec;
+      const bool is_out = spec->readmit && chain->state == State::revoked;
       const auto is_installing = [](const Holding& holding) { return holding.phase == Phase::installing; };
       if (!is_out && (chain->without.empty() || std::ranges::any_of(chain->grants, is_installing))) continue;
       if (is_out && ledger::drained_host_of(record_.tables(), *spec)) {
@@ -227,11 +225,15 @@ class Run {
     for (const ChainPtr& chain : tables.sorted_chains()) {
       const bool changing =
           std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
-      const bool switches_soon = chain->timed && chain->next().at.plant_us < record_.plant_now() + 60 * kSecond;
-      if (changing || switches_soon || (!chain->over() && !chain->is_waiting() && chain->state != State::running))
+      if (changing || !chain->unconfirmed.empty() ||
+          (!chain->over() && !chain->is_waiting() && chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
-    if (!tables.ways_back.empty()) return "a changeover may yet be taken back";
+    for (const ledger::ChangePtr& change : record_.open_changes()) {
+      if (change->state > ChangeState::armed || !change->at ||
+          change->at->plant_us < record_.plant_now() + 60 * kSecond)
+        return fmt::format("change {} of {} is {}", change->id, fmt::join(change->chains, " "), name_of(change->state));
+    }
     if (const std::string request = clients_.unanswered(); !request.empty()) return request + " has no answer";
     if (!controllers_.all_answered()) return "an attempt has no answer";
     return agents_.mismatch(tables);
@@ -256,12 +258,12 @@ class Run {
   Havoc havoc_{world_, controllers_.group};
   Breakdowns breakdowns_{world_, mix_, record_, controllers_, agents_};
   Outages outages_{world_, mix_, record_, agents_, breakdowns_};
-  Rules rules_{world_, record_, breakdowns_};
+  ChangeRules change_rules_{world_, record_, agents_.programs, breakdowns_};
+  RepairRules repair_rules_{world_, record_, breakdowns_};
   Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};
   Storm storm_{world_, mix_, record_, controllers_, agents_.programs, breakdowns_, havoc_};
   Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};
   DeliveryReader delivery_reader_{world_, controllers_};
-  std::optional<ChangeRules> change_rules_;
 };
 
 Features features_of(Kind kind) { return kPlain | (kind == Kind::attrition ? bit_of(Feature::attached) : 0); }
@@ -280,11 +282,9 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
-  Features features = kind == Kind::mix ? draw_features(world) : features_of(kind);
-  if (choice.changes) features |= draw_troubles_of_trials(world);
+  const Features features = kind == Kind::mix ? draw_features(world) : features_of(kind);
   Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
   Run run(world, mix, members, plant_for(world, mix, kind));
-  if (choice.changes) run.check_changes();
   run.start();
   kind == Kind::mix ? run.storm() : run.drill(kind);
   run.heal();

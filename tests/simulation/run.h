@@ -28,9 +28,6 @@ enum class Kind : std::uint8_t {
 struct Choice {
   Features with = 0;
   Features without = 0;
-  // Draws the troubles of trials too, and checks ChangeRules. Off, since the product breaks those rules
-  // (journal/simulated-changes.md).
-  bool changes = false;
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.

@@ -72,7 +72,7 @@ void play_bad_link(const Scene& scene) {
       world.require(scene.status(chain->id()) == chain, "{} was troubled for a link that it can bear", chain->id());
     return;
   }
-  scene.record.on_change.emplace_back([&](const ledger::Change& change) {
+  scene.record.on_revision.emplace_back([&](const ledger::StatusChange& change) {
     for (const Holding& holding : new_holdings(change))
       world.require(!scene.breakdowns.crosses(holding, parts), "{} is granted on a bad link", change.after->id());
   });
@@ -92,7 +92,7 @@ void play_bad_link(const Scene& scene) {
                   "{} lost cycles after it had left a bad link", chain->id());
     world.require(&grade == &kUseless || row.no_grant == 0, "{} lost cycles for the move off a bad link", chain->id());
   }
-  scene.record.on_change.pop_back();
+  scene.record.on_revision.pop_back();
 }
 
 }  // namespace hollowmere::simulation

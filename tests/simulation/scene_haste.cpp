@@ -1,6 +1,6 @@
 #include <array>
 
-#include "ledger/timed.h"
+#include "ledger/change.h"
 #include "simulation/scenes.h"
 
 namespace hollowmere::simulation {

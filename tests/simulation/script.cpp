@@ -88,9 +88,7 @@ Script::Words Script::hears(const std::string& id, Micros span, std::optional<No
   const Micros from = world.now();
   run(span);
   Words words;
-  const auto log = agents.programs.logs().find(id);
-  if (log == agents.programs.logs().end()) return words;
-  for (const Programs::Frame& frame : log->second.heard) {
+  for (const Programs::Frame& frame : agents.programs.log_of(id).heard) {
     if (frame.at <= from || (sink && frame.node != plant->nodes()[*sink].id)) continue;
     std::string word =
         frame.trail != 0 ? agents.programs.maker_of(frame) : kCauses.at(static_cast<std::size_t>(frame.cause));

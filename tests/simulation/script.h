@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/breakdowns.h"
+#include "simulation/change_rules.h"
 
 namespace hollowmere::simulation {
 
@@ -18,7 +18,7 @@ namespace hollowmere::simulation {
 //   EXPECT_THAT(plant.hears("press", kSecond), ElementsAre("old"));
 //
 // The seed picks only the delays of the network, the disks and the planners. With HOLLOWMERE_TRACE set in the
-// environment, all that happens is printed. A broken rule of the ledger throws Violation.
+// environment, all that happens is printed. A broken rule of the ledger or of a change throws Violation.
 class Script {
  public:
   using Words = std::vector<std::string>;
@@ -40,6 +40,8 @@ class Script {
   controller::Reply retire(const std::string& id) { return decide({{ledger::Retire{id}}}); }
   controller::Reply changeover(std::vector<ledger::Step> steps, std::optional<Instant> at = {});
   controller::Reply cancel(const Instant& at) { return ask(controller::Write{{ledger::Cancel{at.wall_us}}}); }
+  controller::Reply cancel(ChangeId id) { return ask(controller::Write{{ledger::Cancel{.change = id}}}); }
+  controller::Reply commit(ChangeId id) { return ask(controller::Write{{ledger::Commit{id}}}); }
   // Puts it, and requires it to run.
   void admit(const Spec& spec);
   // For a changeover.
@@ -48,6 +50,7 @@ class Script {
 
   void run(Micros span) { world.run_for(span); }
   [[nodiscard]] ChainPtr status(const std::string& id) const { return record.status_at(id, record.revision()); }
+  [[nodiscard]] ChangeState state_of(ChangeId id) const { return record.find_change(id)->state; }
   // Runs for so long, and gives what the chain's sinks hear, or one of them: the last model of each result, or the
   // cause, such as "failed" or "nothing". A word that is repeated is listed once.
   Words hears(const std::string& id, Micros span, std::optional<NodeIndex> sink = {});
@@ -59,6 +62,7 @@ class Script {
   Controllers controllers{world, mix, 3, plant, record};
   Agents agents{world, mix, plant, controllers};
   Breakdowns breakdowns{world, mix, record, controllers, agents};
+  ChangeRules rules{world, record, agents.programs, breakdowns};
 
  private:
   controller::Reply decide(ledger::Decide request) { return ask(controller::Write{{std::move(request)}}); }

@@ -45,7 +45,7 @@ Storm::Storm(World& world, Mix& mix, Record& record, Controllers& controllers, P
       breakdowns_(breakdowns),
       havoc_(havoc),
       one_at_a_time_(world.percent(60)) {
-  record.on_change.emplace_back(std::bind_front(&Storm::on_change, this));
+  record.on_revision.emplace_back(std::bind_front(&Storm::on_revision, this));
 }
 
 void Storm::rage() {
@@ -125,10 +125,10 @@ bool Storm::is_worth_a_strike(const Chain& chain) {
   return chain.duty && (chain.spec->protection != Protection::none || !mix_.percent(Feature::protection, 80));
 }
 
-void Storm::on_change(const ledger::Change& change) {
+void Storm::on_revision(const ledger::StatusChange& change) {
   const Chain& chain = *change.after;
   if (const std::vector<Holding> added = new_holdings(change);
-      !added.empty() && change.before && mix_.has_any(range_of(Feature::program_crashes, Feature::hall_cut_off)))
+      !added.empty() && change.before && mix_.has_any(kTroublesOfTrials))
     later(0, [this, next = added.front()] { trouble_change(next); });
   if (!lies_in_wait_ || new_holdings(change).empty() || !is_worth_a_strike(chain)) return;
   lies_in_wait_ = false;

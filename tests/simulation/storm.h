@@ -20,7 +20,7 @@ class Storm {
   void later(Micros delay, World::Action action);
   void plan_breakdown();
   bool is_worth_a_strike(const Chain& chain);
-  void on_change(const ledger::Change& change);
+  void on_revision(const ledger::StatusChange& change);
   void break_down(const std::string& chain);
   void harm_controllers();
   void stop_a_line();

@@ -8,11 +8,10 @@
 
 namespace hollowmere::simulation {
 
-// Holds each revision against the rules of a chain's life: the spec that has the frames comes first, every need ends,
-// scarce room goes by one order, and a timed change ends only as the manual says.
-class Rules {
+// Holds each revision against the rules of repairs: every need ends, and scarce room goes by one order.
+class RepairRules {
  public:
-  Rules(World& world, Record& record, Breakdowns& breakdowns);
+  RepairRules(World& world, Record& record, Breakdowns& breakdowns);
 
  private:
   struct Outage {
@@ -25,14 +24,12 @@ class Rules {
     GrantId next_grant = 0;  // of its outage
   };
 
-  void on_change(const ledger::Change& change);
-  void on_command(const ledger::Command& command);
+  void on_revision(const ledger::StatusChange& change);
+  void on_applied(const ledger::Command* command);
   void watch();
-  void require_earlier_spec_kept(const Chain& before) const;
   void require_same_two_seconds(const Chain& before, const Chain& after) const;
   void require_no_right_to_room(const Revocation& revocation) const;
   void require_no_tries_in_vain(const ledger::Command& command);
-  void require_end_of_timed_change(const Chain& before, const Chain& after) const;
 
   World& world_;
   Record& record_;
