@@ -1,0 +1,194 @@
+// Faults that meet a change within a few periods. Each was once found by a rare seed (journal/simulated-changes.md).
+
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Kind = Breakdowns::Kind;
+using Words = Script::Words;
+
+class Coincidences : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  [[nodiscard]] Spec simulated_line(std::string id, NodeIndex cell) const {
+    Spec spec = plant.line(std::move(id), "", cell);
+    spec.attached = false;
+    spec.stages[0].on = {edge_of(cell)};
+    return spec;
+  }
+
+  // At all of the chain's sinks, as `delivery` shows it.
+  std::uint64_t missed(const std::string& id) {
+    std::uint64_t count = 0;
+    for (const Delivery& row : delivery::add_up(plant.ask(controller::ReadDelivery{}).tallies))
+      count += row.id == id || row.id.starts_with(id + " ") ? row.cycles() - row.on_time : 0;
+    return count;
+  }
+
+  // Until the sources have been given the instant at which the old spec stops.
+  void await_instant(const std::string& id) {
+    const auto stops_soon = [&](const Holding& old) {
+      return old.until_us != 0 && old.until_us < plant.record.plant_now() + 500 * kMillisecond;
+    };
+    const auto is_named = [&] { return std::ranges::any_of(plant.status(id)->grants, stops_soon); };
+    ASSERT_TRUE(plant.world.run_until(2 * kSecond, is_named));
+  }
+
+  void pause_controllers(Micros span) {
+    Group& group = plant.controllers.group;
+    for (Member member = 0; member < group.size(); ++member) {
+      group[member].process.pause();
+      plant.world.after(span, [&group, member] { group[member].process.resume(); });
+    }
+  }
+
+  // Over the seeds, it goes once through the longest period.
+  static Micros shift() { return static_cast<Micros>(GetParam()) * 5 * kMillisecond; }
+
+  Script plant{GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Coincidences, ::testing::Range<std::uint64_t>(0, 8));
+
+TEST_P(Coincidences, ANewChainWaitsForAnEndThatHasJustLostTheControllers) {
+  plant.breakdowns.cut_off_hall(1, 5 * kSecond);
+  Spec spec = simulated_line("press", 0);
+  spec.sink = plc_of(1);
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(4 * kSecond);
+  EXPECT_THAT(plant.status("press")->state, ::testing::AnyOf(State::admitted, State::displaced));
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+}
+
+TEST_P(Coincidences, AFailedChangeoverCostsItsOtherChainsNoCycle) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0), Mood::failing);
+  plant.admit(plant.line("press", "old"));
+  Spec gauge = simulated_line("gauge", 1);
+  gauge.stages[0].wcet_us = gauge.period_us * 6 / 10;
+  gauge.stages[0].startup_us = 100 * kMillisecond;
+  plant.admit(gauge);
+  Spec saw = simulated_line("saw", 2);
+  saw.stages[0].wcet_us = gauge.stages[0].wcet_us;
+  plant.admit(saw);
+  saw.id = "shears";
+
+  // The gauge's two specs fit only in the same slots, and the shears only in the saw's.
+  gauge.stages[0].program = "other";
+  plant.stop_line(camera_of(0));
+  ASSERT_FALSE(plant
+                   .changeover({plant.step(plant.line("press", "new")), plant.step(gauge), ledger::Retire{"saw"},
+                                plant.step(saw)})
+                   .refusal);
+  plant.run(kSecond);
+  plant.start_line(camera_of(0));
+  plant.run(6 * kSecond);
+  EXPECT_TRUE(plant.status("gauge")->failed_change);
+  EXPECT_EQ(missed("gauge"), 0);
+}
+
+TEST_P(Coincidences, ASinkHearsOfEachFrameWhenAnotherCameraGivesTheChainBack) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  Spec spec = plant.line("press", "old");
+  spec.period_us *= 2;
+  spec.release_us = 18'000;
+  spec.deadline_us = 27'000;
+  plant.admit(spec);
+  spec = plant.line("press", "new");
+  spec.source = camera_of(2);
+  spec.release_us = 15'000;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  await_instant("press");
+  plant.run(plant.status("press")->grants.back().until_us - plant.record.plant_now() - shift());
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  plant.run(3 * kSecond);
+
+  const Programs::Log log = plant.agents.programs.logs().at("press");
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+  for (const Programs::Frame& sent : log.sent) {
+    const auto& heard = plant.agents.programs.logs().at("press").heard;
+    EXPECT_EQ(std::ranges::count(heard, sent.instance_us, &Programs::Frame::instance_us), 1) << sent.instance_us;
+  }
+}
+
+TEST_P(Coincidences, TheGapOfAProtectedSpecCoversTheLastFramesOfAQuickerOne) {
+  Spec spec = simulated_line("press", 1);
+  spec.period_us /= 2;
+  plant.admit(spec);
+  const std::int32_t old_period_us = std::exchange(spec.period_us, 4 * spec.period_us);
+  spec.source = camera_of(0);
+  spec.stages.clear();
+  spec.protection = Protection::edge;
+  plant.admit(spec);
+  const Micros gap_us = plant.status("press")->gap_us;
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  plant.run(2 * kSecond);
+  EXPECT_LE(missed("press") * old_period_us, gap_us);
+}
+
+TEST_P(Coincidences, AFormerSinkMissesNothingIfATimedChangeOvertakesAMoveWithNoController) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0));
+  Spec spec = plant.line("press", "old");
+  spec.sink = plc_of(1);
+  plant.admit(spec);
+  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "new"))}, plant.instant_in(2 * kSecond)).refusal);
+  ASSERT_FALSE(plant.put(plant.line("press", "old")).refusal);
+  await_instant("press");
+  plant.run(80 * kMillisecond);
+  pause_controllers(2 * kSecond);
+  plant.run(5 * kSecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"new"});
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ADrainLosesNoFrameOfACameraThatIsCutOffAsItEnds) {
+  plant.start_model("old", edge_of(1));
+  Spec spec = plant.line("press", "old");
+  spec.deadline_us = 16 * kMillisecond;
+  plant.admit(spec);
+  const GrantId first = plant.status("press")->grants.front().id;
+  // The other node is busy at that phase, so the camera's turn has to move.
+  spec = simulated_line("gauge", 2);
+  spec.release_us = plant.status("press")->grants.front().grant->release_us;
+  spec.stages[0].wcet_us = 12 * kMillisecond;
+  spec.deadline_us = 20 * kMillisecond;
+  plant.admit(spec);
+  plant.start_model("old", edge_of(2));
+  // The source's report of the new grant is on its way into the log, and the news of the old one's end misses it.
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    const Holding& old = change.after->grants.back();
+    if (old.id == first && old.phase == Phase::draining) plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  });
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(1))}, Mode::draining}}});
+  EXPECT_EQ(plant.hears("press", 3 * kSecond), Words{"old"});
+  EXPECT_FALSE(plant.breakdowns.present().empty());
+}
+
+TEST_P(Coincidences, AFormerSinkMissesNothingIfItsSourceHearsLateOfASimulatedSpec) {
+  plant.start_model("old", edge_of(1));
+  Spec spec = plant.line("press", "old", 1);
+  spec.period_us *= 2;
+  spec.release_us = 24'000;
+  plant.admit(spec);
+  spec.attached = false;
+  spec.stages.clear();
+  spec.sink = plc_of(0);
+  spec.release_us = 33'000;
+  bool is_named = false;
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    if (change.after->grants.back().until_us != 0 && !std::exchange(is_named, true))
+      plant.world.after(0, [&] { plant.breakdowns.cut_off_hall(1, 260 * kMillisecond + shift()); });
+  });
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
