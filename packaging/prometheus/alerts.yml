@@ -39,7 +39,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Chain {{ $labels.name }} keeps missing more than 0.1% of its cycles"}
       - alert: HollowmereChainAtRisk
-        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|short_of_processes|on_degraded_links|cutting_frames|timed_change_at_risk|timed_change_without_program"}
+        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|short_of_processes|on_degraded_links|cutting_frames|unconfirmed|no_way_back|timed_change_at_risk|timed_change_without_program"}
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} has less than it asked for: {{ $labels.kind }}"}
@@ -52,6 +52,16 @@ groups:
         expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet"}
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is slower than the proofs assume"}
+      - alert: HollowmereChangeFailed
+        expr: job:hollowmere_attention_for:max{subject="change", kind="trial_failed"}
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Change {{ $labels.name }} has failed its trial, and its new specs still have the frames"}
+      - alert: HollowmereChangeWaiting
+        expr: job:hollowmere_attention_for:max{subject="change", kind=~"untested|not_ready"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Change {{ $labels.name }} cannot go on: {{ $labels.kind }}"}
       - alert: HollowmereChangeoverOffTime
         expr: job:hollowmere_attention_for:max{subject="changeover"}
         for: 2m

@@ -86,6 +86,7 @@ std::optional<int> make(const Arguments& arguments, Changeover& changeover, Chan
     return error.outcome_unknown() ? kOutcomeUnknown : kFailed;
   }
   changeover.print(arguments.json());
+  print_unconfirmed(changeover.unconfirmed());
   return std::nullopt;
 }
 
@@ -126,7 +127,8 @@ int apply(const Arguments& arguments) {
     complain(fmt::format("{} admitted, but not {}; `hollowmere explain CHAIN` says why", counted(late, "chain"),
                          changeover.is_timed() ? "ready" : "running"));
   if (changeover.count(Effect::refused) + changeover.count(Effect::undone) > 0) return kRefused;
-  return late + changeover.count(Effect::kept) > 0 ? kFailed : kOk;
+  const bool is_open = !changeover.unconfirmed().awaited.empty() || (waits && changeover.is_unfinished());
+  return is_open || late + changeover.count(Effect::kept) > 0 ? kFailed : kOk;
 }
 
 int plan(const Arguments& arguments) {
@@ -159,6 +161,7 @@ int retire(const Arguments& arguments) {
   if (!arguments.has("CHAIN") && !arguments.has("--file") && !selects)
     throw InputError("name the chains, their file with -f, or their labels with -l");
   if (arguments.has("CHAIN") && selects) throw InputError("-l picks the chains, so it cannot go with ids");
+  const Changeover::Patience patience{arguments.duration("--timeout")};
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = load_files(arguments, *plant);
@@ -178,8 +181,9 @@ int retire(const Arguments& arguments) {
       !unknown.empty() && !arguments.has("--ignore-not-found")) {
     throw InputError(fmt::format("no such chain: {}. Nothing was retired", harmless(some_of(unknown))));
   }
-  if (const std::optional<int> code = make(arguments, changeover, {})) return *code;
-  return changeover.count(Effect::refused) > 0 ? kRefused : kOk;
+  if (const std::optional<int> code = make(arguments, changeover, patience)) return *code;
+  if (changeover.count(Effect::refused) > 0) return kRefused;
+  return changeover.unconfirmed().awaited.empty() ? kOk : kFailed;
 }
 
 const Option kFile{
@@ -187,8 +191,8 @@ const Option kFile{
     "Specs, changes or a saved plan, in JSON, JSON lines or YAML; a directory of them; - is standard input",
     Option::list};
 const Option kAtomic{"--atomic", "All or nothing", Option::flag};
-const Option kInterrupt{"--interrupt", "Let a move reuse its own budget if it has to, at the cost of a gap",
-                        Option::flag};
+const Option kInterrupt{
+    "--interrupt", "Let a change reuse its chains' old room if it has to, with a gap and no way back", Option::flag};
 const Option kMakeRoom{"--make-room", "Move other chains, with no lost cycle, so that these fit", Option::flag};
 
 const Option kPrune{"--prune", "Retire the chains that -l picks and the files do not name, unless a spec is refused",
@@ -239,6 +243,7 @@ const Registration kRetire({
                      kAtomic,
                      kSelector,
                      {"--at", "Let them run until this time: 06:00, '2031-05-04 06:00' or +10m"},
+                     {"--timeout", "How long to wait for their sources to confirm it", Option::optional, "10s"},
                      {"--ignore-not-found", "An unknown id is no error", Option::flag}}),
     retire,
 });

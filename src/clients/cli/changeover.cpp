@@ -1,8 +1,6 @@
 #include "cli/changeover.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <boost/json/serialize.hpp>
 
 #include "base/error.h"
@@ -27,47 +25,11 @@ using Effect = Changeover::Effect;
 // A file is planned as a whole if one call can carry it. The API takes twice as much.
 constexpr std::size_t kMostChanges = 100'000;
 constexpr std::size_t kMostBytes = 32 << 20;
-constexpr int kMostTrials = 3;
 constexpr std::size_t kMostAdvised = 8;
-
-bool lacks_an_end(const json::value& result) {
-  return client::flag_of(result, "source_missing") || client::flag_of(result, "sink_missing");
-}
-
-bool is_getting_ready(const json::value& result) {
-  const json::value& next = field_of(result, "next");
-  return next.is_null() ? is_starting(result) : !client::flag_of(next, "ready");
-}
 
 bool is_revoked(const json::value& result) { return text_of(result, "state") == "revoked"; }
 
 bool lacks_advice(const json::value& result) { return lacked_room(result) && field_of(result, "chains").is_null(); }
-
-bool holds_an_old_grant(const json::value& result) {
-  return std::ranges::any_of(client::list_of(result, "grants"), is_old_grant);
-}
-
-// It keeps its grant and would need as much again, so nothing is gained by interrupting its chain.
-bool holds_the_same(const json::value& before, const json::value& result) {
-  for (const char* name : {"bytes", "sources", "stages"}) {
-    if (field_of(field_of(before, "spec"), name) != field_of(field_of(result, "spec"), name)) return false;
-  }
-  return std::ranges::any_of(client::list_of(result, "grants"), [&](const json::value& grant) {
-    return !is_old_grant(grant) && std::ranges::any_of(client::list_of(before, "grants"), [&](const json::value& old) {
-      return field_of(old, "id") == field_of(grant, "id");
-    });
-  });
-}
-
-bool is_attached(const json::value& status) { return client::flag_of(field_of(status, "spec"), "attached"); }
-
-// Its first source and its first sink.
-std::pair<std::string, std::string> route_of(const json::value& status) {
-  const auto first = [&](const char* kind) {
-    return std::string(ends_of(field_of(status, "spec"), kind).at(0).as_string());
-  };
-  return {first("source"), first("sink")};
-}
 
 // A call for each id takes several times as long as one for a list.
 std::vector<json::value> statuses_of(client::Client& client, const std::vector<std::string>& ids, json::array known) {
@@ -189,11 +151,13 @@ json::array Changeover::unknown() const {
   return ids;
 }
 
-// Retiring what is not there is left out, so that a file can be applied twice, all or nothing too.
+// Retiring what is not there is left out, so that a file can be applied twice, all or nothing too. A chain that an open
+// change has retired could still come back, so its retire is sent.
 std::vector<Changeover::Item*> Changeover::to_send() {
   std::vector<Item*> items;
   for (Item& item : items_) {
-    if (!item.is_later && (item.change.spec || item.was_live)) items.push_back(&item);
+    const bool may_come_back = !field_of(item.before, "change_id").is_null();
+    if (!item.is_later && (item.change.spec || item.was_live || may_come_back)) items.push_back(&item);
   }
   return items;
 }
@@ -206,26 +170,25 @@ std::vector<Changeover::Item*> Changeover::take_apart(std::vector<Item*>& items)
   return apart;
 }
 
-// In an atomic changeover a chain is interrupted by a retire before its put.
-client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt) const {
+client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomic) const {
   client::Changes changes{.atomic = atomic, .make_room = make_room_, .at = at_};
   for (const Item* item : items) {
     client::Change change = item->change;
     if (item->is_later) changes.at = change.next->at;
     change.next.reset();
     change.pruned = change.is_apart = false;
-    change.interrupt &= atomic ? item->interrupts : may_interrupt;
-    if (atomic && item->interrupts)
-      changes.list.push_back(
-          {change.id, nullptr, std::exchange(change.if_match, {}), std::exchange(change.if_spec, {})});
+    change.interrupt &= !item->is_later;
     changes.list.push_back(std::move(change));
   }
   return changes;
 }
 
-void Changeover::send(std::span<Item* const> items, bool atomic, bool may_interrupt) {
-  client::Changes changes = changes_for(items, atomic, may_interrupt);
+void Changeover::send(std::span<Item* const> items, bool atomic) {
+  client::Changes changes = changes_for(items, atomic);
   changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
+  // The assumed retires have drained, which a dry run allows for attached chains only if some put may interrupt.
+  const auto first_put = std::ranges::find_if(changes.list, [](const auto& change) { return change.spec != nullptr; });
+  if (!assumed_.empty() && first_put != changes.list.end()) first_put->interrupt = true;
   const json::value body =
       client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
                                     client::write_changeover(changes, *plant_)}));
@@ -239,41 +202,14 @@ void Changeover::send(std::span<Item* const> items, bool atomic, bool may_interr
   revision_ = integer_of(body, "revision");
   std::size_t place = assumed_.size();
   for (Item* item : items) {
-    place += atomic && item->interrupts ? 1 : 0;
-    item->result = results.at(place++);
-    if (!dry_run_ && !atomic)
-      item->interrupts = item->change.interrupt && has_no_old_grant_left(item->before, item->result);
-  }
-}
-
-// As few as possible: first those that find no room beside their old grants, and all only if that is not enough.
-void Changeover::find_interruptions(std::span<Item* const> items, bool atomic) {
-  std::vector<Item*> others;
-  for (Item* item : items) {
-    item->interrupts = false;
-    if (item->change.interrupt && item->change.spec && item->was_live && item->earlier == nullptr)
-      others.push_back(item);
-  }
-  if (others.empty()) return;
-  // What the dry runs say is no result, also if one of them fails.
-  std::vector<json::value> results;
-  for (const Item* item : items) results.push_back(item->result);
-  const absl::Cleanup restore = [&, moved = moved_, was_dry_run = std::exchange(dry_run_, true)] {
-    dry_run_ = was_dry_run;
-    moved_ = moved;
-    for (std::size_t index = 0; index < items.size(); ++index) items[index]->result = std::move(results[index]);
-  };
-  for (int trial = 1; !others.empty(); ++trial) {
-    send(items, atomic, false);
-    if (select(lacked_room).empty()) break;
-    std::erase_if(others, [&](const Item* item) {
-      return effect_of(*item) == Effect::unchanged || holds_the_same(item->before, item->result);
-    });
-    const std::size_t found =
-        std::erase_if(others, [](Item* item) { return item->interrupts = lacked_room(item->result); });
-    if (!atomic) break;
-    if (found > 0 && trial < kMostTrials) continue;
-    for (Item* item : std::exchange(others, {})) item->interrupts = true;
+    const json::value& result = results.at(place++);
+    const bool is_interrupted = client::flag_of(result, "interrupted");
+    if (dry_run_ && is_interrupted && !item->change.interrupt) continue;
+    item->result = result;
+    item->is_in_whole = atomic;
+    item->made = dry_run_ ? 0 : integer_of(result, "change_id");
+    item->interrupts =
+        is_interrupted || (!dry_run_ && item->change.interrupt && has_no_old_grant_left(item->before, result));
   }
 }
 
@@ -289,13 +225,9 @@ void Changeover::apply(Patience patience) {
   if (patience.waits) retry_in_freed_room();
   if (has_times_to_set()) set_times();
   if (prunes_later) prune();
-  if (patience.waits) {
-    settle();
-  } else if (whole_.size() > 1) {
-    await_trials();
-  }
-  if (std::ranges::any_of(whole_, is_revoked, &Item::result) && await_undo()) follow(whole_);
-  if (is_broken()) take_back(whole_);
+  patience.waits ? settle() : await_trials();
+  take_back_failures();
+  await_sources();
   if (!atomic_) add_advice();
 }
 
@@ -336,7 +268,6 @@ void Changeover::set_times() {
 }
 
 void Changeover::send_whole(std::vector<Item*> items) {
-  find_interruptions(items, true);
   try {
     send(items, true);
   } catch (const client::ApiError& error) {
@@ -349,63 +280,12 @@ void Changeover::send_whole(std::vector<Item*> items) {
   whole_ = std::move(items);
 }
 
-bool Changeover::may_have_a_trial(const Item& item) {
-  return item.change.spec && (item.change.spec->attached || (item.was_live && is_attached(item.before)));
-}
-
-// A pruned chain that had to be brought back after a failed trial would have lost its cycles meanwhile. So an atomic
-// changeover prunes after its trials, unless its puts need that room.
+// The timed changes of a saved list are set by calls of their own, which may be refused. A pruned chain would then have
+// to be put back, so it stays until they are set, unless the puts need its room.
 bool Changeover::can_prune_later(std::span<Item* const> items) {
   std::vector<Item*> others;
   std::ranges::copy_if(items, std::back_inserter(others), [](const Item* item) { return !item->change.pruned; });
-  const auto has_trial = [](const Item* item) { return may_have_a_trial(*item); };
-  if (is_timed() || others.size() == items.size() || (std::ranges::none_of(others, has_trial) && !has_times_to_set()))
-    return false;
-  client::Changes changes = changes_for(others, true);
-  changes.make_room = false;
-  const json::value body = client::body_of(
-      client_.call({"POST", "/v1/changeovers?dry_run=true", client::write_changeover(changes, *plant_)}));
-  bool moves = has_times_to_set();
-  for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
-    if (field_of(result, "state").is_null()) return false;
-    const Item* item = others.at(index++);
-    moves |=
-        has_trial(item) && (!item->was_live || is_starting(result) ||
-                            field_of(result, "spec") != field_of(item->before, "spec") || holds_an_old_grant(result));
-  }
-  return moves;
-}
-
-// New specs that may yet fail. Without waiting, only those count whose programs are tried against an old spec's,
-// or against a chain that is pruned, retired or interrupted for them.
-std::vector<Changeover::Item*> Changeover::on_trial() {
-  // An earlier run may have admitted a successor, so being unchanged is not enough. One that it has not marked is known
-  // by its ends.
-  absl::flat_hash_set<std::pair<std::string, std::string>> pruned_routes;
-  for (const Item& item : items_) {
-    if (item.change.pruned && is_attached(item.before) && is_in_force(item.before))
-      pruned_routes.insert(route_of(item.before));
-  }
-  const auto is_bystander = [&](const json::value& status) {
-    return !is_attached(status) ||
-           (lacks_an_end(status) && !client::flag_of(status, "successor") && !pruned_routes.contains(route_of(status)));
-  };
-  const bool has_stopped_some =
-      std::ranges::any_of(whole_, [](const Item* item) { return !item->change.spec || item->interrupts; });
-  std::vector<Item*> items = select(is_starting);
-  std::erase_if(items, [&](const Item* item) {
-    const bool has_programs = is_attached(item->result) || is_attached(item->before);
-    const bool may_go_back = holds_an_old_grant(item->result);
-    const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back && is_bystander(item->result);
-    const bool is_awaited = may_go_back || is_pruning_ || (has_stopped_some && !lacks_an_end(item->result));
-    return dry_run_ || is_timed() || !item->change.spec || was_waiting_before ||
-           !(patience_.waits ? has_programs || may_go_back : has_programs && is_awaited);
-  });
-  return items;
-}
-
-void Changeover::await_trials() {
-  await_none([&] { return on_trial(); }, "pass the trial");
+  return has_times_to_set() && others.size() < items.size() && advised(others, true).empty();
 }
 
 // The answer to a change does not wait for advice, while that to a dry run does.
@@ -469,7 +349,6 @@ void Changeover::prune() {
   if (dry_run_) return rehearse_whole(items);
   const std::vector<Item> tried = items_;
   try {
-    find_interruptions(items, true);
     send(items, true);
   } catch (const client::ApiError& error) {
     if (error.status() != 409 && error.status() != 412) throw;
@@ -507,76 +386,21 @@ std::vector<Changeover::Item*> Changeover::select(Test test) {
   return items;
 }
 
-// The result stays that of the spec which this changeover sent.
-void Changeover::follow(Item& item, const json::value& status) const {
-  const bool is_own = spec_in(status) == spec_in(item.result) && text_of(status, "state") != "retired";
-  if (is_own || !item.change.spec) {
-    item.result = status;
-  } else if (text_of(field_of(status, "failed_change"), "reason") == "undone" && !is_timed()) {
-    item.result = status;
-    for (Item* each = &item; each != nullptr; each = each->earlier) each->undone = true;
-  } else if (text_of(item.result, "state") == "running" && !is_timed()) {
-    item.result.at("grants") = json::array();
-  } else if (const json::value& failure = field_of(status, "failed_change"); !failure.is_null() && !is_timed()) {
-    item.result = failure;
-  } else {
-    item.result = {{"reason", "superseded"},
-                   {"message", "somebody else changed the chain while this spec was starting"}};
-  }
-}
-
-void Changeover::follow(std::span<Item* const> items) {
-  std::vector<std::string> ids(items.size());
-  std::ranges::transform(items, ids.begin(), [](const Item* item) { return item->change.id; });
-  const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
-  for (std::size_t i = 0; i < items.size(); ++i) {
-    if (!statuses[i].is_null() && items[i]->last && !is_refused(*items[i])) follow(*items[i], statuses[i]);
-  }
-}
-
-bool Changeover::await_none(absl::FunctionRef<std::vector<Item*>()> awaited, const char* aim) {
-  Meter meter;
-  const Micros began = monotonic_now();
-  for (std::vector<Item*> waiting; !(waiting = awaited()).empty();) {
-    if (monotonic_now() >= end_us_) return false;
-    client_.loop().run_for(std::clamp((monotonic_now() - began) / 4, 5 * kMillisecond, 250 * kMillisecond));
-    std::vector<std::string> ids(waiting.size());
-    std::ranges::transform(waiting, ids.begin(), [](const Item* item) { return item->change.id; });
-    meter.show(fmt::format("Waiting for {} to {}: {}", counted(ids.size(), "chain"), aim,
-                           some_of(json::array(ids.begin(), ids.end()), 3)));
-    follow(waiting);
-  }
-  return true;
-}
-
-// Only the operator can end that wait.
-void Changeover::mention_missing_ends() {
-  if (const std::vector<Item*> idle = select(lacks_an_end);
-      patience_.waits && !is_timed() && !idle.empty() && !std::exchange(has_mentioned_ends_, true)) {
-    remark(fmt::format("{} {}{}. Waiting for your programs; Ctrl-C leaves the chains admitted.", idle[0]->change.id,
-                       note_on(idle[0]->result),
-                       idle.size() > 1 ? fmt::format(", and {} more lack one", idle.size() - 1) : ""));
-  }
-}
-
-void Changeover::settle() {
-  mention_missing_ends();
-  await_none([&] { return select(is_timed() ? is_getting_ready : is_starting); }, is_timed() ? "get ready" : "run");
-}
-
 std::string Changeover::pinned() const {
   client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_, .cycle_us = plant_->timing().cycle_us};
-  const bool may_have_trials = std::ranges::any_of(items_, may_have_a_trial);
+  const std::size_t count_of_retires = count(Effect::retired);
   for (Item item : items_) {
     if (item.is_later && item.earlier != nullptr && !field_of(item.before, "next").is_null())
       throw InputError(
           fmt::format("a saved plan cannot replace the timed change of chain {}; cancel that first", item.change.id));
     if (item.is_later && (item.earlier != nullptr || item.stands)) continue;
     if (item.earlier == nullptr) pin(item.change, item.before, *plant_);
+    // What was approved without a gap must not get one later. A new chain's `interrupt` is for the retired ones' room.
+    item.change.interrupt &= !atomic_ || item.interrupts || !item.was_live || count_of_retires > 0;
     std::ranges::move(changes_for(std::array{&item}, atomic_).list, std::back_inserter(changes.list));
     changes.list.back().next = item.change.next;
     changes.list.back().is_apart = item.change.is_apart;
-    changes.list.back().pruned = item.change.pruned && may_have_trials;
+    changes.list.back().pruned = item.change.pruned && (!atomic_ || has_times_to_set());
   }
   return client::write_changeover(changes, *plant_);
 }
@@ -625,13 +449,6 @@ std::size_t Changeover::count(Effect effect) const {
 bool Changeover::changes_some() const {
   return count(Effect::added) + count(Effect::moved) + count(Effect::retired) + count(Effect::timed) > 0 ||
          std::ranges::any_of(items_, is_superseded, &Item::result);
-}
-
-std::size_t Changeover::not_running() const {
-  return std::ranges::count_if(items_, [&](const Item& item) {
-    return item.last && item.change.spec && !item.undone && !is_refused(item) &&
-           (is_timed() ? is_getting_ready(item.result) : text_of(item.result, "state") != "running");
-  });
 }
 
 }  // namespace hollowmere::cli

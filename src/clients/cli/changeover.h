@@ -4,8 +4,10 @@
 
 #include <absl/functional/function_ref.h>
 #include <boost/json/value.hpp>
+#include <map>
 #include <set>
 
+#include "cli/confirmations.h"
 #include "cli/remote.h"
 #include "client/changes.h"
 
@@ -34,7 +36,8 @@ class Changeover {
   struct Patience {
     Micros timeout_us = 0;
     // Until every admitted chain runs, is ready for its time or is over. A put that found no room is then tried again
-    // when the other changes have made theirs. Otherwise it waits only for trials on which other changes depend.
+    // when the other changes have made theirs. Otherwise it waits only for the trials before a prune or after an
+    // interruption, and for the sources of retired chains.
     bool waits = false;
   };
   void apply(Patience patience);
@@ -66,6 +69,10 @@ class Changeover {
   [[nodiscard]] bool has_been_answered() const { return has_been_answered_; }
   // Admitted chains whose last status is not running, or not ready for its time.
   [[nodiscard]] std::size_t not_running() const;
+  // Some chain is still starting, or some change is neither committed nor aborted.
+  [[nodiscard]] bool is_unfinished() const;
+  // The sources that may still send for a chain that was retired, or for a spec that was taken back.
+  [[nodiscard]] const Unconfirmed& unconfirmed() const { return unconfirmed_; }
   void print(bool as_json) const;
 
  private:
@@ -76,7 +83,9 @@ class Changeover {
     bool last = false;          // no later change names its chain
     Item* earlier = nullptr;    // the last change before it that names its chain
     boost::json::value result;  // null if it was not sent
-    bool interrupts = false;    // it may, and has to
+    ChangeId made = 0;          // the ledger's change that it belongs to
+    bool interrupts = false;    // its chain has had to give up its old room
+    bool is_in_whole = false;   // it was sent all or nothing with others
     bool kept = false;          // it is not pruned, since a put was refused
     bool undone = false;        // it was made, and taken back with the rest of its atomic changeover
     bool is_later = false;      // it sets the timed change in `change.next`, after all that is made now
@@ -88,7 +97,6 @@ class Changeover {
   void add_later_item(const client::Change& change, const boost::json::value& status, Item* now);
   void require_times_ahead() const;
   void send_whole(std::vector<Item*> items);
-  [[nodiscard]] static bool may_have_a_trial(const Item& item);
   [[nodiscard]] bool can_prune_later(std::span<Item* const> items);
   [[nodiscard]] bool has_times_to_set() const;
   void set_times();
@@ -100,18 +108,24 @@ class Changeover {
   [[nodiscard]] std::vector<Item*> on_trial();
   void mention_missing_ends();
   void settle();
+  [[nodiscard]] bool is_unfinished(const Item& item) const;
+  // The item of GET /v1/changes that it belongs to, or null once that has ended.
+  [[nodiscard]] const boost::json::value& open_change_of(const Item& item) const;
+  [[nodiscard]] bool has_failed_for_good(const Item& item) const;
+  [[nodiscard]] std::string why_waiting(std::span<Item* const> items) const;
+  void read_open_changes();
+  void note_if_called_off();
+  void await_sources();
+  void take_back_failures();
   void take_back(std::span<Item* const> items);
-  // False if the controllers are still taking back a changeover for one of its chains when the time is up.
-  [[nodiscard]] bool await_undo();
   [[nodiscard]] std::optional<client::Change> undo_of(const Item& item) const;
   [[nodiscard]] static bool is_refused(const Item& item);
   [[nodiscard]] static bool has_no_effect(const Item& item);
   void follow(Item& item, const boost::json::value& status) const;
   void follow(std::span<Item* const> items);
   void send_in_parts(std::span<Item* const> items);
-  [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic, bool may_interrupt = true) const;
-  void send(std::span<Item* const> items, bool atomic, bool may_interrupt = true);
-  void find_interruptions(std::span<Item* const> items, bool atomic);
+  [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic) const;
+  void send(std::span<Item* const> items, bool atomic);
   void retry_in_freed_room();
   // What `plan` does in place of that, and of a prune that goes with puts.
   void rehearse_retries();
@@ -139,6 +153,7 @@ class Changeover {
   void print_table() const;
   void print_refusals() const;
   void print_gaps() const;
+  void print_open_changes() const;
 
   client::Client& client_;
   PlantPtr plant_;
@@ -154,9 +169,11 @@ class Changeover {
   Micros end_us_ = 0;
   Revision revision_ = 0;
   std::vector<Item> items_;
-  std::vector<Item*> whole_;             // those that were made all or nothing
-  std::vector<client::Change> assumed_;  // a dry run takes these as made and drained
-  std::set<std::string> moved_;          // other chains
+  std::vector<Item*> whole_;                             // those that were made all or nothing
+  std::vector<client::Change> assumed_;                  // a dry run takes these as made and drained
+  std::map<ChangeId, boost::json::value> open_changes_;  // as last read
+  Unconfirmed unconfirmed_;
+  std::set<std::string> moved_;  // other chains
 };
 
 }  // namespace hollowmere::cli

@@ -27,7 +27,6 @@ void Changeover::plan() {
   std::vector<Item*> items = to_send();
   const std::vector<Item*> apart = take_apart(items);
   if (!atomic_) std::erase_if(items, [](const Item* item) { return item->change.pruned; });
-  find_interruptions(items, atomic_);
   send(items, atomic_);
   send_in_parts(apart);
   if (!atomic_) rehearse_retries();
@@ -53,15 +52,17 @@ void Changeover::rehearse_retries() {
     const std::vector<Item*> waiting = select(lacked_room);
     if (waiting.empty() || std::exchange(before, waiting.size()) == waiting.size()) break;
     if (!assume_planned(waiting.size())) break;
-    for (Item* item : waiting) item->interrupts = false;
-    send(waiting, true);
     // One by one, a chain can reuse only its own room.
-    for (Item* item : select(lacked_room)) {
-      if (!item->change.interrupt || !item->was_live || item->earlier != nullptr) continue;
+    std::vector<Item*> interrupting;
+    for (Item* item : waiting) {
+      if (std::exchange(item->change.interrupt, false)) interrupting.push_back(item);
+    }
+    send(waiting, true);
+    for (Item* item : interrupting) item->change.interrupt = true;
+    for (Item* item : interrupting) {
+      if (!lacked_room(item->result) || !item->was_live || item->earlier != nullptr) continue;
       if (++tried_alone > kMostLateInterruptions || !assume_planned(2)) break;
-      item->interrupts = true;
       send({&item, 1}, true);
-      item->interrupts = !is_refused(*item);
     }
   }
   assumed_.clear();
@@ -69,10 +70,7 @@ void Changeover::rehearse_retries() {
 
 void Changeover::rehearse_whole(std::span<Item* const> items) {
   const std::vector<Item> tried = items_;
-  if (assume_planned(items.size() + count(Effect::refused))) {
-    find_interruptions(items, true);
-    send(items, true);
-  }
+  if (assume_planned(items.size() + count(Effect::refused))) send(items, true);
   assumed_.clear();
   if (count(Effect::refused) > 0) std::ranges::copy(tried, items_.begin());
 }

@@ -164,6 +164,21 @@ void Changeover::print_gaps() const {
                      duration_text(static_cast<double>(longest)), counted(ids.size(), "chain"), some_of(ids)));
 }
 
+// What an operator can do about the changes that this command has stopped waiting for.
+void Changeover::print_open_changes() const {
+  std::set<ChangeId> told;
+  for (const Item& item : items_) {
+    const json::value& change = open_change_of(item);
+    const bool is_of_note = has_failed_for_good(item) || (patience_.waits && !change.is_null() && is_unfinished(item));
+    if (!is_of_note || told.size() == kMostRefusals || !told.insert(item.made).second) continue;
+    const std::string note = note_on_change(change);
+    remark(fmt::format("Change {} is still open ({}){}{}.", item.made, text_of(change, "state"),
+                       note.empty() ? "" : ": ", note));
+    if (text_of(change, "state") != "trial") continue;
+    remark("  The new specs have the frames. " + ways_to_end(change));
+  }
+}
+
 void Changeover::print(bool as_json) const {
   const json::array moved(moved_.begin(), moved_.end());
   if (as_json) {
@@ -187,8 +202,12 @@ void Changeover::print(bool as_json) const {
   print_line("");
   print_moved(moved, dry_run_);
   const std::string when = is_timed() ? " for " + local_time_text(at_) : "";
-  dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary())
-           : say("{}{}: {}.", is_timed() ? "Set" : "Done", when, summary());
+  const bool is_over = unconfirmed_.empty() && !(patience_.waits && is_unfinished());
+  const char* outcome = !is_timed()                                     ? (is_over ? "Done" : "Recorded")
+                        : changes_some() || count(Effect::refused) == 0 ? "Set"
+                                                                        : "Not set";
+  dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary()) : say("{}{}: {}.", outcome, when, summary());
+  print_open_changes();
   if (count(Effect::kept) > 0)
     remark("Nothing is pruned while a spec is refused, revoked or on trial, since it may be the successor.");
   if (count(Effect::undone) > 0) remark("These changes are all or nothing, so those that were made have been undone.");

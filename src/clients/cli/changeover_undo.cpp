@@ -1,4 +1,4 @@
-// How a changeover is put back: later by its undo file, or at once because a part of it has failed.
+// How a changeover is put back: later by its undo file, or at once where the controllers have no way back.
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -12,8 +12,6 @@
 
 namespace hollowmere::cli {
 namespace {
-
-constexpr Micros kLeastWaitForUndo = 10 * kSecond;
 
 bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? *a == *b : a == b; }
 
@@ -87,20 +85,29 @@ client::Changes Changeover::undo(const client::Changes& unfinished) const {
   return changes;
 }
 
-bool Changeover::await_undo() {
-  const auto is_own = [&](const boost::json::value& id) {
-    return std::ranges::any_of(items_, [&](const Item& item) { return item.change.id == id.as_string(); });
-  };
-  const Micros end_us = std::max(end_us_, monotonic_now() + kLeastWaitForUndo);
-  for (; monotonic_now() < end_us; client_.loop().run_for(50 * kMillisecond)) {
-    if (std::ranges::none_of(client::list_of(client::get(client_, "/v1/cluster"), "undoing"), is_own)) return true;
+// The controllers abort a change that fails. They cannot if it has taken its chains' old room, nor if the changeover
+// took several calls because it sets times too.
+void Changeover::take_back_failures() {
+  if (takes_back_) return;
+  if (has_times_to_set() && is_broken()) return take_back(whole_);
+  std::map<ChangeId, std::vector<Item*>> failed;
+  for (Item& item : items_) {
+    if (has_failed_for_good(item) && client::flag_of(open_change_of(item), "interrupts"))
+      failed[item.made].push_back(&item);
   }
-  return false;
+  for (const auto& [id, items] : failed) {
+    const boost::json::value& change = open_changes_.at(id);
+    take_back(items);
+    for (Item* item : items) {
+      if (!item->undone || !item->last || item->change.id != client::text_of(change, "failed_chain")) continue;
+      item->undone = false;
+      item->result = {{"reason", change.at("reason")}, {"message", change.at("message")}};
+    }
+  }
+  if (!failed.empty()) read_open_changes();
 }
 
-// The controllers take back what went in one call, apart from the timed changes that it ended. This does the rest.
 void Changeover::take_back(std::span<Item* const> items) {
-  if (!await_undo()) return remark("The controllers are still taking the changeover back; see `hollowmere history`.");
   absl::flat_hash_map<std::string, Item*> by_id;
   try {
     client::Changes changes{.atomic = true};

@@ -179,6 +179,18 @@ void print_measured(const json::value& measured) {
   for (const json::value& sink : sinks) print_counts(sink, " at " + text_of(sink, "sink"));
 }
 
+void print_waits(client::Client& client, const json::value& chain) {
+  const bool waits = field_of(chain, "waits_for").is_string();
+  if (const ChangeId id = integer_of(chain, "change_id"); id != 0) {
+    const json::value change = client::get(client, client::change_path(id));
+    const std::string note = waits ? text_of(change, "message") : note_on_change(change);
+    say("It is in change {} ({}){}{}.", id, text_of(change, "state"), note.empty() ? "" : ": ", note);
+  }
+  if (waits) say("It waits for {}.", text_of(chain, "waits_for"));
+  if (const json::array& untested = client::list_of(chain, "untested"); !untested.empty())
+    say("Untested so far: {}.", some_of(untested));
+}
+
 int explain(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const std::string path = client::chain_path(arguments.text("CHAIN"));
@@ -200,6 +212,7 @@ int explain(const Arguments& arguments) {
       say("No program is attached as its {} on {}{}.", end, ends(end) == text_of(chain, end) ? "" : "one or more of ",
           ends(end));
   }
+  print_waits(client, chain);
   if (field_of(chain, "failed_change").is_object())
     print_refusal("Its last change was taken back", field_of(chain, "failed_change"));
   if (field_of(chain, "advice").is_string()) say("{}.", text_of(chain, "advice"));

@@ -102,8 +102,15 @@ std::string interruption_text(const json::value& entry) {
   return fmt::format("{} {} since {}", who, what, since);
 }
 
+std::string change_text(const json::value& entry) {
+  std::string text = "change " + text_of(entry, "change_id");
+  if (field_of(entry, "due").is_string()) text += ", set for " + local_time_text(text_of(entry, "due"));
+  return field_of(entry, "error").is_object() ? fmt::format("{}; {}", text, error_text(entry)) : text;
+}
+
 std::string detail_of(const json::value& entry) {
   const json::value& spec = field_of(entry, "spec");
+  if (text_of(entry, "kind") == "change") return change_text(entry);
   if (field_of(entry, "ailment").is_string()) return interruption_text(entry);
   if (field_of(entry, "state").is_string()) return outage_text(entry);
   if (field_of(entry, "error").is_object() && field_of(entry, "previous").is_object())
@@ -120,6 +127,7 @@ std::string detail_of(const json::value& entry) {
 
 std::string event_of(const json::value& entry) {
   const std::string kind = text_of(entry, "kind");
+  if (kind == "change") return text_of(entry, "change_state");
   if (kind == "verdict") return text_of(entry, "condition");
   if (kind == "maintenance") return text_of(entry, "mode") == "open" ? "uncordoned" : text_of(entry, "mode");
   return absl::StrReplaceAll(kind, {{"_", " "}});
@@ -143,7 +151,7 @@ std::string summary_of(std::span<const json::value> entries) {
   std::map<std::string, std::size_t> counts;
   double longest_us = 0;
   for (const json::value& entry : entries) {
-    ++counts[text_of(entry, "state") == "revoked" ? "revoked" : text_of(entry, "kind")];
+    ++counts[text_of(entry, "state") == "revoked" ? "revoked" : event_of(entry)];
     longest_us = std::max(longest_us, client::number_of(entry, "gap_us"));
   }
   std::vector<std::string> words;

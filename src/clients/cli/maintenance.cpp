@@ -40,7 +40,7 @@ int set_mode(const Arguments& arguments, const char* action) {
 // How the drain of these parts stands, apart from any other that is going on.
 json::object progress_of(client::Client& client, const absl::flat_hash_set<std::string>& names) {
   const json::value all = client::get(client, "/v1/maintenance");
-  json::array parts, moving, stuck;
+  json::array parts, moving, waiting, stuck;
   absl::flat_hash_set<std::string> riders;
   for (const json::value& part : list_of(all, "parts")) {
     if (!names.contains(part_name(part)) || text_of(part, "mode") != "draining") continue;
@@ -50,12 +50,35 @@ json::object progress_of(client::Client& client, const absl::flat_hash_set<std::
   if (parts.size() < names.size()) throw std::runtime_error("someone else has called the drain off");
   std::ranges::copy_if(list_of(all, "moving"), std::back_inserter(moving),
                        [&](const json::value& id) { return riders.contains(std::string(id.as_string())); });
-  std::ranges::copy_if(list_of(all, "stuck"), std::back_inserter(stuck),
-                       [&](const json::value& loss) { return riders.contains(text_of(loss, "id")); });
-  return {{"revision", client::field_of(all, "revision")}, {"parts", parts}, {"moving", moving}, {"stuck", stuck}};
+  const auto is_rider = [&](const json::value& entry) { return riders.contains(text_of(entry, "id")); };
+  std::ranges::copy_if(list_of(all, "waiting"), std::back_inserter(waiting), is_rider);
+  std::ranges::copy_if(list_of(all, "stuck"), std::back_inserter(stuck), is_rider);
+  return {{"revision", client::field_of(all, "revision")},
+          {"parts", parts},
+          {"moving", moving},
+          {"waiting", waiting},
+          {"stuck", stuck}};
 }
 
-json::value await_drain(client::Client& client, json::value progress, Micros timeout_us) {
+std::string wait_text(const json::value& entry) {
+  return fmt::format("{} waits for {}", text_of(entry, "id"), text_of(entry, "waits_for"));
+}
+
+// On a stopped line a chain is moved though no frame has tried its programs in their new place.
+json::array untested_after(client::Client& client, const json::value& begun) {
+  absl::flat_hash_set<std::string> moved;
+  for (const json::value& part : list_of(begun, "parts")) {
+    for (const json::value& id : list_of(part, "chains")) moved.emplace(id.as_string());
+  }
+  json::array untested;
+  const json::value all = client::get(client, "/v1/maintenance");
+  std::ranges::copy_if(list_of(all, "untested"), std::back_inserter(untested),
+                       [&](const json::value& entry) { return moved.contains(text_of(entry, "id")); });
+  return untested;
+}
+
+json::value await_drain(client::Client& client, const json::value& begun, Micros timeout_us) {
+  json::value progress = begun;
   absl::flat_hash_set<std::string> names;
   for (const json::value& part : list_of(progress, "parts")) names.insert(part_name(part));
   Meter meter;
@@ -65,10 +88,13 @@ json::value await_drain(client::Client& client, json::value progress, Micros tim
     const std::size_t stuck = list_of(progress, "stuck").size();
     if (moving > 0) moving_at = now;
     if (moving == 0 && (stuck == 0 || now - moving_at > kSecondLook)) break;
-    meter.show(fmt::format("{} still moving, {} stuck", counted(moving, "chain"), stuck));
+    const json::array& waiting = list_of(progress, "waiting");
+    meter.show(fmt::format("{} still moving, {} stuck{}", counted(moving, "chain"), stuck,
+                           waiting.empty() ? "" : ": " + wait_text(waiting.front())));
     client.loop().run_for(std::clamp((now - began) / 4, 20 * kMillisecond, 250 * kMillisecond));
     progress = progress_of(client, names);
   }
+  progress.as_object()["untested"] = untested_after(client, begun);
   return progress;
 }
 
@@ -78,7 +104,12 @@ void print_drain(const json::value& progress) {
   print_parts(progress);
   print_line("");
   if (!moving.empty()) say("{} still moving: {}.", counted(moving.size(), "chain"), some_of(moving));
+  for (const json::value& entry : list_of(progress, "waiting")) say("  {}.", wait_text(entry));
   if (moving.empty() && stuck.empty()) say("Drained. No chain is left there, and none comes until `uncordon`.");
+  for (const json::value& entry : list_of(progress, "untested")) {
+    say("{} has had no real frame in its new place. Untested there: {}.", text_of(entry, "id"),
+        some_of(list_of(entry, "programs")));
+  }
   if (stuck.empty()) return;
   print_refusals(stuck);
   print_line("");
@@ -92,7 +123,8 @@ int drain(const Arguments& arguments) {
   const Micros timeout_us = arguments.duration("--timeout");
   const bool waits = !arguments.has("--no-wait");
   client::Client client(settings_of(arguments));
-  const json::value begun = post(client, "/v1/maintenance", parts_of(arguments, client), "action", "drain");
+  json::value begun = post(client, "/v1/maintenance", parts_of(arguments, client), "action", "drain");
+  begun.as_object().erase("untested");  // those are not of this drain
   const json::value progress = waits ? await_drain(client, begun, timeout_us) : begun;
   arguments.json() ? print_json(progress) : print_drain(progress);
   if (!waits) return kOk;

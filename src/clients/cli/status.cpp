@@ -80,6 +80,12 @@ void print_plant(const json::value& view, const Target& target) {
                              text_of(chains, "admitted"), text_of(chains, "displaced"), text_of(chains, "revoked"))});
   for (const json::value& changeover : list_of(view, "changeovers"))
     facts.add({"Changeover", timed_summary(changeover)});
+  for (const json::value& change : list_of(view, "changes")) {
+    const std::string state = text_of(change, "state");
+    if (state == "armed" && field_of(change, "at").is_string() && field_of(change, "waiting").is_null()) continue;
+    const std::string note = note_on_change(change);
+    facts.add({"Change " + text_of(change, "id"), note.empty() ? state : fmt::format("{}: {}", state, note)});
+  }
   const auto self = static_cast<std::size_t>(client::integer_of(view, "self"));
   if (target.local && self < target.local->controllers.size()) facts.add({"Live page", target.local->live_page(self)});
   facts.print();
@@ -137,6 +143,9 @@ void print_advice(const json::value& view, const Target& target) {
   const auto is_certificate = [](const json::value& problem) { return text_of(problem, "subject") == "certificate"; };
   if (std::ranges::any_of(list_of(view, "attention"), is_certificate))
     say("To see the dates: hollowmere certificate list. To renew: hollowmere certs --dir DIR --renew");
+  const auto is_change = [](const json::value& problem) { return text_of(problem, "subject") == "change"; };
+  if (std::ranges::any_of(list_of(view, "attention"), is_change))
+    say("To see a change: hollowmere changes ID. To end it: hollowmere commit ID, or hollowmere cancel --id ID");
   const auto is_drain = [](const json::value& problem) { return text_of(problem, "kind") == "on_draining_parts"; };
   if (std::ranges::any_of(list_of(view, "attention"), is_drain))
     say("To see why a drain is not over: hollowmere drain --dry-run PART");

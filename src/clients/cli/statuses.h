@@ -2,8 +2,10 @@
 
 // Questions about a chain's status, or a refusal in its place, as the API gives them.
 
+#include <algorithm>
 #include <boost/json/value.hpp>
 
+#include "cli/wording.h"
 #include "client/calls.h"
 
 namespace hollowmere::cli {
@@ -19,6 +21,14 @@ inline bool waits_for_its_time(const boost::json::value& status) {
 
 inline bool is_in_force(const boost::json::value& status) {
   return client::text_of(status, "state") == "running" || (is_starting(status) && !waits_for_its_time(status));
+}
+
+inline bool is_attached(const boost::json::value& status) {
+  return client::flag_of(client::field_of(status, "spec"), "attached");
+}
+
+inline bool holds_an_old_grant(const boost::json::value& status) {
+  return std::ranges::any_of(client::list_of(status, "grants"), is_old_grant);
 }
 
 inline bool is_superseded(const boost::json::value& result) {

@@ -102,8 +102,11 @@ void complain(std::string_view message) {
 }
 
 void Meter::show(const std::string& line) {
-  if (monotonic_now() < next_) return;
-  next_ = monotonic_now() + kSecond;
+  const Micros now = monotonic_now();
+  if (now < (line == last_ ? repeat_at_ : next_)) return;
+  next_ = now + kSecond;
+  repeat_at_ = now + 15 * kSecond;
+  last_ = line;
   remark(line);
 }
 

@@ -34,13 +34,15 @@ void remark(const std::string& line);
 // May have several lines.
 void complain(std::string_view message);
 
-// Tells of long work once a second, and says nothing of short work.
+// Tells of long work once a second, or less often if nothing is new, and says nothing of short work.
 class Meter {
  public:
   void show(const std::string& line);
 
  private:
   Micros next_ = monotonic_now() + kSecond;
+  Micros repeat_at_ = 0;
+  std::string last_;
 };
 
 // Such as "1 chain" and "3 chains".

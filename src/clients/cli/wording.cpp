@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sorted.h"
+#include "cli/local_time.h"
 #include "cli/terminal.h"
 #include "client/calls.h"
 
@@ -54,12 +55,36 @@ std::string note_on(const boost::json::value& status) {
   const bool lacks_sink = client::flag_of(status, "sink_missing");
   if (lacks_source || lacks_sink)
     return fmt::format("has no {} attached", !lacks_sink ? "source" : !lacks_source ? "sink" : "source and no sink");
+  if (field_of(status, "waits_for").is_string() && field_of(field_of(status, "next"), "hindrance").is_null())
+    return "waits for " + text_of(status, "waits_for");
   if (field_of(status, "without").is_array()) return "runs without " + some_of(client::list_of(status, "without"));
   if (field_of(status, "degraded").is_string()) return "is on the degraded link " + text_of(status, "degraded");
   if (client::flag_of(status, "protection_missing")) return "lacks some of its protection";
   if (client::flag_of(status, "standby_missing")) return "has no standby";
   const boost::json::value& failure = field_of(status, "failed_change");
-  return failure.is_object() ? text_of(failure, "message") : text_of(status, "advice");
+  if (failure.is_object()) return text_of(failure, "message");
+  const boost::json::array& untested = client::list_of(status, "untested");
+  return untested.empty() || text_of(status, "state") != "running" ? text_of(status, "advice")
+                                                                   : "untested: " + some_of(untested);
+}
+
+std::string note_on_change(const boost::json::value& change) {
+  std::vector<std::string> notes;
+  if (field_of(change, "at").is_string()) notes.push_back("set for " + local_time_text(text_of(change, "at")));
+  if (field_of(change, "reason").is_string())
+    notes.push_back(fmt::format("{}: {}", text_of(change, "reason"), text_of(change, "message")));
+  if (field_of(change, "waiting").is_string()) notes.push_back(text_of(change, "waiting"));
+  return fmt::format("{}", fmt::join(notes, "; "));
+}
+
+std::string ways_to_end(const boost::json::value& change) {
+  const std::string id = text_of(change, "id");
+  if (client::flag_of(change, "interrupts"))
+    return fmt::format(
+        "`hollowmere commit {}` keeps the change. It has taken the old room, so to go back, apply the old specs with "
+        "--interrupt.",
+        id);
+  return fmt::format("`hollowmere commit {0}` keeps the change, and `hollowmere cancel --id {0}` takes it back.", id);
 }
 
 std::string part_name(const boost::json::value& object) {

@@ -17,6 +17,10 @@ std::string edge_nodes_of(const boost::json::value& status, bool upcoming = fals
 boost::json::array ends_of(const boost::json::value& spec, const std::string& end);
 // Why a status needs attention, or nothing.
 std::string note_on(const boost::json::value& status);
+// Of an item of GET /v1/changes: its time, what it waits for, and why it has failed.
+std::string note_on_change(const boost::json::value& change);
+// The commands that end its trial.
+std::string ways_to_end(const boost::json::value& change);
 
 // Such as "node edge-1" or "link l7".
 std::string part_name(const boost::json::value& object);

@@ -36,7 +36,7 @@ ApiError::ApiError(const Response& response, json::object body)
 
 json::value body_of(const Response& response) {
   json::value body = format::parse_reply(response.body);
-  if (response.status != 200 || !body.is_object()) throw ApiError(response);
+  if ((response.status != 200 && response.status != 202) || !body.is_object()) throw ApiError(response);
   return body;
 }
 
@@ -123,6 +123,8 @@ std::string escape(std::string_view text) {
   }
   return escaped;
 }
+
+std::string change_path(ChangeId id) { return fmt::format("/v1/changes/{}", id); }
 
 std::string chain_path(std::string_view id) { return "/v1/chains/" + escape(id); }
 

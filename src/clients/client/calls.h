@@ -15,7 +15,7 @@
 
 namespace hollowmere::client {
 
-// A reply other than 200, or none.
+// A reply that tells of no success, or none.
 class ApiError : public std::runtime_error {
  public:
   explicit ApiError(const Response& response);
@@ -34,7 +34,7 @@ class ApiError : public std::runtime_error {
   boost::json::object body_;
 };
 
-// These throw ApiError unless the status is 200.
+// These throw ApiError unless the status is 200, or the 202 of a cancel.
 boost::json::value body_of(const Response& response);
 boost::json::value get(Client& client, const std::string& target);
 PlantPtr fetch_plant(Client& client);
@@ -57,6 +57,7 @@ const boost::json::value& field_of(const boost::json::value& object, std::string
 // For one segment of a path, or a value in a query.
 std::string escape(std::string_view text);
 std::string chain_path(std::string_view id);
+std::string change_path(ChangeId id);
 
 // For a put or a retire.
 Request request_for(const Event& event, const Plant& plant);

@@ -62,7 +62,8 @@ boost::json::value upcoming_of(const Fields& status) {
 std::optional<Next> read_next(const Fields& owner, const Plant& plant, std::string_view id) {
   const auto field = owner.find("next");
   if (!field) return std::nullopt;
-  const Fields fields(*field, {"change", "at", "at_us", "ready", "hindrance", "spec", "grants", "fallbacks"});
+  const Fields fields(*field,
+                      {"change", "change_id", "at", "at_us", "ready", "hindrance", "spec", "grants", "fallbacks"});
   const std::size_t kind = fields.get("change").one_of({"add", "move", "retire"});
   Next next{.at = std::string(fields.get("at").text()), .adds = kind == 0};
   if (absl::Time time; !absl::ParseTime(absl::RFC3339_full, next.at, &time, nullptr))
@@ -136,6 +137,12 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "next",
                               "protection_missing",
                               "failed_change",
+                              "change_id",
+                              "unconfirmed",
+                              "untested",
+                              "waits_for",
+                              "reserved",
+                              "interrupted",
                               "without",
                               "standby_missing",
                               "degraded",

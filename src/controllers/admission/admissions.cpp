@@ -5,7 +5,6 @@
 #include "admission/conditions.h"
 #include "admission/make_room.h"
 #include "base/codec.h"
-#include "ledger/handover.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {
@@ -27,6 +26,8 @@ constexpr int kRacesBeforeScatter = 3;
 constexpr int kMostRaces = 32;
 // A repair, or a failure, can spoil the room that was made.
 constexpr std::size_t kMostNominations = 3 * std::size_t{kMostWaves};
+// For the end of an open change that the request does not replace.
+constexpr Micros kWaitForChange = kSecond;
 constexpr Micros kWaitForFrames = timers::kMaxLag.count() + 10 * kMillisecond;
 
 bool is_put(const ledger::Step& step) { return std::holds_alternative<Put>(step); }
@@ -47,10 +48,6 @@ bool takes_room(const Decide& decide) {
   return !decide.moves.empty() || std::ranges::any_of(decide.steps, [](const ledger::Step& step) {
     return is_put(step) && !std::get<Put>(step).grants.empty();
   });
-}
-
-bool keeps_old_room(const ledger::Tables& tables) {
-  return std::ranges::any_of(tables.nominations, [](const auto& one) { return is_of_a_way_back(*one); });
 }
 
 }  // namespace
@@ -115,7 +112,7 @@ void Admissions::start(Iterator entry) {
   if (!pending.planned && pending.write.client_left && *pending.write.client_left)
     return finish(entry, {make_refusal(Reason::busy, "the client closed its connection while the request waited")});
   if (pending.write.objection) return refuse(entry, pending.write.objection);
-  if (waits_for_moves(pending) || waits_for_sources(pending)) return defer(entry);
+  if (waits_for_moves(pending) || waits_for_change(pending)) return defer(entry);
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
@@ -170,14 +167,13 @@ bool Admissions::waits_for_moves(Pending& pending) {
   return false;
 }
 
-// The ledger learns only after a lease that a source is cut off, and would meanwhile accept a cancel that never gets
-// there. So each source must have been heard since the request came.
-bool Admissions::waits_for_sources(const Pending& pending) const {
-  const auto* cancel = std::get_if<ledger::Cancel>(&pending.write.command.action);
-  if (cancel == nullptr) return false;
-  const Micros arrived_us = context_.plant_now() - (context_.now() - pending.arrived);
-  return std::ranges::any_of(context_.ledger().sources_to_tell(*cancel),
-                             [&](NodeIndex source) { return context_.heard_us(source) < arrived_us; });
+// Most changes are over in a moment, which spares the request a refusal and gives their old room back. After that the
+// ledger decides. The time does not run while a change's end may be held up, as after the controllers' own outage.
+bool Admissions::waits_for_change(Pending& pending) const {
+  if (!pending.request || pending.write.dry_run || !context_.ledger().change_in_the_way(pending.request->decide))
+    return false;
+  pending.blocked_since = std::min(pending.blocked_since, context_.now());
+  return context_.now() < std::max(pending.blocked_since, alarmed_at_) + kWaitForChange;
 }
 
 void Admissions::plan(Iterator entry) {
@@ -247,20 +243,12 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   if (!hold || (previewed == nullptr && !context_.serving())) return requeue(entry);
   const Decide& decide = pending.request->decide;
   if (previewed == nullptr) {
-    if (context_.ledger().must_wait(decide)) {
-      // The trial's end may be on its way, as after the controllers' own outage.
-      pending.blocked_since = std::min(pending.blocked_since, context_.now());
-      const bool has_waited =
-          !context_.is_alarmed() && context_.now() - std::max(pending.blocked_since, alarmed_at_) > kSecond;
-      if (!has_waited || !ledger::may_pass_trials(context_.ledger(), decide)) return defer(entry);
-    }
+    if (context_.ledger().must_wait(decide) || waits_for_change(pending)) return defer(entry);
     // A retry may have been refused for the room that its own first attempt holds.
     if (ledger::first_refused(decide) != nullptr && is_key_proposed(pending)) return defer(entry);
     if (const auto deferral = deferrals_.of(*pending.request, pending.arrived)) return defer(entry, *deferral);
   }
   if (const Request& request = *pending.request; request.explain && lacks_room(request)) {
-    if (keeps_old_room(context_.ledger().tables()) && !std::exchange(pending.request->weighs_old_room, true))
-      return requeue(entry);
     if (request.make_room && !pending.is_long()) {
       pending.lacked_room = true;
       return requeue(entry);
@@ -364,18 +352,24 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
   if (decide != nullptr) answer.results.resize(decide->steps.size());
   if (answer.refusal && outcome.refused_step < answer.results.size())
     answer.results[outcome.refused_step].refusal = answer.refusal;
-  for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step)
-    answer.results[step].status = std::move(outcome.statuses[step]);
+  answer.changes = std::move(outcome.changes);
+  for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step) {
+    Result& result = answer.results[step];
+    result.status = std::move(outcome.statuses[step]);
+    result.change = answer.changes.empty() ? result.status->last_change : answer.changes.front();
+    const Candidate* candidate = result.status->immediate();
+    result.interrupted =
+        candidate != nullptr && candidate->change == result.change && candidate->kind == Candidate::interruption;
+  }
   if (!pending.write.wait_running) return finish(entry, std::move(answer));
-  starts_.hold(entry->first, std::move(answer), pending.since);
+  starts_.hold(entry->first, std::move(answer), pending.since, decide != nullptr && decide->changeover);
   forget(entry);
 }
 
 void Admissions::finish(Iterator entry, Answer answer) {
   if (entry->second.job) entry->second.job->abandoned = true;
   plant_changes_.forget(entry->first);
-  entry->first >= Undoer::kFirstId ? undoer_.on_answer(entry->first, answer, context_.now())
-                                   : context_.answer(entry->first, std::move(answer));
+  context_.answer(entry->first, std::move(answer));
   forget(entry);
 }
 
@@ -417,9 +411,6 @@ void Admissions::tend() {
     }
   }
   starts_.expire();
-  if (context_.leading()) {
-    for (auto& [id, write] : undoer_.tend(context_.ledger(), context_.now())) add(id, std::move(write));
-  }
   if (!context_.serving()) ready_.erase_if([&](RequestId id) { return !by_id_.contains(id); });
 }
 

@@ -13,7 +13,6 @@
 #include "admission/queue.h"
 #include "admission/right_of_way.h"
 #include "admission/starts.h"
-#include "admission/undoer.h"
 #include "job_pool/pool.h"
 #include "ledger/command_log.h"
 
@@ -46,8 +45,7 @@ class Admissions {
   [[nodiscard]] bool has_work() const;
   // When work() next has an answer to give, though nothing happens.
   [[nodiscard]] Micros next_due() const { return advisor_.next_expiry(); }
-  // Some tens of times a second: wakes deferred requests, refuses overdue ones, passes progress on, and asks
-  // for the undos that are due.
+  // Some tens of times a second: wakes deferred requests, refuses overdue ones, and passes progress on.
   void tend();
 
   [[nodiscard]] std::int64_t room_for_puts() const { return ready_.room(Queue::with_puts); }
@@ -66,7 +64,7 @@ class Admissions {
   void start(Iterator entry);
   void note_moves(Pending& pending, const std::vector<std::string>& ids);
   [[nodiscard]] bool waits_for_moves(Pending& pending);
-  [[nodiscard]] bool waits_for_sources(const Pending& pending) const;
+  [[nodiscard]] bool waits_for_change(Pending& pending) const;
   void turn_away(RequestId id, std::string why);
   // Through the log if it has a key, so that the key's first decision stands, whichever that is.
   void refuse(Iterator entry, RefusalPtr refusal);
@@ -98,7 +96,6 @@ class Admissions {
   Advisor advisor_{context_, pool_};
   PlantChanges plant_changes_;
   Starts starts_{context_};
-  Undoer undoer_;
   Counters counters_;
 };
 

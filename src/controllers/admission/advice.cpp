@@ -29,14 +29,27 @@ void name_holders(const Holders& holders, const Spec& spec, Refusal& refusal) {
   if (chains.size() > names.size()) refusal.message += fmt::format(" and {} more", chains.size() - names.size());
 }
 
-// Its timed change keeps its grants.
-bool fits_without_itself(planner::Planner& planner, const Spec& spec, const Chain& present) {
+// Whether that step's put would fit in the room of its own chain, and of those that its changeover retires. Timed
+// changes keep their grants.
+bool fits_with_interrupt(planner::Planner& planner, const Request& request, std::size_t step) {
+  const std::vector<ledger::Step>& steps = request.decide.steps;
+  const auto& put = std::get<ledger::Put>(steps[step]);
+  if (put.interrupt || request.decide.at || (steps.size() > 1 && !request.decide.changeover)) return false;
   Grants interrupted;
-  for (const Holding& holding : present.grants) {
-    if (!present.is_upcoming(holding)) interrupted.push_back(holding.grant);
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    const ChainPtr& present = request.present[index];
+    if (!present || (index != step && std::holds_alternative<ledger::Put>(steps[index]))) continue;
+    for (const Holding& holding : present->grants) {
+      if (!present->is_upcoming(holding)) interrupted.push_back(holding.grant);
+    }
   }
-  const Unbooked own(planner, interrupted);
-  return !try_plan(planner, spec, {.is_new_spec = true}).empty();
+  if (interrupted.empty()) return false;
+  const Unbooked old(planner, interrupted);
+  const Grants others = grants_of(request.decide);
+  if (!book_all(planner, others)) return false;
+  const bool fits = !try_plan(planner, *put.spec, {.is_new_spec = true}).empty();
+  release_all(planner, others);
+  return fits;
 }
 
 }  // namespace
@@ -60,10 +73,7 @@ void advise(planner::Planner& planner, const Holders& holders, Request& request,
     // Without a move, it is the ledger that has changed since the refusal.
     refusal.make_room_helps =
         with_room && !with_room->decide.moves.empty() && !std::get<ledger::Put>(with_room->decide.steps[index]).refusal;
-    const ChainPtr& present = request.present[index];
-    refusal.interrupt_helps = tries && steps.size() == 1 && !request.decide.changeover && !request.decide.at &&
-                              !put->interrupt && present && !present->grants.empty() &&
-                              fits_without_itself(planner, *put->spec, *present);
+    refusal.interrupt_helps = tries && fits_with_interrupt(planner, request, index);
     if (request.decide.at) refusal.message += "; a timed change must fit beside all that runs until then";
     if (refusal.make_room_helps) refusal.message += "; it would fit with make_room";
     if (refusal.interrupt_helps) refusal.message += "; it would fit with interrupt, at the cost of a gap";

@@ -94,10 +94,13 @@ bool has_same_shape(const Spec& before, const Spec& spec) {
 
 }  // namespace
 
-bool changes_real_sizes(const Spec& before, const Spec& spec) {
+bool changes_real_work(const Spec& before, const Spec& spec) {
+  const auto work = [](const Stage& stage) {
+    return std::tie(stage.out_bytes, stage.wcet_us, stage.wcet_us_on, stage.batch_us);
+  };
   return spec.attached &&
          (!std::ranges::equal(sources_of(before), sources_of(spec), {}, &Source::bytes, &Source::bytes) ||
-          !std::ranges::equal(before.stages, spec.stages, {}, &Stage::out_bytes, &Stage::out_bytes));
+          !std::ranges::equal(before.stages, spec.stages, {}, work, work));
 }
 
 bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present, std::span<const GrantPtr> copies) {
@@ -115,7 +118,7 @@ bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present
 
 bool plan_edit(planner::Planner& planner, const Plant& plant, const Chain& present, ledger::Put& put) {
   // Real bytes take another way through the agents, and need their programs.
-  if (put.spec->attached != present.spec->attached || changes_real_sizes(*present.spec, *put.spec)) return false;
+  if (put.spec->attached != present.spec->attached || changes_real_work(*present.spec, *put.spec)) return false;
   if (!has_same_shape(*present.spec, *put.spec)) return false;
   const Spec& spec = *put.spec;
   std::vector<GrantId> ids = ledger::present_grants(present);

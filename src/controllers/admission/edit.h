@@ -5,8 +5,9 @@
 
 namespace hollowmere::admission {
 
-// Real frames of the old size may be on their way, so such a change has to switch at one instance.
-bool changes_real_sizes(const Spec& before, const Spec& spec);
+// Its programs get other sizes or other times. They have to be tried with those, and real frames of the old spec may be
+// on their way, so such a change needs grants of its own and switches at one instance.
+bool changes_real_work(const Spec& before, const Spec& spec);
 
 // Whether grants that were supplied or copied share a part with their standby that a plan of both might avoid.
 bool needs_a_new_pair(const Plant& plant, const Spec& spec, const Chain* present, std::span<const GrantPtr> copies);

@@ -69,7 +69,7 @@ void admit(repair::Rehearsal& rehearsal, std::vector<Applicant>& applicants, std
 // Throws InputError as `translate` does.
 ledger::Step timed_step_of(const Chain& chain, const Plant& from, const Plant& to) {
   if (!chain.next().spec) return ledger::Retire{chain.id()};
-  Chain later{.spec = *chain.next().spec, .generation = chain.next().generation};
+  Chain later{{.spec = *chain.next().spec, .generation = chain.next().generation}};
   std::ranges::copy_if(chain.grants, std::back_inserter(later.grants),
                        [&](const Holding& holding) { return chain.is_upcoming(holding); });
   Applicant applicant = translate(later, from, to);

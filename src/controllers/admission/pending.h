@@ -76,7 +76,7 @@ class Pending {
   std::vector<std::string> moved;                  // for it, so far
   std::vector<std::string> moving;                 // those that it still waits for
   Micros moving_until = 0;
-  Micros blocked_since = kNever;  // when a trial or a repair first kept it waiting
+  Micros blocked_since = kNever;  // when an open change first kept it waiting
 
  private:
   RequestState state_ = RequestState::queued;

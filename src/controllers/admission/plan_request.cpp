@@ -7,7 +7,6 @@
 #include <random>
 
 #include "admission/edit.h"
-#include "admission/either_way.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "ledger/drained_hosts.h"
@@ -45,9 +44,6 @@ class Attempt {
     planner::Plan plan = planner_.plan(*put.spec, options);
     if (std::holds_alternative<Refusal>(plan) && reuse())
       plan = planner_.plan(*put.spec, {.is_new_spec = true, .explain = request_.explain});
-    if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
-      if (Grants grants = either_way_.place(*put.spec, *refusal); !grants.empty()) plan = std::move(grants);
-    }
     if (Refusal* refusal = std::get_if<Refusal>(&plan)) {
       put.refusal = std::make_shared<const Refusal>(std::move(*refusal));
       return false;
@@ -89,6 +85,17 @@ class Attempt {
     return placed;
   }
 
+  // Once all is planned: the reusable grants that do not fit beside the new ones.
+  absl::flat_hash_set<GrantPtr> grants_in_the_way() {
+    reused_.reset();
+    const auto is_overbooked = [&](const Hop& hop) { return planner_.search().bookings().is_overbooked(hop.resource); };
+    absl::flat_hash_set<GrantPtr> grants;
+    for (const GrantPtr& grant : request_.reusable) {
+      if (std::ranges::any_of(grant->hops, is_overbooked)) grants.insert(grant);
+    }
+    return grants;
+  }
+
   Grants finish(bool keep) {
     if (!keep) release_all(planner_, std::exchange(booked_, {}));
     return std::move(booked_);
@@ -121,7 +128,6 @@ class Attempt {
   job_pool::Progress& progress_;
   Unbooked own_nominations_;
   std::optional<Unbooked> reused_;
-  EitherWay either_way_{planner_, request_.old_rooms};
   Grants booked_;
 };
 
@@ -160,12 +166,25 @@ void note_exposure(const Plant& plant, Chain& chain) {
   chain.gap_us = exposure.gap_us;
 }
 
+// For a dry run. The puts of a changeover that is not atomic are decided one by one, so none replaces a change of
+// several.
+void read_conflicts(const ledger::Ledger& ledger, Request& request) {
+  const ledger::Decide& decide = request.decide;
+  const auto note = [&](std::size_t first, const std::optional<ledger::Outcome>& conflict) {
+    if (conflict && !request.mismatches[first + conflict->refused_step])
+      request.mismatches[first + conflict->refused_step] = *conflict->refusal;
+  };
+  if (decide.changeover) return note(0, ledger.conflict_of(decide));
+  for (std::size_t index = 0; index < decide.steps.size(); ++index) {
+    if (request.present[index] && request.present[index]->versions)
+      note(index, ledger.conflict_of({{decide.steps[index]}}));
+  }
+}
+
 // A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
-  std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
-  request.nominated = room_of(ledger, request.decide);
-  if (request.weighs_old_room) request.old_rooms = old_rooms(ledger, request.decide);
-  std::erase_if(nominations, [](const ledger::NominationPtr& one) { return is_of_a_way_back(*one); });
+  const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
+  request.nominated = ledger::grants_of(nominations);
   request.nomination = nominations.empty() ? nullptr : nominations.front();
   if (nominations.empty()) return;
   absl::flat_hash_map<std::string_view, const ledger::Put*> nominees;
@@ -224,10 +243,11 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
       }
     }
     put->refusal.reset();
-    put->saw_timed = request.present.back() && request.present.back()->timed;
+    put->seen_generation = request.present.back() ? request.present.back()->generation : 0;
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }
+  if (request.dry_run) read_conflicts(ledger, request);
   decide.moves.clear();
   read_nominations(ledger, request);
   decide.plant_version = tables.plant_version;
@@ -262,8 +282,8 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     };
     if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));
     if (put->grants.empty() && present &&
-        (request.decide.at || present->timed || loads_anew(*present->spec, *put->spec) ||
-         changes_real_sizes(*present->spec, *put->spec)))
+        (request.decide.at || present->versions || loads_anew(*present->spec, *put->spec) ||
+         changes_real_work(*present->spec, *put->spec)))
       take(analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed));
     puts.push_back(put);
   }
@@ -275,6 +295,7 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
     if (RefusalPtr advised = with_way_to_swap(**put->refusal, *request.present[index])) put->refusal = advised;
   }
   progress.done = steps.size();
+  if (request.dry_run) request.reused = attempt.grants_in_the_way();
   return attempt.finish(placed && !request.dry_run && !progress.abandoned);
 }
 
@@ -328,9 +349,13 @@ std::vector<Result> preview(const Request& request) {
     if (present && (put != nullptr ? request.unchanged[index] : present->state == State::retired)) {
       result.status = present;
     } else if (put == nullptr) {
-      result.status = std::make_shared<const Chain>(Chain{present->spec, State::retired});
+      result.status = std::make_shared<const Chain>(Chain{{present->spec, State::retired}});
     } else {
-      Chain planned{put->spec};
+      result.interrupted =
+          put->interrupt && present && std::ranges::any_of(present->grants, [&](const Holding& holding) {
+            return holding.phase == Phase::active && !holding.is_held && request.reused.contains(holding.grant);
+          });
+      Chain planned{{put->spec}};
       for (const GrantId id : put->keeps) {
         planned.state = present->state;
         planned.grants.push_back(*std::ranges::find(present->grants, id, &Holding::id));

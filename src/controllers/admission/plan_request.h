@@ -10,7 +10,6 @@
 
 #include "admission/write.h"
 #include "ledger/ledger.h"
-#include "ledger/old_room.h"
 #include "planner/planner.h"
 
 namespace hollowmere::admission {
@@ -27,8 +26,6 @@ struct Request {
   std::int64_t plans_for_advice = kPlansForAdvice;
 
   bool resumes = false;  // the ledger has taken its last plan, so the later waves of that plan still stand
-  // It has lacked room beside both the old and the new grants of a changeover that is on trial.
-  bool weighs_old_room = false;
 
   // These keep racing planners apart. They change where a chain goes, never whether it is admitted.
   std::uint32_t shares = 1;  // as in planner::PlanOptions
@@ -40,11 +37,13 @@ struct Request {
   std::vector<ChainPtr> present;   // for each step: its chain's status; null if unknown, or retired by an earlier step
   std::vector<bool> unchanged;     // as Ledger::unchanged
   std::vector<GrantPtr> reusable;  // as Ledger::reusable
-  std::vector<RefusalPtr> mismatches;      // as Ledger::mismatch and Ledger::untimely; only in a dry run
-  absl::flat_hash_set<GrantId> closed;     // those grants of `present` whose paths take no new ones
-  ledger::NominationPtr nomination;        // one of those for its ids, or null
-  std::vector<GrantPtr> nominated;         // as ledger::room_of; the planner has them booked, as holds
-  std::vector<ledger::OldRoom> old_rooms;  // only if it weighs them
+  std::vector<RefusalPtr> mismatches;   // as Ledger::mismatch and Ledger::untimely; only in a dry run
+  absl::flat_hash_set<GrantId> closed;  // those grants of `present` whose paths take no new ones
+  ledger::NominationPtr nomination;     // one of those for its ids, or null
+  std::vector<GrantPtr> nominated;      // the room of those; the planner has them booked, as holds
+
+  // Set by plan_request in a dry run: those of `reusable` that are in the way of its grants.
+  absl::flat_hash_set<GrantPtr> reused;
 
   // Set by note_draining: it is refused, but would not be without the draining grants of its refused chain.
   bool fits_once_drained = false;

@@ -3,42 +3,60 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "model/waits.h"
+
 namespace hollowmere::admission {
 namespace {
 
 constexpr Micros kWaitForRunning = 30 * kSecond;
 
-RefusalPtr why_not_running(const Answer& answer) {
+RefusalPtr why_not_running(const Answer& answer, const Plant& plant) {
   std::string why = "its status says why";
   for (const Result& result : answer.results) {
-    const Chain* chain = result.status.get();
-    if (chain != nullptr && (chain->source_missing || chain->sink_missing))
-      why =
-          fmt::format("no program is attached as the {} of {}", chain->source_missing ? "source" : "sink", chain->id());
+    if (const std::string words = result.status ? waits_for(*result.status, plant) : ""; !words.empty())
+      why = fmt::format("{} waits for {}", result.status->id(), words);
   }
   return make_refusal(Reason::timed_out, "it is admitted, but not running yet; " + why);
+}
+
+bool is_in_change(const Chain& chain, ChangeId change) {
+  return chain.immediate() != nullptr && chain.immediate()->change == change;
 }
 
 }  // namespace
 
 bool is_starting(const Chain& chain) { return chain.state == State::admitted || chain.state == State::displaced; }
 
+bool is_undecided(const Result& result) {
+  return result.status && !result.refusal &&
+         (is_starting(*result.status) || is_in_change(*result.status, result.change));
+}
+
 bool follow(const ChainPtr& chain, Result& result) {
-  if (chain->failed_change && (*chain->failed_change)->spec_revision == result.status->spec_revision)
-    result.refusal = (*chain->failed_change)->why;
-  if (chain->spec_revision != result.status->spec_revision) return false;
+  const Chain& before = *result.status;
+  const bool is_back = before.state == State::retired && chain->state != State::retired;
+  const auto& failure = chain->failed_change;
+  if (failure && (is_back || (!before.failed_change && (*failure)->spec_revision == before.spec_revision)))
+    result.refusal = (*failure)->why;
+  if (chain->spec_revision != before.spec_revision) return false;
   result.status = chain;
   return true;
 }
 
-void Starts::hold(RequestId id, Answer answer, Micros arrived) {
-  Held held{std::move(answer)};
+// A put that another has superseded keeps the last status of its own spec, which is not `running`.
+bool Starts::Held::still_awaits(std::size_t step, const ChainPtr& chain) {
+  Result& result = answer.results[step];
+  return follow(chain, result) && is_undecided(result) && (awaits_commit || is_starting(*chain));
+}
+
+void Starts::hold(RequestId id, Answer answer, Micros arrived, bool awaits_commit) {
+  Held held{std::move(answer), awaits_commit};
   for (std::size_t step = 0; step < held.answer.results.size(); ++step) {
     const ChainPtr& status = held.answer.results[step].status;
-    if (!status || !is_starting(*status)) continue;
+    if (!is_undecided(held.answer.results[step])) continue;
     // The decision may be an old one, repeated for its key.
     const ChainPtr present = context_.ledger().find(status->id());
-    if (!present || !follow(present, held.answer.results[step]) || !is_starting(*present)) continue;
+    if (!present || !held.still_awaits(step, present)) continue;
     waiters_[status->id()].push_back({id, step});
     ++held.starting;
     held.until = std::max(held.until, arrived + kWaitForRunning + startup_of(*status->spec));
@@ -54,8 +72,7 @@ void Starts::on_change(const ChainPtr& chain) {
     const auto held = held_.find(waiter.request);
     if (held == held_.end()) return true;
     Answer& answer = held->second.answer;
-    // A put that another has superseded gets the last status of its own spec, which is not `running`.
-    if (follow(chain, answer.results[waiter.step]) && is_starting(*chain)) return false;
+    if (held->second.still_awaits(waiter.step, chain)) return false;
     answer.revision = context_.ledger().tables().revision;
     if (--held->second.starting > 0) return true;
     context_.answer(waiter.request, std::move(answer));
@@ -75,8 +92,13 @@ void Starts::recheck() {
 
 void Starts::expire() {
   std::erase_if(held_, [&](const auto& held) {
-    if (context_.now() <= held.second.until) return false;
-    context_.answer(held.first, {why_not_running(held.second.answer)});
+    const Answer& answer = held.second.answer;
+    // A trial that has failed with no way back stays open, and nothing is gained by waiting for it.
+    const ledger::ChangePtr change =
+        answer.changes.empty() ? nullptr : context_.ledger().find_change(answer.changes[0]);
+    const bool has_failed = change && change->state == ChangeState::trial && change->reason;
+    if (!has_failed && context_.now() <= held.second.until) return false;
+    context_.answer(held.first, has_failed ? answer : Answer{why_not_running(answer, context_.ledger().plant())});
     return true;
   });
 }

@@ -10,7 +10,10 @@
 namespace hollowmere::admission {
 
 bool is_starting(const Chain& chain);
-// Gives the result a later status of its chain. False if that is another spec's, which tells only of a failed trial.
+// Its chain is starting, or is still in the change that the request has made.
+bool is_undecided(const Result& result);
+// Gives the result a later status of its chain, and a refusal if that shows its change aborted. False if the status is
+// another spec's.
 bool follow(const ChainPtr& chain, Result& result);
 
 // Answers that are held back until their chains run, or have been replaced or ended.
@@ -18,8 +21,8 @@ class Starts {
  public:
   explicit Starts(Context& context) : context_(context) {}
 
-  // Sends it at once if none of its chains is starting.
-  void hold(RequestId id, Answer answer, Micros arrived);
+  // Sends it at once if there is nothing to wait for.
+  void hold(RequestId id, Answer answer, Micros arrived, bool awaits_commit);
   void on_change(const ChainPtr& chain);
   // After a snapshot, which skips changes.
   void recheck();
@@ -29,8 +32,12 @@ class Starts {
  private:
   struct Held {
     Answer answer;
+    bool awaits_commit = false;
     std::size_t starting = 0;
     Micros until = 0;
+
+    // Follows that step's chain to this status, and says whether the answer still waits for it.
+    bool still_awaits(std::size_t step, const ChainPtr& chain);
   };
   struct Waiter {
     RequestId request = 0;

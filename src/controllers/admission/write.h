@@ -27,8 +27,9 @@ struct Write {
   // Plans every step of a Decide, goes on past refusals, and reserves nothing. A planned status has revision 0;
   // a step that would change nothing gives the present status. `refusal` is left unset.
   bool dry_run = false;
-  bool wait_running = false;  // answers once its chains run, or have been replaced or ended
-  bool bulk = false;          // one of many that a client sent together, so other clients' writes go first
+  // Answers once its chains run, or have been replaced or ended. An atomic changeover also waits for its commit.
+  bool wait_running = false;
+  bool bulk = false;  // one of many that a client sent together, so other clients' writes go first
   // May be null. It counts the planned steps of a long request, and abandoning it ends the planning.
   job_pool::ProgressPtr progress;
   bool make_room = false;  // other chains may be moved so that its puts fit; gives `moved`
@@ -47,6 +48,8 @@ struct Write {
 struct Result {
   ChainPtr status;
   RefusalPtr refusal;
+  ChangeId change = 0;       // that the request has made, or has found made
+  bool interrupted = false;  // the chain has had to give up its old room, or in a dry run would
 };
 
 struct Answer {
@@ -54,6 +57,7 @@ struct Answer {
   Revision revision = 0;
   bool repeated = false;  // this is the first decision for a key, told again
   std::vector<Result> results;
+  std::vector<ChangeId> changes;                // as ledger::Outcome::changes
   std::vector<std::string> moved;               // the other chains that were moved, or would be
   std::shared_ptr<const ledger::Decide> draft;  // with the grants that were found
 };

@@ -7,15 +7,20 @@
 #include <span>
 #include <utility>
 
+#include "api/changes.h"
 #include "api/parts.h"
 #include "api/programs.h"
 #include "api/timed.h"
 #include "api/timings.h"
 #include "base/wall_clock.h"
 #include "ledger/features.h"
+#include "model/waits.h"
 
 namespace hollowmere::api {
 namespace {
+
+// On a healthy plant each step of a change takes far less, apart from loading programs.
+constexpr Micros kUsualWait = 2 * kSecond;
 
 void judge_controllers(std::vector<Problem>& problems, const controller::Cluster& cluster) {
   problems.push_back(
@@ -58,9 +63,38 @@ void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, 
   for (const Shortfall& one : all) problems.push_back({"chain", one.kind, one.urgent, one.words});
   for (const ChainPtr& chain : census.of_note) {
     for (std::size_t index = 0; index < all.size(); ++index) {
-      if (all[index].applies(*chain)) problems[first + index].add(chain->id());
+      if (!all[index].applies(*chain)) continue;
+      Problem& problem = problems[first + index];
+      problem.add(chain->id());
+      if (problem.kind == "unconfirmed" && problem.names.front() == chain->id())
+        problem.example = fmt::format("{} waits for {}", chain->id(), waits_for(*chain, *tables.plant));
     }
   }
+}
+
+void judge_changes(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census) {
+  Problem failing{"change", "trial_failed", true, "that failed on trial and still stands"};
+  Problem untested{"change", "untested", false, "on trial with untested programs"};
+  Problem not_ready{"change", "not_ready", false, "not ready"};
+  const OutstandingByChange by_change(tables, census);
+  const Micros wall_us = present_of(tables, census.now_us).wall_us;
+  for (const ledger::ChangePtr& change : open_changes(tables)) {
+    const Outstanding& outstanding = by_change.of(change->id);
+    const Micros waited_us = wall_us - change->changed_wall_us;
+    const auto add_to = [&](Problem& problem, const std::string& example) {
+      if (problem.count == 0) problem.example = example;
+      problem.add(fmt::to_string(change->id));
+    };
+    if (change->state == ChangeState::trial && change->reason) {
+      add_to(failing, (*change->reason)->message);
+    } else if (change->state == ChangeState::trial) {
+      if (!outstanding.untested.empty() && (outstanding.is_idle || waited_us > kUsualWait))
+        add_to(untested, outstanding.account());
+    } else if (change->state == ChangeState::preparing && waited_us > kUsualWait + outstanding.startup_us) {
+      add_to(not_ready, outstanding.account());
+    }
+  }
+  problems.insert(problems.end(), {failing, untested, not_ready});
 }
 
 void judge_upgrade(std::vector<Problem>& problems, const controller::Cluster& cluster, const ledger::Tables& tables) {
@@ -133,12 +167,25 @@ bool cuts_frames(const Chain& chain) {
                              [](const Holding& one) { return one.phase != Phase::draining && one.grant->cuts_frames; });
 }
 
+bool is_unconfirmed_for_long(const Chain& chain, const ledger::Tables& tables, Micros now_us) {
+  return chain.state != State::revoked && std::ranges::any_of(unconfirmed_of(chain), [&](NodeIndex node) {
+           return tables.health[node_part(node)].condition >= Condition::unreachable ||
+                  now_us > chain.changed_us + kUsualWait;
+         });
+}
+
+// An abort of its change would displace it.
+bool has_no_way_back(const Chain& chain) {
+  const Candidate* candidate = chain.immediate();
+  return candidate != nullptr && candidate->kind <= Candidate::retire && candidate->has_switched &&
+         chain.committed().state == State::displaced;
+}
+
 }  // namespace
 
 std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& census) {
   return {
-      {"revoked", true, "revoked",
-       [](const Chain& chain) { return chain.state == State::revoked || (chain.is_waiting() && chain.trouble); }},
+      {"revoked", true, "revoked", [](const Chain& chain) { return chain.state == State::revoked; }},
       {"displaced", true, "displaced", [](const Chain& chain) { return chain.state == State::displaced; }},
       {"unheard", true, "unheard", [](const Chain& chain) { return chain.unheard; }},
       {"without_source", true, "without a program as the source",
@@ -151,6 +198,11 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
        [&tables](const Chain& chain) {
          return !chain.over() && tables.below_promise && (*tables.below_promise)->until(chain.id()) > tables.time_us;
        }},
+      {"unconfirmed", false, "with an order that a source has not confirmed",
+       [&tables, now_us = census.now_us](const Chain& chain) {
+         return is_unconfirmed_for_long(chain, tables, now_us);
+       }},
+      {"no_way_back", false, "on trial whose old spec has lost its place", has_no_way_back},
       {"timed_change_at_risk", false, "whose timed change has lost its place",
        [](const Chain& chain) { return chain.hindrance.has_value(); }},
       {"timed_change_without_program", false, "whose timed change has no program as its source or its sink",
@@ -183,9 +235,9 @@ void Problem::add(std::string_view name) {
 std::string Problem::message() const {
   constexpr std::size_t kSpoken = 3;
   if (names.empty()) return std::string(words);
-  return fmt::format("{} {}{} {} ({}{})", count, subject, count == 1 ? "" : "s", words,
-                     count > kSpoken ? "such as " : "",
-                     fmt::join(std::span(names).first(std::min(kSpoken, names.size())), ", "));
+  return fmt::format(
+      "{} {}{} {} ({}{}){}{}", count, subject, count == 1 ? "" : "s", words, count > kSpoken ? "such as " : "",
+      fmt::join(std::span(names).first(std::min(kSpoken, names.size())), ", "), example.empty() ? "" : ": ", example);
 }
 
 std::vector<Problem> find_problems(const controller::Reply& reply, const Census& census,
@@ -195,6 +247,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
   judge_certificates(problems, certificates);
   if (reply.view) {
     judge_chains(problems, *reply.view, census);
+    judge_changes(problems, *reply.view, census);
     judge_parts(problems, *reply.view);
     judge_programs(problems, *reply.view, census.of_note);
     judge_upgrade(problems, *reply.cluster, *reply.view);

@@ -30,12 +30,13 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
 struct Problem {
   static constexpr std::size_t kMostNames = 20;
 
-  std::string_view subject;  // cluster, controller, certificate, node, link, chain or stage
+  std::string_view subject;  // cluster, controller, certificate, node, link, chain, change, program or stage
   std::string_view kind;
   bool urgent = false;
   std::string_view words;
   std::size_t count = 0;
   std::vector<std::string> names;  // the first in alphabetical order
+  std::string example;             // what is the matter with one of them, if the words do not say it all
 
   void add(std::string_view name);
   [[nodiscard]] std::string message() const;

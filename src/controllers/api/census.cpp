@@ -17,7 +17,7 @@ Census Censuses::of(const ledger::Tables& tables) {
   const Setting setting{tables.plant, tables.below_promise, draining_parts(tables)};
   const std::vector<Shortfall> all = shortfalls(tables, {});
   const auto is_of_note = [&](const Chain& chain) {
-    return chain.spec->attached || chain.timed ||
+    return chain.spec->attached || chain.change_id() != 0 || !unconfirmed_of(chain).empty() ||
            std::ranges::any_of(all, [&](const Shortfall& one) { return one.applies(chain); });
   };
   const std::lock_guard lock(mutex_);
@@ -35,6 +35,7 @@ Census Censuses::of(const ledger::Tables& tables) {
     if (chain && is_of_note(*chain)) books_.of_note.insert(place);
   }
   Census census = books_.counts;
+  census.now_us = tables.time_us;
   for (const std::size_t place : books_.of_note) census.of_note.push_back(books_.seen[place]);
   return census;
 }

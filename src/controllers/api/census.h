@@ -14,7 +14,8 @@ namespace hollowmere::api {
 struct Census {
   std::array<std::size_t, 5> by_state{};
   std::size_t protected_chains = 0;
-  std::vector<ChainPtr> of_note;  // all that are attached, have a timed change or may fall short, and maybe others
+  std::vector<ChainPtr> of_note;  // all that are attached, are in a change or may fall short, and maybe others
+  Micros now_us = 0;              // plant time, which may be later than that of the ledger's last entry
 
   [[nodiscard]] std::size_t count(State state) const { return by_state[static_cast<std::size_t>(state)]; }
 };

@@ -13,11 +13,15 @@ namespace {
 void answer_status(Call& call, controller::Reply& reply) {
   // A dry run's refusal is only in its result.
   const RefusalPtr& refusal = reply.refusal ? reply.refusal : reply.results.at(0).refusal;
-  if (refusal) return call.refuse(*refusal, reply.plant.get(), reply.revision);
+  if (refusal) {
+    http::Response response = error_response(*refusal, reply.plant.get(), reply.revision);
+    if (!reply.changes.empty()) Object::reopen(response.body).add("change_id", reply.changes.front());
+    return call.answer(std::move(response));
+  }
   const Chain& status = *reply.results.at(0).status;
   std::string out;
   out.reserve(2048);
-  format::write_status(out, status, *reply.plant);
+  write_result(out, reply.results.at(0), reply.plant.get());
   if (!reply.moved.empty()) Object::reopen(out).list("moved", reply.moved);
   call.answer(std::move(out), status.revision > 0 ? std::optional(status.revision) : std::nullopt);
 }

@@ -54,16 +54,13 @@ ledger::Step read_step(const Field& field, const Plant& plant) {
 }
 
 // Steps that are decided as one may name an id once, or retire it and then put it.
-void check_ids(const std::vector<ledger::Step>& steps, const format::Items& changes, bool atomic) {
+void check_ids(const std::vector<ledger::Step>& steps, const format::Items& changes, bool is_timed) {
   absl::flat_hash_map<std::string_view, std::size_t> last_of;
   for (std::size_t index = 0; index < steps.size(); ++index) {
     const auto [last, first] = last_of.try_emplace(id_of(steps[index]), index);
     const auto* put = std::get_if<ledger::Put>(&steps[index]);
-    if (first && atomic && put != nullptr && put->interrupt) {
-      Fields(changes[index])
-          .get("interrupt")
-          .fail("is allowed in an atomic changeover only after a retire of the same chain");
-    }
+    if (first && is_timed && put != nullptr && put->interrupt)
+      Fields(changes[index]).get("interrupt").fail("cannot go with `at`, since the old specs run until then");
     if (first) continue;
     if (std::holds_alternative<ledger::Put>(steps[last->second]) ||
         std::holds_alternative<ledger::Retire>(steps[index])) {
@@ -90,7 +87,7 @@ Changeover read_changeover(const boost::json::value& value, const Plant& plant, 
       body.get("changes").items(changeover.atomic ? controller::kMaxAtomicSteps : kMaxChanges);
   changeover.steps.reserve(changes.size());
   for (const Field change : changes) changeover.steps.push_back(read_step(change, plant));
-  if (changeover.atomic || dry_run) check_ids(changeover.steps, changes, changeover.atomic);
+  if (changeover.atomic || dry_run) check_ids(changeover.steps, changes, changeover.at.has_value());
   return changeover;
 }
 
@@ -106,13 +103,12 @@ void answer_results(Call& call, controller::Reply& reply) {
   http::Response start = reply.refusal
                              ? error_response(*reply.refusal)
                              : http::Response{200, json([&](Object& out) { out.add("revision", reply.revision); })};
+  if (!reply.changes.empty()) Object::reopen(start.body).add("change_id", reply.changes.front());
   if (!reply.moved.empty()) Object::reopen(start.body).list("moved", reply.moved);
   const std::size_t count = reply.results.size();
   call.answer_list(std::move(start), "results", count,
                    [results = std::move(reply.results), plant = reply.plant](std::string& out, std::size_t index) {
-                     const controller::Result& result = results[index];
-                     result.refusal ? write_error(out, *result.refusal, plant.get())
-                                    : format::write_status(out, *result.status, *plant);
+                     write_result(out, results[index], plant.get());
                    });
 }
 
@@ -126,6 +122,7 @@ void answer_whole(Call& call, controller::Reply& reply, const std::vector<ledger
   }
   if (!reply.refusal) return answer_results(call, reply);
   http::Response response = error_response(*reply.refusal, reply.plant.get(), reply.revision);
+  if (!reply.changes.empty()) Object::reopen(response.body).add("change_id", reply.changes.front());
   const auto fault = std::ranges::find_if(reply.results, [](const auto& result) { return result.refusal != nullptr; });
   const Reason reason = reply.refusal->reason;
   const bool of_the_whole = ledger_moved || reason == Reason::key_reused || reason == Reason::not_upgraded ||

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "api/attention.h"
+#include "api/changes.h"
 #include "api/parts.h"
 #include "api/programs.h"
 #include "api/routes.h"
@@ -62,11 +63,6 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
     entry.add("at_fault", is_at_fault(tables, part));
   });
   add_programs(out, tables, tables.programs->all);
-  std::vector<std::string> culprits;
-  for (const ledger::WayBackPtr& way : tables.ways_back) {
-    if (way->is_due()) culprits.push_back(way->culprit);
-  }
-  if (!culprits.empty()) out.list("undoing", culprits);
 }
 
 void add_ledger(Object& out, const ledger::Tables& tables, const Census& census) {
@@ -99,7 +95,9 @@ void add_attention(Object& out, std::vector<Problem> problems) {
 }  // namespace
 
 Census census_of(const controller::Reply& reply, const Context& context) {
-  return reply.view ? context.surveys.census(*reply.view) : Census();
+  Census census = reply.view ? context.surveys.census(*reply.view) : Census();
+  if (reply.cluster) census.now_us = std::max(census.now_us, reply.cluster->plant_us.value_or(0));
+  return census;
 }
 
 bool is_serving(const Cluster& cluster) { return cluster.role.leader && !cluster.role.quarantined && !cluster.unfit; }
@@ -139,6 +137,7 @@ void add_cluster_summary(Object& out, const controller::Reply& reply, const Cont
   if (reply.view) {
     add_ledger(out, *reply.view, census);
     add_timed_changeovers(out, *reply.view, census, cluster.plant_us, Problem::kMostNames);
+    add_open_changes(out, *reply.view, census, Problem::kMostNames);
   } else {
     for (const char* name : {"revision", "epoch", "feature_version", "plant", "chains"}) out.add(name, std::nullopt);
   }

@@ -215,6 +215,8 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
   add_nodes(out, "without", plant, chain.without);
   if (spec.attached) out.add("source_missing", chain.source_missing).add("sink_missing", chain.sink_missing);
   if (spec.rate) add_rate(out, plant, spec);
+  if (chain.change_id() != 0) out.add("change_id", chain.change_id());
+  format::write_waits(out.text(), chain, plant);
   if (chain.timed) format::write_next(out.key("next"), chain, plant);
   if (!spec.labels.empty()) {
     Object labels(out.key("labels"));

@@ -101,6 +101,8 @@ std::string_view kind_of(const HistoryEntry& entry) {
       return "interrupted";
     case HistoryEntry::resumed:
       return "resumed";
+    case HistoryEntry::change:
+      return "change";
     default:
       return "outage";
   }
@@ -120,8 +122,10 @@ void write_entry(std::string& text, const HistoryEntry& entry, const Plant& plan
   format::write_stamp(text, entry.stamp);
   Object out = Object::reopen(text);
   out.add("kind", kind_of(entry)).add("revision", entry.revision);
+  const bool is_change = entry.kind == HistoryEntry::change;
+  if (is_change) out.add("change_id", entry.change_id).add("change_state", name_of(entry.change_state));
   if (!entry.subject().empty())
-    out.add(entry.kind <= HistoryEntry::refused || entry.role ? "chain" : "name", entry.subject());
+    out.add(entry.kind <= HistoryEntry::refused || entry.role || is_change ? "chain" : "name", entry.subject());
   if (entry.spec) format::write_spec(out.key("spec"), **entry.spec, plant);
   if (entry.previous) format::write_spec(out.key("previous"), **entry.previous, plant);
   if (entry.due_us != 0) format::write_time(out.key("due"), entry.due_us);

@@ -21,6 +21,9 @@ class Object {
   // Goes on with the object, not an empty one, that `out` ends in.
   static Object reopen(std::string& out) { return {out, Reopen{}}; }
 
+  // The caller appends whole members, each after a comma.
+  std::string& text() { return out_; }
+
   // The caller appends the value.
   std::string& key(std::string_view name) {
     if (out_.back() != '{') out_ += ',';

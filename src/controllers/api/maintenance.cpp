@@ -9,11 +9,13 @@
 
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/survey.h"
 #include "api/writes.h"
 #include "base/error.h"
 #include "base/sorted.h"
 #include "format/read.h"
 #include "model/hosts.h"
+#include "model/waits.h"
 #include "repair/what_if.h"
 
 namespace hollowmere::api {
@@ -47,6 +49,28 @@ void add_hosted(const ledger::Tables& tables, const std::vector<PartIndex>& part
   for (auto& [part, chains] : riders) std::ranges::sort(chains, {}, &Chain::id);
 }
 
+// The first few of the moving chains that wait for more than a moment's work.
+void add_waits(Object& out, std::vector<ChainPtr> moving, const Plant& plant) {
+  constexpr std::size_t kMostWaits = 20;
+  std::erase_if(moving, [&](const ChainPtr& chain) { return waits_for(*chain, plant).empty(); });
+  std::ranges::sort(moving, {}, &Chain::id);
+  moving.resize(std::min(moving.size(), kMostWaits));
+  out.objects("waiting", moving, [&](Object& entry, const ChainPtr& chain) {
+    entry.add("id", chain->id()).add("waits_for", waits_for(*chain, plant));
+  });
+}
+
+// The chains that run outside any change, in a place where no real frame has tried them.
+void add_untested(Object& out, std::vector<ChainPtr> chains, const Plant& plant) {
+  std::erase_if(chains, [](const ChainPtr& chain) {
+    return chain->state != State::running || chain->immediate() != nullptr || untested_of(*chain) == 0;
+  });
+  std::ranges::sort(chains, {}, &Chain::id);
+  out.objects("untested", chains, [&](Object& entry, const ChainPtr& chain) {
+    entry.add("id", chain->id()).list("programs", untested_names(*chain, plant));
+  });
+}
+
 // Says which chains are still on the parts, and which of those on draining ones have nowhere else to go.
 void answer_progress(Call& call, const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool just_begun) {
   const Plant& plant = *tables.plant;
@@ -76,6 +100,8 @@ void answer_progress(Call& call, const ledger::Tables& tables, const std::vector
       entry.list("chains", riders[part], std::mem_fn(&Chain::id));
     });
     add_ids(out, "moving", moving);
+    add_waits(out, moving, plant);
+    add_untested(out, call.context.surveys.census(tables).of_note, plant);
     add_losses(out, "stuck", stuck, plant);
   }));
 }

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "api/attention.h"
+#include "api/changes.h"
 #include "api/cluster.h"
 #include "api/counts.h"
 #include "api/parts.h"
@@ -77,7 +78,8 @@ void add_api(Exposition& out, const Tally& tally) {
   for (const Reason reason :
        {Reason::impossible, Reason::no_room, Reason::path_unhealthy, Reason::search_gave_up, Reason::key_reused,
         Reason::not_found, Reason::stale_revision, Reason::busy, Reason::no_quorum, Reason::timed_out,
-        Reason::already_timed, Reason::too_late, Reason::no_result, Reason::not_upgraded, Reason::undone}) {
+        Reason::already_timed, Reason::too_late, Reason::no_result, Reason::not_upgraded, Reason::undone,
+        Reason::change_open, Reason::cancelled, Reason::superseded}) {
     out.sample(
         tally.refused[static_cast<std::size_t>(reason)].load(),
         label("outcome", status_of(reason) == 503 ? "unknown" : "refused") + "," + label("reason", name_of(reason)));
@@ -110,6 +112,11 @@ void add_chains(Exposition& out, const ledger::Tables& tables, const Census& cen
   out.gauge("revision", "The ledger's revision on this controller.").sample(tables.revision);
   out.gauge("chains", "Chains by state.");
   for (const State state : kListedStates) out.sample(census.count(state), label("state", name_of(state)));
+  out.gauge("open_changes", "Changes that are neither committed nor aborted, by state.");
+  const std::vector<ledger::ChangePtr> changes = open_changes(tables);
+  for (const ChangeState state :
+       {ChangeState::preparing, ChangeState::armed, ChangeState::trial, ChangeState::aborting})
+    out.sample(std::ranges::count(changes, state, &ledger::Change::state), label("state", name_of(state)));
 }
 
 void add_attention(Exposition& out, const std::vector<Problem>& problems) {

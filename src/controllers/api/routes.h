@@ -44,7 +44,11 @@ void get_delivery(Call& call);
 void get_timings(Call& call);
 // changeover.cpp
 void post_changeover(Call& call);
-
+// changes.cpp
+void list_changes(Call& call);
+void get_change(Call& call);
+void cancel_change(Call& call);
+void commit_change(Call& call);
 // timed.cpp
 void list_changeovers(Call& call);
 void cancel_changeover(Call& call);

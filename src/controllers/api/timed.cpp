@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 
+#include "api/changes.h"
 #include "api/routes.h"
 #include "api/survey.h"
 #include "api/writes.h"
@@ -25,19 +26,16 @@ constexpr Micros kMostDrift = 3 * kSecond;
 
 constexpr std::array<std::string_view, 5> kLists{"add", "move", "retire", "not_ready", "without_program"};
 
-// Clients that chose the same time have each made a changeover of their own.
-struct Part {
-  std::optional<AuthorPtr> author;
-  std::vector<std::string_view> ids;
-};
-
 struct Changeover {
-  std::map<Revision, Part> parts;
-  const Timed* last = nullptr;  // of the changes that were set for it
+  // Clients that chose the same time have each made a change of their own.
+  std::map<ChangeId, std::vector<std::string_view>> parts;
+  Instant at;
   std::array<std::vector<std::string_view>, kLists.size()> ids;
 };
 
-void add_author(Object& out, const std::optional<AuthorPtr>& author) {
+void add_author(Object& out, const ledger::Tables& tables, ChangeId id) {
+  const ledger::ChangePtr change = tables.find_change(id);
+  const std::optional<AuthorPtr> author = change ? change->made.author : std::nullopt;
   out.add("by", format::author_of({.author = author}));
   if (author && !(*author)->message.empty()) out.add("message", (*author)->message);
 }
@@ -107,11 +105,8 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Cens
     const Chain& chain = *noted;
     if (!chain.timed) continue;
     Changeover& changeover = by_time[chain.next().at.wall_us];
-    if (changeover.last == nullptr || changeover.last->generation < chain.next().generation)
-      changeover.last = &chain.next();
-    Part& part = changeover.parts[chain.next().changeover];
-    part.author = chain.next().author;
-    part.ids.push_back(chain.id());
+    changeover.at = chain.next().at;
+    changeover.parts[chain.next().change].push_back(chain.id());
     changeover.ids[chain.is_waiting() ? 0 : chain.next().spec ? 1 : 2].push_back(chain.id());
     const bool lacks_an_end = next_lacks_an_end(tables, chain);
     if (!is_ready_to_switch(chain) || lacks_an_end) changeover.ids[3].push_back(chain.id());
@@ -119,14 +114,14 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Cens
   }
   out.objects("changeovers", by_time, [&](Object& one, const auto& entry) {
     format::write_time(one.key("at"), entry.first);
-    const Timed& last = *entry.second.last;
-    add_author(one.add("at_us", last.at.plant_us), last.author);
-    one.add("off_time", plant_us && is_off_time(last.at, *tables.plant, present_of(tables, plant_us)));
+    const Instant& at = entry.second.at;
+    add_author(one.add("at_us", at.plant_us), tables, entry.second.parts.rbegin()->first);
+    one.add("off_time", plant_us && is_off_time(at, *tables.plant, present_of(tables, plant_us)));
     for (std::size_t kind = 0; kind < kLists.size(); ++kind)
       add_ids(one, kLists[kind], entry.second.ids[kind], most_ids);
     one.objects("parts", entry.second.parts, [&](Object& each, const auto& part) {
-      add_author(each.add("id", part.first), part.second.author);
-      add_ids(each, "chains", part.second.ids, most_ids);
+      add_author(each.add("id", part.first), tables, part.first);
+      add_ids(each, "chains", part.second, most_ids);
     });
   });
 }
@@ -145,11 +140,15 @@ void cancel_changeover(Call& call) {
   const Micros wall_us = parse_wall_time(call.id);
   const ledger::Cancel cancel{wall_us, call.target.number("id")};
   const auto describe = [&] {
-    return fmt::format("cancel {}{}\n", cancel.wall_us,
-                       cancel.changeover ? fmt::format(" {}", *cancel.changeover) : "");
+    return fmt::format("cancel {}{}\n", wall_us, cancel.change ? fmt::format(" {}", *cancel.change) : "");
   };
   call.ask(options.write(cancel, describe), [](Call& call, controller::Reply& reply) {
-    call.answer(json([&](Object& out) { out.add("revision", reply.revision); }));
+    const auto answer = [revision = reply.revision, ids = reply.changes](Call& call, const ledger::Tables& tables,
+                                                                         unsigned status) {
+      call.answer(http::Response{
+          status, json([&](Object& out) { add_changes(out.add("revision", revision), call.context, tables, ids); })});
+    };
+    await_aborts(call, reply.changes, answer);
   });
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "admission/starts.h"
+#include "api/json.h"
 #include "base/error.h"
 #include "format/fields.h"
 #include "format/write.h"
@@ -44,8 +45,7 @@ using Unstarted = absl::flat_hash_map<std::string, std::vector<controller::Resul
 Unstarted unstarted_in(controller::Reply& reply) {
   Unstarted found;
   for (controller::Result& result : reply.results) {
-    if (result.status && !result.refusal && admission::is_starting(*result.status))
-      found[result.status->id()].push_back(&result);
+    if (admission::is_undecided(result)) found[result.status->id()].push_back(&result);
   }
   return found;
 }
@@ -62,7 +62,7 @@ void follow_events(const server::Service& service, Unstarted unstarted) {
       const auto found = unstarted.find(event->id());
       if (found == unstarted.end()) continue;
       std::erase_if(found->second, [&](controller::Result* result) {
-        return event->revision > result->status->revision && !admission::follow(event, *result);
+        return event->revision > result->status->revision && (!admission::follow(event, *result) || result->refusal);
       });
       if (found->second.empty()) unstarted.erase(found);
     }
@@ -115,6 +115,16 @@ const std::string& chain_id(const Call& call) {
 void require_reachable(std::string_view id, const std::string& field) {
   if (id != "." && id != "..") return;
   throw InputError(fmt::format("{}: cannot be \"{}\", which browsers take out of a URL", field, id), field);
+}
+
+void write_result(std::string& out, const controller::Result& result, const Plant* plant) {
+  if (result.refusal) {
+    write_error(out, *result.refusal, plant);
+    if (result.change != 0) Object::reopen(out).add("change_id", result.change);
+    return;
+  }
+  format::write_status(out, *result.status, *plant, result.change);
+  if (result.interrupted) Object::reopen(out).add("interrupted", true);
 }
 
 bool must_read_again(const controller::Reply& reply) {

@@ -45,6 +45,9 @@ const std::string& chain_id(const Call& call);
 // For a put. A chain that has such an id already can still be read and retired.
 void require_reachable(std::string_view id, const std::string& field);
 
+// A step's status or its error, with the change that it belongs to.
+void write_result(std::string& out, const controller::Result& result, const Plant* plant);
+
 // Nothing was decided, since the write was read against an old plant.
 bool must_read_again(const controller::Reply& reply);
 

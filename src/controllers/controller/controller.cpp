@@ -228,17 +228,16 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
   [[nodiscard]] Micros now() const override { return standing.now; }
   [[nodiscard]] Micros plant_now() const override { return standing.plant_now(); }
-  [[nodiscard]] Micros heard_us(NodeIndex node) const override { return monitor.heard_us(node); }
   [[nodiscard]] bool is_alarmed() const override { return monitor.is_alarmed(host_time(standing.now)); }
   [[nodiscard]] std::int64_t plans_for_advice() const override { return settings.plans_for_advice; }
   [[nodiscard]] bool serving() const override { return standing.serving(); }
-  [[nodiscard]] bool leading() const override { return standing.leading(); }
   [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
   void answer(RequestId id, admission::Answer answer) override {
     reply(id, {.refusal = std::move(answer.refusal),
                .revision = answer.revision,
                .repeated = answer.repeated,
                .results = std::move(answer.results),
+               .changes = std::move(answer.changes),
                .moved = std::move(answer.moved),
                .draft = std::move(answer.draft)});
   }

@@ -69,6 +69,7 @@ struct Reply {
   bool repeated = false;  // this is the first decision for a key, told again
   PlantPtr plant;         // may be null with the refusals busy and no_quorum, which name no part
   std::vector<Result> results;
+  std::vector<ChangeId> changes;
   std::vector<std::string> moved;
   std::shared_ptr<const ledger::Decide> draft;
   ledger::View view;
