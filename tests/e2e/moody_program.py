@@ -2,7 +2,8 @@
 
     moody_program.py FOLDER source|stage|sink NODE NAME
 
-A stage gives up on frames that begin with "bad". The sink prints a JSON line for each period.
+A stage gives up on frames that begin with "bad", and one named "broken" on all.
+The sink prints a JSON line for each period.
 """
 import json
 import sys
@@ -28,7 +29,7 @@ for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
     if role == "sink":
         print(json.dumps({"instance": item.instance, "cause": item.cause, "program": item.program, "node": item.node}),
               flush=True)
-    elif mood() in ("fails", f"fails {item.chain}") or bytes(item.input).startswith(b"bad"):
+    elif mood() in ("fails", f"fails {item.chain}") or name == "broken" or bytes(item.input).startswith(b"bad"):
         item.fail()
     elif mood() == "crashes":
         sys.exit(1)

@@ -1,0 +1,272 @@
+"""A change is kept whole or not made, says what it waits for, and is never called done before it is."""
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import harness
+from harness import chain, wait_for
+from test_agent import ask
+from test_real_frames import plant
+from test_timed import in_seconds
+
+PRUNE = ("--prune", "-l", "line=4")
+
+
+def line(name, program, camera="cam-1", **fields):
+    return chain(name, **{"attached": True, "source": camera, "bytes": 100, "deadline_us": 1_000_000,
+                          "stages": [{"program": program, "wcet_us": 10_000, "out_bytes": 16}], **fields})
+
+
+def put(spec, **options):
+    return {"op": "put", "chain": spec, **options}
+
+
+def retire(name):
+    return {"op": "retire", "id": name}
+
+
+class Changes(harness.TestCase):
+    def send(self, *steps, **more):
+        return self.cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": steps, **more})["change_id"]
+
+    def change(self, number):
+        return self.cluster.get(f"/v1/changes/{number}")
+
+    def await_change(self, number, state, **fields):
+        wanted = {"state": state, **fields}
+        return wait_for(lambda: (now := self.change(number)) | wanted == now and now, f"change {number} to be {wanted}")
+
+    def attention(self):
+        return {problem["kind"]: problem for problem in self.cluster.get("/v1/cluster")["attention"]}
+
+    def apply(self, content, *options, **keywords):
+        return self.cluster.cli("apply", "-f", self.write("chains.json", content), *options, **keywords)
+
+    def begin(self, *arguments):
+        child = self.enterContext(subprocess.Popen([harness.BINARY, *arguments, "--dir", self.cluster.dir], text=True,
+                                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+        self.addCleanup(child.kill)
+        return child
+
+
+class Trials(Changes):
+    """Two lines, `one` and `two`, run the model v1. The model v2 is sound, and `bad` fails every frame."""
+
+    def setUp(self):
+        super().setUp()
+        layout = plant()
+        next(node for node in layout["nodes"] if node["id"] == "edge-1")["memory_mb"] = 8000
+        self.cluster = self.start(layout, controllers=1, agents=1)
+        self.programs = {}
+        self.mood("edge-2", "fails")
+        self.attach(("stage", "edge-1", "v1"), ("stage", "edge-1", "v2"), ("stage", "edge-2", "bad"),
+                    ("source", "cam-1", "one"), ("sink", "plc-1", "one"),
+                    ("source", "cam-2", "two"), ("sink", "plc-1", "two"))
+        self.apply([line("one", "v1"), line("two", "v1", "cam-2", labels={"line": "4"})])
+
+    def attach(self, *programs):
+        for role, node, name in programs:
+            with (self.folder / f"{role}-{name}").open("a") as log:
+                child = subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("moody_program.py"),
+                                          self.cluster.folder, role, node, name], stdout=log)
+            self.addCleanup(child.wait)
+            self.addCleanup(child.kill)
+            self.programs[role, node, name] = child
+        wait_for(lambda: set(programs) <= {(one["role"], one["node"], one["name"]) for one in
+                                           self.cluster.get("/v1/cluster")["programs"] if one["processes"]}, "programs")
+
+    def mood(self, node, mood):
+        (self.cluster.folder / "mood").write_text(mood)
+        (self.cluster.folder / "mood").rename(self.cluster.folder / node)
+
+    def heard(self, name):
+        """What that chain's PLC was told in each period: the model that made the result, or the cause."""
+        words = map(json.loads, (self.folder / f"sink-{name}").read_text().split("\n")[:-1])
+        return [word["cause"] or word["program"] for word in words]
+
+    def hear(self, name, word):
+        before = len(self.heard(name))
+        wait_for(lambda: self.heard(name)[before:][-3:] == [word] * 3, f"the PLC of {name} to hear {word}")
+
+    def stop_line_two(self):
+        self.mood("cam-2", "skips")
+        self.hear("two", "skipped")
+
+    def begin_trial_of_both(self, model, *more):
+        self.stop_line_two()
+        number = self.send(put(line("one", "v2")), put(line("two", model, "cam-2")), *more)
+        self.await_change(number, "trial", untested=[model], unconfirmed=[])
+        return number
+
+    def test_a_trial_on_a_stopped_line_says_everywhere_what_it_waits_for_until_it_is_committed(self):
+        self.stop_line_two()
+        done = self.apply(line("two", "v2", "cam-2"), "--timeout", "3s", expect=5)
+        number = self.cluster.status("two")["change_id"]
+        self.await_change(number, "trial", chains=["two"], untested=["v2"], unconfirmed=[])
+        self.assertEqual(wait_for(lambda: self.attention().get("untested"), "attention")["names"], [str(number)])
+        self.assertNotIn("Done", done.stdout)
+        for said in (done.stderr, self.cluster.cli("status", expect=1).stdout, self.cluster.cli("get").stdout,
+                     self.cluster.cli("explain", "two").stdout, self.cluster.cli("changes", number).stdout):
+            self.assertIn("waits for v2 to answer a real frame", said)
+        metrics = self.cluster.get("/metrics").decode()
+        self.assertIn(f'hollowmere_attention_for{{subject="change",kind="untested",name="{number}"}} 1', metrics)
+        self.assertIn('hollowmere_open_changes{state="trial"} 1', metrics)
+        self.assertIn("v2", self.cluster.cli("commit", number, "-m", "tried offline").stderr)
+        self.assertEqual(self.change(number)["state"], "committed")
+        self.assertNotIn("change_id", self.cluster.wait_state("two", "running"))
+        self.assertEqual(self.attention(), {})
+        self.assertRegex(self.cluster.cli("history").stdout, rf"admin +committed .*change {number}.*tried offline")
+        self.assertIn("out_of_step", self.cluster.cli("cancel", "--id", number, expect=3).stderr)
+
+    def test_a_cancel_takes_back_a_whole_changeover_that_is_on_trial(self):
+        number = self.begin_trial_of_both("v2")
+        self.hear("one", "v2")
+        refusal = self.cluster.put(line("one", "v2", bytes=200), expect=409)
+        self.assertEqual(refusal["reason"], "change_open")
+        self.assertIn(str(number), refusal["message"])
+        self.assertEqual(self.cluster.call("DELETE", f"/v1/changes/{number}")["state"], "aborted")
+        self.hear("one", "v1")
+        self.assertEqual(self.cluster.status("one")["failed_change"]["reason"], "cancelled")
+
+    def test_a_late_camera_on_a_stopped_line_fails_no_trial(self):
+        number = self.begin_trial_of_both("v2")
+        self.mood("cam-2", "hangs")
+        before = len(self.heard("two"))
+        wait_for(lambda: sum(word != "skipped" for word in self.heard("two")[before:]) >= 3, "three missed periods")
+        self.mood("cam-2", "")
+        self.await_change(number, "committed")
+
+    def test_a_corrected_changeover_is_still_all_or_nothing_and_a_retire_holds(self):
+        self.cluster.put(chain("old", deadline_us=1_000_000), wait="running")
+        self.cluster.put(chain("ended", deadline_us=1_000_000), wait="running")
+        first = self.begin_trial_of_both("bad", retire("old"), retire("ended"))
+        self.cluster.cli("retire", "ended")
+        second = self.send(put(line("one", "v2")), put(line("two", "bad", "cam-2", bytes=200)), retire("old"))
+        self.await_change(first, "aborted", reason="superseded")
+        self.mood("cam-2", "")
+        self.await_change(second, "aborted", reason="no_result", failed_chain="two")
+        for name in "one", "two":
+            self.hear(name, "v1")
+        self.cluster.wait_state("old", "running")
+        self.assertEqual(self.cluster.status("ended")["state"], "retired")
+
+    def test_a_successor_with_a_new_id_replaces_no_chain_before_it_has_been_tried(self):
+        self.stop_line_two()
+        self.attach(("source", "cam-2", "wide"), ("sink", "plc-1", "wide"))
+        successor = line("wide", "bad", "cam-2", labels={"line": "4"})
+        self.assertIn("1 kept", self.apply(successor, *PRUNE, "--timeout", "3s", expect=5).stdout)
+        self.cluster.cli("retire", "wide")
+        self.apply(successor, *PRUNE, "--atomic", "--no-wait")
+        number = self.cluster.status("wide")["change_id"]
+        wait_for(lambda: "untested" in self.attention(), "the trial to wait")
+        self.mood("cam-2", "")
+        self.await_change(number, "aborted")
+        self.hear("two", "v1")
+
+    def test_a_timed_successor_whose_camera_starts_late_is_still_tried(self):
+        self.attach(("sink", "plc-1", "wide"))
+        at = in_seconds(10 if harness.SANITIZED else 3)
+        number = self.send(retire("two"), put(line("wide", "bad", "cam-2")), at=at)
+        self.await_change(number, "trial")
+        self.attach(("source", "cam-2", "wide"))
+        self.await_change(number, "aborted", reason="no_result")
+        self.hear("two", "v1")
+
+    def test_a_dead_old_model_needs_attention_during_a_trial(self):
+        self.begin_trial_of_both("v2")
+        self.programs["stage", "edge-1", "v1"].kill()
+        wait_for(lambda: self.attention().get("no_way_back", {}).get("names") == ["one", "two"], "attention")
+
+    def test_a_waiting_apply_puts_the_old_spec_again_after_an_interruption_that_fails(self):
+        def large(program):
+            spec = line("two", program, "cam-2")
+            spec["stages"][0]["memory_mb"] = 6000
+            return spec
+        self.attach(("stage", "edge-1", "broken"))
+        self.apply([retire("one"), large("v1")])
+        self.stop_line_two()
+        self.assertIn("--interrupt", self.apply(large("broken"), "--atomic", expect=3).stderr)
+        command = self.begin("apply", "-f", self.write("swap.json", large("broken")), "--atomic", "--interrupt")
+        [number] = wait_for(lambda: self.attention().get("untested"), "the trial to wait")["names"]
+        self.assertEqual(self.cluster.call("DELETE", f"/v1/changes/{number}", expect=409)["reason"], "out_of_step")
+        self.mood("cam-2", "")
+        self.assertIn("no_result", command.communicate(timeout=harness.PATIENCE_S)[0])
+        self.assertEqual(command.returncode, 3)
+        self.hear("two", "v1")
+
+    def test_a_drain_ends_on_a_stopped_line_and_says_what_is_untested(self):
+        self.attach(("stage", "edge-3", "v1"))
+        self.stop_line_two()
+        said = self.cluster.cli("drain", "edge-1", "--timeout", f"{harness.PATIENCE_S}s").stdout
+        self.assertIn("two has had no real frame in its new place. Untested there: v1.", said)
+        self.assertNotIn("one has had", said)
+        self.mood("cam-2", "")
+        wait_for(lambda: "untested" not in self.cluster.status("two"), "a frame to try it")
+
+
+class Confirmations(Changes):
+    def setUp(self):
+        super().setUp()
+        self.cluster = self.start(controllers=1, agents=6)
+        self.made = self.cluster.put(chain("weld"), wait="running")["change_id"]
+
+    def tell_the_cameras_agent(self, operation):
+        self.assertEqual(ask(self.cluster.agent("cell"), json.dumps({"op": operation})), "ok")
+
+    def test_a_healthy_plant_confirms_at_once(self):
+        number = self.send(put(chain("weld", 2000)), put(chain("new")), at=in_seconds(3600))
+        self.assertIn("at", self.await_change(number, "armed", unconfirmed=[], untested=[]))
+        self.assertEqual([(one["id"], one["state"]) for one in self.cluster.cli_json("changes")["changes"]],
+                         [(self.made, "committed"), (number, "armed")])
+        self.assertIn("out_of_step", self.cluster.cli("commit", number, expect=3).stderr)
+        for _ in range(2):
+            self.assertEqual(self.cluster.call("DELETE", f"/v1/changes/{number}")["state"], "aborted")
+        self.assertIn("Done: 1 retired", self.cluster.cli("retire", "weld").stdout)
+        self.assertNotIn("unconfirmed", self.cluster.status("weld"))
+        for command in ["changes"], ["commit"], ["cancel", "--id"]:
+            for unknown in 10**9, "latest":
+                self.cluster.cli(*command, unknown, expect=2)
+
+    def test_a_cancel_is_not_done_until_its_source_has_confirmed_it(self):
+        number = self.send(put(chain("new")), at=in_seconds(3600))
+        self.await_change(number, "armed", unconfirmed=[])
+        self.tell_the_cameras_agent("cut")
+        done = self.cluster.cli("cancel", "--timeout", "1s", expect=5)
+        self.assertNotIn("Cancelled", done.stdout)
+        self.assertIn("Not confirmed by cam-1", done.stderr)
+        answer = self.cluster.call("DELETE", f"/v1/changes/{number}", expect=202)
+        self.assertEqual((answer["state"], answer["unconfirmed"]), ("aborting", ["cam-1"]))
+        self.assertIn("cam-1", self.attention()["unconfirmed"]["message"])
+        self.tell_the_cameras_agent("restore")
+        self.assertIn("Cancelled", self.cluster.cli("cancel", "--id", number, "--timeout", "1m").stdout)
+        self.assertEqual(self.change(number)["state"], "aborted")
+
+    def test_a_retire_is_not_done_until_its_source_has_confirmed_it(self):
+        self.tell_the_cameras_agent("cut")
+        for _ in range(2):
+            done = self.cluster.cli("retire", "weld", "--timeout", "1s", expect=5)
+            self.assertNotIn("Done", done.stdout)
+            self.assertIn("Not confirmed by cam-1", done.stderr)
+        status = self.cluster.status("weld")
+        self.assertEqual((status["state"], status["unconfirmed"]), ("retired", ["cam-1"]))
+        self.assertEqual([grant["phase"] for grant in status["grants"]], ["draining"])
+        self.tell_the_cameras_agent("restore")
+        wait_for(lambda: not self.cluster.status("weld")["grants"], "the room to be freed")
+
+    def test_a_failed_source_is_named_and_holds_up_nothing(self):
+        number = self.send(put(chain("new")), at=in_seconds(3600))
+        self.await_change(number, "armed", unconfirmed=[])
+        self.cluster.kill(self.cluster.agent("cell"))
+        done = self.cluster.cli("cancel", "--timeout", "1m")
+        self.assertEqual(self.change(number)["state"], "aborted")
+        self.assertIn("cam-1, which failed", done.stderr)
+
+    def test_apply_does_not_call_a_changeover_set_that_was_cancelled_meanwhile(self):
+        slow = chain("weld", stages=[{"wcet_us": 1000, "out_bytes": 64, "program": "slow", "startup_us": 50_000_000}])
+        command = self.begin("apply", "-f", self.write("slow.json", slow), "--at", "+1h")
+        wait_for(lambda: "next" in self.cluster.status("weld"), "the changeover")
+        self.cluster.cli("cancel")
+        said = command.communicate(timeout=harness.PATIENCE_S)[0]
+        self.assertEqual(command.returncode, 3)
+        self.assertRegex(said, r"(?s)cancelled.*Not set for")
