@@ -16,6 +16,8 @@ class Context {
   [[nodiscard]] virtual bool serving() const = 0;
   // The refusal for a request that has waited for the log since then, if that is too long.
   [[nodiscard]] virtual RefusalPtr overdue(Micros since) const = 0;
+  // The plant time of the last word from that node's agent.
+  [[nodiscard]] virtual Micros heard_us(NodeIndex node) const = 0;
   // A failure may have been reported that the ledger does not know of. Its chains come first for any room.
   [[nodiscard]] virtual bool is_alarmed() const = 0;
   [[nodiscard]] virtual std::int64_t plans_for_advice() const = 0;

@@ -47,7 +47,7 @@ void Groomer::on_new_ledger(const ledger::Tables& tables, Micros now) {
   });
 }
 
-void Groomer::on_change(const ledger::Change& change, Micros now) {
+void Groomer::on_change(const ledger::StatusChange& change, Micros now) {
   const Chain& chain = *change.after;
   if (frees_a_seat(change.before.get(), chain)) thin_out(now);
   healing_.is_due |= !chain.home.empty();

@@ -18,7 +18,7 @@ class Groomer {
   Groomer(ledger::CommandLog& log, job_pool::Pool& pool) : log_(log), pool_(pool) {}
 
   void on_new_ledger(const ledger::Tables& tables, Micros now);
-  void on_change(const ledger::Change& change, Micros now);
+  void on_change(const ledger::StatusChange& change, Micros now);
   // After each command.
   void on_applied(const ledger::Tables& tables, Micros now);
 

@@ -230,7 +230,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   for (ledger::Step& step : decide.steps) {
     request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
     if (request.dry_run) {
-      RefusalPtr mismatch = drained_host_of(ledger, decide, step);
+      RefusalPtr mismatch = drained_host_of(ledger, step);
       if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
     }

@@ -230,6 +230,7 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] Micros plant_now() const override { return standing.plant_now(); }
   [[nodiscard]] bool is_alarmed() const override { return monitor.is_alarmed(host_time(standing.now)); }
   [[nodiscard]] std::int64_t plans_for_advice() const override { return settings.plans_for_advice; }
+  [[nodiscard]] Micros heard_us(NodeIndex node) const override { return monitor.heard_us(node); }
   [[nodiscard]] bool serving() const override { return standing.serving(); }
   [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
   void answer(RequestId id, admission::Answer answer) override {
@@ -358,9 +359,9 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] bool is_news() const { return standing.applied > stored_; }
 
   void spread_changes() {
-    std::vector<ledger::Change> changes = standing.ledger->take_changes();
+    std::vector<ledger::StatusChange> changes = standing.ledger->take_changes();
     pool.on_changes(changes);
-    for (ledger::Change& change : changes) {
+    for (ledger::StatusChange& change : changes) {
       repairs.on_change(*standing.ledger, change);
       admissions.on_change(change.after);
       groomer.on_change(change, standing.now);

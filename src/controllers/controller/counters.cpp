@@ -4,7 +4,7 @@
 
 namespace hollowmere::controller {
 
-void OutageCounter::on_change(const ledger::Change& change) {
+void OutageCounter::on_change(const ledger::StatusChange& change) {
   const Chain& after = *change.after;
   if (!change.before || change.before->state == after.state) return;
   if (after.state == State::revoked) ++counters_.revoked;

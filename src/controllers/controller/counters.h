@@ -39,7 +39,7 @@ class OutageCounter {
  public:
   explicit OutageCounter(Counters& counters) : counters_(counters) {}
 
-  void on_change(const ledger::Change& change);
+  void on_change(const ledger::StatusChange& change);
   void on_verdicts(const ledger::SetHealth& set, const ledger::Tables& before);
   void on_new_ledger() { displaced_at_.clear(); }
 

@@ -136,12 +136,11 @@ live::Duty today(const Duty& old) {
 
 live::ChainPtr today(const Chain& old, const Plant& plant) {
   using enum live::State;
-  live::Chain chain{.spec = today(*old.spec),
-                    .state = pick(old.state, {admitted, running, displaced, revoked, retired}),
-                    .revision = old.revision,
-                    .generation = old.generation,
-                    .changed_us = old.changed_us,
-                    .standby_missing = old.standby_missing};
+  live::Chain chain{{.spec = today(*old.spec),
+                     .state = pick(old.state, {admitted, running, displaced, revoked, retired}),
+                     .generation = old.generation,
+                     .standby_missing = old.standby_missing},
+                    {.revision = old.revision, .changed_us = old.changed_us}};
   chain.spec_revision = old.generation;
   for (const Holding& one : old.grants) chain.grants.push_back(today(one, plant));
   if (old.duty) chain.duty = today(*old.duty);
@@ -207,7 +206,7 @@ ledger::Tables convert(const Tables& old) {
   for (Place part = 0; part < old.health.size(); ++part) tables.set_health(part, today(old.health[part]));
   for (const std::string& address : old.addresses) tables.addresses.push_back(address);
   for (const auto& [id, chain] : old.chains) tables.chains.push_back(today(*chain, *tables.plant));
-  const Chain blank{std::make_shared<const Spec>()};
+  const Chain blank{{std::make_shared<const Spec>()}};
   for (const ChainPtr& one : old.retired) {
     const live::ChainPtr chain = today(one ? *one : blank, *tables.plant);
     tables.retired.push_back(chain->id(), chain);
