@@ -1,8 +1,6 @@
 // A protected chain on a degraded link, where no other place has room for its protection too.
 
-#include "feed/agent_view.h"
 #include "fixture.h"
-#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -55,20 +53,6 @@ TEST_F(Escape, ItKeepsItsProtectionWhereThereIsRoom) {
   start("a");
   EXPECT_EQ(ledger.find("a")->degraded, std::nullopt);
   EXPECT_FALSE(ledger.find("a")->protection_missing);
-}
-
-// Without the mark, the sink's agent lets a graph's new grant wait for a spare camera that is quiet.
-TEST_F(Escape, IsExpectedToFailToMarkTheStandbyThatLeaves) {
-  Spec spec = chain_spec("a");
-  spec.standby = true;
-  const auto both = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
-  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = both}}, .plant_version = 1}});
-  start("a");
-  judge_and_mend(grants("a").front().first, Condition::degraded);
-  const Chain& chain = *ledger.find("a");
-  const auto added = std::ranges::find(chain.grants, Phase::installing, &Holding::phase);
-  ASSERT_NE(added, chain.grants.end());
-  expected_failure("N342", feed::escapes(ledger.plant(), chain, *added));
 }
 
 TEST_F(RepairTest, AChainStaysOnItsOnlyCableRatherThanBeRevokedForAnotherFailure) {

@@ -125,8 +125,6 @@ class RepairTest : public ::testing::Test {
     obey(ledger, id, 0, [&](const Command& command) { leader.apply(command); }, [&](Micros time) { leader.pass(time); });
   }
 
-  const Version& timed_version(const std::string& id) { return ledger.find(id)->versions.value()->timed.value().version.value(); }
-
   void retire(const std::string& id) {
     leader.apply({Decide{.steps = {Retire{id}}}});
     if (ledger.find(id)) start(id);

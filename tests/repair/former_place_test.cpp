@@ -33,7 +33,7 @@ class FormerPlace : public RepairTest {
   std::vector<NodeIndex> offered() {
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) planner.set_open(node_part(edge), false);
-    const Need need{.kind = Need::protection, .best = chain.grants.data()};
+    const Need need{.kind = Need::protection, .best = chain.grants.data(), .version = &chain};
     const planner::Plan plan = protect_again(ledger.tables(), planner, chain, need, false, twin);
     const auto* grants = std::get_if<job_pool::Grants>(&plan);
     return edges_of(grants != nullptr ? *grants : job_pool::Grants());
@@ -80,11 +80,12 @@ TEST_F(FormerPlace, LeavesOutADrainingFallbackWhileNoFramesFlow) {
   chain.grants.back().phase = Phase::draining;
   chain.grants.back().stop_us = ledger.tables().time_us + 10'000;
   Chain idle = chain;
-  settle(ledger.tables(), chain);
+  settle(ledger.tables(), chain, true);
   ASSERT_TRUE(chain.protection_missing);
-  idle.duty.reset();
+  idle.has_run = false;
   idle.grants.front().phase = Phase::installing;
-  settle(ledger.tables(), idle);
+  idle.grants.front().is_reported = false;
+  settle(ledger.tables(), idle, true);
   EXPECT_TRUE(idle.protection_missing);
 }
 

@@ -199,11 +199,11 @@ TEST_P(GraphTest, ATimedChangeGoesWithoutAnEndOnlyWhileThatIsAway) {
   settle();
   judge(kDisplay, Condition::failed);
   settle();
-  EXPECT_THAT(timed_version(chain()->id()).grants.front().grant->without, ElementsAre(kDisplay));
+  EXPECT_THAT(chain()->all_versions().back()->grants.front().grant->without, ElementsAre(kDisplay));
   EXPECT_EQ(chain()->hindrance, node_part(kDisplay));
   judge(kDisplay, Condition::healthy);
   settle();
-  EXPECT_THAT(timed_version(chain()->id()).grants.front().grant->without, IsEmpty());
+  EXPECT_THAT(chain()->all_versions().back()->grants.front().grant->without, IsEmpty());
   EXPECT_THAT(chain()->without, IsEmpty());
   EXPECT_FALSE(chain()->hindrance);
 }

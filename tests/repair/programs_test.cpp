@@ -448,8 +448,9 @@ TEST_F(Programs, AnIdleChainThatWasMovedOutlastsAnAgentsAbsence) {
   lose(kCamera, Condition::failed, "a", ProgramRole::source);
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   leader.mend();
-  leader.pass(kSecond);
-  leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, ledger.tables().time_us}}}});
+  leader.apply({Confirm{"a", ledger.find("a")->order, {kCamera}}});
+ leader.pass(kSecond);
+ leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, ledger.tables().time_us}}}});
   for (int second = 0; second < 10; ++second) {
     leader.pass(kSecond);
     leader.mend();
@@ -522,10 +523,12 @@ class ProgramChurn : public Programs, public ::testing::WithParamInterface<int> 
   // As the agents would: only a grant that a result can pass.
   void start_all() {
     for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
-      for (const Holding& holding : chain->grants) {
-        if (!chain->source_missing && !chain->sink_missing && ledger.tables().programs->can_run(*holding.grant))
-          leader.apply({Started{chain->id(), holding.id, ledger.tables().time_us, holding.from_us}});
-      }
+      const auto apply = [&](const Command& command) {
+ const auto* started = std::get_if<Started>(&command.action);
+ const auto holding = std::ranges::find(chain->grants, started != nullptr ? started->grant : 0, &Holding::id);
+ if (holding == chain->grants.end() || (!is_idle(*chain) && ledger.tables().programs->can_run(*holding->grant))) leader.apply(command);
+ };
+ obey(ledger, chain->id(), 0, apply, [&](Micros time) { leader.pass(time); });
     }
   }
 
@@ -556,9 +559,9 @@ TEST_P(ProgramChurn, EveryChainEndsUpWhereItsProgramsAreOrIsRevoked) {
     for (int count = 0; count < 40; ++count) {
       step();
       for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
-        Chain again = *chain;
-        settle(ledger.tables(), again);
-        ASSERT_EQ(gist_of(*chain), gist_of(again)) << chain->id();
+        Draft again(*chain);
+ settle(ledger.tables(), chain.get(), again);
+ ASSERT_EQ(gist_of(*chain), gist_of(status_of(ledger.tables(), again))) << chain->id();
       }
     }
     for (int calm = 0; calm < 4; ++calm) {

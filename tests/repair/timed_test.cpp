@@ -131,7 +131,7 @@ TEST_F(LostReservation, WaitsForRoomByThePriorityOfItsTimedSpec) {
   leader.mend();
   retire("full");
   leader.mend();
-  EXPECT_EQ(edge_of(*best_upcoming(*chain())), kEdgeC);
+  EXPECT_EQ(edge_of(chain()->all_versions().back()->grants.front()), kEdgeC);
 }
 
 TEST_F(LostReservation, GetsTheRoomThatItsChangeoverFrees) {
@@ -190,14 +190,14 @@ TEST_F(TimedTest, AndOneWhoseFallbackHasDied) {
 // A sink that has missed the retire learns of it from there.
 TEST_F(TimedTest, ASpecThatWasDueAndNeverStartedIsAmongTheEndedDuties) {
   put(spec_of("c", {kEdgeA}), kEdgeA, kSix);
-  const Micros first_us = kSix.plant_us + chain()->grants.front().grant->release_us;
+  
   judge(kEdgeA, Condition::down);
   pass_six();
   leader.pass(kSecond);
   leader.apply({Decide{.steps = {Retire{"c"}}, .plant_version = 1}});
   const auto& ended = ledger.tables().ended;
   ASSERT_EQ(ended.size(), 1U);
-  EXPECT_EQ(ended[0].duty.from_us, first_us);
+  EXPECT_EQ(ended[0].duty.from_us, kSix.plant_us);
   EXPECT_EQ(ended[0].until_us, kSix.plant_us + kSecond);
 }
 
@@ -262,11 +262,12 @@ TEST_F(DeadReservation, StaysUntilTheVerdict) {
   }
 }
 
-TEST_F(DeadReservation, StaysWithAChainThatRunsOn) {
+TEST_F(DeadReservation, OfAChainThatRunsOnIsRoomToo) {
   set_up(0, {kEdgeC});
   lose_edge();
   EXPECT_EQ(state("c"), State::running);
-  EXPECT_EQ(reserved(), 1);
+ EXPECT_TRUE(chain()->hindrance);
+ EXPECT_EQ(grants("d"), (Grants{{kEdgeB, Phase::installing}}));
 }
 
 TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {

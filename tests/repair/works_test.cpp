@@ -13,7 +13,7 @@ namespace {
 class Works {
  public:
   explicit Works(int chains) : workload_(workload::generate({.edge_nodes = 120, .chains = chains, .seconds = 0})) {
-    for (const Event& event : workload_.scenario)
+    for (const hollowmere::Event& event : workload_.scenario)
       rehearsal_.apply({lab::plan_put(rehearsal_.ledger(), rehearsal_.planner(), event.chain)});
   }
 

@@ -204,7 +204,8 @@ void pass_frames(const Tables& tables, Draft& chain) {
   if (candidate.overlaps && candidate.version && !candidate.version->grants.empty()) {
     // The old source cannot have heard of it earlier, so it has released everything before then.
     const Holding& best = candidate.version->grants.front();
-    at_us = Cycles(*best.spec).first_release(best.grant->release_us, std::max(tables.time_us, best.start_us));
+    const Cycles cycles(*best.spec);
+ at_us = cycles.first_release(cycles.phase_of(best.start_us), std::max(tables.time_us, best.start_us));
     end_duty(chain, end_of_overlap(chain.committed, at_us));
   } else {
     end_duty(chain, first_withheld(chain.committed, at_us));
@@ -284,6 +285,10 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   if (candidate.has_switched) {
     end_duty(chain, candidate.version ? first_withheld(*candidate.version, back_us) : back_us);
     if (!committed.over() && committed.has_run) begin_duty(chain, committed, back_us);
+  } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0 && candidate.from_us <= tables.time_us) {
+    // Nobody knows whether its sources have switched, so neither version is due meanwhile.
+    end_duty(chain, first_withheld(committed, candidate.from_us));
+    begin_duty(chain, committed, back_us);
   }
   if (candidate.version) {
     end_candidate(tables, *candidate.version, back_us);

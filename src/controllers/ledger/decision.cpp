@@ -49,7 +49,7 @@ class Ledger::Decision {
     if (!wish.chain || decide_.at || !is_worth_keeping(wish.chain->committed())) return false;
     const Version& old = wish.chain->committed();
     const auto is_taken = [&](const Holding& one) {
-      return one.phase != Phase::draining && in_the_way_.contains(one.grant);
+      return one.phase != Phase::draining && in_the_way_.contains(one.grant) && !has_not_begun(*wish.chain, one);
     };
     return wish.is_paired || ((wish.put != nullptr || old.spec->attached) && std::ranges::any_of(old.grants, is_taken));
   }

@@ -44,7 +44,7 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Version& versi
   const Roster roster(tables, version);
   // Nothing is out of service, so a suspect path can wait for its verdict.
   if (roster.kept > 0 && roster.grants[0].own_grade == Grade::suspect) return std::nullopt;
-  if (version.displacement) return version.displacement->cause;
+  if (version.displacement && version.without.empty()) return version.displacement->cause;
   for (const Ranked& ranked : roster.kept_grants()) {
     if (ranked.own_grade > Grade::held) return ranked.worst_part;
   }

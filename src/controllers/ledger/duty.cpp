@@ -9,8 +9,10 @@ namespace hollowmere::ledger {
 void begin_duty(ChainRecord& chain, const Version& version, Micros at_us) {
   const Spec& spec = *version.spec;
   const auto best = std::ranges::find(version.grants, version.generation, &Holding::generation);
-  const Micros from_us =
-      best != version.grants.end() ? Cycles(spec).first_release(best->grant->release_us, at_us) : at_us;
+  const Cycles cycles(spec);
+  Micros from_us = at_us;
+  if (best != version.grants.end())
+    from_us = cycles.first_release(best->is_reported ? cycles.phase_of(best->start_us) : best->grant->release_us, at_us);
   chain.duty = {version.generation, spec.sink, spec.period_us, spec.deadline_us, from_us, spec.rate};
   if (!has_graph_form(spec)) return;
   const Sinks sinks = sinks_of(spec);

@@ -60,8 +60,8 @@ bool stands_by_a_repair(const Tables& tables, const Roster& roster, const Ranked
          lasts(tables, *best.repairs);
 }
 
-// Whether a stranded fallback or twin of this grant waits for its agent. It does as long as the grant does, and while
-// the grant is to take over from one whose protection works.
+// Whether a stranded fallback or twin of this grant waits for its agent. It does as long as the grant does, while
+// its version has no frames, and while the grant is to take over from one whose protection works.
 bool awaits_agent(const Tables& tables, const Version& version, const Holding& twin) {
   const auto protects_former = [&](const Holding& other) {
     const auto former = std::ranges::find(version.grants, other.twin, &Holding::id);
@@ -70,7 +70,7 @@ bool awaits_agent(const Tables& tables, const Version& version, const Holding& t
     return is_former && other.phase == Phase::active && rank(tables, version, other).works() &&
            rank(tables, version, *former).own_grade < Grade::degraded;
   };
-  return version.is_held || rank(tables, version, twin).grade == Grade::stranded ||
+  return !version.has_frames || rank(tables, version, twin).grade == Grade::stranded ||
          std::ranges::any_of(version.grants, protects_former);
 }
 

@@ -61,8 +61,8 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
     if (wish.candidate != nullptr && wish.put == nullptr && !decide.at)
       wish.is_met &= changes[wish.candidate->change].has_put;
   }
-  const bool asks_more =
-      std::ranges::any_of(wishes, [&](const Wish& one) { return !one.is_met && (one.put != nullptr || decide.at); });
+  // Retires alone end no change, and simply take their chains out of it.
+  const bool asks_more = !std::ranges::all_of(wishes, &Wish::is_met) && (decide.at || std::ranges::any_of(wishes, &Wish::put));
   for (Wish& wish : wishes) {
     wish.supersedes = asks_more && wish.candidate != nullptr &&
                       changes[wish.candidate->change].chains == ledger.chains_left_in(wish.candidate->change);
@@ -71,13 +71,6 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
 
 bool gets_new_grants(const Decide& decide, const Wish& wish) {
   return wish.put != nullptr && wish.put->keeps.empty() && !needs_no_plan(decide, wish);
-}
-
-// No source has been told to send on it, or only simulated frames that nobody counts yet.
-bool has_not_begun(const Chain& chain, const Holding& holding) {
-  if (holding.phase == Phase::draining) return false;
-  if (holding.generation == chain.committed().generation) return !is_worth_keeping(chain.committed());
-  return holding.is_held || (holding.phase == Phase::installing && !holding.spec->attached);
 }
 
 }  // namespace
@@ -111,6 +104,14 @@ bool is_worth_keeping(const Version& version) {
          (version.has_run || (version.from_us != 0 && std::ranges::none_of(version.grants, has_failed)));
 }
 
+bool has_not_begun(const Chain& chain, const Holding& holding) {
+  const Version& committed = chain.committed();
+  if (holding.phase == Phase::draining) return false;
+  if (holding.generation != committed.generation)
+    return holding.is_held || (holding.phase == Phase::installing && !holding.spec->attached);
+  return !is_worth_keeping(committed) || (holding.phase == Phase::installing && committed.state == State::running);
+}
+
 bool can_fail_later(const Decide& decide, const Wishes& wishes) {
   bool retires = false;
   bool adds_programs = false;
@@ -126,10 +127,11 @@ bool can_fail_later(const Decide& decide, const Wishes& wishes) {
 }
 
 const Wish* first_conflict(const Decide& decide, const Wishes& wishes) {
-  if (std::ranges::none_of(wishes, &Wish::candidate)) return nullptr;
+  if (std::ranges::none_of(wishes, &Wish::candidate) || std::ranges::all_of(wishes, &Wish::is_met)) return nullptr;
+  // A put that the open change has made already could still fail with it, and leave this request half made.
   const bool must_keep_retires = can_fail_later(decide, wishes);
   const auto* found = std::ranges::find_if(wishes, [&](const Wish& wish) {
-    return wish.candidate != nullptr && !wish.supersedes && !wish.is_met && (wish.put != nullptr || must_keep_retires);
+    return wish.candidate != nullptr && !wish.supersedes && (wish.put != nullptr || must_keep_retires);
   });
   return found != wishes.end() ? found : nullptr;
 }

@@ -34,10 +34,12 @@ Wishes wishes_of(const Ledger& ledger, const Decide& decide);
 bool needs_no_plan(const Decide& decide, const Wish& wish);
 // A put keeps such a version until its successor is proven. Any other has shown nothing yet, and is simply replaced.
 bool is_worth_keeping(const Version& version);
+// No frame that counts depends on the grant, so a newer put may take its room. A repair of a chain that is out does count.
+bool has_not_begun(const Chain& chain, const Holding& holding);
 // Whether the request is a change that can fail later, if it fits beside the old versions. Any other is committed at
 // once.
 bool can_fail_later(const Decide& decide, const Wishes& wishes);
-// The first step that would change a chain of an open change, which the request does not supersede. Null if none does.
+// The first step that names a chain of an open change which the request does not supersede. Null if none does.
 const Wish* first_conflict(const Decide& decide, const Wishes& wishes);
 
 // The grants whose room the request may take if it has to, so that they stop with no drain. Without `interrupts`, those
