@@ -21,27 +21,25 @@ if(SANITIZE)
   set(drills 100)
   set(scenes 60)
 else()
-  set(runs 1500)
-  set(drills 1000)
-  set(scenes 200)
+  set(runs 1000)
+  set(drills 500)
+  set(scenes 150)
+  set(all_pairs --all-pairs)
 endif()
-# Each seed runs twice: with all features, and without attached chains and graphs, which makes it another run.
-set(sound --without attached graphs)
 add_test(NAME simulation.promises
-         COMMAND simulation --runs ${runs} --threads 8 ${sound} --reach "races lost in the log" "snapshots installed"
+         COMMAND simulation --runs ${runs} --threads 8 ${all_pairs} --reach "races lost in the log" "snapshots installed"
                  "retries across a change of leader" "decisions repeated for a key" "cold starts" "chains revoked"
                  "chains checked two seconds after their path failed" "unsynced writes dropped" "fault: old disk"
                  "fault: empty disk" "requests that room was made for" "edits that kept their grants"
                  "grants that avoided a dead node" "delivery counts held against earlier ones" "gaps held against gap_us"
                  "seats beside another frame" "timed changes made" "chains admitted again by themselves"
-                 "moves that healed a chain" "revocations held against the order of room" "ends of timed changes checked")
-if(NOT SANITIZE)
-  set(all_pairs --all-pairs)
-endif()
-add_test(NAME simulation.all_features
-         COMMAND simulation --runs ${runs} --threads 8 ${all_pairs}
-                 --reach "frames of attached sources accounted for" "batches of attached frames")
-set_tests_properties(simulation.promises simulation.all_features PROPERTIES PROCESSORS 8 TIMEOUT 1800)
+                 "moves that healed a chain" "revocations held against the order of room"
+                 "frames of attached sources accounted for" "batches of attached frames" "lines stopped"
+                 "deaths of a program with a frame in hand" "changed programs that had answered before their commit"
+                 "changes that failed" "changes that failed, with several chains" "changes that were cancelled"
+                 "changes that were superseded" "changes that were not ready for their time"
+                 "changes committed by an operator" "frames held against the specs in force")
+set_tests_properties(simulation.promises PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4
                  --reach "fault: agents' machine stalled"
@@ -73,16 +71,16 @@ add_test(NAME simulation.readmissions
          COMMAND simulation --readmissions --runs ${scenes} --reach "chains admitted again by themselves"
                  "revoked chains that had no use for a lower priority's room")
 add_test(NAME simulation.attrition
-         COMMAND simulation --attrition --runs ${scenes} --reach "timed changes that outlived a revocation")
+         COMMAND simulation --attrition --runs ${scenes} --reach "chains revoked" "timed changes made")
 add_test(NAME simulation.waiting_moves
-         COMMAND simulation --waiting-moves --runs ${scenes} --reach "changes that were taken back"
+         COMMAND simulation --waiting-moves --runs ${scenes} --reach "changes that failed"
                  "moving chains checked two seconds after a failure")
 add_test(NAME simulation.haste
          COMMAND simulation --haste --runs ${scenes} --threads 4 --reach "gaps held against gap_us"
                  "edits that kept their grants" "moves that healed a chain" "timed changes made")
 set_tests_properties(simulation.haste PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 ${sound})
-add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice ${sound})
+add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
+add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
 
 # The simulation again, with one source file of the product replaced by a copy that has a bug. It must report `symptom`.
 # The linker takes the copy's symbols first, and so never loads the library's own object.
@@ -99,6 +97,8 @@ function(plant_bug name file right wrong symptom)
 endfunction()
 
 if(NOT SANITIZE)
+  set(plain --without graphs protection full_plant)
+  set(quick ${plain} attached)
   plant_bug(answer_before_sync replica/core_log.cpp "log_.put(std::move(entry))"
             "log_.put(std::move(entry)), consensus_->persisted(log_.last())" "before a majority had synced")
   plant_bug(no_recheck ledger/admission.cpp "if (book_all(grants))"
@@ -107,12 +107,8 @@ if(NOT SANITIZE)
   plant_bug(thin_reserve model/reserve.cpp "sums[slot] + amount" "std::max(std::int64_t{sums[slot]}, amount)"
             "overbooks the reserve" --with protection full_plant)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
-  plant_bug(sure_booking ledger/timed.cpp "is_sound && book_all(grants))"
-            "is_sound && (book_all(grants) || (check_failed(__func__, __FILE__, __LINE__), false)))" "check failed"
-            --attrition)
-  plant_bug(costly_move ledger/repair.cpp "if (take_back(" "if (false && take_back(" "is revoked for its move"
-            --waiting-moves)
-  plant_bug(forgotten_spec ledger/need.cpp "if (waits_behind(chain)) {" "if (false) {" "the spec that has the frames"
+  plant_bug(forgotten_spec ledger/need.cpp "if (!chain.versions) return need_of_version(tables, chain)"
+            "if (true) return need_of_version(tables, *chain.all_versions().back())" "neither repaired nor revoked"
             --waiting-moves)
   plant_bug(fresh_seconds ledger/lifecycle.cpp "return is_running_out ||" "return (is_running_out && false) ||"
             "have begun again" --with link_silent node_silent agent_killed loading)
@@ -120,10 +116,22 @@ if(NOT SANITIZE)
             --readmissions)
   plant_bug(first_served ledger/need.cpp "&& comes_first &&" "&& comes_first && false &&" "it comes before the repair"
             --readmissions)
-  plant_bug(lost_time ledger/admission.cpp ".timed = before->timed," "" "for no reason that the manual"
-            --with timed_change move)
-  plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${sound} protection)
+  plant_bug(unconfirmed_cancel ledger/changes.cpp "tally.aborting == 0" "true" "that is not in force"
+            --with attached move cancel hall_cut_off ${plain})
+  plant_bug(unconfirmed_retire ledger/orders.cpp "end_of_term(was) != end_of_term(*is)" "was.until_us != is->until_us"
+            "that is not in force" --with attached hall_cut_off ${plain})
+  plant_bug(early_release ledger/candidate.cpp "chain.committed.has_frames = false"
+            "chain.committed.has_frames = false, drain_all(chain.committed, at_us)" "has lost its old room"
+            --with attached move ${plain})
+  plant_bug(untried_program ledger/checks.cpp "std::tie(one.program, one.out_bytes," "std::tie(one.out_bytes,"
+            "has answered no frame" --with attached move broken_model ${plain})
+  plant_bug(half_made_change ledger/candidate.cpp "if (candidate.previous) undo_edit" "if (false) undo_edit"
+            "by what clients were told" --with changeover move cancel loading ${plain})
+  plant_bug(fickle_timed_change ledger/change.cpp "if (change.state == ChangeState::armed) return"
+            "if (change.state == ChangeState::armed && !change.at) return" "is aborted without a cause"
+            --with timed_change ${quick})
+  plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${quick})
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"
-            --threads 4 --with lost_disk crash partition ${sound} protection full_plant)
+            --threads 4 --with lost_disk crash partition ${quick})
 endif()

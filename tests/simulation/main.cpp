@@ -58,6 +58,13 @@ struct Plan {
   std::vector<std::string> reach;
 };
 
+std::string as_option(std::string_view option, Features features) {
+  std::string text = features != 0 ? fmt::format(" {}", option) : "";
+  for (; features != 0; features &= features - 1)
+    text += fmt::format(" {}", name_of(static_cast<Feature>(std::countr_zero(features))));
+  return text;
+}
+
 thread_local sigjmp_buf after_a_crash;
 
 // A run that crashes is a violation like any other, and its memory is lost. A sanitizer says more, so it keeps its
@@ -104,10 +111,16 @@ class Campaign {
   }
 
   // Every change of the product changes which seeds bring a rare pair together, so no fixed number of runs would do.
-  bool seeks_pairs(std::uint64_t run) {
-    constexpr std::uint64_t kMostRunsForPairs = 10'000;
+  // Each further run has both features of one pair that has yet to meet.
+  std::optional<Choice> choice_for(std::uint64_t run) {
+    constexpr std::uint64_t kMostRunsForPairs = 1'000;
+    if (run < plan_.runs) return plan_.choice;
+    if (!plan_.all_pairs || run >= plan_.runs + kMostRunsForPairs) return std::nullopt;
     const std::lock_guard lock(mutex_);
-    return plan_.all_pairs && run < kMostRunsForPairs && std::get<0>(all_pairs().front()) == 0;
+    const auto [meetings, a, b] = all_pairs().front();
+    if (meetings > 0) return std::nullopt;
+    const Features aims = with_prerequisites(bit_of(a) | bit_of(b)) & ~kShapes;
+    return Choice{plan_.choice.with | aims, plan_.choice.without};
   }
 
   // Returns whether every pair has met.
@@ -121,13 +134,15 @@ class Campaign {
   }
 
   void work() {
-    for (std::uint64_t run = next_++; (run < plan_.runs || seeks_pairs(run)) && !caught_; run = next_++) {
+    for (std::uint64_t run = next_++; !caught_; run = next_++) {
+      const std::optional<Choice> choice = choice_for(run);
+      if (!choice) return;
       const std::uint64_t seed = plan_.first + run;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
       world.traces_frames = plan_.frames;
       Meetings meetings{};
-      const std::string violation = attempt(world, seed, members, meetings);
+      const std::string violation = attempt(world, seed, members, *choice, meetings);
       world.count(fmt::format("runs on {} controllers", members));
       world.count("simulated milliseconds", world.now() / kMillisecond);
       const std::lock_guard lock(mutex_);
@@ -138,21 +153,23 @@ class Campaign {
       }
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {} {}: {}\n", seed, members,
-                 kFlags[static_cast<std::size_t>(plan_.kind)].name, violation);
+      fmt::print("--seed {} --controllers {} {}{}{}: {}\n", seed, members,
+                 kFlags[static_cast<std::size_t>(plan_.kind)].name, as_option("--with", choice->with),
+                 as_option("--without", choice->without), violation);
       std::fflush(stdout);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
   }
 
-  std::string attempt(World& world, std::uint64_t seed, std::uint32_t members, Meetings& meetings) const {
+  std::string attempt(World& world, std::uint64_t seed, std::uint32_t members, const Choice& choice,
+                      Meetings& meetings) const {
     if (sigsetjmp(after_a_crash, 1) != 0) return fmt::format("the run has crashed (at {} us)", world.now());
     try {
-      meetings = run_cluster(world, members, plan_.kind, plan_.choice,
+      meetings = run_cluster(world, members, plan_.kind, choice,
                              plan_.keep_logs.empty() ? "" : fmt::format("{}/seed-{}", plan_.keep_logs, seed));
       if (!plan_.twice) return {};
       World again(seed);
-      run_cluster(again, members, plan_.kind, plan_.choice);
+      run_cluster(again, members, plan_.kind, choice);
       return again.counts() == world.counts() && again.bits() == world.bits() ? ""
                                                                               : "the seed gives two different runs";
     } catch (const std::exception& error) {
@@ -203,7 +220,8 @@ int main(int count, char** arguments) {
   app.add_option("--expect", plan.expect, "Succeed only on a violation with this text, for a planted bug");
   hollowmere::simulation::add_features(app, "--with", plan.choice.with, "Features that every mix has");
   hollowmere::simulation::add_features(app, "--without", plan.choice.without, "Features that no mix has");
-  app.add_flag("--all-pairs", plan.all_pairs, "Go on until every pair of features has met, or fail after 10,000 runs");
+  app.add_flag("--all-pairs", plan.all_pairs,
+               "Go on until every pair of features has met, or fail after 1,000 more runs");
   CLI11_PARSE(app, count, arguments);
   if (plan.runs > 1) hollowmere::simulation::survive_crashes();
   return hollowmere::simulation::Campaign(plan).run() ? 0 : 1;

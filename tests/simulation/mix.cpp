@@ -3,11 +3,14 @@
 #include <bit>
 
 #include "model/graph.h"
+#include "simulation/programs.h"
 
 namespace hollowmere::simulation {
 namespace {
 
 constexpr Micros kMeetWithin = 2 * kSecond;
+constexpr Features kNeedPrograms =
+    range_of(Feature::program_dies, Feature::process_dies) | range_of(Feature::program_crashes, Feature::broken_model);
 
 constexpr auto kNames = std::to_array<std::string_view>({"ring",
                                                          "daisy_chain",
@@ -83,7 +86,8 @@ Features traits_of(const Spec& spec) {
                     bit_if(spec.attached, Feature::attached) | bit_if(spec.readmit, Feature::readmit) |
                     bit_if(!is_line(spec), Feature::graphs);
   for (const Stage& stage : spec.stages)
-    traits |= bit_if(stage.startup_us > 0, Feature::loading) | bit_if(stage.memory_mb > 0, Feature::memory);
+    traits |= bit_if(stage.startup_us > 0, Feature::loading) | bit_if(stage.memory_mb > 0, Feature::memory) |
+              bit_if(is_broken_model_name(stage.program), Feature::broken_model);
   return traits;
 }
 
@@ -110,17 +114,21 @@ Features draw_features(World& world) {
   draw(range_of(Feature::program_dies, Feature::process_dies), {0, 10, 30, 60});  // they hit fewer chains
   draw(kTroublesOfTrials, {0, 15, 30, 60});
   if ((drawn & kTroublesOfTrials) != 0 && world.percent(50)) drawn |= bit_of(Feature::attached) | bit_of(Feature::move);
-  if ((drawn & bit_of(Feature::successor)) != 0) drawn |= bit_of(Feature::changeover);
-  if ((drawn & bit_of(Feature::attached)) == 0)
-    drawn &= ~range_of(Feature::program_dies, Feature::process_dies) &
-             ~range_of(Feature::program_crashes, Feature::broken_model);
+  if ((drawn & bit_of(Feature::attached)) == 0) drawn &= ~kNeedPrograms;
   if ((drawn & kBreakdowns) == 0 && world.percent(80))
     drawn |= bit_of(Feature::agent_killed)
              << world.below(std::popcount(range_of(Feature::agent_killed, Feature::link_one_way)));
   if (world.percent(35)) drawn |= bit_of(Feature::protection);
-  if ((drawn & bit_of(Feature::cancel)) != 0) drawn |= bit_of(Feature::timed_change);
-  if ((drawn & range_of(Feature::other_camera, Feature::interrupt)) != 0) drawn |= bit_of(Feature::move);
-  return drawn;
+  return with_prerequisites(drawn);
+}
+
+Features with_prerequisites(Features features) {
+  const auto need = [&](Features some, Feature needed) { features |= (features & some) != 0 ? bit_of(needed) : 0; };
+  need(kNeedPrograms, Feature::attached);
+  need(bit_of(Feature::successor), Feature::changeover);
+  need(bit_of(Feature::cancel), Feature::timed_change);
+  need(range_of(Feature::other_camera, Feature::interrupt) | bit_of(Feature::commit), Feature::move);
+  return features;
 }
 
 Mix::Mix(World& world, Features features, Features aims) : world_(world), features_(features), aims_(aims) {

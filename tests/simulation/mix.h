@@ -107,6 +107,8 @@ inline constexpr Features kTroublesOfEnds = range_of(Feature::end_off, Feature::
 
 // A random subset. Each group of features has a density of its own, so some runs have few and some nearly all.
 Features draw_features(World& world);
+// With the features that must be there for these to happen.
+Features with_prerequisites(Features features);
 
 // The features of one run, and which of them have met. To be drawn together is not to meet: both must have happened,
 // within two seconds of each other, and to the same chain unless one of them concerns the whole cluster.

@@ -51,6 +51,8 @@ std::string model_name(std::uint32_t model) { return fmt::format("model{}", mode
 
 std::string broken_model_name(std::uint32_t model) { return fmt::format("{}{}", kBroken, model); }
 
+bool is_broken_model_name(std::string_view name) { return name.starts_with(kBroken); }
+
 Micros run_time_of(std::string_view model, std::size_t frames) {
   const std::size_t number = static_cast<unsigned char>(model.back()) % kModels;
   return kTimeForABatch.at(number) + kTimeForAFrame.at(number) * static_cast<Micros>(frames);
@@ -88,7 +90,7 @@ void Programs::mend_broken_models() {
 }
 
 bool Programs::is_broken_model(std::string_view name, Micros at) const {
-  return name.starts_with(kBroken) && at < models_mended_at_;
+  return is_broken_model_name(name) && at < models_mended_at_;
 }
 
 void Programs::start_lines() {

@@ -17,6 +17,7 @@ inline constexpr std::uint32_t kModels = 3;
 std::string model_name(std::uint32_t model);
 // A new model that answers no frame well: it fails, overruns or crashes.
 std::string broken_model_name(std::uint32_t model);
+bool is_broken_model_name(std::string_view name);
 Micros run_time_of(std::string_view model, std::size_t frames = 1);
 // Whether that spec has a way to the sink that leaves such a trail of a camera and models.
 bool leaves_trail(const Plant& plant, const Spec& spec, const std::string& sink, std::uint64_t trail);
