@@ -18,7 +18,8 @@ bool is_same(const SpecPtr& one, const SpecPtr& other) { return one && other ? *
 std::string name_of(const SpecPtr& spec) { return spec ? fmt::format("spec {}", serial_of(*spec)) : "no spec"; }
 
 bool is_in(const Chain& status, ChangeId change) {
-  return status.change_id() == change || (status.timed && status.next().change == change);
+  return (status.immediate() != nullptr && status.immediate()->change == change) ||
+         (status.timed && status.next().change == change);
 }
 
 bool is_aborted(const ledger::Change& change) { return change.state >= ChangeState::aborting; }
@@ -85,6 +86,7 @@ void ChangeRules::on_applied(const ledger::Command* command, const ledger::Outco
   }
   std::erase_if(changes_, [](const auto& entry) { return !entry.second.told->is_open(); });
   for (const std::string& id : std::exchange(touched_, {})) review(id);
+  retired_.clear();
   revision_ = record_.revision();
 }
 
@@ -128,6 +130,7 @@ void ChangeRules::accept(const std::string& id, Wish wish, OpenChange& change) {
   if (const Candidate* own = status_of(id)->immediate();
       change.told->interrupts && own != nullptr && own->kind == Candidate::interruption)
     std::tie(accounts_[id].committed, accounts_[id].has_run) = std::pair(wish.spec, false);
+  if (!wish.spec && !is_timed && !is_in(*status_of(id), change.told->id)) retired_.insert(id);
   change.wishes.emplace(id, wish);
 }
 
@@ -239,16 +242,21 @@ bool ChangeRules::was_harmed(const std::string& id, Micros since) const {
 
 bool ChangeRules::may_have_failed(const std::string& id, const Wish& wish) const {
   if (!wish.spec) return false;
-  const auto has_failed = [&](const Source& source) {
-    const auto is_bad = [&](const Programs::Answer& answer) {
-      return answer.at >= wish.asked_at && answer.end == attachment::Cause::failed &&
-             answer.program.node == record_.tables().plant->nodes()[source.node].id;
-    };
-    const Account& account = accounts_.at(id);
-    return !(account.has_run && has_source(account.committed, source)) &&
-           std::ranges::count_if(programs_.log_of(id).answers, is_bad) >= 3;
+  const Account& account = accounts_.at(id);
+  const auto is_changed = [&](const attachment::Program& program) {
+    if (program.role == Role::stage) return std::ranges::count(wish.spec->stages, program.name, &Stage::program) > 0;
+    return std::ranges::any_of(sources_of(*wish.spec), [&](const Source& source) {
+      return record_.tables().plant->nodes()[source.node].id == program.node &&
+             !(account.has_run && has_source(account.committed, source));
+    });
   };
-  return was_harmed(id, wish.asked_at) || std::ranges::any_of(sources_of(*wish.spec), has_failed);
+  std::map<attachment::Program, int> bad_answers;
+  for (const auto& [program, at, end] : programs_.log_of(id).answers) {
+    const bool is_bad =
+        end == attachment::Cause::failed || (program.role == Role::stage && end != attachment::Cause::none);
+    if (at >= wish.asked_at && is_bad && is_changed(program) && ++bad_answers[program] == 3) return true;
+  }
+  return was_harmed(id, wish.asked_at);
 }
 
 // Whether the time has come of a timed change of one of its chains.

@@ -111,8 +111,10 @@ void Clients::check_read(const Call& call, const Reply& reply) const {
     if (status) record_.require_true(*status, "a read");
   } else if (reply.view) {
     std::vector<ChainPtr> expected = record_.statuses_at(reply.view->revision);
-    std::erase_if(expected,
-                  [](const ChainPtr& status) { return status->state == State::retired && status->grants.empty(); });
+    std::erase_if(expected, [](const ChainPtr& status) {
+      return status->state == State::retired && status->grants.empty() && status->unconfirmed.empty() &&
+             status->change_id() == 0;
+    });
     world_.require(reply.view->revision >= call.floor &&
                        std::ranges::equal(reply.view->sorted_chains(), expected, {}, revision_of, revision_of),
                    "a stale or wrong ledger at revision {}", reply.view->revision);
@@ -144,6 +146,8 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
   const auto& decide = std::get<ledger::Decide>(write.command.action);
   const auto* put = std::get_if<ledger::Put>(&decide.steps[step]);
   if (decide.at) {
+    // A retire and a put of one id are one change of that chain.
+    if (put == nullptr && std::ranges::count(decide.steps, status.id(), ledger::id_of) > 1) return;
     const bool is_set =
         status.timed && status.next().at.wall_us == decide.at->wall_us &&
         (put != nullptr ? status.next().spec && **status.next().spec == *put->spec : !status.next().spec);

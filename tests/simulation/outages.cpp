@@ -205,9 +205,11 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
         return awaits_the_turn(old, holding, record_.plant_now()) && !delivers(old, sink);
       };
       if (std::ranges::any_of(chain.grants, loses_its_turns)) return false;
+      const Micros starts_us = std::max(holding.start_us, holding.from_us);
       const bool carries_all =
-          !is_due || ((holding.phase == Phase::active || overlaps_until(chain, holding) > record_.plant_now()) &&
-                      (holding.start_us <= due_from_us || holding.start_us + kLongestFlight < record_.plant_now()));
+          !is_due ||
+          ((holding.phase == Phase::active || overlaps_until(chain, holding) > record_.plant_now()) &&
+           !holding.is_held && (starts_us <= due_from_us || starts_us + kLongestFlight < record_.plant_now()));
       // If the switch is never confirmed, the old spec's sinks have missed its cycles too.
       return std::ranges::all_of(sinks_of(*holding.spec), [&](const Sink& one) {
         return (one.node != sink && !is_switching) || (carries_all && delivers(holding, one.node));
