@@ -24,7 +24,9 @@ endfunction()
 add_group(common ABOVE third_party LAYERS base model analysis format simulator protocol net)
 add_group(agents ABOVE hm_common LAYERS dataplane attachment carrier agent agent_host)
 add_group(controllers ABOVE hm_common
-          LAYERS ledger planner replica job_pool health repair admission delivery feed controller legacy server api)
+          LAYERS ledger planner replica job_pool health repair admission delivery feed controller server api)
+add_subdirectory(converter)
+target_link_libraries(hm_server PRIVATE hm_converter)
 # The one program has all three, and its offline commands plan with the controllers' own code.
 add_group(clients ABOVE hm_agents hm_controllers LAYERS measured timetable client offline cluster)
 

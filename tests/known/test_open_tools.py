@@ -1,19 +1,14 @@
-"""Open bugs of what-if, export, changes of the plant, restores and upgrades."""
+"""Open bugs of what-if, export, changes of the plant and restores."""
 import csv
 import io
 import json
-import re
 import time
-import unittest
-from pathlib import Path
-from unittest import mock
 
 import harness
 import test_export as export
 from harness import chain, wait_for
 from known import demand, expected_failure
 from test_agent import ask
-from test_rolling_upgrade import RELEASE_030
 
 
 class WhatIf(harness.TestCase):
@@ -77,24 +72,3 @@ class PlantChange(harness.TestCase):
         done = cluster.cli("plant", "-f", self.write("plant.json", harness.plant(edges=2)), "--make-room", expect=None)
         self.assertTrue(done.returncode == 0 or "breaks_grants" in done.stderr, done)
         demand(done.returncode == 0, done.stderr)
-
-
-@unittest.skipUnless(RELEASE_030.exists(), "release 0.3.0 is not built")
-class Upgrade(harness.TestCase):
-    @expected_failure("N91")
-    def test_an_agent_of_the_last_release_takes_a_table_above_64_mib(self):
-        with mock.patch.object(harness, "BINARY", str(RELEASE_030)):
-            cluster = self.start(harness.plant(cycle_us=100_000, slot_us=500), controllers=1, agents=1, traffic=0)
-        labels = {f"{number:02}" + "k" * 251: "v" * 253 for number in range(64)}
-        for first in range(0, 2200, 100):
-            specs = [chain(f"c{number}", stages=[], bytes=100, deadline_us=200_000, labels=labels)
-                     for number in range(first, first + 100)]
-            puts = [{"op": "put", "chain": spec} for spec in specs]
-            cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": puts})
-        controller, log = cluster.controller(0), Path(cluster.agent("cell")["log"])
-        cluster.kill(controller)
-        before = len(log.read_text())
-        cluster.restart({**controller, "argv": [harness.BINARY, *controller["argv"][1:]]})
-        said = wait_for(lambda: re.search("Following controller|it sent a frame of", log.read_text()[before:]),
-                        "its table")
-        demand(said[0] == "Following controller", "it closes the connection")

@@ -7,8 +7,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <functional>
 
+#include "base/codec.h"
 #include "replica/file.h"
 #include "replica/interruption.h"
 #include "replica/scan.h"
@@ -105,6 +107,35 @@ TEST_F(NewHistory, JoiningIsAllOrNothing) {
                          EXPECT_EQ(stored.lineage, kNew);
                          EXPECT_TRUE(stored.hard_state.damaged);
                        });
+}
+
+TEST_F(NewHistory, ADirectoryOfAnEarlierReleaseIsCopiedWholeBeforeItGetsTodaysFormat) {
+  const fs::path old = HOLLOWMERE_SOURCE_DIR "/tests/replica/fixtures/format-4-features-3/data";
+  const std::string stored = encode(scan(old).loaded.stored);
+  const auto start_over = [&] {
+    fs::remove_all(directory);
+    fs::copy(old, directory);
+  };
+  const auto open = [&] { const Store store(directory, 3); };
+  const auto has_whole_copy = [&] {
+    return std::ranges::all_of(store_files(old), [&](const fs::path& file) {
+      return read_what_is_left(directory / "before-upgrade-1" / file.filename()).bytes == read_what_is_left(file).bytes;
+    });
+  };
+  for (const auto kind : {Interruption::killed, Interruption::disk_full}) {
+    int calls = 0;
+    for (; start_over(), !gets_through(open, kind, calls); ++calls) {
+      SCOPED_TRACE(testing::Message() << "kind " << kind << ", after " << calls << " calls");
+      ASSERT_LT(calls, 200);
+      EXPECT_TRUE(scan(directory).format < kStoreVersion || has_whole_copy());
+      EXPECT_TRUE(encode(Store(directory, 3).take_loaded().stored) == stored);
+      EXPECT_TRUE(has_whole_copy());
+      EXPECT_EQ(scan(directory).format, kStoreVersion);
+    }
+    EXPECT_GT(calls, 15);
+    open();
+    EXPECT_FALSE(fs::exists(directory / "before-upgrade-2"));
+  }
 }
 
 TEST_F(NewHistory, TheOverrideOutlastsRestartsUntilItIsUsed) {

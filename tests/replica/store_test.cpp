@@ -123,14 +123,14 @@ TEST_F(Stores, SmallAndLargeWritesMixFreely) {
 TEST_F(Stores, NotesLastAsLongAsTheirClusterAndDamagedOnesHarmNothing) {
   EXPECT_EQ(Store(directory, 3).read_notes(), std::nullopt);
   for (const char* notes : {"first", "second"}) Store(directory, 3).save_notes(notes);
-  EXPECT_EQ(Store(directory, 3).read_notes(), "second");
+  EXPECT_EQ(Store(directory, 3).read_notes().value().bytes, "second");
   spoil(directory / kNotesName, find(directory / kNotesName, "second"));
   EXPECT_THAT(load().damage, IsEmpty());
   Store store(directory, 3);
   EXPECT_EQ(store.read_notes(), std::nullopt);
   store.save_notes("third");
   store.write({.join = Lineage{7, 2, 3}});
-  EXPECT_EQ(store.read_notes(), "third");
+  EXPECT_EQ(store.read_notes().value().bytes, "third");
   store.write({.join = Lineage{8, 3, 3}});
   EXPECT_EQ(store.read_notes(), std::nullopt);
 }

@@ -10,8 +10,7 @@ namespace hollowmere::net {
 namespace {
 
 constexpr std::string_view kMagic = "HMR";
-constexpr char kVersion = 3;
-// To release 0.2.0 the rank is a part of the nonce.
+constexpr char kVersion = 4;
 enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kRankAt, kNonceAt };
 
 }  // namespace
@@ -32,7 +31,9 @@ std::optional<Channel> channel_in(std::string_view greeting) {
 std::optional<std::string> mismatch(std::string_view ours, std::string_view theirs) {
   if (!channel_in(theirs)) return "it is not a controller's cluster port";
   if (theirs[kVersionAt] != kVersion) {
-    return fmt::format("it speaks wire format {}, and this program {}", int{theirs[kVersionAt]}, int{kVersion});
+    return fmt::format("it runs {} release of Hollowmere: it speaks wire format {}, and this program {}",
+                       theirs[kVersionAt] < kVersion ? "an earlier" : "a later", int{theirs[kVersionAt]},
+                       int{kVersion});
   }
   if (theirs[kTlsAt] == ours[kTlsAt]) return std::nullopt;
   return ours[kTlsAt] != 0 ? "it has no certificate" : "it uses certificates, and this process has none";

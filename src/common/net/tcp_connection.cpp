@@ -25,7 +25,7 @@ constexpr std::size_t kLengthBytes = 4;
 // In a length, it marks a controller's list of revoked keys. So an agent, or a controller that has lost its ledger,
 // knows of them as soon as it has reached one controller that does.
 constexpr std::uint32_t kRevocations = 1U << 31;
-// More of this frame follows. Releases up to 0.3.0 close the connection, as they do for any frame that long.
+// More of this frame follows.
 constexpr std::uint32_t kUnfinished = 1U << 30;
 constexpr std::size_t kKeyDigits = 64;
 constexpr const char* kIsRevoked = "its certificate is revoked";

@@ -7,8 +7,8 @@
 namespace hollowmere::controller {
 namespace {
 
-// An entry of formats 1 to 3 begins with a time that is not negative, and so with an even byte.
-constexpr std::string_view kTaggedEntry = "\x01";
+// The first byte of an entry. Those that releases up to 0.4.0 wrote begin with 1 or with an even byte.
+constexpr std::string_view kEntryMark = "\x03";
 
 constexpr std::size_t kLongestHead = 40;  // of a batch or an entry
 constexpr std::size_t kLongestTag = 1;
@@ -38,7 +38,7 @@ struct BatchHead {
 
 template <class Entry>
 std::string encode_marked(const Entry& entry, std::size_t room = 0) {
-  std::string bytes(kTaggedEntry);
+  std::string bytes(kEntryMark);
   bytes.reserve(room);
   Encoder(bytes).put(entry);
   return bytes;
@@ -72,9 +72,9 @@ std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batch
 }
 
 LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own) {
-  if (!bytes.starts_with(kTaggedEntry)) throw DecodeError("an entry of the log has an unknown form");
+  if (!bytes.starts_with(kEntryMark)) throw DecodeError("an entry of the log has an unknown form");
   try {
-    const auto encoded = decode<EncodedEntry>(bytes.substr(kTaggedEntry.size()));
+    const auto encoded = decode<EncodedEntry>(bytes.substr(kEntryMark.size()));
     LogEntry entry{.plant_us = encoded.plant_us, .wall_us = encoded.wall_us};
     entry.batches.reserve(encoded.batches.size());
     for (const std::string_view fields : encoded.batches) {

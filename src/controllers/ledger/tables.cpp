@@ -14,7 +14,8 @@ constexpr std::size_t kPieceBytes = 1 << 20;
 
 constexpr std::size_t kMostPastTheirCondition = 1'024;
 
-constexpr std::uint32_t kVersion = 3;
+// The converter reads the earlier ones.
+constexpr std::uint32_t kVersion = 4;
 
 // The part of the tables that comes before the long lists. A new counter or a new small table goes here.
 struct Head {
@@ -376,7 +377,7 @@ std::string save_tables(const Tables& tables) {
 Tables decode_tables(std::string_view bytes) {
   Decoder in(bytes);
   if (const auto version = in.get<std::uint32_t>(); version != kVersion) {
-    throw DecodeError(fmt::format("the ledger has format {}, and this program reads up to {}", version, kVersion));
+    throw DecodeError(fmt::format("the ledger has format {}, and this program reads format {}", version, kVersion));
   }
   Tables tables;
   const auto head = in.get<Head>();

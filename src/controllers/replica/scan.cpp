@@ -46,11 +46,11 @@ class Scanner {
     return std::move(stored().snapshot);
   }
 
-  [[nodiscard]] std::optional<std::string> only_notes(Encoding encoding) const {
+  [[nodiscard]] std::optional<Notes> only_notes() && {
     Place place;
     auto notes = read_head<std::string>(kNotesName, read(kNotesName).bytes, place);
-    if (!notes || (notes->version >= kFirstTaggedVersion) != (encoding == Encoding::tagged)) return std::nullopt;
-    return std::move(notes->head);
+    if (!notes) return std::nullopt;
+    return Notes{notes->version, std::move(notes->head)};
   }
 
  private:
@@ -72,13 +72,15 @@ class Scanner {
 
   // Advances the place past the first frame.
   template <class Head>
-  std::optional<Versioned<Head>> read_head(std::string_view name, std::string_view bytes, Place& place) const {
+  std::optional<Versioned<Head>> read_head(std::string_view name, std::string_view bytes, Place& place) {
     const auto payload = read_frame(bytes, place);
     if (!payload) return std::nullopt;
-    if (const auto version = Decoder(*payload).get<std::uint32_t>(); version == 0 || version > kStoreVersion) {
+    const auto version = Decoder(*payload).get<std::uint32_t>();
+    if (version == 0 || version > kStoreVersion) {
       throw StoreError(fmt::format("{} has format {}, and this version of Hollowmere reads up to format {}",
                                    (directory_ / name).string(), version, kStoreVersion));
     }
+    found_.format = std::max(found_.format, version);
     place.offset = frame_bytes(payload->size());
     return decode<Versioned<Head>>(*payload);
   }
@@ -226,8 +228,6 @@ Scan scan(const fs::path& directory) {
 
 Snapshot scan_snapshot(const fs::path& directory) { return Scanner(directory).only_snapshot(); }
 
-std::optional<std::string> scan_notes(const fs::path& directory, Encoding encoding) {
-  return Scanner(directory).only_notes(encoding);
-}
+std::optional<Notes> scan_notes(const fs::path& directory) { return Scanner(directory).only_notes(); }
 
 }  // namespace hollowmere::replica

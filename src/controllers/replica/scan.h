@@ -20,6 +20,7 @@ struct Scan {
   Loaded loaded;
   bool lost_records = false;  // damage that a snapshot makes up for does not count
   std::uint32_t members = 0;
+  std::uint32_t format = 0;       // the latest that the snapshot, the log or the mark has; 0 if none can be read
   std::vector<Segment> segments;  // oldest first
   std::string last_segment;       // its bytes
   Mark mark;
@@ -30,6 +31,6 @@ struct Scan {
 [[nodiscard]] Scan scan(const std::filesystem::path& directory);
 // Only the snapshot. Its data is null if the file is missing or damaged.
 [[nodiscard]] Snapshot scan_snapshot(const std::filesystem::path& directory);
-[[nodiscard]] std::optional<std::string> scan_notes(const std::filesystem::path& directory, Encoding encoding);
+[[nodiscard]] std::optional<Notes> scan_notes(const std::filesystem::path& directory);
 
 }  // namespace hollowmere::replica

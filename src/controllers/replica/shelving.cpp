@@ -58,6 +58,20 @@ void set_aside_damaged(const fs::path& directory, const std::vector<fs::path>& f
   move_files(files, directory, make_directory(aside));
 }
 
+void keep_copy_before_upgrade(const fs::path& directory) {
+  const fs::path unfinished = directory / "before-upgrade.new";
+  fs::remove_all(unfinished);
+  make_directory(unfinished);
+  for (const fs::path& file : store_files(directory)) {
+    const File copy(unfinished / file.filename(), O_WRONLY | O_CREAT | O_EXCL);
+    copy.write(0, read_what_is_left(file).bytes);
+    copy.sync_data();
+  }
+  sync(unfinished);
+  fs::rename(unfinished, unused_name(directory, "before-upgrade"));
+  sync(directory);
+}
+
 void replace_files(const fs::path& directory, const std::function<void(const fs::path&)>& fill) {
   const fs::path undecided = directory / kUndecided;
   drop_undecided(directory);

@@ -80,6 +80,7 @@ class Directory {
       throw StoreError(fmt::format("{}; a lone controller has no peer to repair it from, so restore a backup",
                                    fmt::join(found.loaded.damage, "; ")));
     }
+    if (found.format != 0 && found.format < kStoreVersion) keep_copy_before_upgrade(path_);
     if (lineage_.cluster == 0) {
       set_aside_damaged(path_, store_files(path_));
     } else if (!found.loaded.damage.empty()) {
@@ -100,7 +101,7 @@ class Directory {
         if (seed->founder || !seed->replaces.empty()) write_founding(empty, lineage, {seed->founder, seed->replaces});
       }
       if (seed != nullptr ? seed->keeps_notes : lineage.cluster == lineage_.cluster) {
-        if (auto notes = scan_notes(path_, Encoding::tagged)) next.save_notes(std::move(*notes));
+        if (auto notes = scan_notes(path_)) next.save_notes(std::move(*notes));
       }
       next.start_segment(first);
       current_ = next.current_;
@@ -152,9 +153,9 @@ class Directory {
     }
   }
 
-  void save_notes(std::string notes) {
+  void save_notes(Notes notes) {
     std::string bytes;
-    add_frame(bytes, {}, Versioned<std::string>{.head = std::move(notes)});
+    add_frame(bytes, {}, Versioned<std::string>{notes.format, std::move(notes.bytes)});
     File file(path_ / "notes.new", kCreate);
     file.write_gently(0, bytes);
     publish(file, kNotesName);
@@ -169,7 +170,9 @@ class Directory {
     log_.emplace(path_ / "log.new", kCreate);
     log_->write(0, std::string_view(found.last_segment).substr(0, file_bytes_ = current_.bytes));
     publish(*log_, segment_name(current_.number));
-    if (found.members == 0) start_segment({found.loaded.stored.hard_state, found.loaded.stored.snapshot.index});
+    // The head of a new segment names the number of members and today's format, which an earlier release refuses.
+    if (found.members == 0 || found.format < kStoreVersion)
+      start_segment({found.loaded.stored.hard_state, found.loaded.stored.snapshot.index});
   }
 
   // What could be read goes into one new segment, with the fact of the loss, before the damaged files move away.
@@ -269,11 +272,11 @@ Snapshot Store::read_snapshot() const {
 }
 
 void Store::save_notes(std::string notes) {
-  with_store_errors([&] { files_->directory.save_notes(std::move(notes)); });
+  with_store_errors([&] { files_->directory.save_notes({kStoreVersion, std::move(notes)}); });
 }
 
-std::optional<std::string> Store::read_notes(Encoding encoding) const {
-  return with_store_errors([&] { return scan_notes(files_->directory.path(), encoding); });
+std::optional<Notes> Store::read_notes() const {
+  return with_store_errors([&] { return scan_notes(files_->directory.path()); });
 }
 
 void seed(const fs::path& directory, const Seed& seed) {

@@ -27,13 +27,17 @@ struct Loaded {
   bool override_lapsed = false;     // it was seeded with one, but is a copy or damaged, or its machine has restarted
 };
 
-// Of the notes: formats 1 to 3 have no tags.
-enum class Encoding : std::uint8_t { tagged, positional };
+// What a member would like to know at its next start, and can do without.
+struct Notes {
+  std::uint32_t format = 0;  // of the release that wrote them
+  std::string bytes;
+};
 
 class Store {
  public:
   // Makes the directory if there is none, locks it and loads it. A member of a larger cluster sets damaged files
   // aside, since its peers repair it. A lone member has no peers, so there damage is an error and changes nothing.
+  // The files of an earlier release are first copied to `before-upgrade-N`. That release then refuses the directory.
   Store(const std::filesystem::path& directory, std::uint32_t members);
   ~Store();
   Store(const Store&) = delete;
@@ -47,10 +51,10 @@ class Store {
   void save(const SnapshotWrite& snapshot);
   // For the thread that saves. Its data is null if the file is missing or damaged.
   [[nodiscard]] Snapshot read_snapshot() const;
-  // What a member would like to know at its next start, and can do without. Also for the thread that saves.
+  // Also for the thread that saves.
   void save_notes(std::string notes);
-  // Nothing if they are missing, damaged or in the other encoding.
-  [[nodiscard]] std::optional<std::string> read_notes(Encoding encoding = Encoding::tagged) const;
+  // Nothing if they are missing or damaged.
+  [[nodiscard]] std::optional<Notes> read_notes() const;
 
  private:
   class Files;

@@ -1,18 +1,19 @@
 #include "server/backup.h"
 
 #include <xxhash.h>
+#include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
 
 #include "base/codec.h"
 #include "base/error.h"
-#include "legacy/convert.h"
+#include "converter/old_ledger.h"
 
 namespace hollowmere::server {
 namespace {
 
-constexpr std::string_view kFirstLine = "hollowmere backup 2\n";
-constexpr std::string_view kOldFirstLine = "hollowmere backup 1\n";
+constexpr std::string_view kFirstLine = "hollowmere backup 3\n";
+constexpr std::array<std::string_view, 2> kOldFirstLines{"hollowmere backup 1\n", "hollowmere backup 2\n"};
 constexpr std::size_t kWordBytes = 8;
 
 void append_word(std::string& bytes, std::uint64_t word) {
@@ -37,7 +38,7 @@ std::string encode_backup(std::uint64_t cluster, const ledger::Tables& tables, s
 }
 
 Backup decode_backup(std::string_view bytes) {
-  const bool old = bytes.starts_with(kOldFirstLine);
+  const bool old = std::ranges::count(kOldFirstLines, bytes.substr(0, kFirstLine.size())) > 0;
   if (!old && !bytes.starts_with(kFirstLine)) throw InputError("this is not a backup, or is one from a newer version");
   const std::size_t start = kFirstLine.size() + kWordBytes;
   const std::size_t end = bytes.size() - kWordBytes;
@@ -47,7 +48,7 @@ Backup decode_backup(std::string_view bytes) {
   try {
     const std::string_view state = bytes.substr(start, end - start);
     return {word_at(bytes, kFirstLine.size()),
-            old ? legacy::convert(legacy::Replay(state).tables()) : ledger::decode_tables(state)};
+            old ? converter::OldLedger(state).convert() : ledger::decode_tables(state)};
   } catch (const DecodeError& error) {
     throw InputError(std::string("the backup cannot be read: ") + error.what());
   }

@@ -7,6 +7,8 @@
 #include "base/log.h"
 #include "base/priority.h"
 #include "base/wall_clock.h"
+#include "converter/old_ledger.h"
+#include "replica/layout.h"
 #include "server/backup.h"
 
 namespace hollowmere::server {
@@ -16,8 +18,10 @@ namespace {
 constexpr Micros kSlice = 300;
 
 delivery::Checkpoint notes_in(const replica::Store& store) {
-  const std::optional<std::string> bytes = store.read_notes();
-  return bytes ? decode<delivery::Checkpoint>(*bytes) : delivery::Checkpoint{};
+  const std::optional<replica::Notes> notes = store.read_notes();
+  if (!notes) return {};
+  return notes->format < replica::kStoreVersion ? converter::convert_notes(notes->format, notes->bytes)
+                                                : decode<delivery::Checkpoint>(notes->bytes);
 }
 
 }  // namespace
@@ -39,7 +43,11 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
              .boot = net::random_number(),
              .workers = threads.planners,
              .stored = replica_.stored()},
-            notes_in(replica_.idle_store())) {}
+            notes_in(replica_.idle_store())) {
+  // An old ledger is loaded only once the members have agreed on its log. A revoked certificate must have no part in
+  // that.
+  if (replica_.old_access()) enforce(replica_.old_access());
+}
 
 ControllerHost::~ControllerHost() {
   replica_.stop();
@@ -167,15 +175,18 @@ void ControllerHost::take_calls(Micros now) {
   }
 }
 
+void ControllerHost::enforce(const ledger::AccessPtr& access) {
+  std::vector<std::string> revoked;
+  for (const ledger::RevokedKey& key : access->revoked) revoked.push_back(key.sha256);
+  credentials_.revoke(revoked);
+  const std::lock_guard lock(plant_mutex_);
+  access_ = access;
+}
+
 // The tokens go first, so that a revoked one sees nothing later.
 void ControllerHost::publish(controller::Outbox& outbox) {
-  if (const ledger::Ledger* ledger = core_.ledger(); ledger != nullptr && ledger->tables().access != access_) {
-    std::vector<std::string> revoked;
-    for (const ledger::RevokedKey& key : ledger->tables().access->revoked) revoked.push_back(key.sha256);
-    credentials_.revoke(revoked);
-    const std::lock_guard lock(plant_mutex_);
-    access_ = ledger->tables().access;
-  }
+  if (const ledger::Ledger* ledger = core_.ledger(); ledger != nullptr && ledger->tables().access != access_)
+    enforce(ledger->tables().access);
   if (outbox.plant) {
     const std::lock_guard lock(plant_mutex_);
     outbox.garbage.push_back(std::exchange(plant_, outbox.plant));

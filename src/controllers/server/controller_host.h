@@ -53,6 +53,7 @@ class ControllerHost final : public Service {
   Micros round();
   void apply_some();
   void take_calls(Micros now);
+  void enforce(const ledger::AccessPtr& access);
   void publish(controller::Outbox& outbox);
   void deliver(controller::Outbox& outbox);
   void give_chores(controller::Outbox& outbox);

@@ -4,16 +4,14 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "legacy/convert.h"
+#include "converter/old_ledger.h"
 
 namespace hollowmere::server {
-namespace {
 
-replica::Replica load_replica(replica::Store& store, const Membership& membership) {
-  if (const auto old = store.read_notes(replica::Encoding::positional)) {
-    store.save_notes(encode(legacy::convert_notes(*old)));
-  }
-  replica::Loaded loaded = store.take_loaded();
+replica::Replica ReplicaHost::load_replica(const Membership& membership) {
+  replica::Loaded loaded = store_.take_loaded();
+  if (const replica::Bytes& snapshot = loaded.stored.snapshot.data; snapshot && converter::is_old_snapshot(*snapshot))
+    old_access_ = converter::access_in(*snapshot);
   for (const std::string& damage : loaded.damage) log(Level::warning, "store_damaged", {{"message", damage}});
   if (loaded.override_lapsed) {
     log(Level::warning, "override_lapsed",
@@ -30,11 +28,9 @@ replica::Replica load_replica(replica::Store& store, const Membership& membershi
   return {options, std::move(loaded.stored), net::random_number(), monotonic_now()};
 }
 
-}  // namespace
-
 ReplicaHost::ReplicaHost(const std::filesystem::path& directory, const Membership& membership, const Cuts& cuts)
     : store_(directory, membership.addresses.size()),
-      replica_(load_replica(store_, membership)),
+      replica_(load_replica(membership)),
       peers_(thread_.loop(), net::Channel::replica, membership, cuts,
              [this](replica::Member, std::string_view message) { replica_.receive(message, monotonic_now()); }),
       bulk_peers_(thread_.loop(), net::Channel::bulk, membership, cuts,
@@ -127,13 +123,13 @@ void ReplicaHost::store(replica::Output& output) {
 
 // Converting old data takes too long for the thread that sends heartbeats.
 void ReplicaHost::hand_over(std::vector<replica::Notice> notices) {
-  if (!upgrading_ && in_upgrade_ == 0 && !legacy::Upgrade::has_old(notices)) return on_notices_(std::move(notices));
-  ++in_upgrade_;
+  if (!converting_ && in_conversion_ == 0 && !Conversion::has_old(notices)) return on_notices_(std::move(notices));
+  ++in_conversion_;
   snapshot_writer_.post([this, notices = std::move(notices)] {
-    auto passed = upgrade_.pass(notices);
-    thread_.post([this, passed, under_way = upgrade_.under_way(), converted = upgrade_.take_converted()] {
-      --in_upgrade_;
-      upgrading_ = under_way;
+    auto passed = conversion_.pass(notices);
+    thread_.post([this, passed, under_way = conversion_.under_way(), converted = conversion_.take_converted()] {
+      --in_conversion_;
+      converting_ = under_way;
       on_notices_(passed);
       if (!converted) return;
       log(Level::info, "data_converted", {{"index", converted->index}});

@@ -3,10 +3,11 @@
 #include <filesystem>
 #include <mutex>
 
-#include "legacy/upgrade.h"
+#include "ledger/access.h"
 #include "replica/replica.h"
 #include "replica/store.h"
 #include "server/applier_watch.h"
+#include "server/conversion.h"
 #include "server/loop_thread.h"
 #include "server/peers.h"
 
@@ -37,10 +38,13 @@ class ReplicaHost {
   [[nodiscard]] replica::Store& idle_store() { return store_; }
   // The last entry of its log. Only before `start`.
   [[nodiscard]] replica::Index stored() const { return replica_.status().last_index; }
+  // The tokens and revoked keys of a snapshot that has yet to be converted, and otherwise null.
+  [[nodiscard]] const ledger::AccessPtr& old_access() const { return old_access_; }
   [[nodiscard]] replica::Status status() const;
   [[nodiscard]] net::Route route(net::Channel channel);
 
  private:
+  replica::Replica load_replica(const Membership& membership);
   Micros round();
   void store(replica::Output& output);
   void hand_over(std::vector<replica::Notice> notices);
@@ -50,14 +54,15 @@ class ReplicaHost {
   LoopThread log_writer_;
   LoopThread snapshot_writer_;
   replica::Store store_;
+  ledger::AccessPtr old_access_;
   replica::Replica replica_;
   Peers peers_;
   Peers bulk_peers_;
   OnNotices on_notices_;
   ApplierWatch applier_;
-  legacy::Upgrade upgrade_;  // the snapshot writer's
-  bool upgrading_ = false;
-  std::size_t in_upgrade_ = 0;  // lots of notices
+  Conversion conversion_;  // the snapshot writer's
+  bool converting_ = false;
+  std::size_t in_conversion_ = 0;  // lots of notices
   std::string told_waiting_for_;
   Micros tell_waiting_at_ = 0;
   mutable std::mutex mutex_;

@@ -3,12 +3,13 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <functional>
+#include <span>
 
 #include "base/error.h"
 #include "base/log.h"
 #include "base/wall_clock.h"
 #include "controller/log_entry.h"
-#include "legacy/upgrade.h"
+#include "converter/old_ledger.h"
 #include "net/credentials.h"
 #include "replica/store.h"
 #include "server/revocations.h"
@@ -63,6 +64,20 @@ void apply_wanted(ledger::Ledger& ledger, std::string_view bytes, Wanted wanted)
   controller::apply_entry(ledger, controller::encode_entry(entry));
 }
 
+// A snapshot of an earlier release is converted together with that release's entries, which are taken from `entries`.
+ledger::Tables load_tables(std::string_view snapshot, std::span<const replica::Entry>& entries, Wanted wanted) {
+  if (!converter::is_old_snapshot(snapshot)) return ledger::decode_tables(snapshot);
+  converter::OldLedger old(snapshot,
+                           wanted == Wanted::access ? converter::Wanted::access : converter::Wanted::everything);
+  for (; !entries.empty(); entries = entries.subspan(1)) {
+    const std::string& bytes = *entries.front().data;
+    if (bytes.empty()) continue;
+    if (!converter::is_old_entry(bytes)) break;
+    old.apply(bytes);
+  }
+  return std::move(old).convert();
+}
+
 }  // namespace
 
 // A backup cannot know what came after it, not even that it was restored before. The wall clock can: no history makes
@@ -115,18 +130,15 @@ Salvage salvage(const fs::path& directory, Wanted wanted) {
     salvaged.last_term = stored.entries.back().term;
     salvaged.last_index = stored.entries.back().index;
   }
-  std::vector<replica::Notice> history{stored.snapshot};
-  history.insert(history.end(), stored.entries.begin(), stored.entries.end());
-  history.emplace_back(replica::Role{.quarantined = false});  // no old entry follows
-  history = legacy::Upgrade().pass(std::move(history));
-  ledger::Tables tables = ledger::decode_tables(*std::get<replica::Snapshot>(history.front()).data);
+  std::span<const replica::Entry> entries = stored.entries;
+  ledger::Tables tables = load_tables(*stored.snapshot.data, entries, wanted);
   if (wanted == Wanted::access) {
     tables.chains = {};
     tables.nominations = {};
   }
   ledger::Ledger ledger(std::move(tables));
-  for (const replica::Notice& notice : history) {
-    if (const auto* entry = std::get_if<replica::Entry>(&notice)) apply_wanted(ledger, *entry->data, wanted);
+  for (const replica::Entry& entry : entries) {
+    apply_wanted(ledger, *entry.data, wanted);
     for (const ledger::Chore& chore : ledger.take_chores()) chore();
   }
   salvaged.state = {stored.lineage.cluster, ledger::decode_tables(ledger::save_tables(ledger.tables()))};

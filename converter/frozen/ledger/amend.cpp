@@ -1,0 +1,79 @@
+#include "converter/frozen/ledger/amend.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+namespace frozen::ledger {
+namespace {
+
+// Of tokens, and of revoked keys. Each change copies the lists.
+constexpr std::size_t kMostEntries = 10'000;
+
+Outcome refused(Reason reason, std::string message) { return {.refusal = make_refusal(reason, std::move(message))}; }
+
+}  // namespace
+
+Outcome amend(Tables& tables, const Chronicle& chronicle, const CreateToken& create) {
+  const Token& wanted = create.token;
+  for (const Token& token : tables.access->tokens) {
+    if (token.name == wanted.name && token.sha256 == wanted.sha256 && token.role == wanted.role) return {};
+    if (token.name == wanted.name)
+      return refused(Reason::stale_revision, fmt::format("there is a token {} already", token.name));
+    if (token.sha256 == wanted.sha256)
+      return refused(Reason::bad_input, fmt::format("token {} has the same secret", token.name));
+  }
+  if (tables.access->tokens.size() >= kMostEntries)
+    return refused(Reason::too_large, fmt::format("there can be at most {} tokens", kMostEntries));
+  Access access = *tables.access;
+  access.tokens.insert(std::ranges::lower_bound(access.tokens, wanted.sha256, {}, &Token::sha256), wanted)->created =
+      chronicle.stamp();
+  tables.access = std::make_shared<const Access>(std::move(access));
+  chronicle.record({.kind = HistoryEntry::token_created, .name = wanted.name});
+  return {};
+}
+
+Outcome amend(Tables& tables, const Chronicle& chronicle, const RevokeToken& revoke) {
+  Access access = *tables.access;
+  if (std::erase_if(access.tokens, [&](const Token& token) { return token.name == revoke.name; }) == 0)
+    return refused(Reason::not_found, fmt::format("there is no token {}", revoke.name));
+  tables.access = std::make_shared<const Access>(std::move(access));
+  chronicle.record({.kind = HistoryEntry::token_revoked, .name = revoke.name});
+  return {};
+}
+
+Outcome amend(Tables& tables, const Chronicle& chronicle, const RevokeKey& revoke) {
+  Access access = *tables.access;
+  const auto place = std::ranges::lower_bound(access.revoked, revoke.key.sha256, {}, &RevokedKey::sha256);
+  if (place != access.revoked.end() && place->sha256 == revoke.key.sha256) return {};
+  if (access.revoked.size() >= kMostEntries)
+    return refused(Reason::too_large, fmt::format("at most {} certificates can be revoked", kMostEntries));
+  access.revoked.insert(place, revoke.key)->revoked = chronicle.stamp();
+  tables.access = std::make_shared<const Access>(std::move(access));
+  chronicle.record({.kind = HistoryEntry::certificate_revoked, .name = revoke.key.name});
+  return {};
+}
+
+Outcome amend(Tables& tables, const Chronicle& chronicle, const NoteGaps& note) {
+  for (const auto& [id, began, gap_us, sink] : note.gaps)
+    chronicle.record({.kind = HistoryEntry::measured, .revision = began, .name = id, .parts = sink, .gap_us = gap_us});
+  if (note.below_promise.empty()) return {};
+  const BelowPromisePtr before = tables.below_promise.value_or(std::make_shared<const BelowPromise>());
+  tables.below_promise = std::make_shared<const BelowPromise>(before->with(note.below_promise, tables.time_us));
+  return {};
+}
+
+Outcome amend(Tables& tables, const Chronicle& /*chronicle*/, const Register& agent) {
+  for (const NodeIndex node : agent.nodes) {
+    if (node >= tables.addresses.size() || (agent.is_only_key && tables.addresses[node] != agent.address)) continue;
+    if (tables.has_rules_of(kRelease040) && tables.agent_key(node) != agent.key) {
+      tables.agent_keys.grow(node + 1);
+      tables.agent_keys.edit(node) = agent.key;
+    }
+    if (agent.is_only_key) continue;
+    tables.addresses.edit(node) = agent.address;
+    std::erase(tables.inherited, node);
+  }
+  return {};
+}
+
+}  // namespace frozen::ledger

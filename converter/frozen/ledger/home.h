@@ -1,0 +1,26 @@
+#pragma once
+
+// A chain's home is what it held before a failure first took something from it. The homes of one failure's chains fit
+// beside each other, so going home undoes that failure exactly, which no search would on a full plant.
+
+#include <span>
+#include <vector>
+
+#include "converter/frozen/ledger/tables.h"
+
+namespace frozen::ledger {
+
+// It is out of service, or lacks something.
+bool is_hurt(const Chain& chain);
+
+// Those that a chain would keep of them: a fallback goes once later ones cover all that it does.
+std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants);
+// Its best grant, and then the lasting twins and fallbacks of that. Empty if it has none.
+std::vector<GrantPtr> place_of(const Chain& chain);
+// Whether they have the same ways and slots, in whatever order.
+bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> other);
+
+// Sets Chain::home when a failure hurts the chain, and clears it once the chain is there again or has another spec.
+void note_home(const Chain& before, Chain& after);
+
+}  // namespace frozen::ledger

@@ -1,0 +1,24 @@
+#pragma once
+
+// What the ledger keeps and tells of the verdicts on users' programs.
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "converter/frozen/ledger/tables.h"
+
+namespace frozen::ledger {
+
+// Whether a chain that has not been retired has it as its source or its sink, or could call it on that node.
+std::function<bool(const AttachedProgram&)> is_wanted(const Tables& tables);
+
+// The table after the verdicts, without the programs that have gone for good.
+AttachedProgramsPtr with_programs(const Tables& tables, std::span<const AttachedProgram> verdicts);
+
+// For the history, before the verdict takes effect: an entry for each of these chains whose results it stops or lets
+// flow again. The death of a stage has none, since its chains tell of their displacement.
+std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& verdict,
+                                   const std::function<std::vector<ChainPtr>()>& chains_on_node);
+
+}  // namespace frozen::ledger

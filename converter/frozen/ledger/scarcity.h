@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "converter/frozen/ledger/tables.h"
+#include "converter/frozen/model/occupancy.h"
+
+namespace frozen::ledger {
+
+// Estimates whether room is scarce for some chains: one of them could use it, and there is not plenty more like it
+// nearby. It looks at a bounded neighbourhood, and plans nothing.
+//
+// Its figures are tuned, yet stored logs replay by its answers. So it must never change. A better estimate is another
+// class, which Contention asks from a new feature version on.
+class Scarcity {
+ public:
+  // Adds a chain's needs, or with a sign of -1 takes them away.
+  void count(const Plant& plant, const Spec& spec, std::int64_t sign);
+
+  // On any of its hops.
+  [[nodiscard]] bool is_scarce(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const;
+
+ private:
+  // Amounts are summed over the hyperperiod: bytes, or slots of one lane.
+  using Amounts = absl::flat_hash_map<NodeIndex, std::int64_t>;
+  // The waiting stages that may run on the same edge nodes.
+  struct Pool {
+    Stage stage;  // any one of them
+    std::int64_t total = 0;
+    Amounts by_home;  // of their chains' sources
+  };
+
+  [[nodiscard]] static bool is_short(const Tables& tables, const Occupancy& occupancy, const Pool& pool,
+                                     NodeIndex edge);
+  [[nodiscard]] bool is_link_scarce(const Plant& plant, const Occupancy& occupancy, ResourceIndex link) const;
+
+  absl::btree_map<std::pair<std::vector<std::string>, std::vector<NodeIndex>>, Pool> pools_;
+  Amounts bytes_at_;                                   // the chains' sources and sinks, and the homes of those
+  absl::btree_map<std::int64_t, std::int64_t> sizes_;  // how many chains send each amount
+};
+
+}  // namespace frozen::ledger

@@ -1,0 +1,85 @@
+#include "converter/frozen/model/attached.h"
+
+#include <algorithm>
+
+#include "converter/frozen/model/draw.h"
+#include "converter/frozen/model/remnant.h"
+#include "converter/frozen/model/walk.h"
+
+namespace frozen {
+
+const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program) const {
+  const std::span<const AttachedProgram> here = on(node);
+  const std::tuple key(node, role, program);
+  const auto found = std::ranges::lower_bound(here, key, {}, &AttachedProgram::key);
+  return found != here.end() && found->key() == key ? &*found : nullptr;
+}
+
+std::span<const AttachedProgram> AttachedPrograms::on(NodeIndex node) const {
+  const auto range = std::ranges::equal_range(all, node, {}, &AttachedProgram::node);
+  return {range.begin(), range.end()};
+}
+
+std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, ProgramKey program) const {
+  if (assumed) return INT32_MAX;
+  const AttachedProgram* found = find(node, role, program);
+  return found != nullptr ? found->processes : 0;
+}
+
+bool AttachedPrograms::is_in_doubt(NodeIndex node, ProgramKey program, ChainKey chain) const {
+  const AttachedProgram* found = find(node, ProgramRole::stage, program);
+  return found != nullptr && std::ranges::count(found->streaks, chain, &Streak::chain) > 0;
+}
+
+bool AttachedPrograms::can_run(const Grant& grant) const {
+  return !grant.attached || std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
+    return serves(use.node, use.program, grant.chain);
+  });
+}
+
+bool AttachedPrograms::lacks(const Spec& spec, ProgramRole end) const {
+  if (!spec.attached) return false;
+  std::vector<NodeIndex> lost = ends_without(spec, end);
+  if (lost.empty() || is_line(spec)) return !lost.empty();
+  // One device may be both a source and a sink, so the sinks are taken out afterwards.
+  const Remnant left = remnant_of(spec, ends_without(spec, ProgramRole::source));
+  lost = ends_without(spec, ProgramRole::sink);
+  if (left.sinks.empty()) return end == ProgramRole::source || lost.size() == sinks_of(spec).size();
+  return end == ProgramRole::sink &&
+         std::ranges::all_of(left.sinks, [&](const Sink& sink) { return std::ranges::count(lost, sink.node) > 0; });
+}
+
+std::vector<NodeIndex> AttachedPrograms::ends_without(const Spec& spec, ProgramRole end) const {
+  std::vector<NodeIndex> nodes;
+  const auto check = [&](const auto& ends) {
+    for (const auto& one : ends) {
+      if (processes(one.node, end, key_of_name(spec.id)) == 0) nodes.push_back(one.node);
+    }
+  };
+  end == ProgramRole::source ? check(sources_of(spec)) : check(sinks_of(spec));
+  return nodes;
+}
+
+void AttachedPrograms::set(const AttachedProgram& program) {
+  const auto place = std::ranges::lower_bound(all, program.key(), {}, &AttachedProgram::key);
+  if (place != all.end() && place->key() == program.key()) {
+    *place = program;
+  } else {
+    all.insert(place, program);
+  }
+}
+
+std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, NodeIndex node, ProgramKey program) {
+  std::vector<std::int32_t> calls(timing.slots());
+  if (!grant.attached) return calls;
+  auto use = grant.programs.begin();
+  for (const WalkedHop& job : jobs_of(grant)) {
+    if (use == grant.programs.end()) break;
+    if (const ProgramUse& here = *use++; here.node != node || here.program != program || job.hop->seats > 0) continue;
+    for_each_draw(grant, timing.slot_us, job.resource, job.runs(),
+                  [&](const Draw& draw, std::int32_t /*instance*/) { add_draw(draw, 1, std::span(calls)); });
+  }
+  return calls;
+}
+
+}  // namespace frozen

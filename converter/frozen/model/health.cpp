@@ -1,0 +1,5 @@
+#include "converter/frozen/model/health.h"
+
+#include <array>
+
+namespace frozen {}  // namespace frozen

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "converter/frozen/base/tags.h"
+#include "converter/frozen/base/time.h"
+
+namespace frozen {
+
+// What the evidence says of a node or a link, from the best to the worst. The last three follow from the age of a
+// silence alone, which model/timers.h sets. Only a healthy part takes new grants.
+enum class Condition : std::uint8_t {
+  healthy,
+  held,         // a link that works again, but failed too often of late: its chains stay where they are
+  unreachable,  // a node whose agent no controller hears: its chains stay
+  unheard,      // the same for its neighbours and for most of the plant, so the controllers may be the island
+  degraded,     // a link that loses or delays more than its chains can bear: they leave if they can
+  suspect,      // it has fallen silent: its chains get a second grant
+  down,         // for so long that frames are surely lost: a chain may exchange its grant for another
+  failed,       // for good: its grants are freed, and a chain with no other place is revoked
+};
+
+constexpr bool is_silent(Condition condition) { return condition >= Condition::suspect; }
+// No controller can give it a table.
+constexpr bool is_out_of_touch(Condition condition) {
+  return condition == Condition::unreachable || condition == Condition::unheard;
+}
+
+// What an operator has asked for.
+enum class Mode : std::uint8_t {
+  open,
+  cordoned,  // no new grants
+  draining,  // and its chains move away where they can
+};
+
+struct Health {
+  Condition condition = Condition::healthy;
+  Mode mode = Mode::open;
+  Micros since_us = 0;  // the plant time at which its silence began, or else its condition
+
+  [[nodiscard]] bool takes_grants() const { return condition == Condition::healthy && mode == Mode::open; }
+  // It works, so it takes a chain that would otherwise be revoked.
+  [[nodiscard]] bool is_last_resort() const { return condition == Condition::held && mode == Mode::open; }
+  // It takes no new grant even then, and goes on carrying the chains that it has.
+  [[nodiscard]] bool only_keeps_chains() const { return condition == Condition::degraded && mode == Mode::open; }
+
+  FROZEN_TAGS(condition = 1, mode = 2, since_us = 3);
+};
+
+}  // namespace frozen

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "converter/frozen/model/attached.h"
+#include "converter/frozen/model/grant.h"
+#include "converter/frozen/model/programs.h"
+#include "converter/frozen/model/reserve.h"
+#include "converter/frozen/model/seats.h"
+
+namespace frozen {
+
+// The amount booked in every slot of every resource, over one hyperperiod, and the programs in each node's memory.
+// Grants of one chain share what they can (model/sharing.h), frames share batches (model/seats.h), and fallbacks share
+// the reserve, which the amounts include. The result does not depend on the order of the calls.
+class Occupancy {
+ public:
+  // If it `is_blind`, it books as Sharing::blind says.
+  explicit Occupancy(PlantPtr plant, bool is_blind = false);
+
+  // The rule of a ledger below feature version 3: a grant may seem to fit because its amounts add up to about 2^32.
+  void overlook_wraps() { overlooks_wraps_ = true; }
+
+  // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
+  void set_plant(PlantPtr plant);
+
+  // Books even past the capacity, and says whether all that it added, in slots and in memory, is within it.
+  // A fallback needs less beside its chain's grants, so those come first.
+  bool book(const GrantPtr& grant);
+  // An equal grant must have been booked.
+  void release(const Grant& grant);
+
+  // The amounts in the first slots, which repeat from then on: a row is only as long as the least common multiple of
+  // the periods that were ever booked there. Empty if there were none.
+  [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
+  // In any slot, or in the node's memory.
+  [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
+  // In any slot of one hop of a booked grant.
+  [[nodiscard]] bool is_overbooked(const Grant& grant, const Hop& hop) const;
+  [[nodiscard]] Sharing sharing() const { return is_blind_ ? Sharing::blind() : Sharing(*plant_); }
+  // Null if there is none. Valid until the next change.
+  [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const { return rows_[resource].reserve.get(); }
+  [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
+  // Valid until the next change.
+  [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
+  // How many calls of a program on a node the attached chains, other than one, may make in each slot of the
+  // hyperperiod. A batch is one call.
+  [[nodiscard]] std::vector<std::int32_t> calls(NodeIndex node, ProgramKey program, ChainKey without = kNoChain) const;
+  // Whether each call of a booked grant finds a process of its own.
+  [[nodiscard]] bool has_processes(const Grant& grant, const AttachedPrograms& attached) const {
+    return !grant.attached || finds_processes(grant, attached);
+  }
+
+ private:
+  struct Row {
+    std::unique_ptr<std::int32_t[]> amounts;
+    std::unique_ptr<Reserve> reserve;
+    std::int32_t capacity = 0;  // the plant's, kept here to save a cache miss
+    std::int32_t slots = 0;
+
+    // Gives the amounts.
+    std::span<std::int32_t> make_room_for(std::int32_t period);
+  };
+
+  enum class Fill : std::uint8_t { within, over, wrapped };  // of the fullest slot
+
+  Fill add_beside(const Grant& grant, std::span<const GrantPtr> siblings, std::int32_t sign);
+  std::vector<Draw> present_draws(ChainKey chain, std::span<const GrantPtr> siblings);
+  [[nodiscard]] std::vector<Draw> draws_of(std::span<const GrantPtr> siblings) const;
+  [[nodiscard]] std::vector<TakenSeat> seats_of(std::span<const GrantPtr> siblings) const;
+  void change_seats(const std::vector<TakenSeat>& before, const std::vector<TakenSeat>& after);
+  void take_seat(const TakenSeat& seat, std::int32_t sign);
+  void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
+  void change_reserve(std::span<const Draw> draws, bool adds);
+  [[nodiscard]] bool is_within(const Grant& grant) const;
+  [[nodiscard]] bool finds_processes(const Grant& grant, const AttachedPrograms& attached) const;
+  [[nodiscard]] bool has_memory(NodeIndex node) const;
+
+  PlantPtr plant_;
+  bool is_blind_;
+  bool overlooks_wraps_ = false;
+  std::vector<Row> rows_;
+  absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
+  absl::flat_hash_map<NodeIndex, Batches> batches_;
+  // A chain's grants come and go one after another, so the draws of the last one that changed are kept.
+  ChainKey last_chain_ = kNoChain;
+  std::vector<Draw> last_draws_;
+  LoadedPrograms programs_;
+  // For each program on a node, the attached chains that call it, with the number of their uses of it.
+  absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;
+};
+
+}  // namespace frozen

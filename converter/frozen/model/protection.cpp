@@ -1,0 +1,217 @@
+#include "converter/frozen/model/protection.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "converter/frozen/base/sorted.h"
+#include "converter/frozen/model/timers.h"
+#include "converter/frozen/model/walk.h"
+
+namespace frozen {
+namespace {
+
+bool contains(const std::vector<PartIndex>& parts, PartIndex part) { return std::ranges::binary_search(parts, part); }
+
+bool touches(const Plant& plant, const Hop& hop, PartIndex part) {
+  return part_of(hop.resource) == part || node_part(plant.from(hop.resource)) == part ||
+         node_part(plant.to(hop.resource)) == part;
+}
+
+// The first slot of the hops that a grant does not share, where they begin.
+template <class IsShared>
+std::int64_t first_own_slot(const Walk& hops, IsShared is_shared) {
+  std::int64_t first = INT32_MAX;
+  for (const WalkedHop& hop : hops) {
+    const auto is_kept = [&](HopIndex before) { return is_shared(hops[before]); };
+    if (!is_shared(hop) && std::ranges::all_of(hop.after(), is_kept))
+      first = std::min<std::int64_t>(first, hop.runs().front().first);
+  }
+  return first;
+}
+
+bool has_hop_before(const Grant& grant, std::size_t end, const Hop& hop, Message message) {
+  for (std::size_t index = 0; index < std::min(end, grant.wiring.size()); ++index) {
+    if (grant.wiring[index].message == message && grant.hops[index] == hop) return true;
+  }
+  return false;
+}
+
+// For each hop, whether a notice of the part's failure passes it. Notices go only upstream.
+absl::InlinedVector<bool, 32> hops_that_hear(const Plant& plant, const Walk& hops, PartIndex part) {
+  absl::InlinedVector<bool, 32> hears(hops.size());
+  for (const WalkedHop& hop : std::views::reverse(hops)) {
+    hears[hop.index] |= part_of(hop.resource) == part || node_part(plant.to(hop.resource)) == part;
+    for (const HopIndex before : hop.after()) hears[before] |= hears[hop.index];
+  }
+  return hears;
+}
+
+// A graph's fallback may leave its twin on several branches, and each starts only where the failure is heard of.
+// Every sink that loses anything on the twin must get all of it on the fallback.
+bool takes_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  if (twin.wiring.empty() || fallback.wiring.empty()) return true;
+  const Walk twins = walk(plant, twin);
+  const Walk hops = walk(plant, fallback);
+  const auto hears = hops_that_hear(plant, twins, part);
+  const auto is_kept = [&](HopIndex index) { return index < fallback.kept_at; };
+  const auto is_heard_after = [&](HopIndex kept) {
+    return std::ranges::any_of(twins, [&](const WalkedHop& next) {
+      return hears[next.index] && std::ranges::any_of(next.after(), [&](HopIndex before) {
+               return twins[before].resource == hops[kept].resource && twins[before].message == hops[kept].message;
+             });
+    });
+  };
+  const auto starts = [&](const WalkedHop& hop) {
+    if (!hop.after().empty()) return std::ranges::all_of(hop.after(), is_heard_after);
+    return std::ranges::any_of(twins, [&](const WalkedHop& first) {
+      return hears[first.index] && first.after().empty() && first.message == hop.message;
+    });
+  };
+  absl::InlinedVector<bool, 32> flows;
+  for (const WalkedHop& hop : hops) {
+    flows.push_back(is_kept(hop.index) ||
+                    (std::ranges::all_of(hop.after(), is_kept)
+                         ? starts(hop)
+                         : std::ranges::all_of(hop.after(), [&](HopIndex i) { return flows[i]; })));
+  }
+  absl::InlinedVector<bool, 32> is_hit;
+  return std::ranges::all_of(twins, [&](const WalkedHop& hop) {
+    is_hit.push_back(touches(plant, *hop.hop, part) ||
+                     std::ranges::any_of(hop.after(), [&](HopIndex before) { return is_hit[before]; }));
+    const NodeIndex end = plant.to(hop.resource);
+    return !is_hit.back() || plant.nodes()[end].kind != NodeKind::device ||
+           std::ranges::all_of(hops, [&](const WalkedHop& own) {
+             return plant.to(own.resource) != end || own.message != hop.message || flows[own.index];
+           });
+  });
+}
+
+bool covers(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  return contains(fallback.covers, part) && common_hops(twin, fallback) >= fallback.kept_at &&
+         takes_over(plant, twin, fallback, part);
+}
+
+}  // namespace
+
+std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant) {
+  std::vector<PartIndex> parts;
+  parts.reserve(2 * grant.hops.size() + 1);
+  any_part(plant, grant, [&](PartIndex part) { return parts.push_back(part), false; });
+  sort_and_drop_repeats(parts);
+  return parts;
+}
+
+bool is_named_by(Protection protection, const Plant& plant, PartIndex part) {
+  if (protection != Protection::edge) return protection == Protection::full;
+  return !is_link_part(part) && plant.nodes()[index_of_part(part)].kind == NodeKind::edge;
+}
+
+bool has_hop(const Grant& twin, const Hop& hop, Message message) {
+  return has_hop_before(twin, twin.hops.size(), hop, message);
+}
+
+std::uint32_t common_hops(const Grant& twin, const Grant& fallback) {
+  if (twin.release_us != fallback.release_us) return 0;
+  if (twin.wiring.empty() || fallback.wiring.empty())
+    return std::ranges::mismatch(twin.hops, fallback.hops).in1 - twin.hops.begin();
+  std::uint32_t count = 0;
+  while (count < fallback.wiring.size() && has_hop(twin, fallback.hops[count], fallback.wiring[count].message)) ++count;
+  return count;
+}
+
+// An instance is lost if it has yet to clear the part when that fails, and its turn on the fallback comes before the
+// keeping node has heard of the failure. In a graph, each of the three times is that of the worst branch.
+SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  const Micros slot_us = plant.timing().slot_us;
+  const Micros tick_us = micros(timers::kTick + timers::kTickSlack);
+  const auto is_shared = [&](const WalkedHop& hop) {
+    return fallback.wiring.empty() ? hop.index < fallback.kept_at
+                                   : has_hop_before(fallback, fallback.kept_at, *hop.hop, hop.message);
+  };
+  struct Passing {
+    Micros left_us = 0;    // when a frame has left the hop's agent
+    Micros notice_us = 0;  // that a notice takes from the hop's end back to the keeping node
+    bool is_hit = false;   // it, or one before it
+  };
+  const Walk hops = walk(plant, twin);
+  absl::InlinedVector<Passing, 16> passings;
+  std::optional<Micros> cleared;
+  Micros notice_us = 0;
+  for (const WalkedHop& hop : hops) {
+    Passing here{.left_us = (hop.runs().back().first + hop.runs().back().count) * slot_us};
+    for (const HopIndex before : hop.after()) {
+      const Passing& earlier = passings[before];
+      here = {std::max(here.left_us, earlier.left_us), std::max(here.notice_us, earlier.notice_us),
+              here.is_hit || earlier.is_hit};
+    }
+    const Micros delay_us = hop.is_job() ? 0 : plant.links()[index_of_resource(hop.resource)].delay_us;
+    // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive,
+    // from which the time to notice is counted.
+    if (touches(plant, *hop.hop, part)) {
+      cleared = std::max(cleared.value_or(0), here.left_us + (is_link_part(part) ? tick_us : 0));
+      if (!std::exchange(here.is_hit, true)) notice_us = std::max(notice_us, here.notice_us + delay_us);
+    }
+    if (plant.home(plant.from(hop.resource)) != plant.home(plant.to(hop.resource))) here.left_us += tick_us;
+    if (!hop.is_job() && !is_shared(hop)) here.notice_us += delay_us + micros(timers::kNoticePerHop);
+    passings.push_back(here);
+  }
+  if (!cleared) return {};
+  const Micros cleared_us = *cleared;
+  const Micros known_us = micros(timers::kTick + timers::kSwitchMargin) + notice_us;
+  const Micros twin_turn_us = first_own_slot(hops, is_shared) * slot_us;
+  const Micros turn_us =
+      first_own_slot(walk(plant, fallback), [&](const WalkedHop& hop) { return hop.index < fallback.kept_at; }) *
+      slot_us;
+  const Micros late_us = cleared_us + known_us - turn_us;
+  // A frame whose instance is lost may have waited for it.
+  const Cycles cycles(twin);
+  const std::int64_t lost = late_us <= 0 ? 0 : cycles.containing(late_us + twin.rate.wait_us(late_us) - 1) + 1;
+  return {.on_the_way_us = cleared_us - twin_turn_us,
+          .detection_us = known_us,
+          .kept_us = turn_us - twin_turn_us,
+          .gap_us = cycles.start_of(lost)};
+}
+
+Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  return switch_over(plant, twin, fallback, part).gap_us;
+}
+
+bool stands_in(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
+  return fallback.wiring.empty() || !uses(plant, twin, part) || covers(plant, twin, fallback, part);
+}
+
+Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant* const> grants) {
+  Exposure exposure;
+  const auto first = std::ranges::find_if_not(grants, &Grant::is_fallback);
+  if (first == grants.end()) return exposure;
+  const auto least_gap = [&](PartIndex part) {
+    std::optional<Micros> least;
+    for (const Grant* twin : grants) {
+      // A graph's twin is no help if it lacks an end that the first grant serves.
+      if (twin->is_fallback() || !std::ranges::includes((*first)->without, twin->without)) continue;
+      if (twin != *first && !uses(plant, *twin, part)) return std::optional<Micros>(0);
+      for (const Grant* fallback : grants) {
+        if (covers(plant, *twin, *fallback, part))
+          least = std::min(least.value_or(kNever), gap_us(plant, *twin, *fallback, part));
+      }
+    }
+    return least;
+  };
+  for (const PartIndex part : parts_on(plant, **first)) {
+    const std::optional<Micros> gap = least_gap(part);
+    if (gap) {
+      exposure.gap_us = std::max(exposure.gap_us, *gap);
+    } else {
+      exposure.exposed.push_back(part);
+    }
+    const bool survives = gap && *gap <= spec.survival_us.value_or(INT32_MAX);
+    // The link to an edge node starts that node's fallback, a little later. The survival time bounds that gap too.
+    if (!survives && (gap || is_named_by(spec.protection, plant, part)) && !contains((*first)->unavoidable, part))
+      exposure.missing.push_back(part);
+  }
+  return exposure;
+}
+
+}  // namespace frozen

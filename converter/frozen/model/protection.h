@@ -1,0 +1,58 @@
+#pragma once
+
+// What a chain survives, and at what cost in cycles.
+
+#include <span>
+#include <vector>
+
+#include "converter/frozen/model/grant.h"
+#include "converter/frozen/model/spec.h"
+
+namespace frozen {
+
+// A standby is the highest level of protection: the chain's second grant then has edge nodes of its own too.
+inline bool asks_for_protection(const Spec& spec) { return spec.standby || spec.protection != Protection::none; }
+// Whether a second grant may flow beside the first.
+inline bool has_twin(const Spec& spec) { return spec.standby || spec.protection == Protection::full; }
+
+// Every node and link of the path, ascending.
+std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant);
+
+// Whether the level of protection names parts of this kind.
+bool is_named_by(Protection protection, const Plant& plant, PartIndex part);
+
+// Whether the twin has this hop of a graph too, slot for slot.
+bool has_hop(const Grant& twin, const Hop& hop, Message message);
+
+// How many hops at the start of a fallback are its twin's. In a graph, the twin may list them in another order.
+std::uint32_t common_hops(const Grant& twin, const Grant& fallback);
+
+// Where a gap comes from. The times count from the twin's turn at the node that keeps the frames.
+struct SwitchOver {
+  Micros on_the_way_us = 0;  // until a frame has cleared the part, with the agents' ticks
+  Micros detection_us = 0;   // from the part's last keep-alive until the keeping node knows
+  Micros kept_us = 0;        // until the frame's turn on the fallback
+  Micros gap_us = 0;         // the first two less the third, rounded up to whole periods
+};
+
+SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
+
+// The cycles that can be lost when the part fails and the fallback takes over from its twin, times the period.
+Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
+
+// Whether the chain goes on when the fallback's part fails. A graph's fallback around a node lists the links into it,
+// but does not stand in for one of those alone if it needs a branch that would never hear of the failure.
+bool stands_in(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part);
+
+struct Exposure {
+  std::vector<PartIndex> exposed;  // whose loss would stop the chain; ascending
+  // Those that its protection names and the topology has a way around, and those whose loss would take longer than
+  // survival_us.
+  std::vector<PartIndex> missing;
+  Micros gap_us = 0;  // the longest that the loss of any other part can cause
+};
+
+// For a chain that has these grants and fallbacks. A fallback counts only if its twin is among them.
+Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant* const> grants);
+
+}  // namespace frozen

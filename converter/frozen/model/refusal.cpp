@@ -1,0 +1,5 @@
+#include "converter/frozen/model/refusal.h"
+
+#include <array>
+
+namespace frozen {}  // namespace frozen
