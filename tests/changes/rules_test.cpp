@@ -50,7 +50,9 @@ class Changes : public ::testing::Test {
     std::tie(item.id, item.generation, item.spec_revision) = std::tie(id, version.generation, version.spec_revision);
     ledger.apply({Repair{{std::move(item)}, 1, ledger.tables().reliefs}});
   }
-  void find_no_place(const std::string& id) { repair(id, {.revocation = make_refusal(Reason::path_failed, "no place")}); }
+  void find_no_place(const std::string& id) {
+    repair(id, {.revocation = make_refusal(Reason::path_failed, "no place")});
+  }
   void run_on(const std::string& id, NodeIndex edge) {
     ask({put_of(id, "v3", edge)});
     obey(ledger, id);

@@ -36,10 +36,10 @@ struct Asked {
 
 // All that the ledger does not know.
 struct Outside {
-  std::array<ChainPtr, 2> heard;       // the status that each camera follows
-  std::array<bool, 2> is_dead{};       // that camera
-  std::array<bool, 2> is_retired{};    // by a request of its own, and not put since
-  std::vector<std::string> answered;   // line and model, for each that has had a good frame; ascending
+  std::array<ChainPtr, 2> heard;      // the status that each camera follows
+  std::array<bool, 2> is_dead{};      // that camera
+  std::array<bool, 2> is_retired{};   // by a request of its own, and not put since
+  std::vector<std::string> answered;  // line and model, for each that has had a good frame; ascending
   std::vector<Asked> asked;
   std::uint32_t happened = 0;  // a bit for each of the scenario's happenings
   bool has_waiver = false;
@@ -68,7 +68,7 @@ Happening asking(const std::array<std::string, 2>& wishes, std::optional<Instant
     const bool is_alone = steps.size() == 1;
     const Revision before = world.ledger.tables().revision;
     const Outcome outcome = world.ledger.apply(request(std::move(steps), at));
-    if (outcome.again || outcome.refusal ) return false;
+    if (outcome.again || outcome.refusal) return false;
     for (std::size_t line = 0; line < wishes.size(); ++line) {
       if (!wishes[line].empty() && (wishes[line] != "retired" || is_alone))
         world.outside.is_retired[line] = wishes[line] == "retired";
@@ -124,7 +124,10 @@ bool give_up(World& world, std::size_t line) {
                           .spec_revision = need->version->spec_revision,
                           .revocation = make_refusal(Reason::path_failed, "there is no other place"),
                           .generation = need->version->generation};
-  require(has_effect(world, [&] { world.ledger.apply({Repair{{item}, 1, world.ledger.tables().reliefs}}); }),
+  require(has_effect(world,
+                     [&] {
+                       world.ledger.apply({Repair{{item}, 1, world.ledger.tables().reliefs}});
+                     }),
           "a last try changes nothing");
   return true;
 }
@@ -163,8 +166,12 @@ bool wait(World& world) {
 std::vector<Happening> routine() {
   std::vector<Happening> all{{"time passes", wait}, {"the agent is back", come_back}};
   for (std::size_t line = 0; line < kLines.size(); ++line) {
-    const auto add = [&](const char* what, const Deed& deed) { all.push_back({fmt::format("{} {}", kLines[line], what), deed}); };
-    const auto can_talk = [line](const World& world) { return !world.outside.is_dead[line] && !world.outside.is_unheard; };
+    const auto add = [&](const char* what, const Deed& deed) {
+      all.push_back({fmt::format("{} {}", kLines[line], what), deed});
+    };
+    const auto can_talk = [line](const World& world) {
+      return !world.outside.is_dead[line] && !world.outside.is_unheard;
+    };
     add("hears", [=](World& world) {
       const ChainPtr status = world.ledger.find(kLines[line]);
       return can_talk(world) && std::exchange(world.outside.heard[line], status)->revision != status->revision;
@@ -221,12 +228,16 @@ void check_specs(const World& world, std::size_t line) {
   const std::string has = committed.state == State::retired ? "retired" : model_of(committed);
   require(allowed.empty() ? has == "v0" : std::ranges::count(allowed, has) > 0, "a change is half made");
   // A chain that was retired is simply added again.
-  const bool was_retired = std::ranges::any_of(outside.asked, [&](const Asked& one) { return one.wishes[line] == "retired"; });
-  require(has == "v0" || was_retired || outside.has_waiver || std::ranges::binary_search(outside.answered, kLines[line] + has),
+  const bool was_retired =
+      std::ranges::any_of(outside.asked, [&](const Asked& one) { return one.wishes[line] == "retired"; });
+  require(has == "v0" || was_retired || outside.has_waiver ||
+              std::ranges::binary_search(outside.answered, kLines[line] + has),
           "an untried model is committed");
-  require(committed.over() || std::ranges::any_of(committed.grants, [&](const Holding& holding) {
-            return holding.generation == committed.generation && holding.phase != Phase::draining;
-          }),
+  require(committed.over() || std::ranges::any_of(committed.grants,
+                                                  [&](const Holding& holding) {
+                                                    return holding.generation == committed.generation &&
+                                                           holding.phase != Phase::draining;
+                                                  }),
           "the old room is freed before the commit");
 }
 
@@ -253,7 +264,9 @@ std::uint64_t key_of(const World& world) {
   const Outside& outside = world.outside;
   const Micros now_us = world.ledger.tables().time_us;
   const auto put = [&](const auto&... values) { (out.put(values), ...); };
-  const auto era = [&](Micros us) { return us <= now_us ? 0 : us == kNever ? 3 : us >= kLater.plant_us && now_us < kLater.plant_us ? 2 : 1; };
+  const auto era = [&](Micros us) {
+    return us <= now_us ? 0 : us == kNever ? 3 : us >= kLater.plant_us && now_us < kLater.plant_us ? 2 : 1;
+  };
   const auto put_grants = [&](const Chain& chain) {
     for (const Holding& one : chain.grants) {
       put(one.spec->stages[0].program, one.phase, one.is_held, era(one.from_us), era(end_of_term(one)),
@@ -268,13 +281,15 @@ std::uint64_t key_of(const World& world) {
     put(chain->state, chain->unconfirmed, chain->aborting.size(), outside.heard[line]->order == chain->order,
         outside.is_dead[line], outside.is_retired[line]);
     for (const Holding& one : chain->grants) put(one.stopped_us == kNever, one.checklist.failed != 0);
-    for (const Version* one : chain->all_versions()) put(model_of(*one), one->state, one->has_frames, one->has_run, one->has_no_place);
+    for (const Version* one : chain->all_versions())
+      put(model_of(*one), one->state, one->has_frames, one->has_run, one->has_no_place);
   }
   for (const Asked& asked : outside.asked) {
     const ChangePtr change = world.ledger.find_change(asked.id);
     put(asked.wishes[0], asked.wishes[1], change->state, change->is_open() && change->aborts_on_failure(now_us));
   }
-  put(outside.answered, outside.happened, outside.has_waiver, outside.is_unheard, now_us + kLeastNotice >= kLater.plant_us);
+  put(outside.answered, outside.happened, outside.has_waiver, outside.is_unheard,
+      now_us + kLeastNotice >= kLater.plant_us);
   return key_of_name(bytes);
 }
 
@@ -312,7 +327,8 @@ Found search(const std::vector<Happening>& scenario) {
           check_cameras(world, line);
           check_specs(world, line);
         }
-        if (seen.insert(key_of(world)).second) queue.push_back({encode_tables(world.ledger.tables()), world.outside, story});
+        if (seen.insert(key_of(world)).second)
+          queue.push_back({encode_tables(world.ledger.tables()), world.outside, story});
         world.ledger = Ledger(decode_tables(node.tables));
       }
       story = node.story;
@@ -337,7 +353,8 @@ std::vector<std::vector<Happening>> scenarios() {
                                         asking({"v1", "retired"}), asking({"retired", ""})};
   const std::vector<Happening> upsets{
       {"cancel", on_change([](World& /*world*/, ChangeId id) { return Command{Cancel{.change = id}}; })},
-      {"commit", on_change([](World& world, ChangeId id) { return world.outside.has_waiver = true, Command{Commit{id}}; })},
+      {"commit",
+       on_change([](World& world, ChangeId id) { return world.outside.has_waiver = true, Command{Commit{id}}; })},
       {"a has three bad frames", [](World& world) { return answer(world, 0, Finding::failed); }},
       {"b's camera dies", kill_camera},
       {"a backup is restored", restore}};
@@ -368,7 +385,8 @@ int run(std::string_view expected) {
   std::array<std::thread, 4> threads;
   for (std::thread& thread : threads) thread = std::thread(work);
   for (std::thread& thread : threads) thread.join();
-  fmt::print("{} states in {} scenarios: {}\n", sum.states, all.size(), sum.violation.empty() ? "no violation" : sum.violation);
+  fmt::print("{} states in {} scenarios: {}\n", sum.states, all.size(),
+             sum.violation.empty() ? "no violation" : sum.violation);
   return (expected.empty() ? sum.violation.empty() : sum.violation.find(expected) != std::string::npos) ? 0 : 1;
 }
 

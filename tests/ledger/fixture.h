@@ -34,7 +34,8 @@ class LedgerTest : public ::testing::Test {
 
   // The chain's agents do all that is asked of them.
   void start(const std::string& id) {
-    obey(ledger, id, 500, [&](const Command& command) { apply(command); }, [&](Micros time) { pass(time); });
+    obey(
+        ledger, id, 500, [&](const Command& command) { apply(command); }, [&](Micros time) { pass(time); });
   }
 
   void run(const std::string& id, NodeIndex edge) {
@@ -49,8 +50,8 @@ class LedgerTest : public ::testing::Test {
   Outcome repair(const std::string& id, Repair::Item item) {
     item.id = id;
     const std::optional<Need> own = need(id);
- const Version& version = own ? *own->version : *ledger.find(id);
- std::tie(item.generation, item.spec_revision) = std::tie(version.generation, version.spec_revision);
+    const Version& version = own ? *own->version : *ledger.find(id);
+    std::tie(item.generation, item.spec_revision) = std::tie(version.generation, version.spec_revision);
     return apply({Repair{{std::move(item)}, 1, ledger.tables().reliefs}});
   }
 

@@ -58,7 +58,7 @@ TEST_F(Succession, ASupersededSpecOfAnotherCameraDoesNotStopTheOneThatHasTheDuty
 TEST_F(Succession, NoSpecTakesOverPastATimedRetire) {
   const Instant at{3 * kSecond, 6};
   apply({Decide{.steps = {Retire{"c"}}, .at = at}});
-  
+
   pass(at.plant_us - ledger.tables().time_us - 100);
   apply(request(from_the_other_camera(kEdgeB)));
   start("c");
@@ -86,7 +86,7 @@ TEST_F(Succession, APeriodWhoseFrameAHandoverWithholdsIsNotDue) {
   const GrantId next = chain()->grants.front().id;
   apply({Started{"c", next, kSecond + 3'000}});
   ASSERT_EQ(chain()->from_us, kSecond + 10'000);
- start("c");
+  start("c");
   const auto& ended = ledger.tables().ended;
   ASSERT_EQ(ended.size(), 1U);
   EXPECT_EQ(cycles_ended_by(duty, ended[ended.begin_position()].until_us), cycles_ended_by(duty, kSecond + 10'000));

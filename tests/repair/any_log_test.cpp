@@ -109,7 +109,8 @@ class AnyLog {
       decide.steps.emplace_back(Put{.spec = any_spec(id), .interrupt = kind == 1 || kind == 3});
     for (const char* other : kIds) {
       if (!decide.changeover || other == id || below(3) > 0) continue;
-      decide.steps.push_back(below(4) == 0 ? Step(Retire{other}) : Put{.spec = any_spec(other), .interrupt = kind == 1});
+      decide.steps.push_back(below(4) == 0 ? Step(Retire{other})
+                                           : Put{.spec = any_spec(other), .interrupt = kind == 1});
     }
     planner::Planner planner = job_pool::planner_for(ledger_.tables());
     job_pool::Progress progress;

@@ -122,13 +122,14 @@ class RepairTest : public ::testing::Test {
   }
 
   void start(const std::string& id) {
-    obey(ledger, id, 0, [&](const Command& command) { leader.apply(command); }, [&](Micros time) { leader.pass(time); });
+    obey(
+        ledger, id, 0, [&](const Command& command) { leader.apply(command); }, [&](Micros time) { leader.pass(time); });
   }
 
   void retire(const std::string& id) {
     leader.apply({Decide{.steps = {Retire{id}}}});
     if (ledger.find(id)) start(id);
- leader.pass(50 * kMillisecond);
+    leader.pass(50 * kMillisecond);
   }
 
   void judge(NodeIndex edge, Condition condition, Micros since_us = 0) {

@@ -434,8 +434,8 @@ TEST_F(Programs, AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard) {
   ASSERT_TRUE(ledger.find("a")->failed_change);
   EXPECT_EQ(state("a"), State::admitted);
   set_camera(Condition::healthy);
- EXPECT_EQ(state("a"), State::admitted);
- start("a");
+  EXPECT_EQ(state("a"), State::admitted);
+  start("a");
   EXPECT_EQ(state("a"), State::running);
   set_camera(Condition::unreachable);
   EXPECT_EQ(state("a"), State::running);
@@ -449,8 +449,8 @@ TEST_F(Programs, AnIdleChainThatWasMovedOutlastsAnAgentsAbsence) {
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   leader.mend();
   leader.apply({Confirm{"a", ledger.find("a")->order, {kCamera}}});
- leader.pass(kSecond);
- leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, ledger.tables().time_us}}}});
+  leader.pass(kSecond);
+  leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, ledger.tables().time_us}}}});
   for (int second = 0; second < 10; ++second) {
     leader.pass(kSecond);
     leader.mend();
@@ -524,11 +524,12 @@ class ProgramChurn : public Programs, public ::testing::WithParamInterface<int> 
   void start_all() {
     for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
       const auto apply = [&](const Command& command) {
- const auto* started = std::get_if<Started>(&command.action);
- const auto holding = std::ranges::find(chain->grants, started != nullptr ? started->grant : 0, &Holding::id);
- if (holding == chain->grants.end() || (!is_idle(*chain) && ledger.tables().programs->can_run(*holding->grant))) leader.apply(command);
- };
- obey(ledger, chain->id(), 0, apply, [&](Micros time) { leader.pass(time); });
+        const auto* started = std::get_if<Started>(&command.action);
+        const auto holding = std::ranges::find(chain->grants, started != nullptr ? started->grant : 0, &Holding::id);
+        if (holding == chain->grants.end() || (!is_idle(*chain) && ledger.tables().programs->can_run(*holding->grant)))
+          leader.apply(command);
+      };
+      obey(ledger, chain->id(), 0, apply, [&](Micros time) { leader.pass(time); });
     }
   }
 
@@ -560,8 +561,8 @@ TEST_P(ProgramChurn, EveryChainEndsUpWhereItsProgramsAreOrIsRevoked) {
       step();
       for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
         Draft again(*chain);
- settle(ledger.tables(), chain.get(), again);
- ASSERT_EQ(gist_of(*chain), gist_of(status_of(ledger.tables(), again))) << chain->id();
+        settle(ledger.tables(), chain.get(), again);
+        ASSERT_EQ(gist_of(*chain), gist_of(status_of(ledger.tables(), again))) << chain->id();
       }
     }
     for (int calm = 0; calm < 4; ++calm) {

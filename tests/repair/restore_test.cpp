@@ -4,7 +4,6 @@
 
 #include "fixture.h"
 
-
 namespace hollowmere::repair {
 namespace {
 
@@ -56,10 +55,10 @@ TEST_F(Restored, AChainLeavesAnUnreachableNodeWithoutStopping) {
   restore();
   set(kEdgeA, Condition::unreachable);
   EXPECT_EQ(state("c"), State::admitted);
- EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}, {kEdgeA, Phase::active}}));
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}, {kEdgeA, Phase::active}}));
   start_and_drain();
- EXPECT_EQ(state("c"), State::running);
- EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}}));
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}}));
 }
 
 TEST_F(Restored, AlsoOneThatWasUnreachableInTheBackup) {
@@ -82,7 +81,7 @@ TEST_F(Restored, ItWaitsForRoomAndTakesNobodys) {
   leader.mend();
   EXPECT_EQ(grants("c"), unmoved_);
   EXPECT_EQ(state("c"), State::admitted);
- EXPECT_EQ(unconfirmed_of(*ledger.find("c")), std::vector<NodeIndex>{kEdgeA});
+  EXPECT_EQ(unconfirmed_of(*ledger.find("c")), std::vector<NodeIndex>{kEdgeA});
   retire("other");
   leader.mend();
   EXPECT_TRUE(is_on(kEdgeC));
@@ -113,7 +112,7 @@ TEST_F(Restored, ItGoesOnLookingIfItsNewNodeFails) {
   ASSERT_TRUE(is_on(kEdgeB));
   set(kEdgeB, Condition::failed);
   EXPECT_EQ(state("c"), State::admitted);
- EXPECT_EQ(grants("c"), unmoved_);
+  EXPECT_EQ(grants("c"), unmoved_);
   set(kEdgeC, Condition::healthy);
   start_and_drain();
   EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}}));

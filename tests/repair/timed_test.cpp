@@ -1,9 +1,6 @@
 // Timed changes and readmission, with the leader's repairs at work.
 
-
-
 #include "fixture.h"
-
 
 namespace hollowmere::repair {
 namespace {
@@ -62,7 +59,7 @@ class LostReservation : public TimedTest {
     put_on(kEdgeB, "full", 5);
     Spec spec = spec_of("c", {}, priority);
     spec.stages[0].wcet_us = 6'000;
-    
+
     put(spec, kEdgeA, kSix);
   }
   // Beside the reservation, and with no room beside it on one node after the failure.
@@ -184,13 +181,13 @@ TEST_F(TimedTest, AndOneWhoseFallbackHasDied) {
   ASSERT_TRUE(leader.plan());
   leader.commit();
   ASSERT_EQ(state("c"), State::revoked);
- EXPECT_EQ(chain()->grants.at(0).grant, plan.front());
+  EXPECT_EQ(chain()->grants.at(0).grant, plan.front());
 }
 
 // A sink that has missed the retire learns of it from there.
 TEST_F(TimedTest, ASpecThatWasDueAndNeverStartedIsAmongTheEndedDuties) {
   put(spec_of("c", {kEdgeA}), kEdgeA, kSix);
-  
+
   judge(kEdgeA, Condition::down);
   pass_six();
   leader.pass(kSecond);
@@ -266,8 +263,8 @@ TEST_F(DeadReservation, OfAChainThatRunsOnIsRoomToo) {
   set_up(0, {kEdgeC});
   lose_edge();
   EXPECT_EQ(state("c"), State::running);
- EXPECT_TRUE(chain()->hindrance);
- EXPECT_EQ(grants("d"), (Grants{{kEdgeB, Phase::installing}}));
+  EXPECT_TRUE(chain()->hindrance);
+  EXPECT_EQ(grants("d"), (Grants{{kEdgeB, Phase::installing}}));
 }
 
 TEST_F(TimedTest, ALaterRequestForTheSameTimeGetsTheSameInstant) {

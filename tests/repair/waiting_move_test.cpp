@@ -2,7 +2,6 @@
 
 #include "fixture.h"
 
-
 namespace hollowmere::repair {
 namespace {
 
@@ -317,8 +316,8 @@ TEST_F(WaitingMove, AFallbackWhoseStartCannotBeReportedSavesItsChain) {
   Spec next = spec_on({kEdgeB, kEdgeC}, 2 * kSecond);
   next.protection = Protection::edge;
   put_anywhere(next);
- set(kCamera, Condition::unreachable);
- wait(kSecond);
+  set(kCamera, Condition::unreachable);
+  wait(kSecond);
   ASSERT_EQ(grants("c", true).size(), 1U);
   const Grants spare = grants("c", true);
   const NodeIndex edge = grants("c").at(0).first;
@@ -348,9 +347,9 @@ TEST_F(WaitingMove, ATwinThatDrainsBesideOneThatStaysCostsNoProtection) {
 
 TEST_F(WaitingMove, AnAlarmThatIsOverDoesNotGetAStrandedChainRevoked) {
   put(spec_on({kEdgeB}), kEdgeB);
- set(kCamera, Condition::unreachable);
- wait(kSecond);
- judge_and_mend(kEdgeB, Condition::down, ledger.tables().time_us);
+  set(kCamera, Condition::unreachable);
+  wait(kSecond);
+  judge_and_mend(kEdgeB, Condition::down, ledger.tables().time_us);
   judge_and_mend(kEdgeB, Condition::healthy);
   for (int second = 0; second < 10; ++second) wait(kSecond);
   EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
@@ -407,7 +406,8 @@ class TornInAMove : public WaitingMove {
       leader.mend();
       const ChainPtr graph = chain();
       for (const Holding& holding : graph->grants) {
-        if (holding.generation == graph->committed().generation) leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
+        if (holding.generation == graph->committed().generation)
+          leader.apply({Started{"c", holding.id, ledger.tables().time_us}});
       }
       leader.pass(300 * kMillisecond);
     }
@@ -629,9 +629,11 @@ TEST_F(WaitingMove, ProtectingTheNewSpecDoesNotMoveTheOneThatHasTheFrames) {
   next.protection = Protection::edge;
   edit(next);
   planner::Planner planner = job_pool::planner_for(ledger.tables());
-  const Repair::Item whole{
-      .id = "c", .spec_revision = chain()->spec_revision, .grants = std::get<job_pool::Grants>(planner.plan(next)), .generation = chain()->generation};
- leader.apply({Repair{{whole}, 1, ledger.tables().reliefs}});
+  const Repair::Item whole{.id = "c",
+                           .spec_revision = chain()->spec_revision,
+                           .grants = std::get<job_pool::Grants>(planner.plan(next)),
+                           .generation = chain()->generation};
+  leader.apply({Repair{{whole}, 1, ledger.tables().reliefs}});
   ASSERT_EQ(grants("c", true).size(), 1U);
   EXPECT_FALSE(std::ranges::find(chain()->grants, kEdgeA, edge_of)->superseded);
 }

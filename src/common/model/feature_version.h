@@ -8,6 +8,6 @@
 namespace hollowmere {
 
 // The highest that this build supports.
-inline constexpr std::uint32_t kSupportedFeatureVersion = 3;
+inline constexpr std::uint32_t kSupportedFeatureVersion = 4;
 
 }  // namespace hollowmere

@@ -203,8 +203,7 @@ void explain_displacement(const Tables& tables, const Roster& roster, Version& v
   if (!named.program && worst.grade != Grade::stranded) named.cause = cause_of_silence(tables, named.cause);
   Refusal trouble{.reason = reason, .part = named.cause};
   const char* fate = worst.worst_program ? "has gone" : reason == Reason::path_failed ? "has failed" : "is not heard";
-  trouble.message =
-      fmt::format("{} on its path {}", describe(*tables.plant, *version.spec, named), fate);
+  trouble.message = fmt::format("{} on its path {}", describe(*tables.plant, *version.spec, named), fate);
   version.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 

@@ -49,8 +49,8 @@ Outcome Ledger::run(const Confirm& confirm) {
   Draft chain(*before);
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return std::ranges::count(confirm.sources, source) > 0; });
   if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched)
- chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
-publish(before, std::move(chain));
+    chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
+  publish(before, std::move(chain));
   return {};
 }
 

@@ -62,7 +62,8 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
       wish.is_met &= changes[wish.candidate->change].has_put;
   }
   // Retires alone end no change, and simply take their chains out of it.
-  const bool asks_more = !std::ranges::all_of(wishes, &Wish::is_met) && (decide.at || std::ranges::any_of(wishes, &Wish::put));
+  const bool asks_more =
+      !std::ranges::all_of(wishes, &Wish::is_met) && (decide.at || std::ranges::any_of(wishes, &Wish::put));
   for (Wish& wish : wishes) {
     wish.supersedes = asks_more && wish.candidate != nullptr &&
                       changes[wish.candidate->change].chains == ledger.chains_left_in(wish.candidate->change);
