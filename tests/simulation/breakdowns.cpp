@@ -307,7 +307,8 @@ void Breakdowns::mend(Breakdown& breakdown) {
   Agents::Host& host = *breakdown.host;
   world_.trace("mended: {} {}", name_of(feature_of(breakdown.kind)), plant_->nodes()[host.node].id);
   // One that was sick is restarted, since nothing else would give it chains again soon.
-  if (breakdown.kind == Kind::program_fails || breakdown.kind == Kind::program_overruns) {
+  if (breakdown.kind == Kind::program_fails || breakdown.kind == Kind::program_overruns ||
+      breakdown.kind == Kind::program_crashes) {
     agents_.programs.set(*breakdown.program, {});
     return world_.after(kRestartTime, [&] { agents_.programs.set(*breakdown.program, breakdown.program_was); });
   }

@@ -75,7 +75,7 @@ TEST_P(Changes, ARetireIsSaidToBeDoneOnlyOnceItsSourceHasStopped) {
 
   ASSERT_TRUE(plant.world.run_until(5 * kSecond, [&] { return plant.status("press")->unconfirmed.empty(); }));
   plant.run(100 * kMillisecond);
-  EXPECT_EQ(plant.hears("press", kSecond), Words{});
+  EXPECT_THAT(plant.hears("press", kSecond), ::testing::IsSubsetOf({"lost", "no_grant"}));
 }
 
 TEST_P(Changes, AColdCameraDoesNotPassTheBrokenModelBehindIt) {

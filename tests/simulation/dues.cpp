@@ -8,6 +8,9 @@ void Dues::note(const ledger::StatusChange& change, Micros now) {
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
   account.over_at = after.over() ? now : kNever;
+  for (const Holding& holding : after.grants) {
+    if (holding.phase == Phase::active) installed_.insert(holding.generation);
+  }
   if (!change.before) return;
   const Chain& before = *change.before;
   const bool switches = before.timed && before.next().at.plant_us <= after.changed_us;
@@ -20,11 +23,13 @@ void Dues::note(const ledger::StatusChange& change, Micros now) {
                                  cycles_ended_by(*after.duty, after.changed_us) + 1});
   }
   if (!before.duty) return;
+  const bool was_installed = installed_.contains(before.duty->generation);
   for (const Duty& duty : duties_of(*before.duty)) {
     Due& due = account.rows[row_of(after, duty.index, duty.sink)];
     due.sinks.insert(duty.sink);
     due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
-    due.least += cycles_ended_by(duty, after.duty_ended_us);
+    // A sink counts from when it has a grant, which it may never have had.
+    if (was_installed) due.least += cycles_ended_by(duty, after.duty_ended_us);
     // The last period may be cut short.
     due.most += cycles_ended_by(duty, after.duty_ended_us) + 1;
   }

@@ -59,6 +59,7 @@ class Dues {
 
   PlantPtr plant_;
   std::map<std::string, Account> accounts_;
+  std::set<Revision> installed_;              // the generations that have had an active grant
   std::map<std::string, std::int64_t> kept_;  // by row
 };
 

@@ -257,12 +257,12 @@ void Outages::review(Account& account) {
 // A source that is out of touch keeps to its last order, and the status names it meanwhile.
 void Outages::allow_for_unconfirmed(Account& account) {
   const Chain& chain = *account.status;
-  if (chain.unconfirmed.empty()) account.diverges_from_us = kNever;
+  if (chain.unconfirmed.empty()) std::tie(account.diverges_from_us, account.is_forced) = std::pair(kNever, false);
   if (account.diverges_from_us > record_.plant_now() + kLongestPeriod) return;
   for (auto& [sink, outlet] : account.outlets) {
     const auto is_missed = [&, node = sink](NodeIndex source) {
       const auto is_aside = [&](const Sink& one) { return one.node == node && passes_by(*chain.spec, source, one); };
-      return breakdowns_.last_in_touch(source, world_.now()) < world_.now() &&
+      return (account.is_forced || breakdowns_.last_in_touch(source, world_.now()) < world_.now()) &&
              std::ranges::none_of(sinks_of(*chain.spec), is_aside);
     };
     if (std::ranges::any_of(chain.unconfirmed, is_missed))
@@ -355,6 +355,7 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   }
   if (const auto from_us = change.before ? diverges_from(*change.before, after) : std::nullopt)
     account.diverges_from_us = std::min(account.diverges_from_us, *from_us);
+  account.is_forced |= action_of<ledger::Commit>(record_.cause()) != nullptr;
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;

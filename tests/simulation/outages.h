@@ -51,6 +51,7 @@ class Outages {
     Cycles uncounted;  // the last time in which its sinks could not know which spec was due
     std::optional<Cover> cover;
     Micros diverges_from_us = kNever;     // from then on its unconfirmed sources may send the wrong frames
+    bool is_forced = false;               // an operator has committed its change without waiting for them
     std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
   // One chain's count in one life of an agent.

@@ -114,8 +114,9 @@ void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
     grant.ordered = term;
   }
   for (OrderedGrant& grant : grants) {
-    // A version that was aborted before this source began it is never begun.
-    const bool is_aborted = drains(grant) && grant.holding->until_us != 0;
+    // A version that was aborted before this source began it is never begun, if the one before it goes on here.
+    const auto goes_on = [](const OrderedGrant& other) { return !drains(other) && other.kept.until_us == kNever; };
+    const bool is_aborted = drains(grant) && grant.holding->until_us != 0 && std::ranges::any_of(grants, goes_on);
     if (grant.kept != kNoTerm || grant.ordered.is_empty() || is_aborted) continue;
     const Term term{find_start(grant, grants, now_us), grant.ordered.until_us};
     if (!term.is_empty()) grant.kept = term;

@@ -92,7 +92,9 @@ void arm(const Version& committed, Candidate& candidate, Micros instant_us) {
 // It is 0 if they can hear of that before the instant.
 Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& candidate) {
   const Spec& spec = candidate.version ? *candidate.version->spec : *chain.committed.spec;
-  const Micros back_us = next_instant(tables, spec, *chain.committed.spec);
+  // No source reports where it has gone back, so a simulated one needs the time to hear too.
+  const bool is_simulated = !spec.attached && !chain.committed.spec->attached && !tables.programs->assumed;
+  const Micros back_us = next_instant(tables, spec, *chain.committed.spec, is_simulated ? kTimeToHear : 0);
   if (candidate.has_switched) return std::max({back_us, candidate.from_us, candidate.switched_us});
   return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
 }
