@@ -11,6 +11,7 @@
 
 #include "base/codec.h"
 #include "carriers.h"
+#include "feed/agent_view.h"
 #include "feed/outlet.h"
 #include "job_pool/mirror.h"
 #include "workload/plan_put.h"
@@ -22,6 +23,12 @@ using attachment::Role;
 
 inline constexpr Micros kMs = kMillisecond;
 inline constexpr std::array kPrograms{"v1", "v2", "v3", "broken"};
+
+// When the chain's immediate change switches. It is 0 until the sources are told.
+inline Micros instant_of(const Chain& chain) { return chain.immediate() != nullptr ? chain.immediate()->from_us : 0; }
+inline Micros timed_instant(const Chain& chain) { return chain.versions.value()->timed.value().from_us; }
+// Its change is armed, or has the frames.
+inline bool is_on_trial(const Chain& chain) { return instant_of(chain) != 0; }
 
 // A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
 class Changes : public testing::Test {
@@ -74,6 +81,15 @@ class Changes : public testing::Test {
     ASSERT_FALSE(ledger.apply({decide}).refusal);
   }
 
+  // As if its first stage's agent had said so.
+  void fail_trial() {
+    const GrantId grant = ledger.find("c")->immediate()->version.value().grants.at(0).id;
+    ledger.apply({ledger::Checked{"c", grant, {Check::stage, 0}, Finding::failed, "it failed"}});
+  }
+  [[nodiscard]] std::vector<std::string> untested() const {
+    return untested_names(ledger.find("c")->leading(), ledger.plant());
+  }
+
   void retire(const std::string& id) { ledger.apply({ledger::Decide{{ledger::Retire{id}}}}); }
 
   [[nodiscard]] NodeIndex edge() const { return ledger.find("c")->grants.at(0).grant->programs.at(0).node; }
@@ -93,11 +109,7 @@ class Changes : public testing::Test {
   void run(Micros duration) {
     for (Micros left = duration; left > 0; left -= kMs) {
       ledger.advance(rig.plant_time());
-      for (const protocol::Started& one : std::exchange(rig.started, {}))
-        ledger.apply(
-            {ledger::Started{one.chain, one.grant, one.first_release_us, one.switched_us, one.has_only_heard}});
-      for (const protocol::NoResult& one : std::exchange(rig.failed_trials, {}))
-        ledger.apply({ledger::FailTrial{one.chain, one.grant, one.cause}});
+      take_reports();
       before_news();
       feed_agents();
       rig.run(kMs);
@@ -166,11 +178,26 @@ class Changes : public testing::Test {
   Micros run_us = 1'800;
   std::function<void()> before_news = [] {};
   Micros news_takes_us = 0;  // from the ledger to the agents
+  bool hears_checks = true;  // otherwise no trial and no migration ends
 
  private:
+  void take_reports() {
+    for (const protocol::Started& one : std::exchange(rig.started, {}))
+      ledger.apply({ledger::Started{one.chain, one.grant, one.first_release_us}});
+    for (const auto& [one, nodes] : std::exchange(rig.confirmed, {}))
+      ledger.apply({ledger::Confirm{one.chain, one.order, nodes, one.switched_us}});
+    for (const protocol::Checked& one : std::exchange(rig.checked, {})) {
+      if (hears_checks) ledger.apply({ledger::Checked{one.chain, one.grant, one.check, one.finding, one.cause}});
+    }
+  }
+
   void feed_agents() {
     std::vector<feed::Order> orders;
     for (ledger::StatusChange& change : ledger.take_changes()) orders.emplace_back(std::move(change));
+    if (rig.now() % (100 * kMs) < kMs) {
+      for (const ChainPtr& chain : ledger.unconfirmed_chains())
+        orders.emplace_back(feed::order::Tell{1, encode(protocol::ToAgent(feed::ask_confirm_for(*chain)))});
+    }
     outlet_.take(orders, host_time(rig.now()));
     for (auto& [session, bytes] : outlet_.take_output(host_time(rig.now())).frames)
       news_.emplace_back(rig.now() + news_takes_us, std::move(bytes));

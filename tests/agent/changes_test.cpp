@@ -7,8 +7,6 @@
 #include <cstdlib>
 #include <random>
 
-#include "ledger/handover.h"
-
 namespace hollowmere::agent {
 namespace {
 
@@ -89,7 +87,7 @@ TEST_F(FullLane, ARetireInATrialLeavesNoFrameUntoldAndNoneUncounted) {
   ASSERT_TRUE(put(spec));
   while (heard("c").back().programs.at(0) != "v2") run(kMs);
   run(kPeriod);
-  ASSERT_TRUE(ledger.find("c")->handover_us);
+  ASSERT_TRUE(instant_of(*ledger.find("c")));
   retire("c");
   const Micros retired_us = ledger.find("c")->changed_us;
   run(2 * kSecond);
@@ -141,7 +139,7 @@ TEST_F(Changes, AnotherNameForAStagesInputHasATrial) {
   run(500 * kMs);
   spec.stages[0].name = "upper";
   ASSERT_TRUE(put(spec));
-  EXPECT_TRUE(ledger.find("c")->handover_us);
+  EXPECT_TRUE(ledger.find("c")->immediate());
 }
 
 TEST_F(FullLane, NoFrameOfASpecThatIsTakenBackIsHeldAgainstItsProgram) {
@@ -193,9 +191,9 @@ TEST_P(RetireInAMove, CostsNoFrameThatWasReleasedBeforeIt) {
 }
 
 // What a new grant must show before the old one goes. All nodes are in one agent.
-class Proofs : public Changes {
+class NewGrants : public Changes {
  protected:
-  Proofs() : Changes(true) {
+  NewGrants() : Changes(true) {
     carriers.answer = [this](const Carriers::Called& call) {
       const bool is_broken = call.program.name == "broken" || call.program.node == broken_node;
       if (call.program.role == Role::stage) return Carriers::Answer{0, is_broken ? Cause::failed : Cause::none};
@@ -238,7 +236,7 @@ class Proofs : public Changes {
   std::string broken_node;
 };
 
-class RareFrames : public Proofs, public testing::WithParamInterface<int> {};
+class RareFrames : public NewGrants, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(OneIn, RareFrames, testing::Values(2, 120));
 
 TEST_P(RareFrames, OnlyThoseThatAreSentDecideATrial) {
@@ -257,13 +255,13 @@ TEST_P(RareFrames, OnlyThoseThatAreSentEndADrain) {
   expect_drain_to_wait_for_a_sound_model();
 }
 
-TEST_F(Proofs, ATrialWaitsForACameraThatHasNothing) {
+TEST_F(NewGrants, ATrialWaitsForACameraThatHasNothing) {
   camera = Cause::nothing;
   begin();
   spec.stages[0].program = "v2";
   ASSERT_TRUE(put(spec));
   run(3 * kSecond);
-  EXPECT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  EXPECT_TRUE(is_on_trial(*ledger.find("c")));
   camera = Cause::none;
   run(kSecond);
   EXPECT_EQ(ledger.find("c")->state, State::running);
@@ -272,7 +270,7 @@ TEST_F(Proofs, ATrialWaitsForACameraThatHasNothing) {
   EXPECT_EQ(delivery.cycles(), delivery.on_time);
 }
 
-TEST_F(Proofs, APutWhileTheSinkIsBehindIsTriedOnceItHasCaughtUp) {
+TEST_F(NewGrants, APutWhileTheSinkIsBehindIsTriedOnceItHasCaughtUp) {
   begin();
   ledger.apply(
       {ledger::SetHealth{.programs = {{kPlc, ProgramRole::sink, "c", 0, 0, Condition::failed, Ailment::hangs}}}});
@@ -285,7 +283,7 @@ TEST_F(Proofs, APutWhileTheSinkIsBehindIsTriedOnceItHasCaughtUp) {
   EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "broken", "v1"));
 }
 
-class StalledTrial : public Proofs {
+class StalledTrial : public NewGrants {
  protected:
   void SetUp() override {
     begin();
@@ -293,13 +291,12 @@ class StalledTrial : public Proofs {
     spec.stages[0].program = "v2";
     ASSERT_TRUE(put(spec));
     run(2 * kSecond);
-    ASSERT_TRUE(ledger::has_stalled_trial(ledger.tables(), *ledger.find("c")));
+    ASSERT_TRUE(is_on_trial(*ledger.find("c")));
   }
   ledger::Outcome put_if(Revision revision) {
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     ledger::Decide decide = lab::plan_put(ledger, planner, std::make_shared<const Spec>(spec));
     std::get<ledger::Put>(decide.steps.at(0)).if_match = revision;
-    EXPECT_TRUE(ledger::may_pass_trials(ledger, decide));
     return ledger.apply({decide});
   }
   std::string program_once_the_camera_sends() {
@@ -329,7 +326,7 @@ TEST_F(StalledTrial, OutlastsAPutThatIsRefusedOrTimed) {
 TEST_F(StalledTrial, GoesOnThroughAnEdit) {
   ++spec.priority;
   EXPECT_EQ(put_if(ledger.find("c")->revision).statuses.size(), 1);
-  EXPECT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  EXPECT_TRUE(is_on_trial(*ledger.find("c")));
   EXPECT_EQ(program_once_the_camera_sends(), "v2");
 }
 
@@ -367,23 +364,6 @@ class QuietStages : public Changes {
     return ledger.find("c")->state == State::running;
   }
 
-  // The old model gives each answer for so long, and the last until it is replaced.
-  bool mute_one_passes_after(const std::vector<std::pair<Cause, Micros>>& history) {
-    Spec spec = spec_of("c");
-    EXPECT_TRUE(put(spec));
-    for (const auto& [cause, duration] : history) {
-      carriers.answer = [old = cause](const Carriers::Called& call) {
-        const std::string& name = call.program.name;
-        return Carriers::Answer{0, name == "v1" ? old : name == "v2" ? Cause::nothing : Cause::none};
-      };
-      run(duration);
-    }
-    spec.stages[0].program = "v2";
-    EXPECT_TRUE(put(spec));
-    run(1'500 * kMs);
-    return ledger.find("c")->state == State::running && !ledger.find("c")->failed_change;
-  }
-
   // Whether an upgrade of the first stage passes while these programs skip.
   bool passes(const std::vector<std::string>& quiet_ones, std::size_t stages) {
     Spec spec = line_of(stages);
@@ -400,24 +380,15 @@ class QuietStages : public Changes {
 };
 
 TEST_F(QuietStages, ALastStageThatSkipsAsBeforePassesATrial) { EXPECT_TRUE(passes({"v3"}, 2)); }
-TEST_F(QuietStages, OneThatKeepsTheFrameFromTheNextDoesNot) { EXPECT_FALSE(passes({"v1", "v2"}, 2)); }
-TEST_F(QuietStages, OneThatSkipsWhereTheOldOneGaveResultsDoesNot) { EXPECT_FALSE(passes({"v2"}, 1)); }
+TEST_F(QuietStages, SoDoesOneThatKeepsTheFrameFromAnUnchangedStage) { EXPECT_TRUE(passes({"v1", "v2"}, 2)); }
+TEST_F(QuietStages, SoDoesOneThatSkipsWhereTheOldOneGaveResults) { EXPECT_TRUE(passes({"v2"}, 1)); }
 
 TEST_F(QuietStages, OneThatFailsOnlyAtItsColdStartRuns) { EXPECT_TRUE(runs_after_a_cold_start(1, "v1", "v1")); }
 TEST_F(QuietStages, SoDoesOneBeforeTheLast) { EXPECT_TRUE(runs_after_a_cold_start(2, "v1", "v1")); }
 TEST_F(QuietStages, SoDoesOneWhoseSuccessorSkips) { EXPECT_TRUE(runs_after_a_cold_start(2, "v1", "v3")); }
 TEST_F(QuietStages, ASkipDoesNotAnswerForALaterStageThatHasFailed) {
-  EXPECT_FALSE(runs_after_a_cold_start(2, "v3", "v1"));
-}
-
-TEST_F(QuietStages, OneThatOnlySkipsDoesNotReplaceOneThatHasSkippedItsLastFrames) {
-  EXPECT_FALSE(mute_one_passes_after({{Cause::none, kSecond}, {Cause::nothing, 20 * kMs}}));
-}
-TEST_F(QuietStages, NorOneThatWasQuietLongAgo) {
-  EXPECT_FALSE(mute_one_passes_after({{Cause::nothing, kSecond}, {Cause::none, kSecond}}));
-}
-TEST_F(QuietStages, ItReplacesOneThatIsQuietButForALastResult) {
-  EXPECT_TRUE(mute_one_passes_after({{Cause::none, kSecond}, {Cause::nothing, kSecond}, {Cause::none, 20 * kMs}}));
+  EXPECT_TRUE(runs_after_a_cold_start(2, "v3", "v1"));
+  EXPECT_THAT(untested(), testing::Contains("v3"));
 }
 
 TEST_F(Changes, AChainLeavesItsFallbackThoughItsCameraSkips) {
@@ -445,7 +416,7 @@ TEST_F(Changes, AChainLeavesItsFallbackThoughItsCameraSkips) {
   EXPECT_EQ(found->phase, Phase::active);
 }
 
-TEST_F(Proofs, AFirstSpecThatFailsOnEachFrameDoesNotRunByItsSkippedPeriods) {
+TEST_F(NewGrants, AFirstSpecThatFailsOnEachFrameDoesNotRunByItsSkippedPeriods) {
   sends_every = 2;
   spec.stages[0].program = "broken";
   ASSERT_TRUE(put(spec));
@@ -453,21 +424,21 @@ TEST_F(Proofs, AFirstSpecThatFailsOnEachFrameDoesNotRunByItsSkippedPeriods) {
   EXPECT_EQ(ledger.find("c")->state, State::admitted);
 }
 
-TEST_F(Proofs, OneSinksResultDoesNotAnswerForAnother) {
+TEST_F(NewGrants, OneSinksResultDoesNotAnswerForAnother) {
   add_display(sent_by(kCam));
   begin();
   EXPECT_EQ(upgrade_to("broken", 2 * kSecond), "v1");
   expect_drain_to_wait_for_a_sound_model();
 }
 
-TEST_F(Proofs, ASpecThatGivesNoneOfItsSinksAResultIsTakenBack) {
+TEST_F(NewGrants, ASpecThatGivesNoneOfItsSinksAResultIsTakenBack) {
   add_display(made_by(0));
   begin();
   camera = Cause::too_large;
   EXPECT_EQ(upgrade_to("v2", 2 * kSecond), "v1");
 }
 
-TEST_F(Proofs, ACameraThatFailsAnywayKeepsNoOtherSinkFromANewSpec) {
+TEST_F(NewGrants, ACameraThatFailsAnywayKeepsNoOtherSinkFromANewSpec) {
   spec.other_sources = {{kPlc, 100}};
   spec.stages[0].from = {sent_by(kCam)};
   spec.sink = kCam;
@@ -540,7 +511,7 @@ TEST_F(TwoCameras, TheOldOneGoesOnWhileTheNewOneCannotHear) {
   spec.source = kPlc;
   ASSERT_TRUE(put(spec));
   before_news = [&] {
-    if (ledger.find("c")->handover_us > 0) rig.fault(kPlc, {Fault::Kind::cut});
+    if (instant_of(*ledger.find("c")) > 0) rig.fault(kPlc, {Fault::Kind::cut});
   };
   run(3 * kSecond);
   expect_every_frame("c");
@@ -581,7 +552,7 @@ TEST_F(Changes, APutThatComesTooLateToBeTriedDoesNotMoveATimedChange) {
   spec.period_us = spec.rate.period() * 125;
   ASSERT_GT(Cycles(spec).first_release(0, at_us), at_us);
   ASSERT_TRUE(put(spec));
-  EXPECT_EQ(ledger::timed_instant(*ledger.find("c")), at_us);
+  EXPECT_EQ(timed_instant(*ledger.find("c")), at_us);
   run(kSecond);
   expect_every_frame("c");
 }
@@ -594,7 +565,7 @@ TEST_F(TwoCameras, BothHaveASecondToHearThatOneOfThemGoesOnAlone) {
   spec.other_sources.clear();
   ASSERT_TRUE(put(spec));
   run(200 * kMs);
-  EXPECT_GT(ledger.find("c")->handover_us, rig.plant_time() + 700 * kMs);
+  EXPECT_GT(instant_of(*ledger.find("c")), rig.plant_time() + 700 * kMs);
 }
 
 TEST_F(TwoCameras, AFormerOneThatHearsLateCostsTheNextOneNoFrame) {
@@ -643,7 +614,7 @@ TEST_F(FullLane, ATrialLastsUntilItsInstantAlsoIfItsFramesAreSimulated) {
   spec.attached = false;
   ASSERT_TRUE(put(spec));
   run(50 * kMs);
-  const Micros at_us = ledger.find("c")->handover_us.value_or(0);
+  const Micros at_us = instant_of(*ledger.find("c"));
   ASSERT_GT(at_us, rig.plant_time());
   run(at_us - rig.plant_time() + 3 * kPeriod);
   EXPECT_EQ(ledger.find("c")->state, State::running);
@@ -665,13 +636,19 @@ TEST_F(FullLane, ARepairWaitsForTheInstantAtWhichAFailedTimedChangeHandsBack) {
   spec.stages[0].program = "v2";
   ASSERT_TRUE(put(spec));
   for (int ms = 0; ms < 5'000 && !ledger.find("c")->failed_change; ++ms) run(kMs);
-  Chain chain = *ledger.find("c");
+  const Chain chain = *ledger.find("c");
   const Micros back_us = std::ranges::find(chain.grants, chain.generation, &Holding::generation)->from_us;
   ASSERT_GT(back_us, rig.plant_time());
-  chain.grants.push_back({.id = 99, .generation = chain.generation, .spec = chain.spec});
-  chain.grants.back().grant = chain.grants.front().grant;
-  ledger::mark_instants(ledger.tables(), chain);
-  EXPECT_EQ(chain.grants.back().from_us, back_us);
+  const GrantId added = ledger.tables().next_grant;
+  ledger.apply({ledger::SetHealth{{{link_part(1), Condition::failed, rig.plant_time()}}}});
+  const ledger::Repair::Item item{
+      .id = "c",
+      .spec_revision = chain.spec_revision,
+      .grants = std::get<std::vector<GrantPtr>>(job_pool::planner_for(ledger.tables()).plan(*chain.spec))};
+  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  const Holding repair = std::ranges::max(ledger.find("c")->grants, {}, &Holding::id);
+  ASSERT_EQ(repair.id, added);
+  EXPECT_EQ(repair.from_us, back_us);
 }
 
 TEST_F(FullLane, ATimedUpgradeIsTriedHoweverShortlyBeforeItAnotherPutComes) {
@@ -700,7 +677,7 @@ TEST_F(FullLane, APutThatATimedChangeWouldSupersedeBeginsIfTheOldSpecFails) {
   spec.stages[0].on = {kEdge2};
   ASSERT_TRUE(put(spec));
   run(50 * kMs);
-  ASSERT_EQ(ledger.find("c")->handover_us, 0);
+  ASSERT_EQ(instant_of(*ledger.find("c")), 0);
   ledger.apply({ledger::SetHealth{{{node_part(kEdge1), Condition::suspect, rig.plant_time()}}}});
   run(400 * kMs);
   EXPECT_EQ(ledger.find("c")->state, State::running);
@@ -748,7 +725,7 @@ TEST_F(FullLane, ATrialEndsThoughItsSourcesClockWasAheadWhenItHeard) {
   spec.stages[0].program = "v2";
   ASSERT_TRUE(put(spec));
   before_news = [&] {
-    if (ledger.find("c")->handover_us > 0 && rig.at(kCam).clock_us == 0) rig.at(kCam).clock_us = 60 * kSecond;
+    if (instant_of(*ledger.find("c")) > 0 && rig.at(kCam).clock_us == 0) rig.at(kCam).clock_us = 60 * kSecond;
   };
   run(2 * kSecond);
   EXPECT_EQ(ledger.find("c")->state, State::running);
@@ -921,7 +898,7 @@ TEST_F(Changes, RandomOnesOnFullLanesLoseNoFrameAndNeverShareALane) {
     if (kind == protection)
       spec.protection = before.protection == Protection::none ? Protection::edge : Protection::none;
     news_takes_us = below(8) == 0 ? below(250) * kMs : below(3) * kMs;
-    if (spec == before || ledger::is_on_trial(*ledger.find(spec.id))) continue;
+    if (spec == before || is_on_trial(*ledger.find(spec.id))) continue;
     const bool is_admitted = put_for_ballast(spec);
     fill();
     if (!is_admitted) {

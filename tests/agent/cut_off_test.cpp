@@ -22,12 +22,12 @@ TEST(CutOffSource, GoesOnSharingSlotsWithAGrantThatAllOthersHaveLetGo) {
 TEST(CutOffSource, ReleasesOnceItHearsThatTheTrialIsOverWhichItMissed) {
   Works works;
   protocol::Install install = attached().install(works.rig.plant_time());
-  install.holding.tenure = Tenure::in_line;
+  install.holding.is_held = true;
   works.rig.send(install);
   works.rig.run(200 * kMillisecond);
   ASSERT_FALSE(works.rig.started.empty());
   ASSERT_TRUE(works.carriers.calls.empty());
-  install.holding.tenure = Tenure::own;
+  install.holding.is_held = false;
   install.holding.from_us = works.rig.plant_time() - 100 * kMillisecond;
   works.rig.send(install);
   works.rig.run(200 * kMillisecond);

@@ -58,7 +58,7 @@ class Graphs : public testing::TestWithParam<bool> {
     }
     grant.kept_at = is_fallback ? 2 : 0;
     bind_to_chain(grant, spec);
-    Holding holding{is_fallback ? 2U : 1U, 1, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)};
+    HoldingView holding{is_fallback ? 2U : 1U, 1, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)};
     holding.twin = is_fallback ? 1 : 0;
     return {holding, feed::path_of(rig.plant(), grant), rig.plant_time()};
   }
@@ -146,7 +146,7 @@ TEST(AttachedGraph, ASinkThatTheGrantIsWithoutHearsOfEachFrameOfATrial) {
     for (const WalkedHop& hop : walk(spec, Grant(grant)))
       grant.wiring.push_back({hop.message, hop.index == 0 ? std::vector<HopIndex>() : std::vector{hop.index - 1}});
   });
-  install.holding.tenure = Tenure::on_trial;
+  install.holding.is_candidate = true;
   install.holding.from_us = (works.rig.plant_time() / kPeriod + 10) * kPeriod;
   works.rig.send(install);
   works.rig.run(600 * kMs);

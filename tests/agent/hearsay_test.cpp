@@ -95,13 +95,13 @@ TEST_F(Hearsay, AnInstantThatComesNearerCostsNoFrameOfACameraThatIsOutOfTouch) {
   const Micros at_us = (rig.plant_time() / kSecond + 4) * kSecond + 2 * kPeriod;
   put_at(timed, at_us);
   run(200 * kMs);
-  ASSERT_GT(ledger::timed_instant(*ledger.find("c")), at_us);
+  ASSERT_GT(timed_instant(*ledger.find("c")), at_us);
   rig.fault(kPlc, {Fault::Kind::cut});
   spec = spec_of("c");
   spec.sink = kCam;
   ASSERT_TRUE(put(spec));
   run(at_us - 200 * kMs - rig.plant_time());
-  ASSERT_EQ(ledger::timed_instant(*ledger.find("c")), at_us);
+  ASSERT_EQ(timed_instant(*ledger.find("c")), at_us);
   run(400 * kMs);
   EXPECT_EQ(std::ranges::count(sent("c"), at_us), 1);
 }

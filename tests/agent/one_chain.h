@@ -3,7 +3,6 @@
 // One attached chain, and the faults that its changes meet.
 
 #include "changes.h"
-#include "ledger/handover.h"
 
 namespace hollowmere::agent {
 
@@ -34,11 +33,15 @@ class OneChain : public Changes {
   void put_and_cut_off(NodeIndex node) {
     ASSERT_TRUE(put(spec));
     before_news = [this, node] {
-      if (ledger::is_on_trial(*ledger.find("c"))) rig.fault(node, {Fault::Kind::cut});
+      if (has_named_instant()) rig.fault(node, {Fault::Kind::cut});
     };
     run(150 * kMs);
-    ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+    ASSERT_TRUE(has_named_instant());
     before_news = [] {};
+  }
+  // Of a change, or of the chain's first start.
+  [[nodiscard]] bool has_named_instant() const {
+    return std::ranges::none_of(ledger.find("c")->grants, &Holding::is_held);
   }
   void lose_all_frames_for(Micros duration) {
     const auto delays = std::exchange(carriers.delays, [](const Carriers::Sent&) { return std::vector<Micros>(); });

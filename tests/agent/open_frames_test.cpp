@@ -109,7 +109,7 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   spec.period_us /= 2;
   ASSERT_TRUE(put(spec));
   run(kSecond);
-  ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  ASSERT_TRUE(is_on_trial(*ledger.find("c")));
   const std::uint64_t counted = rig.delivery().cycles();
   run(kSecond);
   expected_failure("K17", rig.delivery().cycles() > counted);

@@ -1,7 +1,6 @@
 // Changes of a spec that the README's known issues tell of. Each test's last check is expected to fail.
 
 #include "changes.h"
-#include "ledger/handover.h"
 #include "support/known.h"
 
 namespace hollowmere::agent {
@@ -17,35 +16,9 @@ class OpenMoves : public Changes {
     spec.stages[0].on = {kEdge2};
   }
   [[nodiscard]] const Chain& chain() const { return *ledger.find("c"); }
-  void set_camera(bool is_there) {
-    ledger.apply({ledger::SetHealth{.programs = {{kCam, ProgramRole::source, "c", is_there}}}});
-  }
 
   Spec spec = spec_of("c");
 };
-
-TEST_F(OpenMoves, AChainGoesBackOnlyToASpecThatHasRoom) {
-  const auto usual = carriers.answer;
-  carriers.answer = [](const Carriers::Called& /*call*/) { return Carriers::Answer{0, Cause::absent}; };
-  set_camera(false);
-  spec.stages[0].program = "broken";
-  ASSERT_TRUE(put(spec));
-  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
-  run(2 * kSecond);
-  ASSERT_TRUE(chain().dormant);
-  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::open}});
-  Spec other = spec_of("other");
-  other.attached = false;
-  other.stages = {{.wcet_us = 9'000, .out_bytes = 64, .on = {kEdge1}}};
-  put(other);
-
-  carriers.answer = usual;
-  set_camera(true);
-  run(2 * kSecond);
-  ASSERT_FALSE(ledger::is_on_trial(chain()));
-  const planner::Plan plan = job_pool::planner_for(ledger.tables()).plan(*chain().spec);
-  expected_failure("N304", chain().state != State::displaced || !std::holds_alternative<Refusal>(plan));
-}
 
 TEST_F(OpenMoves, NoFrameTakesANewPathThatDiedBeforeItsReportWasCommitted) {
   spec.stages[0].program = "v2";
@@ -57,7 +30,7 @@ TEST_F(OpenMoves, NoFrameTakesANewPathThatDiedBeforeItsReportWasCommitted) {
   const Micros died_us = rig.plant_time();
   rig.fault(kEdge2, {Fault::Kind::silence, {"edge2"}});
   run(20 * kMs);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   ledger.apply({ledger::SetHealth{{{node_part(kEdge2), Condition::failed, died_us}}}});
   const ledger::Repair::Item item{
       .id = "c", .spec_revision = chain().spec_revision, .revocation = make_refusal(Reason::path_failed, "no place")};
@@ -95,7 +68,6 @@ class InLine : public Changes {
     spec.stages[0].program = "v2";
     ASSERT_TRUE(put(spec));
     run(50 * kMs);
-    ASSERT_EQ(chain().handover_us, 0);
   }
   [[nodiscard]] const Chain& chain() const { return *ledger.find("c"); }
 };

@@ -31,7 +31,7 @@ class OpenOutages : public OneChain {
   void put_unheard_by(NodeIndex node) {
     ASSERT_TRUE(put(spec));
     before_news = [this, node] {
-      if (ledger::is_on_trial(chain())) lose_controllers(node);
+      if (has_named_instant()) lose_controllers(node);
     };
     run(2 * kSecond);
     ASSERT_THAT(turns_of("plc"), testing::Not(testing::IsEmpty()));
@@ -43,9 +43,9 @@ class OpenOutages : public OneChain {
     spec.stages[0].program = "v2";
     EXPECT_TRUE(put(spec));
     run(100 * kMs);
-    run(chain().handover_us.value() - 5 * kMs - rig.plant_time());
+    run(instant_of(chain()) - 5 * kMs - rig.plant_time());
     lose_controllers(kPlc);
-    ledger.apply({ledger::FailTrial{"c", std::ranges::max(chain().grants, {}, &Holding::id).id, "it failed"}});
+    fail_trial();
     EXPECT_TRUE(chain().failed_change);
     const Micros back_us = std::ranges::find(chain().grants, chain().generation, &Holding::generation)->from_us;
     run(2 * kSecond);

@@ -32,7 +32,7 @@ Way protected_way(GrantId id, std::string chain, std::int32_t release_us = 0, st
 Install fallback_for(const Way& way, std::int32_t late, std::int32_t release_us = 0,
                      PartIndex covers = node_part(kEdge1)) {
   Install install = Way{.edge = kEdge2, .release_us = release_us, .sink = way.sink}.install(0);
-  const Holding twin = way.install(0).holding;
+  const HoldingView twin = way.install(0).holding;
   Grant grant = *twin.grant;
   for (std::size_t hop = 1; hop < grant.hops.size(); ++hop) {
     grant.hops[hop] = install.holding.grant->hops[hop];

@@ -191,16 +191,17 @@ TEST_P(RealFrames, AFailureOnTrialIsNotHeldAgainstTheProgram) {
   carriers.answer = [](const Carriers::Called& call) {
     return Carriers::Answer{0, call.program.role == Role::stage ? Cause::too_large : Cause::none};
   };
-  for (const Tenure tenure : {Tenure::on_trial, Tenure{}}) {
+  for (const bool is_on_trial : {true, false}) {
     Install install = attached().install(rig.plant_time());
-    install.holding.tenure = tenure;
+    install.holding.is_candidate = true;
+    install.holding.checklist.untested = is_on_trial ? bit_of({Check::stage, 0}) : 0;
     rig.send(install);
     rig.run(kSecond);
     EXPECT_GT(carriers.reported.run_times.size(), 5);
     const auto has_failed = [](const auto& program) {
       return std::ranges::any_of(program.streaks, std::logical_not(), &Streak::is_good);
     };
-    EXPECT_EQ(std::ranges::any_of(rig.at(kEdge1).links.programs, has_failed), tenure != Tenure::on_trial);
+    EXPECT_EQ(std::ranges::any_of(rig.at(kEdge1).links.programs, has_failed), !is_on_trial);
   }
 }
 
@@ -343,7 +344,7 @@ TEST(RealMoves, ARepairWithALaterPhaseHasTheTurnsOnceItRunsThoughTheOldGrantIsHe
   works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
   Install repair = attached({.id = 2, .edge = kEdge2, .release_us = 8'000}).install(0);
   repair.rescue = true;
-  repair.holding.repairs = Displacement{node_part(kEdge1)};
+  repair.holding.is_repair = true;
   works.start(repair);
   works.rig.run(5 * kPeriod);
   works.carriers.heard.clear();

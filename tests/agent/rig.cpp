@@ -154,9 +154,11 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
   const auto answer = [&](const Heartbeat& heartbeat) {
     if (heartbeat.wants_ack) reply(Ack{Offer::follower, Clock{heartbeat.local_us, plant_time()}, feature_version});
   };
-  std::visit(Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); },
-                        [&](const NoResult& report) { failed_trials.push_back(report); }, [](const auto&) {}},
-             message);
+  std::visit(
+      Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); },
+                 [&](const Checked& report) { checked.push_back(report); },
+                 [&](const Confirmed& report) { confirmed.emplace_back(report, process.nodes); }, [](const auto&) {}},
+      message);
 }
 
 Slice Rig::slice_for(const Process& process) {
@@ -173,12 +175,7 @@ Slice Rig::slice_for(const Process& process) {
 }
 
 void Rig::send(const ToAgent& message) {
-  const auto update = [&](const Update& change) {
-    Holding& holding = grants.at(change.grant).holding;
-    holding.phase = change.phase;
-    holding.start_us = change.start_us;
-    holding.stop_us = change.stop_us;
-  };
+  const auto update = [&](const Update& change) { change.apply_to(grants.at(change.grant).holding); };
   std::visit(Overloaded{update, [&](const Install& install) { grants[install.holding.id] = install; },
                         [&](const Remove& remove) { grants.erase(remove.grant); },
                         [&](const BeginDuty& begin) { duties[begin.duty.generation] = begin; },

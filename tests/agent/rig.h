@@ -93,7 +93,8 @@ class Rig {
   std::map<Revision, protocol::BeginDuty> duties;
   std::vector<protocol::EndDuty> ended;
   std::vector<protocol::Started> started;
-  std::vector<protocol::NoResult> failed_trials;
+  std::vector<protocol::Checked> checked;
+  std::vector<std::pair<protocol::Confirmed, std::vector<NodeIndex>>> confirmed;  // with the nodes of its agent
 
  private:
   void boot(Process& process);

@@ -16,8 +16,9 @@ TEST(AdoptedSink, ItsCyclesAreCountedOnlyFromItsArrival) {
   Sinks sinks;
   sinks.keep_only({}, 0, 0);
   sinks.adopt(kPlc, kArrival);
-  Holding holding;
+  protocol::HoldingView holding;
   holding.generation = 1;
+  holding.spec = share(chain_spec("c"));
   holding.grant = grant_on(kEdgeA);
   holding.phase = Phase::installing;
   sinks.expect(holding, 0, kArrival);
@@ -50,18 +51,18 @@ TEST(TrialsInARow, AllTheirCyclesCountForTheOldSpec) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   Sinks sinks;
   sinks.keep_only({}, 0, 0);
-  Holding holding{.generation = 1,
-                  .spec = share(Spec{.id = "c", .sink = kPlc, .period_us = kPeriod, .attached = true})};
+  protocol::HoldingView holding{.generation = 1,
+                                .spec = share(Spec{.id = "c", .sink = kPlc, .period_us = kPeriod, .attached = true})};
   Grant grant = *grant_on(kEdgeA);
   grant.period_us = kPeriod;
+  bind_to_chain(grant, *holding.spec);
   holding.grant = std::make_shared<const Grant>(grant);
   sinks.expect(holding, 0, 0);
   sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond}}, 0);
-  Holding old = holding;
+  protocol::HoldingView old = holding;
   old.until_us = kSecond;
   sinks.note_terms(old);
   Micros now = kSecond;
-  holding.tenure = Tenure::on_trial;
   for (const Revision generation : {5, 2, 6, 3, 4}) {
     holding.generation = generation;
     sinks.expect(holding, 0, now);
@@ -121,8 +122,7 @@ TEST(RestoredDuty, ItsEndTakesBackOnlyTheMissesSince) {
   }
 }
 
-// A controller of 0.3.0 tells of no duty that is only awaited.
-TEST(AwaitedDuty, IsCountedAgainWhenItStartsThoughATableHasLeftItOut) {
+TEST(RestoredDuty, IsCountedAgainWhenItStartsThoughATableHasLeftItOut) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   const Duty duty{1, kPlc, kPeriod, kPeriod, kSecond};
   Sinks sinks;
@@ -145,10 +145,11 @@ TEST(TrialThatPasses, ItsResultsFromBeforeItsDutyCountAsTheyCame) {
     sinks.keep_only({}, 0, 0);
     Spec spec = chain_spec("c");
     spec.attached = true;
-    Holding old{.generation = 1, .spec = share(spec), .grant = grant_on(kEdgeA)};
-    Holding tried = old;
+    Grant grant = *grant_on(kEdgeA);
+    bind_to_chain(grant, spec);
+    protocol::HoldingView old{.generation = 1, .spec = share(spec), .grant = std::make_shared<const Grant>(grant)};
+    protocol::HoldingView tried = old;
     tried.generation = 2;
-    tried.tenure = Tenure::on_trial;
     old.until_us = kFirstSwitch;
     sinks.expect(old, 0, 0);
     sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "changes.h"
-#include "ledger/handover.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -34,7 +33,7 @@ class Skips : public Changes {
     spec.stages[0].program = program;
     ASSERT_TRUE(put(spec));
     run(kSecond);
-    ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+    ASSERT_TRUE(is_on_trial(*ledger.find("c")));
   }
   [[nodiscard]] std::int64_t heard_of(Cause cause) const {
     return std::ranges::count(heard("c"), cause, &Carriers::Heard::cause);
@@ -59,6 +58,7 @@ class Skips : public Changes {
 };
 
 TEST_F(Skips, OneOnAGrantThatIsOnlyTriedHidesNoResult) {
+  hears_checks = false;
   other_model = Cause::nothing;
   delay_first_node();
   drain(edge(), 0);
@@ -69,6 +69,7 @@ TEST_F(Skips, OneOnAGrantThatIsOnlyTriedHidesNoResult) {
 }
 
 TEST_F(Skips, OneThatWaitsForAGrantThatHasDiedIsToldInTime) {
+  hears_checks = false;
   other_model = Cause::nothing;
   delay_first_node();
   const NodeIndex first = edge();
@@ -85,26 +86,6 @@ TEST_F(Skips, AQuietModelMovesWithNoMiss) {
   first_model = other_model = Cause::nothing;
   run(kSecond);
   delay_first_node();
-  drain(edge(), 0);
-  run(2 * kSecond);
-  EXPECT_EQ(ledger.find("c")->grants.size(), 1);
-  expect_counts_as_heard();
-}
-
-TEST_F(Skips, SoItDoesWhileAnAgentOnItsWayDropsTheMarkOfWhoSkipped) {
-  first_model = other_model = Cause::nothing;
-  carriers.delays = [this](const Carriers::Sent& parcel) {
-    if (parcel.to != Rig::address_of(rig.at(kPlc)) || parcel.payload_bytes > 0) return std::vector<Micros>{0};
-    carrier::ParcelHead head = parcel.head;
-    if (head.same_as == 0) head.same_hop = 0;
-    std::string bytes;
-    Encoder encoder(bytes);
-    encoder.put(head);
-    encoder.put(std::string_view());
-    carriers.inject(kPlc, parcel.from, bytes);
-    return std::vector<Micros>();
-  };
-  run(kSecond);
   drain(edge(), 0);
   run(2 * kSecond);
   EXPECT_EQ(ledger.find("c")->grants.size(), 1);
@@ -151,7 +132,7 @@ TEST_F(Skips, ATrialsMissesAreCountedWhileItLasts) {
   run(2 * kPeriod);
   camera = Cause::nothing;
   run(2 * kSecond);
-  ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  ASSERT_TRUE(is_on_trial(*ledger.find("c")));
   EXPECT_EQ(rig.delivery().failed, 2);
 }
 
@@ -162,7 +143,7 @@ TEST_F(Skips, ASinksAgentThatRestartsInATrialCountsOn) {
   while (!rig.at(kPlc).agent->serving()) run(kMs);
   due_from_us = rig.plant_time();
   run(2 * kSecond);
-  ASSERT_TRUE(ledger::is_on_trial(*ledger.find("c")));
+  ASSERT_TRUE(is_on_trial(*ledger.find("c")));
   expect_counts_as_heard();
   camera = Cause::none;
   run(2 * kSecond);

@@ -1,9 +1,9 @@
 // A trial's time begins only when the spec before it has had its last frame.
 
+#include <gmock/gmock.h>
+
 #include "changes.h"
-#include "ledger/handover.h"
 #include "model/remnant.h"
-#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -46,7 +46,7 @@ INSTANTIATE_TEST_SUITE_P(WithAShorterPeriod, PutAgain, testing::Values(0, 350 * 
 
 TEST_P(PutAgain, ASoundSpecPassesItsTrial) {
   put_fast("v2");
-  for (Micros left_us = 4 * kSecond; chain().handover_us && left_us > 0; left_us -= kMs) run(kMs);
+  for (Micros left_us = 4 * kSecond; chain().state != State::running && left_us > 0; left_us -= kMs) run(kMs);
   EXPECT_EQ(chain().state, State::running);
   EXPECT_TRUE(heard("c").back().is_intact);
 }
@@ -54,17 +54,7 @@ TEST_P(PutAgain, ASoundSpecPassesItsTrial) {
 TEST_P(PutAgain, ABrokenOneFailsIt) {
   put_fast("broken");
   run(4 * kSecond);
-  EXPECT_FALSE(chain().handover_us);
-  EXPECT_EQ(chain().state, State::admitted);
-}
-
-TEST_P(PutAgain, AndDoesNotRunIfItsTrialIsEndedEarly) {
-  put_fast("broken");
-  run(200 * kMs);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
-  ledger.apply({ledger::FailTrial{"c", chain().grants.front().id, "another camera's frames were lost"}});
-  ASSERT_FALSE(ledger::is_on_trial(chain()));
-  run(3 * kSecond);
+  EXPECT_FALSE(instant_of(chain()));
   EXPECT_EQ(chain().state, State::admitted);
 }
 
@@ -74,11 +64,12 @@ TEST_F(SlowPredecessor, ASoundSpecPassesItsTrialThoughTheOldGrantHasGone) {
   run(110 * kMs);
   ASSERT_TRUE(chain().grants.empty());
   put_fast("v2");
-  for (Micros left_us = 4 * kSecond; chain().handover_us && left_us > 0; left_us -= kMs) run(kMs);
-  const State verdict = chain().state;
-  run(2 * kSecond);
-  ASSERT_EQ(chain().state, State::running);
-  expected_failure("N333", verdict == State::running);
+  for (Micros left_us = 4 * kSecond; chain().state != State::running && left_us > 0; left_us -= kMs) {
+    run(kMs);
+    ASSERT_EQ(chain().grants.at(0).checklist.failed, 0);
+  }
+  EXPECT_EQ(chain().state, State::running);
+  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v2"));
 }
 
 // Its last result comes 0.8 s after the end of its last cycle.
@@ -116,17 +107,17 @@ TEST_F(SlowPredecessor, AQuickOneWithALaxDeadlineGivesNoMoreTime) {
   run(kSecond);
   put_fast("v2");
   run(20 * kMs);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
-  carriers.sink_is_late = true;
-  run(*chain().handover_us + trial_us(*chain().spec) + 150 * kMs - rig.plant_time());
+  ASSERT_TRUE(is_on_trial(chain()));
+  carriers.delays = [](const Carriers::Sent&) { return std::vector<Micros>(); };
+  run(instant_of(chain()) + chain().spec->deadline_us + kSecond + 150 * kMs - rig.plant_time());
   EXPECT_EQ(chain().spec->stages[0].program, "v1");
 }
 
 TEST_F(SlowModel, ABrokenOneGetsNoLongerForIt) {
   put_fast("broken");
   run(20 * kMs);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
-  run(*chain().handover_us + trial_us(*chain().spec) + 150 * kMs - rig.plant_time());
+  ASSERT_TRUE(is_on_trial(chain()));
+  run(instant_of(chain()) + trial_us(*chain().spec) + 150 * kMs - rig.plant_time());
   EXPECT_EQ(chain().spec->stages[0].program, "v1");
 }
 

@@ -35,6 +35,7 @@ TEST_F(SparedInputs, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
   carriers.delays = [from = Rig::address_of(rig.at(edge()))](const Carriers::Sent& parcel) {
     return std::vector<Micros>{parcel.from == from ? 100 : 0};
   };
+  hears_checks = false;
   drain(edge(), 0);
   run(kSecond);
   ASSERT_EQ(ledger.find("c")->grants.size(), 2);

@@ -304,29 +304,5 @@ TEST_F(Feeds, AGraphStartsThoughTheControllerOfItsFirstSourceDoesNotHearTheOther
   }
 }
 
-TEST_F(Feeds, ANewGraphStartsOnlyOnceOneOfItsSourcesHasHadAFrame) {
-  Spec spec = chain_spec("a");
-  spec.other_sources = {{kEdgeB, 1'000}};
-  Grant grant = *grant_on(kEdgeA);
-  grant.wiring = {{sent_by(kCamera)}, {sent_by(kEdgeB)}, {made_by(0), {0, 1}}, {made_by(0), {2}}, {made_by(0), {3}}};
-  admit(spec, std::make_shared<const Grant>(std::move(grant)));
-  feed.on_frame(2, encode(ToController(
-                       Hello{.nodes = {"edge-b"}, .address = "there", .feature_version = kSupportedFeatureVersion})));
-  say(Subscribe{1});
-  // The other source has said that it is ready, and has then had a trial.
-  const GrantId id = ledger.find("a")->grants.at(0).id;
-  feed.on_frame(2, encode(ToController(Started{"a", id, micros(1s)})));
-  feed.on_frame(2, encode(ToController(Started{"a", id, micros(1s), micros(1s), false, true})));
-  say(Started{"a", id, micros(1s), std::nullopt, false, true});
-  for (const Phase phase : {Phase::installing, Phase::active}) {
-    Started started{"a", ledger.find("a")->grants.at(0).id, micros(1s)};
-    started.has_no_frame = phase == Phase::installing;
-    feed.on_frame(2, encode(ToController(started)));
-    started.has_no_frame = true;
-    say(started);
-    EXPECT_EQ(ledger.find("a")->grants.at(0).phase, phase);
-  }
-}
-
 }  // namespace
 }  // namespace hollowmere::feed

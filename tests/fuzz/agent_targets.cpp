@@ -45,9 +45,8 @@ std::vector<std::string> agent_seeds() {
       slice.ports.push_back({node, port.link, plant.links()[port.link], port.to == simulator::kEdge ? "edge" : "here"});
     }
   }
-  Holding holding = simulator::chain_of({})->grants[0];
-  holding.id = 7;
-  holding.phase = Phase::installing;
+  const Holding booked = simulator::chain_of({})->grants[0];
+  const HoldingView holding{7, booked.generation, booked.spec, booked.grant};
   const Duty duty{0, simulator::kPlc, holding.spec->period_us, holding.spec->deadline_us, 10'000};
   const std::uint8_t tick = 10;
   std::string script;
@@ -70,6 +69,7 @@ std::vector<std::string> agent_seeds() {
                                                         tick,
                                                         ToAgent(Update{7, Phase::draining, 10'000, 40'000}),
                                                         ToAgent(AskTallies{1}),
+                                                        ToAgent(AskConfirm{"chain", 1}),
                                                         tick,
                                                         ToAgent(EndDuty{"chain", 0, 40'000}),
                                                         ToAgent(Remove{7, 50'000}),

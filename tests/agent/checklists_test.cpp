@@ -1,20 +1,18 @@
-// A change of an attached chain stands only if it serves each sink as well as the old grants did.
+// Trials and migrations of attached chains, in which each changed program is judged by its own answers.
 
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "changes.h"
-#include "ledger/handover.h"
 #include "model/walk.h"
-#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
 
-class WayBack : public Changes {
+class Checklists : public Changes {
  protected:
-  explicit WayBack(bool one_process = true) : Changes(one_process) {
+  explicit Checklists(bool one_process = true) : Changes(one_process) {
     run_us = 800;
     spec = spec_of("c");
     carriers.answer = [this](const Carriers::Called& call) {
@@ -70,7 +68,7 @@ class WayBack : public Changes {
 };
 
 // The end whose program is restarted, and the new model.
-class RestartOfAnEnd : public WayBack, public testing::WithParamInterface<std::tuple<ProgramRole, const char*>> {
+class RestartOfAnEnd : public Checklists, public testing::WithParamInterface<std::tuple<ProgramRole, const char*>> {
  protected:
   void SetUp() override {
     begin();
@@ -81,7 +79,7 @@ class RestartOfAnEnd : public WayBack, public testing::WithParamInterface<std::t
     // The news that a grant has drained waits for other news.
     ASSERT_TRUE(put(spec_of("d")));
     run(2 * kSecond);
-    EXPECT_TRUE(ledger::is_on_trial(chain()));
+    EXPECT_TRUE(is_on_trial(chain()));
     cameras.clear();
     run(2 * kSecond);
     expect_to_run(model == std::string("broken") ? "v1" : model);
@@ -141,7 +139,7 @@ TEST_P(RestartOfAnEnd, NorThatOfATimedChangeOverAnOpenTrial) {
   spec.stages[0].program = model;
   put_at(spec, (rig.plant_time() / kSecond + 4) * kSecond);
   put_model("v3", 2 * kSecond);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   run(3 * kSecond);
   ASSERT_EQ(chain().spec->stages[0].program, model);
   set_end(role, false);
@@ -157,7 +155,7 @@ class OldPathLost : public RestartOfAnEnd {
     ASSERT_EQ(std::ranges::count(chain().grants, chain().duty->generation, &Holding::generation), 0);
     set_end(role, true);
     run(2 * kSecond);
-    EXPECT_TRUE(ledger::is_on_trial(chain()));
+    EXPECT_TRUE(is_on_trial(chain()));
     cameras.clear();
     run(2 * kSecond);
     const bool is_broken = model == std::string("broken");
@@ -201,42 +199,8 @@ TEST_P(OldPathLost, BeforeAnotherPut) {
   expect_the_way_back();
 }
 
-class DormantSpec : public WayBack {
- protected:
-  // The stopped line is put from its only node to the other, and the first is drained.
-  void SetUp() override {
-    spec.stages[0].on = {kEdge1};
-    begin();
-    set_end(ProgramRole::source, false);
-    spec.stages[0].on = {kEdge2};
-    put_model("broken", kSecond);
-    ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
-    run(kSecond);
-    ASSERT_TRUE(chain().dormant);
-  }
-};
-
-TEST_F(DormantSpec, WithNoNodeLeftDoesNotGetTheChainBack) {
-  set_end(ProgramRole::source, true);
-  cameras.clear();
-  run(2 * kSecond);
-  ASSERT_FALSE(ledger::is_on_trial(chain()));
-  EXPECT_FALSE(chain().failed_change);
-  EXPECT_EQ(*chain().spec, spec);
-}
-
-TEST_F(DormantSpec, IsNotTheOneThatARevokedChainIsLeftWith) {
-  ledger.apply({ledger::SetHealth{{{node_part(kEdge2), Condition::failed, rig.plant_time()}}}});
-  const ledger::Repair::Item item{.id = "c",
-                                  .spec_revision = chain().spec_revision,
-                                  .revocation = make_refusal(Reason::path_failed, "no other place")};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
-  EXPECT_EQ(chain().state, State::revoked);
-  EXPECT_EQ(*chain().spec, spec);
-}
-
 // The graph is changed while its sink is away, and its old node is drained.
-class DormantJoin : public WayBack {
+class JoinWithoutAWayBack : public Checklists {
  protected:
   void SetUp() override {
     add_join();
@@ -248,52 +212,51 @@ class DormantJoin : public WayBack {
   }
   void try_model(const char* program) {
     put_model(program);
-    ASSERT_TRUE(chain().dormant);
     ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::open}});
     set_end(ProgramRole::sink, true);
     run(2 * kSecond);
   }
 };
 
-TEST_F(DormantJoin, DoesNotKeepABrokenModel) {
+TEST_F(JoinWithoutAWayBack, DoesNotKeepABrokenModel) {
   try_model("broken");
   EXPECT_EQ(chain().spec->stages[0].program, "v1");
 }
 
-TEST_F(DormantJoin, NorOneWhoseCameraSkipsAtFirst) {
+TEST_F(JoinWithoutAWayBack, NorOneWhoseCameraSkipsAtFirst) {
   cameras["cam"].cause = Cause::nothing;
   try_model("broken");
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   cameras.clear();
   run(kSecond);
   EXPECT_EQ(chain().spec->stages[0].program, "v1");
 }
 
-TEST_F(DormantJoin, KeepsASoundOne) {
+TEST_F(JoinWithoutAWayBack, KeepsASoundOne) {
   try_model("v2");
   expect_to_run("v2");
 }
 
-TEST_F(DormantJoin, AlsoBesideAModelThatIsQuiet) {
+TEST_F(JoinWithoutAWayBack, AlsoBesideAModelThatIsQuiet) {
   quiet = {"v2"};
   try_model("v3");
   expect_to_run("v3");
 }
 
-TEST_F(DormantJoin, OrAnUnchangedOneWhoseCameraSkips) {
+TEST_F(JoinWithoutAWayBack, OrAnUnchangedOneWhoseCameraSkips) {
   cameras["plc"].cause = Cause::nothing;
   try_model("v2");
   ASSERT_EQ(chain().spec->stages[0].program, "v2");
-  expected_failure("N355", chain().state == State::running);
+  EXPECT_TRUE(chain().state == State::running);
 }
 
-TEST_F(DormantJoin, OrACameraThatFails) {
+TEST_F(JoinWithoutAWayBack, OrACameraThatFails) {
   cameras["plc"].cause = Cause::failed;
   try_model("v2");
   expect_to_run("v2");
 }
 
-TEST_F(WayBack, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {
+TEST_F(Checklists, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {
   spec.protection = Protection::edge;
   begin();
   const Holding old = chain().grants.front();
@@ -306,11 +269,11 @@ TEST_F(WayBack, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) 
   EXPECT_EQ(std::ranges::count(chain().grants, old.id, &Holding::id), 1);
 }
 
-TEST_F(WayBack, ASpecThatKillsItsSourcesProgramIsTakenBack) {
+TEST_F(Checklists, ASpecThatKillsItsSourcesProgramIsTakenBack) {
   begin();
   put_model("v2", 0);
-  while (!ledger::is_on_trial(chain())) run(kMs);
-  run(*chain().handover_us - kPeriod - rig.plant_time() - kMs);
+  while (!is_on_trial(chain())) run(kMs);
+  run(instant_of(chain()) - kPeriod - rig.plant_time() - kMs);
   cameras["cam"] = {0, Cause::absent, true};
   run(2 * kPeriod);
   cameras["cam"].dies = false;
@@ -321,13 +284,13 @@ TEST_F(WayBack, ASpecThatKillsItsSourcesProgramIsTakenBack) {
   expect_to_run("v1");
 }
 
-TEST_F(WayBack, SoIsOneThatKillsItsSinksProgram) {
+TEST_F(Checklists, SoIsOneThatKillsItsSinksProgram) {
   begin();
   put_model("v2", 0);
-  while (!ledger::is_on_trial(chain())) run(kMs);
+  while (!is_on_trial(chain())) run(kMs);
   carriers.sink_dies = true;
   carriers.has_sink = false;
-  run(*chain().handover_us + 2 * kPeriod - rig.plant_time());
+  run(instant_of(chain()) + 2 * kPeriod - rig.plant_time());
   carriers.sink_dies = false;
   set_end(ProgramRole::sink, false);
   run(kSecond);
@@ -336,7 +299,7 @@ TEST_F(WayBack, SoIsOneThatKillsItsSinksProgram) {
   expect_to_run("v1");
 }
 
-TEST_F(WayBack, AJoinThatCanSpareABrokenModelDoesNotPassItsTrial) {
+TEST_F(Checklists, AJoinThatCanSpareABrokenModelDoesNotPassItsTrial) {
   add_join();
   begin();
   put_model("broken");
@@ -344,34 +307,34 @@ TEST_F(WayBack, AJoinThatCanSpareABrokenModelDoesNotPassItsTrial) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
 }
 
-TEST_F(WayBack, NorDoesItWhileTheModelsCameraSkips) {
+TEST_F(Checklists, NorDoesItWhileTheModelsCameraSkips) {
   add_join();
   begin();
   spec.stages[0].program = "broken";
   ASSERT_TRUE(put(spec));
   run(900 * kMs);
   cameras["cam"].cause = Cause::nothing;
-  while (!ledger::is_on_trial(chain())) run(kMs);
-  run(*chain().handover_us + 2 * kSecond - rig.plant_time());
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  while (!is_on_trial(chain())) run(kMs);
+  run(instant_of(chain()) + 2 * kSecond - rig.plant_time());
+  ASSERT_TRUE(is_on_trial(chain()));
   cameras.clear();
   run(kSecond);
   expect_to_run("v1");
 }
 
-TEST_F(WayBack, NorIfThatCameraHasLongBeenQuiet) {
+TEST_F(Checklists, NorIfThatCameraHasLongBeenQuiet) {
   add_join();
   begin();
   cameras["cam"].cause = Cause::nothing;
   run(2 * kSecond);
   put_model("broken");
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   cameras.clear();
   run(kSecond);
   expect_to_run("v1");
 }
 
-TEST_F(WayBack, NorIfTheJoinIsQuiet) {
+TEST_F(Checklists, NorIfTheJoinIsQuiet) {
   add_join();
   begin();
   quiet = {"v3"};
@@ -382,20 +345,20 @@ TEST_F(WayBack, NorIfTheJoinIsQuiet) {
   expect_to_run("v2");
 }
 
-TEST_F(WayBack, NorAtASetTime) {
+TEST_F(Checklists, NorAtASetTime) {
   add_join();
   begin();
   cameras["cam"].cause = Cause::nothing;
   spec.stages[0].program = "broken";
   put_at(spec, (rig.plant_time() / kSecond + 3) * kSecond);
   run(5 * kSecond);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   cameras.clear();
   run(kSecond);
   expect_to_run("v1");
 }
 
-TEST_F(WayBack, NorByOneTurnThatItsSkippingCameraMisses) {
+TEST_F(Checklists, NorByOneTurnThatItsSkippingCameraMisses) {
   add_join();
   begin();
   cameras["cam"].cause = Cause::nothing;
@@ -404,10 +367,10 @@ TEST_F(WayBack, NorByOneTurnThatItsSkippingCameraMisses) {
   run(2 * kPeriod);
   cameras["cam"].cause = Cause::nothing;
   run(kSecond);
-  EXPECT_TRUE(ledger::is_on_trial(chain()));
+  EXPECT_TRUE(is_on_trial(chain()));
 }
 
-TEST_F(WayBack, ASpareCameraThatHasGoneHoldsUpNoChangeOfItsModel) {
+TEST_F(Checklists, ASpareCameraThatHasGoneHoldsUpNoChangeOfItsModel) {
   add_join();
   begin();
   cameras["cam"].cause = Cause::absent;
@@ -416,7 +379,7 @@ TEST_F(WayBack, ASpareCameraThatHasGoneHoldsUpNoChangeOfItsModel) {
 }
 
 // The first camera is away. The second has a model that skips, and the join also takes its picture.
-class DeadSpareCamera : public WayBack, public testing::WithParamInterface<Cause> {
+class DeadSpareCamera : public Checklists, public testing::WithParamInterface<Cause> {
  protected:
   void SetUp() override {
     add_join();
@@ -474,7 +437,7 @@ TEST_P(DeadSpareCamera, NorOneThatOnlySkips) {
 }
 
 // The first stage is a gate, and the second the model behind it.
-class BehindAGate : public WayBack {
+class BehindAGate : public Checklists {
  protected:
   void SetUp() override {
     add_join();
@@ -492,7 +455,7 @@ class BehindAGate : public WayBack {
 TEST_F(BehindAGate, ABrokenModelPassesNoTrialUncalled) {
   quiet = {"v1"};
   put_second("broken");
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   quiet.clear();
   run(kSecond);
   EXPECT_EQ(chain().spec->stages[1].program, "v2");
@@ -500,10 +463,10 @@ TEST_F(BehindAGate, ABrokenModelPassesNoTrialUncalled) {
 
 TEST_F(BehindAGate, ASoundOneFailsNone) {
   before_news = [&] {
-    if (ledger::is_on_trial(chain()) && rig.plant_time() >= *chain().handover_us) quiet = {"v1"};
+    if (is_on_trial(chain()) && rig.plant_time() >= instant_of(chain())) quiet = {"v1"};
   };
   put_second("v3");
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   before_news = [] {};
   quiet.clear();
   run(kSecond);
@@ -519,19 +482,19 @@ TEST_F(BehindAGate, AQuietOneReplacesAnotherAndNoResultNamesTheGate) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v3"));
 }
 
-TEST_F(WayBack, ASoundModelPassesWithItsCamerasFirstFrame) {
+TEST_F(Checklists, ASoundModelPassesWithItsCamerasFirstFrame) {
   add_join();
   begin();
   cameras["cam"].cause = Cause::nothing;
   put_model("v2");
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   cameras = {{"plc", {0, Cause::nothing}}};
   run(kSecond);
   expect_to_run("v2");
 }
 
 // The name stands for a sound model here.
-TEST_F(WayBack, AModelThatOnlySkipsDoesNotReplaceOneOfAJoinThatNeverDid) {
+TEST_F(Checklists, AModelThatOnlySkipsDoesNotReplaceOneOfAJoinThatNeverDid) {
   add_join();
   begin();
   quiet = {"broken"};
@@ -540,17 +503,17 @@ TEST_F(WayBack, AModelThatOnlySkipsDoesNotReplaceOneOfAJoinThatNeverDid) {
   EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
 }
 
-TEST_F(WayBack, ItStaysOnTrialIfTheOldOneSkippedNowAndThen) {
+TEST_F(Checklists, ItStaysOnTrialIfTheOldOneSkippedNowAndThen) {
   add_join();
   begin();
   quiet = {"v1"};
   run(3 * kPeriod);
   quiet = {"broken"};
   put_model("broken");
-  EXPECT_TRUE(ledger::is_on_trial(chain()));
+  EXPECT_TRUE(is_on_trial(chain()));
 }
 
-TEST_F(WayBack, ItReplacesOneThatIsQuietTooWhileAnotherCameraSkips) {
+TEST_F(Checklists, ItReplacesOneThatIsQuietTooWhileAnotherCameraSkips) {
   add_join();
   spec.stages[2].from.push_back(sent_by(kCam));
   begin();
@@ -561,7 +524,7 @@ TEST_F(WayBack, ItReplacesOneThatIsQuietTooWhileAnotherCameraSkips) {
   expect_to_run("broken");
 }
 
-TEST_F(WayBack, ADrainDoesNotHandAJoinToABrokenModel) {
+TEST_F(Checklists, ADrainDoesNotHandAJoinToABrokenModel) {
   add_join();
   begin();
   const NodeIndex first = edge();
@@ -583,7 +546,7 @@ TEST_F(WayBack, ADrainDoesNotHandAJoinToABrokenModel) {
   EXPECT_NE(edge(), first);
 }
 
-TEST_F(WayBack, NorDoesItIfBothGrantsShareTheJoinsTurn) {
+TEST_F(Checklists, NorDoesItIfBothGrantsShareTheJoinsTurn) {
   add_join();
   spec.stages[0].on = {kEdge1};
   spec.stages[1].on = spec.stages[2].on = {kEdge2};
@@ -596,7 +559,7 @@ TEST_F(WayBack, NorDoesItIfBothGrantsShareTheJoinsTurn) {
   EXPECT_EQ(chain().grants.size(), 2);
 }
 
-TEST_F(WayBack, NorWhileThatModelsCameraSkips) {
+TEST_F(Checklists, NorWhileThatModelsCameraSkips) {
   add_join();
   begin();
   const NodeIndex first = edge();
@@ -614,7 +577,7 @@ TEST_F(WayBack, NorWhileThatModelsCameraSkips) {
 }
 
 // The link to the graph's node is degraded, and the other node's copy of the first model is broken.
-class DegradedLink : public WayBack {
+class DegradedLink : public Checklists {
  protected:
   void leave(Cause first_camera) {
     add_join();
@@ -644,7 +607,7 @@ TEST_F(DegradedLink, ButNotForABrokenModelThatIsInUse) {
 }
 
 // A line gains a camera, with a model and a sink of its own.
-class NewBranch : public WayBack, public testing::WithParamInterface<Cause> {
+class NewBranch : public Checklists, public testing::WithParamInterface<Cause> {
  protected:
   void put_branch(const char* model) {
     begin();
@@ -657,11 +620,11 @@ class NewBranch : public WayBack, public testing::WithParamInterface<Cause> {
     add_display(made_by(1));
     cameras["plc"].cause = GetParam();
     ASSERT_TRUE(put(spec));
-    while (!ledger::is_on_trial(chain())) run(kMs);
+    while (!is_on_trial(chain())) run(kMs);
   }
   void add(const char* model, Micros cold_us) {
     ASSERT_NO_FATAL_FAILURE(put_branch(model));
-    run(*chain().handover_us + cold_us - rig.plant_time());
+    run(instant_of(chain()) + cold_us - rig.plant_time());
     cameras.clear();
     run(2 * kSecond);
     EXPECT_EQ(chain().state, State::running);
@@ -686,15 +649,15 @@ TEST_P(NewBranch, OneThatStaysSoHoldsUpNoOtherSink) {
 
 TEST_P(NewBranch, NorDoesABrokenModelPassIfThatLastsLonger) {
   add("broken", 500 * kMs);
-  expected_failure("N346", chain().spec->stages.size() == 1);
+  EXPECT_TRUE(chain().spec->stages.size() == 1);
 }
 
 TEST_P(NewBranch, NorByTwoBadFramesWithOnlySkipsBetween) {
   ASSERT_NO_FATAL_FAILURE(put_branch("broken"));
   cameras["plc"].cause = Cause::nothing;
-  run(*chain().handover_us - rig.plant_time());
+  run(instant_of(chain()) - rig.plant_time());
   for (int bad = 0; bad < 2; ++bad) {
-    ASSERT_TRUE(ledger::is_on_trial(chain()));
+    ASSERT_TRUE(is_on_trial(chain()));
     cameras["plc"].cause = GetParam();
     run(kPeriod);
     cameras["plc"].cause = Cause::nothing;
@@ -702,7 +665,7 @@ TEST_P(NewBranch, NorByTwoBadFramesWithOnlySkipsBetween) {
   }
   cameras.clear();
   run(2 * kSecond);
-  expected_failure("N346", chain().spec->stages.size() == 1);
+  EXPECT_TRUE(chain().spec->stages.size() == 1);
 }
 
 // It skips but for one frame in ten, and fails on that.
@@ -716,7 +679,7 @@ TEST_P(NewBranch, ATriggeredCameraThatStaysBrokenHoldsUpNoOtherSink) {
 }
 
 // The graph is repaired, and then drained back to its first node, which has returned with a broken model.
-class DrainAfterARepair : public WayBack {
+class DrainAfterARepair : public Checklists {
  protected:
   void drain_after(Micros wait_us) {
     add_join();
@@ -751,13 +714,13 @@ TEST_F(DrainAfterARepair, HandsNoInputToABrokenModel) {
 
 TEST_F(DrainAfterARepair, NorWithinItsTwoSeconds) {
   drain_after(kSecond);
-  expected_failure("N323", has_all_inputs());
+  EXPECT_TRUE(has_all_inputs());
 }
 
 // The second camera's switch dies just after a put, and the repair goes to the new spec. The first camera is the sink.
-class CameraLostInATrial : public WayBack {
+class CameraLostInATrial : public Checklists {
  protected:
-  CameraLostInATrial() : WayBack(false) {
+  CameraLostInATrial() : Checklists(false) {
     add_join();
     std::tie(spec.sink, spec.deadline_us) = std::tuple(kCam, 900 * kMs);
     attach(kCam, ProgramRole::sink, "c");
@@ -778,8 +741,8 @@ class CameraLostInATrial : public WayBack {
     const ledger::Repair::Item item{
         .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
     ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
-    EXPECT_TRUE(ledger::is_on_trial(chain()));
-    while (ledger::is_on_trial(chain()) && rig.plant_time() < died_us + 5 * kSecond) run(10 * kMs);
+    EXPECT_TRUE(is_on_trial(chain()));
+    while (is_on_trial(chain()) && rig.plant_time() < died_us + 5 * kSecond) run(10 * kMs);
     return rig.plant_time() - died_us;
   }
 };
@@ -796,7 +759,7 @@ TEST_F(CameraLostInATrial, TheChangeOfAnotherModelStands) {
 }
 
 // As when the clock of its switch is off.
-TEST_F(WayBack, AGraphLeavesTheFailedPathOfASpareCameraThoughItsFramesStillCome) {
+TEST_F(Checklists, AGraphLeavesTheFailedPathOfASpareCameraThoughItsFramesStillCome) {
   add_join();
   begin();
   ledger.apply({ledger::SetHealth{{{link_part(0), Condition::failed, rig.plant_time()}}}});
@@ -807,10 +770,10 @@ TEST_F(WayBack, AGraphLeavesTheFailedPathOfASpareCameraThoughItsFramesStillCome)
   ASSERT_THAT(std::ranges::max(chain().grants, {}, &Holding::id).grant->without, testing::ElementsAre(kCam));
   run(3 * kSecond);
   ASSERT_TRUE(heard("c").back().is_intact);
-  expected_failure("N361", chain().grants.size() == 1);
+  EXPECT_TRUE(chain().grants.size() == 1);
 }
 
-TEST_F(WayBack, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {
+TEST_F(Checklists, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {
   add_join();
   begin();
   const NodeIndex first = edge();
@@ -821,7 +784,7 @@ TEST_F(WayBack, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {
   EXPECT_NE(edge(), first);
 }
 
-TEST_F(WayBack, ADrainDoesNotHandASharedJoinToAModelThatOnlySkips) {
+TEST_F(Checklists, ADrainDoesNotHandASharedJoinToAModelThatOnlySkips) {
   add_join();
   spec.stages[0].on = {kEdge1};
   spec.stages[1].on = spec.stages[2].on = {kEdge2};
@@ -839,9 +802,9 @@ TEST_F(WayBack, ADrainDoesNotHandASharedJoinToAModelThatOnlySkips) {
 
 // The first stage is a gate that passes one frame in a hundred to a model. The join also takes the picture. There is
 // one camera, since the rig does not gather the reports of several agents.
-class SeldomCalled : public WayBack, public testing::WithParamInterface<std::tuple<bool, Cause>> {
+class SeldomCalled : public Checklists, public testing::WithParamInterface<std::tuple<bool, Cause>> {
  protected:
-  SeldomCalled() : WayBack(std::get<0>(GetParam())) {
+  SeldomCalled() : Checklists(std::get<0>(GetParam())) {
     add_join();
     spec.other_sources.clear();
     spec.stages[1].from = {made_by(0)};
@@ -890,7 +853,7 @@ TEST_P(SeldomCalled, SoDoesADrainThatFollowsAnother) {
 }
 
 // Only the first model's node is drained, and its camera sends a frame now and then.
-TEST_F(WayBack, NorDoesADrainHandASharedJoinToACopyThatSkipsThoseFrames) {
+TEST_F(Checklists, NorDoesADrainHandASharedJoinToACopyThatSkipsThoseFrames) {
   add_join();
   spec.stages[2].from.push_back(sent_by(kPlc));
   spec.stages[0].on = {kEdge1};
@@ -914,7 +877,7 @@ TEST_F(WayBack, NorDoesADrainHandASharedJoinToACopyThatSkipsThoseFrames) {
   EXPECT_EQ(chain().grants.size(), 1);
 }
 
-TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {
+TEST_F(Checklists, AJoinThatLackedAnInputAnywayTakesANewSpec) {
   add_join();
   begin();
   for (const Cause cause : {Cause::nothing, Cause::absent, Cause::failed}) {
@@ -926,7 +889,7 @@ TEST_F(WayBack, AJoinThatLackedAnInputAnywayTakesANewSpec) {
   }
 }
 
-TEST_F(WayBack, ALineCanGainABranchThatIsQuiet) {
+TEST_F(Checklists, ALineCanGainABranchThatIsQuiet) {
   begin();
   cameras["plc"].cause = Cause::nothing;
   add_join();
@@ -934,7 +897,7 @@ TEST_F(WayBack, ALineCanGainABranchThatIsQuiet) {
   expect_to_run("v2");
 }
 
-TEST_F(WayBack, OrAModelThatIs) {
+TEST_F(Checklists, OrAModelThatIs) {
   begin();
   quiet = {"v2"};
   add_join();
@@ -943,7 +906,7 @@ TEST_F(WayBack, OrAModelThatIs) {
   EXPECT_EQ(chain().spec->stages.size(), 3);
 }
 
-TEST_F(WayBack, AnOldSpecHoldsNoDrainWhileTheCameraIsAway) {
+TEST_F(Checklists, AnOldSpecHoldsNoDrainWhileTheCameraIsAway) {
   begin();
   const NodeIndex first = edge();
   const Revision old = chain().generation;
@@ -955,7 +918,7 @@ TEST_F(WayBack, AnOldSpecHoldsNoDrainWhileTheCameraIsAway) {
   EXPECT_EQ(std::ranges::count(chain().grants, old, &Holding::generation), 0);
 }
 
-TEST_F(WayBack, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {
+TEST_F(Checklists, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {
   add_display(sent_by(kCam));
   begin();
   cameras["plc"].cause = Cause::absent;
@@ -965,7 +928,7 @@ TEST_F(WayBack, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {
   expect_to_run("v1");
 }
 
-TEST_F(WayBack, TheAgentOfCamerasThatAllFailSaysSo) {
+TEST_F(Checklists, AGraphWhoseCamerasAllFailDoesNotRun) {
   spec.other_sources = {{kPlc, 100}};
   spec.stages[0].from = {sent_by(kCam)};
   spec.sink = kCam;
@@ -973,20 +936,18 @@ TEST_F(WayBack, TheAgentOfCamerasThatAllFailSaysSo) {
   attach(kPlc, ProgramRole::sink, "c");
   cameras["cam"].cause = cameras["plc"].cause = Cause::failed;
   ASSERT_TRUE(put(spec));
-  while (!ledger::is_on_trial(chain())) run(kMs);
-  rig.run(kSecond);
-  ASSERT_FALSE(rig.started.empty());
-  EXPECT_TRUE(rig.started.back().has_no_frame);
+  run(2 * kSecond);
+  EXPECT_EQ(chain().state, State::admitted);
   cameras.erase("plc");
-  rig.run(kSecond);
-  EXPECT_FALSE(rig.started.back().has_no_frame);
+  run(kSecond);
+  EXPECT_EQ(chain().state, State::running);
 }
 
-TEST_F(WayBack, AGrantThatIsWithoutASinkPassesNoTrial) {
+TEST_F(Checklists, AGrantThatIsWithoutASinkPassesNoTrial) {
   add_display(sent_by(kCam));
   begin();
   put_model("broken", 200 * kMs);
-  ASSERT_TRUE(ledger::is_on_trial(chain()));
+  ASSERT_TRUE(is_on_trial(chain()));
   ledger.apply({ledger::SetHealth{.programs = {{kEdge1, ProgramRole::stage, "broken", 0, 0, Condition::failed},
                                                {kEdge2, ProgramRole::stage, "broken", 0, 0, Condition::failed}}}});
   const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kPlc}});
