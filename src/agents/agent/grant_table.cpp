@@ -148,7 +148,7 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
   // Who has a real source's turns depends on which grants run and which drain, and who is blamed for a failed turn
   // depends on whether its spec has passed its checklist.
   const bool concerns_carrier =
-      entry.holding.spec->attached && ((update.phase != entry.holding.phase && is_source(entry)) ||
+      entry.holding.spec->attached && (update.phase != entry.holding.phase ||
                                        (update.checklist.untested == 0) != (entry.holding.checklist.untested == 0));
   update.apply_to(entry.holding);
   if (concerns_carrier) dataplane_.install(entry, -kNever, now);

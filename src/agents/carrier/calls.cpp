@@ -87,7 +87,9 @@ Lineage lineage_of(const Flow& flow, std::size_t stage, std::span<const Message>
   Lineage lineage{stages_behind(*flow.holding.spec, made_by(stage)) & ~(StageSet{1} << stage)};
   for (const Message& input : inputs) {
     lineage.spared &= ~stages_passed(flow, input);
-    lineage.has_loan |= input.is_alive() && input.lineage.has_loan;
+    if (input.cause() != Cause::none || input.lineage.borrowed == 0) continue;
+    lineage.lender = lineage.borrowed == 0 || lineage.lender == input.lineage.lender ? input.lineage.lender : 0;
+    lineage.borrowed |= input.lineage.borrowed;
   }
   return lineage;
 }
@@ -144,7 +146,7 @@ void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
                                    .generation_or_bytes = most_bytes(flow, frame.hop)});
   if (known == by_key_.end()) return;
   Call& call = calls_.at(known->second);
-  call.fate ? answer(call, {frame}) : call.waiting.push_back({frame});
+  call.fate ? answer(call, frame) : call.waiting.push_back(frame);
 }
 
 void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
@@ -212,11 +214,10 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   }
   if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
-  const Asker asker{frame, message.lineage};
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
-    return call.fate ? answer(call, asker) : call.waiting.push_back(asker);
+    return call.fate ? answer(call, frame) : call.waiting.push_back(frame);
   }
   const Micros for_copies_us = stage == 0                        ? instance.end_us
                                : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
@@ -232,9 +233,11 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .called_us = now.plant,
                      .finish_us = window.finish_us,
                      .is_on_trial = is_tried(flow.holding),
+                     .grant = frame.grant,
+                     .behind = stages_behind(spec, flow.places[place].message),
                      .lineage = message.lineage,
                      .subject = subject_at(flow, place),
-                     .waiting = {asker}};
+                     .waiting = {frame}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
@@ -316,7 +319,8 @@ void Calls::observe(const Call& call, const attachment::Done& done) {
   const bool is_slow = seen.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) > call.longest_run_us;
   if (is_slow) seen.fate = Fate::overran;
   const bool has_overrun = seen.fate == Fate::overran && !is_source && (done.is_at_work || done.run_time);
-  const bool is_bad = seen.fate == Fate::failed || seen.fate == Fate::too_large || done.has_died || has_overrun;
+  const bool is_bad = seen.fate == Fate::failed || seen.fate == Fate::too_large ||
+                      (done.has_died && !call.is_bystander()) || has_overrun;
   seen.kind = is_bad ? Observation::bad : seen.fate == Fate::on_time ? Observation::good : Observation::excused;
   report_.observations.push_back(seen);
 }
@@ -345,7 +349,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (done.has_died) note_casualty(call, Casualty::dead, now);
   if (done.run_time && !done.has_died && call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   if (done.run_time) note_run_time(call, *done.run_time);
-  for (const Asker& asker : std::exchange(call.waiting, {})) answer(call, asker);
+  for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);
   const Micros overrun_us = done.cause == Cause::overran ? now.plant + kAwaitOverrun : -kNever;
   expiries_.emplace(std::max(call.output_until_us, overrun_us), done.tag);
 }
@@ -382,14 +386,14 @@ void Calls::on_presence(const attachment::Presence& presence) {
                           : void(crews_[presence.program].processes = presence.processes);
 }
 
-void Calls::answer(const Call& call, Asker asker) {
-  asker.frame.fate = *call.fate;
+void Calls::answer(const Call& call, protocol::Frame frame) {
+  frame.fate = *call.fate;
   const bool is_source = call.key.stage == 0;
   const Content content = is_source && (call.is_nothing || call.fate != Fate::on_time) ? Content::no_frame
                           : call.is_nothing                                            ? Content::stage_skip
                                                                                        : Content::frame;
-  const Label label{asker.frame, call.taken_us, call.key.stage, content};
-  answered_.push_back({{label, call.output, asker.lineage.after_taking(call.lineage)}, is_source});
+  const Label label{frame, call.taken_us, call.key.stage, content};
+  answered_.push_back({{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {

@@ -102,12 +102,6 @@ class Calls {
     Micros until_us = 0;  // when that is forgotten
   };
 
-  // One grant's frame. Grants that share a turn share its output.
-  struct Asker {
-    protocol::Frame frame;
-    Lineage lineage;
-  };
-
   struct Call {
     Key key;
     attachment::Program program;
@@ -123,9 +117,11 @@ class Calls {
     bool is_on_trial = false;      // a failure is then put down to the new spec, and not to the program
     bool is_on_probation = false;  // see Quarantine
     bool is_stuck = false;         // it has been reported as such
+    GrantId grant = 0;             // whose inputs it got
+    StageSet behind = 0;           // its stage, and all that lead to that
     Lineage lineage;
-    Observation subject;  // names its entry of a checklist
-    absl::InlinedVector<Asker, 1> waiting;
+    Observation subject;                              // names its entry of a checklist
+    absl::InlinedVector<protocol::Frame, 1> waiting;  // one for each grant that shares the turn
     std::optional<Fate> fate;
     bool is_nothing = false;
     attachment::Buffer output;
@@ -141,7 +137,7 @@ class Calls {
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void observe(const Call& call, const attachment::Done& done);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
-  void answer(const Call& call, Asker asker);
+  void answer(const Call& call, protocol::Frame frame);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   void note_casualty(const Call& call, Casualty::Kind kind, const Moment& now);
   void note_run_time(const Call& call, Duration run_time);

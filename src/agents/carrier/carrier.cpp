@@ -37,12 +37,19 @@ bool has_taken_over(const Flow& flow) {
   return holding.phase == Phase::active && (holding.is_repair || is_alone);
 }
 
+// Of a grant that drains, beside one that does not.
+bool keeps_turn(const Flow& old, const Flow& next, Micros cycle_start_us) {
+  return cycle_start_us < protocol::end_of_turns(old.holding) && old.holding.id < next.holding.id &&
+         !old.holding.yields_turn && !next.holding.is_repair;
+}
+
 // A move to another phase has one picture in each cycle, which would be stale on the later grant. So the turn stays
-// with the old grant while the new one may yet fail or be withdrawn, and passes when the old one is told to stop
-// or to yield.
-bool has_turn_before(const Flow& one, const Flow& other) {
+// with the old grant while the new one may yet fail or be withdrawn, and passes when the old one drains or is told to
+// yield.
+bool has_turn_before(const Flow& one, const Flow& other, Micros cycle_start_us) {
   const bool other_drains = other.holding.phase == Phase::draining;
-  if ((one.holding.phase == Phase::draining) != other_drains) return other_drains;
+  if ((one.holding.phase == Phase::draining) != other_drains)
+    return other_drains ? !keeps_turn(other, one, cycle_start_us) : keeps_turn(one, other, cycle_start_us);
   if (one.holding.yields_turn != other.holding.yields_turn) return other.holding.yields_turn;
   if (one.stop_us != other.stop_us) return one.stop_us > other.stop_us;
   return one.holding.id < other.holding.id ? !has_taken_over(other) : has_taken_over(one);
@@ -63,7 +70,8 @@ bool would_leave_turn(const dataplane::Flows& flows, const Flow& flow, Micros re
   return std::ranges::any_of(flows.all(), [&](const Flow* later) {
     if (later->holding.generation != flow.holding.generation || later->release_us <= flow.release_us) return false;
     if (has_others && !later->is_rescue) return false;
-    return releases(*later, cycles.first_release(later->release_us, release_us)) && has_turn_before(*later, flow);
+    return releases(*later, cycles.first_release(later->release_us, release_us)) &&
+           has_turn_before(*later, flow, Instance(cycles, release_us).start_us);
   });
 }
 
@@ -156,6 +164,21 @@ void Carrier::take(const protocol::Install& install) {
 
 void Carrier::take(const Start& start) {
   if (Flow* flow = flows_.start(start.grant, start.first_release_us)) schedule_source(*flow);
+}
+
+// The ledger keeps a grant's room until its sources have confirmed its end. So a migration whose end is heard late
+// need not drop a frame that has been taken.
+void Carrier::take(Stop stop) {
+  const Flow* flow = flows_.find(stop.grant);
+  if (flow == nullptr) return;
+  const auto takes_over = [&](const Flow* other) {
+    return other->holding.generation == flow->holding.generation && other->holding.phase == Phase::active &&
+           !other->removed();
+  };
+  if (stop.stop_us <= flow->released_us && stop.stop_us == flow->holding.stop_us &&
+      std::ranges::any_of(flows_.all(), takes_over))
+    stop.stop_us = std::min(flow->stop_us, flow->released_us + 1);
+  flows_.stop(stop.grant, stop.stop_us);
 }
 
 void Carrier::take(const SwitchOver& order) {

@@ -96,7 +96,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const dataplane::Fault& fault);
   void take(const protocol::Install& install);
   void take(const Start& start);
-  void take(const Stop& stop) { flows_.stop(stop.grant, stop.stop_us); }
+  void take(Stop stop);
   void take(const SwitchOver& order);
   void take(const SendTest& order);
   void take(const protocol::Remove& remove);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/grants.h"
+
 namespace hollowmere::carrier {
 
 void Forecast::Term::follow_grants() {
@@ -23,14 +25,17 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
     term.from_us = holding.from_us;
   const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
-  term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us};
+  term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us, protocol::end_of_turns(holding)};
   term.follow_grants();
 }
 
 void Forecast::remove(const protocol::HoldingView& holding, Micros now) {
   Term& term = terms_[holding.generation];
   term.gone_us = term.cycles.after(now, 2);
-  if (const auto gone = term.grants.extract(holding.id)) term.left_us[gone.mapped().way.phase_us] = term.gone_us;
+  if (const auto gone = term.grants.extract(holding.id)) {
+    const Micros turns_end_us = term.grants.empty() ? kNever : gone.mapped().turns_end_us;
+    term.left_us[gone.mapped().way.phase_us] = std::min(term.gone_us, turns_end_us + gone.mapped().way.phase_us);
+  }
   std::erase_if(term.left_us, [&](const auto& left) { return left.second + term.way.deadline_us + kSecond < now; });
   term.follow_grants();
 }
@@ -77,7 +82,8 @@ void Forecast::restart(Micros now) {
   }
 }
 
-// Only a frame shows that the source has taken another phase, so the last one's holds for as long as it can.
+// A migration names the cycle in which the source takes another phase. After a repair only a frame shows it, so the
+// last one's phase holds for as long as it can.
 Forecast::Frame Forecast::frame_after(const Frame& last, Revision generation, const Term& term, Micros release_us) {
   const Micros start_us = Instance(term.cycles, release_us).start_us;
   const auto has_last = [&](Micros phase_us) {
@@ -89,9 +95,17 @@ Forecast::Frame Forecast::frame_after(const Frame& last, Revision generation, co
     const bool is_first = generation != last.generation && kept_us < term.cycles.after(left_us, -1);
     if (is_first || (has_last(phase_us) && kept_us < left_us)) release_us = kept_us;
   }
+  const auto has_turns = [&](const auto& grant) { return start_us < grant.second.turns_end_us; };
   for (const auto& [id, held] : term.grants) {
     if (has_last(held.way.phase_us)) release_us = term.cycles.first_release(held.way.phase_us, start_us);
   }
+  const auto has_phase = [&](const auto& grant) {
+    return term.cycles.first_release(grant.second.way.phase_us, start_us) == release_us;
+  };
+  const auto next = std::ranges::find_if(term.grants, has_turns);
+  if (next != term.grants.end() && std::ranges::any_of(term.grants, has_phase) &&
+      std::ranges::none_of(term.grants, [&](const auto& grant) { return has_phase(grant) && has_turns(grant); }))
+    release_us = term.cycles.first_release(next->second.way.phase_us, start_us);
   return {{term.cycles, release_us}, generation, 0, term.period_us, release_us + term.way.deadline_us};
 }
 

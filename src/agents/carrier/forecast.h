@@ -68,7 +68,8 @@ class Forecast {
  private:
   struct Held {
     Way way;
-    Micros until_us = kNever;  // a fallback has no source of its own, and so no say
+    Micros until_us = kNever;      // a fallback has no source of its own, and so no say
+    Micros turns_end_us = kNever;  // see protocol::end_of_turns
   };
 
   struct Term {

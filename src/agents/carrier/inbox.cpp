@@ -54,7 +54,8 @@ std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead
     if (other->holding.id != head.same_as) continue;
     const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
     if (found == entries_.end() || found->second.missing > 0 || found->second.payload.size() != head.size) continue;
-    return Message{head.label, found->second.payload, head.lineage.after_taking(found->second.lineage)};
+    const StageSet behind = stages_behind(*flow.holding.spec, flow.places[frame.hop].message);
+    return Message{head.label, found->second.payload, found->second.lineage.lent(head.same_as, frame.grant, behind)};
   }
   return std::nullopt;
 }

@@ -4,6 +4,12 @@ namespace hollowmere::carrier {
 
 using attachment::Cause;
 
+Lineage Lineage::lent(GrantId from, GrantId to, StageSet behind) const {
+  if (from == to || behind == 0) return *this;
+  if (lender == to) return {spared, behind & ~borrowed, from};
+  return {spared, behind, borrowed == 0 ? from : borrowed == behind ? lender : 0};
+}
+
 Cause Message::cause() const {
   switch (label.frame.fate) {
     case Fate::lost:

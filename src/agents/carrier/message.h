@@ -38,16 +38,16 @@ struct Label {
 using StageSet = std::uint32_t;
 static_assert(kMaxGraphStages <= 32);
 
-// Which stages a message has passed, as far as its grant does not say.
+// Which stages a message has passed, as far as its grant does not say. Two grants of a chain that share a stage's turn
+// or a link's slots also share what passes there, and the stages before that may have run on the other one's nodes.
 struct Lineage {
   StageSet spared = 0;    // those that lead to it, and of which a join has found no output
-  bool has_loan = false;  // it has got from a sibling grant the output of a stage which its own grant lacked
+  StageSet borrowed = 0;  // those that ran for another grant
+  GrantId lender = 0;     // that grant, or 0 if there are several
   PACKED_FIELDS;
 
-  // After its grant has taken a sibling's message in place of its own.
-  [[nodiscard]] Lineage after_taking(const Lineage& taken) const {
-    return {taken.spared, has_loan || (spared & ~taken.spared) != 0};
-  }
+  // For when the grant `to` takes the message of the grant `from`. `behind` has the stages that lead to it.
+  [[nodiscard]] Lineage lent(GrantId from, GrantId to, StageSet behind) const;
 };
 
 // Once it is dropped, only the news goes on.
@@ -87,7 +87,7 @@ struct ParcelHead {
 
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
-inline constexpr std::size_t kMostParcelHead = 112;
+inline constexpr std::size_t kMostParcelHead = 127;
 inline constexpr std::size_t kUsualParcelHead = 64;  // the most with any numbers that a plant reaches
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }

@@ -30,7 +30,18 @@ std::optional<std::string> node_of(const Flow& flow, std::size_t stage) {
   return place == flow.places.end() ? std::nullopt : std::optional(id_at(flow, place - flow.places.begin()));
 }
 
-// The stages that a result has passed, up to the one at fault. One that may have been a sibling grant's has no node.
+// Of a stage that has run for a sibling grant. Empty if that is not known, and the siblings have it on several nodes.
+std::string lenders_node_of(const Flow& flow, GrantId lender, std::size_t stage) {
+  std::string node = node_of(flow, stage).value_or("");
+  for (const Flow* other : flow.siblings->flows) {
+    const auto its_node = other->holding.generation == flow.holding.generation ? node_of(*other, stage) : std::nullopt;
+    if (its_node && other->holding.id == lender) return *its_node;
+    if (its_node && its_node != node) node.clear();
+  }
+  return node;
+}
+
+// The stages that a result has passed, up to the one at fault.
 std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& message) {
   std::vector<attachment::Origin> origins;
   const std::size_t passed = message.cause() == Cause::none ? SIZE_MAX : message.culprit().value_or(0);
@@ -39,11 +50,10 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   for (std::size_t stage = 0; stage < std::min(passed, spec.stages.size()); ++stage) {
     const std::optional<std::string> node = node_of(flow, stage);
     if (!node || (behind >> stage & 1) == 0) continue;
-    const auto runs_elsewhere = [&](const Flow* other) {
-      return other->holding.generation == flow.holding.generation && node_of(*other, stage).value_or(*node) != *node;
-    };
-    const bool is_unknown = message.lineage.has_loan && std::ranges::any_of(flow.siblings->flows, runs_elsewhere);
-    origins.push_back({spec.stages[stage].program, is_unknown ? "" : *node, static_cast<std::uint8_t>(stage + 1)});
+    const bool is_borrowed = (message.lineage.borrowed >> stage & 1) != 0;
+    origins.push_back({spec.stages[stage].program,
+                       is_borrowed ? lenders_node_of(flow, message.lineage.lender, stage) : *node,
+                       static_cast<std::uint8_t>(stage + 1)});
   }
   return origins;
 }

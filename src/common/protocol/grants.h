@@ -16,6 +16,16 @@ inline Micros first_release(const Grant& grant, Micros time) {
   return Cycles(grant).first_release(grant.release_us, time);
 }
 
+// A real source has one turn in a cycle. When its chain migrates to another phase, the cycles that start from this
+// instant on are the new grant's. Source and sink both work it out, so that they call even a lost frame by one name.
+// The old grant drains for longer, in case a source hears late. Several sources must not differ, so they take it all.
+inline Micros end_of_turns(const HoldingView& holding) {
+  constexpr Micros kForLateNews = 400 * kMillisecond;
+  if (holding.phase != Phase::draining) return kNever;
+  return holding.stop_us -
+         (holding.spec->other_sources.empty() ? Cycles(*holding.grant).length_us() + kForLateNews : 0);
+}
+
 // Of two holdings with one id. The spec may differ, after an edit that kept the grant. Anything else differs only after
 // a backup has been restored.
 inline bool is_same_grant(const HoldingView& one, const HoldingView& other) {
