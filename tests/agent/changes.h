@@ -196,14 +196,12 @@ class Changes : public testing::Test {
     for (ledger::StatusChange& change : ledger.take_changes()) orders.emplace_back(std::move(change));
     if (rig.now() % (100 * kMs) < kMs) {
       for (const ChainPtr& chain : ledger.unconfirmed_chains())
-        orders.emplace_back(feed::order::Tell{1, encode(protocol::ToAgent(feed::ask_confirm_for(*chain)))});
+        orders.emplace_back(feed::order::Tell{1, Rig::encoded(feed::ask_confirm_for(*chain))});
     }
     outlet_.take(orders, host_time(rig.now()));
     for (auto& [session, bytes] : outlet_.take_output(host_time(rig.now())).frames)
       news_.emplace_back(rig.now() + news_takes_us, std::move(bytes));
-    for (; !news_.empty() && news_.front().first <= rig.now(); news_.pop_front()) {
-      for (Decoder in(news_.front().second); !in.done();) rig.send(in.get<protocol::ToAgent>());
-    }
+    for (; !news_.empty() && news_.front().first <= rig.now(); news_.pop_front()) rig.send_all(news_.front().second);
   }
 
   feed::Outlet outlet_;

@@ -188,6 +188,12 @@ void Rig::send(const ToAgent& message) {
   }
 }
 
+void Rig::send_all(std::string_view encoded_messages) {
+  for (Decoder in(encoded_messages); !in.done();) send(in.get<ToAgent>());
+}
+
+std::string Rig::encoded(const ToAgent& message) { return encode(message); }
+
 Micros Rig::start(const Way& way) {
   send(way.install(plant_time()));
   for (const Micros limit = now_ + 5 * kSecond; started.empty() || started.back().grant != way.id; run(kStep)) {

@@ -72,6 +72,8 @@ class Rig {
 
   // To every connected agent, and into the table that later connections get.
   void send(const protocol::ToAgent& message);
+  void send_all(std::string_view encoded_messages);
+  static std::string encoded(const protocol::ToAgent& message);
   // Waits for the source's report, activates the grant and returns its first release.
   Micros start(const Way& way);
   // The same, and the sink counts from then.
