@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "admission/request.h"
+#include "admission/plan_request.h"
 #include "changes.h"
 
 namespace hollowmere::agent {
@@ -147,7 +147,7 @@ TEST_F(Changeovers, WaitForASuccessorsPrograms) {
   attach(kCam, ProgramRole::source, "next");
   change({Retire{"c"}, with("v2", false, "next")});
   run(4 * kSecond);
-  EXPECT_THAT(undos(), testing::IsEmpty());
+  EXPECT_EQ(ledger.find("next")->state, State::admitted);
   attach(kPlc, ProgramRole::sink, "next");
   run_to_the_end();
   EXPECT_EQ(ledger.find("next")->state, State::running);

@@ -8,6 +8,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <stdexcept>
 
 #include "base/codec.h"
 #include "carriers.h"
@@ -108,6 +109,7 @@ class Changes : public testing::Test {
 
   void run(Micros duration) {
     for (Micros left = duration; left > 0; left -= kMs) {
+      if (rig.now() > 400 * kSecond) throw std::runtime_error("the test waits for something that does not happen");
       ledger.advance(rig.plant_time());
       take_reports();
       before_news();

@@ -163,9 +163,9 @@ TEST_F(Feeds, AGrantProtectsOnlyAChainThatRunsAlready) {
   spec.protection = Protection::edge;
   admit(spec, grant_on(kEdgeA));
   const Holding first = ledger.find("a")->grants.front();
-  EXPECT_FALSE(protects(*ledger.find("a"), first));
+  EXPECT_FALSE(install_for(ledger.plant(), *ledger.find("a"), first).protects);
   propose({ledger::Started{"a", first.id}}, {});
-  EXPECT_TRUE(protects(*ledger.find("a"), first));
+  EXPECT_TRUE(install_for(ledger.plant(), *ledger.find("a"), first).protects);
 }
 
 TEST_F(Feeds, AnAgentWhoseRegistrationIsOvertakenIsSentAwayToMakeAnother) {
