@@ -34,7 +34,11 @@ class Accounting {
  public:
   Accounting(World& world, const Record& record, const Breakdowns& breakdowns, const std::string& id)
       : world_(world), plant_(*record.tables().plant), breakdowns_(breakdowns), id_(id), history_(record.history(id)) {
+    SpecPtr timed;
     for (const Record::Status& status : history_) {
+      // A source that hears late of the end of a timed change still makes it. SpecTerms checks for how long.
+      const SpecPtr next = status.chain->timed ? status.chain->next().spec.value_or(nullptr) : nullptr;
+      if (const SpecPtr ended = std::exchange(timed, next); ended && ended != next) specs_.push_back(ended);
       if (specs_.empty() || specs_.back() != status.chain->spec) {
         // A spec that is superseded gives the frames back first.
         specs_.push_back(status.chain->leading().spec);
@@ -61,9 +65,7 @@ class Accounting {
   void require_specs_in_order(const std::vector<Frame>& heard) const {
     std::map<std::string, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
-      if (frame.trail == 0 ||
-          excuses(is_of_unheard_withdrawal(frame), "a result of a timed spec whose withdrawal may be unheard"))
-        continue;
+      if (frame.trail == 0) continue;
       std::size_t& spec = reached[frame.node];
       while (spec < specs_.size() && !leaves_trail(plant_, *specs_[spec], frame.node, frame.trail)) ++spec;
       world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
@@ -138,29 +140,6 @@ class Accounting {
     return heard.contains(sent.instance_us) ||
            std::any_of(heard.upper_bound(sent.instance_us - kLongestWait),
                        heard.lower_bound(sent.instance_us + kLongestWait), stands_for_it);
-  }
-
-  // A source that is out of touch makes a timed change, though the ledger may have dropped that meanwhile.
-  // So does one that has its turn before the news of a retire has come.
-  [[nodiscard]] bool is_of_unheard_withdrawal(const Frame& result) const {
-    const auto is_just_retired = [&](const Chain& chain) {
-      const auto ends_it = [&](const Record::Status& before, const Record::Status& after) {
-        return before.chain.get() == &chain && after.chain->state == State::retired && after.at <= result.at &&
-               result.at <= after.at + 2 * result.period_us + latest_deadline_us(**chain.next().spec);
-      };
-      return std::ranges::adjacent_find(history_, ends_it) != history_.end();
-    };
-    return had_status(0, result.at, [&](const Chain& chain) {
-      if (!chain.timed || !chain.next().spec || result.instance_us < chain.next().at.plant_us) return false;
-      const Spec& spec = **chain.next().spec;
-      const Micros turn_at = result.at - latest_deadline_us(spec) - result.period_us;
-      const auto is_out = [&](const Source& source) {
-        return breakdowns_.last_in_touch(source.node, turn_at) < turn_at ||
-               breakdowns_.last_in_touch(source.node, result.at) < result.at;
-      };
-      return (is_just_retired(chain) || std::ranges::any_of(sources_of(spec), is_out)) &&
-             leaves_trail(plant_, spec, result.node, result.trail);
-    });
   }
 
   // A former camera that hears late goes on past the instant. The sink then hears of one frame for both cameras.

@@ -417,12 +417,24 @@ bool Breakdowns::explains(PartIndex part) const {
   });
 }
 
+bool Breakdowns::has_lost_controllers(NodeIndex node) const {
+  return std::ranges::any_of(present_, [&](const Breakdown* each) {
+    return each->kind == Kind::cut_management && each->host->node == plant_->home(node);
+  });
+}
+
+bool Breakdowns::looks_failed(const Holding& holding) const {
+  return std::ranges::any_of(present_, [&](const Breakdown* cut) {
+    const auto is_beside = [&](const Breakdown* other) {
+      return !other->program && other->kind != Kind::cut_management &&
+             (other->host == cut->host || !links_between(*cut->host, *other->host).empty());
+    };
+    return cut->kind == Kind::cut_management && crosses(holding, parts_in(*cut->host)) &&
+           std::ranges::any_of(present_, is_beside);
+  });
+}
+
 bool Breakdowns::is_cut_off(NodeIndex node) const {
-  const auto has_lost_controllers = [&](NodeIndex home) {
-    return std::ranges::any_of(present_, [&](const Breakdown* each) {
-      return each->kind == Kind::cut_management && each->host->node == home;
-    });
-  };
   std::vector<NodeIndex> region{plant_->home(node)};
   for (std::size_t next = 0; next < region.size(); ++next) {
     for (const Plant::Port& port : plant_->ports(region[next])) {
@@ -434,8 +446,8 @@ bool Breakdowns::is_cut_off(NodeIndex node) const {
       if (std::ranges::count(region, far) == 0 && std::ranges::none_of(present_, breaks)) region.push_back(far);
     }
   }
-  return region.size() == 1 ||
-         (std::ranges::all_of(region, has_lost_controllers) && region.size() < agents_.hosts().size());
+  return region.size() == 1 || (std::ranges::all_of(region, std::bind_front(&Breakdowns::has_lost_controllers, this)) &&
+                                region.size() < agents_.hosts().size());
 }
 
 bool Breakdowns::was_broken(NodeIndex node, Micros from, Micros until) const {

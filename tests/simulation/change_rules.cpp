@@ -95,7 +95,7 @@ void ChangeRules::accept(const ledger::Decide& request, const ledger::ChangePtr&
   bool may_interrupt = false;
   for (const ledger::Step& step : request.steps) {
     const auto* put = std::get_if<ledger::Put>(&step);
-    if (!request.at && asked.contains(ledger::id_of(step))) retired_.insert(ledger::id_of(step));
+    if (!request.at && asked.contains(ledger::id_of(step))) commit(ledger::id_of(step), nullptr);
     may_interrupt |= put != nullptr && (put->interrupt || asked.contains(put->spec->id));
     asked[ledger::id_of(step)] = put != nullptr ? put->spec : nullptr;
   }
@@ -130,7 +130,6 @@ void ChangeRules::accept(const std::string& id, Wish wish, OpenChange& change) {
   if (const Candidate* own = status_of(id)->immediate();
       change.told->interrupts && own != nullptr && own->kind == Candidate::interruption)
     std::tie(accounts_[id].committed, accounts_[id].has_run) = std::pair(wish.spec, false);
-  if (!wish.spec && !is_timed && !is_in(*status_of(id), change.told->id)) retired_.insert(id);
   change.wishes.emplace(id, wish);
 }
 
@@ -173,6 +172,7 @@ void ChangeRules::drop_those_that_left(OpenChange& change, const ledger::Command
   for (const std::string& id : touched_) {
     const auto wish = change.wishes.find(id);
     if (wish == change.wishes.end() || is_in(*status_of(id), told.id)) continue;
+    if (!told.at && !wish->second.spec && !is_aborted(told)) retired_.insert(id);
     const bool is_retired = told.at && retired_.contains(id);
     const bool has_it_already = is_same(wish->second.spec, accounts_[id].committed);
     const bool has_lost_its_place = is_made && would_revoke(cause, id);
@@ -235,7 +235,7 @@ bool ChangeRules::was_harmed(const std::string& id, Micros since) const {
           (!is_of_an_end || breakdown.kind == Kind::program_crashes) && breakdowns_.touches(breakdown, holding))
         return true;
     }
-    if (breakdowns_.is_cut_off(holding.spec->source)) return true;
+    if (breakdowns_.is_cut_off(holding.spec->source) || breakdowns_.looks_failed(holding)) return true;
   }
   return breakdowns_.time_was_bent();
 }

@@ -99,12 +99,17 @@ bool knows_of_a_failure(const ledger::Tables& tables) {
   return std::ranges::any_of(tables.programs->all, is_silent, &AttachedProgram::condition);
 }
 
+bool leaves_its_change(const Chain& before, const Chain& after) {
+  return before.immediate() != nullptr &&
+         (after.immediate() == nullptr || after.immediate()->change != before.immediate()->change);
+}
+
 // The instant from which a source that has not heard of this revision sends other frames than its sinks expect.
 std::optional<Micros> diverges_from(const Chain& before, const Chain& after) {
   if (before.timed && before.next().is_armed && !(after.timed && after.next().is_armed))
     return before.next().at.plant_us;
   const Candidate* own = before.immediate();
-  if (own != nullptr && own->from_us != 0 && after.change_id() != own->change) return own->from_us;
+  if (leaves_its_change(before, after) && own->from_us != 0) return own->from_us;
   // The other cameras of a graph switch without it.
   const bool has_several = !after.spec->other_sources.empty() || !after.committed().spec->other_sources.empty();
   return has_several && switches_from(after) != 0 ? std::optional(switches_from(after)) : std::nullopt;
@@ -371,7 +376,7 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   if (const ChainPtr& before = change.before; before && before->duty) {
     if (after.duty && after.duty->generation != before->duty->generation)
       allow_for_order(account, *before->duty, *after.leading().spec, after.duty->from_us);
-    if (switches_from(*before) != 0 && after.change_id() != before->change_id() && after.spec != before->spec)
+    if (switches_from(*before) != 0 && leaves_its_change(*before, after) && after.spec != before->spec)
       allow_for_order(account, *before->duty, *before->spec, switches_from(*before));
   }
   review(account);
@@ -395,7 +400,10 @@ void Outages::require_reason(const Account& account, const ledger::StatusChange&
   if (after.state == change.before->state || change.before->committed().state == State::revoked) return;
   // A switch is in doubt when all its links are, though the chains between its own devices run on.
   const bool is_in_doubt = breakdowns_.is_cut_off(after.spec->source);
-  world_.require(was_touched || is_in_doubt || after.state != State::displaced,
+  const bool looks_failed =
+      after.state == State::displaced &&
+      std::ranges::any_of(change.before->grants, std::bind_front(&Breakdowns::looks_failed, &breakdowns_));
+  world_.require(was_touched || is_in_doubt || looks_failed || after.state != State::displaced,
                  "{} is displaced, though its path is healthy", after.id());
   if (after.state != State::revoked || (is_in_doubt && !was_touched)) return;
   const bool is_out = std::ranges::all_of(sinks_of(*change.before->leading().spec),

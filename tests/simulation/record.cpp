@@ -74,6 +74,8 @@ void Record::apply(const ledger::Command& command) {
   // The clients put their secret where a message would be.
   const bool is_authorized = !command.author || std::ranges::count(tables().access->tokens, (*command.author)->message,
                                                                    &ledger::Token::sha256) > 0;
+  if (const auto* request = action_of<ledger::Decide>(&command); request != nullptr && world_.tracing())
+    trace(*request);
   const Revision before = revision();
   const ledger::Outcome outcome = ledger_.apply(command);
   world_.require(is_authorized || outcome.refusal, "a revoked token has made a change");
@@ -151,6 +153,17 @@ void Record::note_features(const ledger::StatusChange& change, const ledger::Com
   const auto is_drained = [&](PartIndex part) { return tables().health[part].mode == Mode::draining; };
   for (const Holding& holding : after.grants)
     note_if(any_part(ledger_.plant(), *holding.grant, is_drained), Feature::drain);
+}
+
+void Record::trace(const ledger::Decide& request) const {
+  std::string text;
+  for (const ledger::Step& step : request.steps) {
+    const auto* put = std::get_if<ledger::Put>(&step);
+    text += put == nullptr ? " retire " + ledger::id_of(step)
+                           : fmt::format(" put {} (spec {}{})", put->spec->id, serial_of(*put->spec),
+                                         put->interrupt ? ", may interrupt" : "");
+  }
+  world_.trace("  a client asks to{}{}", text, request.at ? fmt::format(" at {}", request.at->plant_us) : "");
 }
 
 void Record::trace(const Chain& chain) const {
@@ -278,8 +291,9 @@ std::vector<ChainPtr> Record::statuses_at(Revision revision) const {
 
 void Record::require_true(const Chain& status, std::string_view where) const {
   const auto truth = encoded_.find(status.revision);
-  world_.require(truth != encoded_.end() && encode(status) == truth->second,
-                 "replicas disagree: {} has a status of {} at revision {} that is not the history's", where,
+  const bool is_true = truth != encoded_.end() && encode(status) == truth->second;
+  if (!is_true && world_.tracing()) trace(status);
+  world_.require(is_true, "replicas disagree: {} has a status of {} at revision {} that is not the history's", where,
                  status.id(), status.revision);
 }
 

@@ -75,6 +75,7 @@ class Record {
   void check_new_grants(const ledger::StatusChange& change, const ledger::Command* cause);
   void apply(const ledger::Command& command);
   void note_features(const ledger::StatusChange& change, const ledger::Command* cause);
+  void trace(const ledger::Decide& request) const;
   void trace(const Chain& chain) const;
 
   World& world_;

@@ -124,6 +124,10 @@ void RepairRules::watch() {
   for (const auto& [id, outage] : outages_) {
     const ChainPtr chain = record_.status_at(id, record_.revision());
     if (!chain || chain->state != State::displaced) continue;
+    // No grant can be installed at an end whose agent has lost the controllers, and doubt never revokes.
+    if (std::ranges::any_of(ends_of(*chain->leading().spec),
+                            std::bind_front(&Breakdowns::has_lost_controllers, &breakdowns_)))
+      continue;
     const Micros since = std::max(outage.began_at, breakdowns_.unchanged_since());
     const Micros startup_us = std::max(startup_of(*chain->spec), startup_of(*chain->leading().spec));
     world_.require(world_.now() < since + kPromise + startup_us || breakdowns_.time_was_bent(),

@@ -63,7 +63,11 @@ bool has_sent_nothing(const Holding& holding) {
 void drain_all(Version& version, Micros stop_us) {
   std::erase_if(version.grants, has_sent_nothing);
   for (Holding& holding : version.grants) {
-    holding.stop_us = holding.phase == Phase::draining ? std::min(holding.stop_us, stop_us) : stop_us;
+    // The sinks of a version that has just been aborted expect its frames until the end of its term.
+    const Micros due_until_us =
+        holding.generation != version.generation && holding.until_us > holding.from_us ? holding.until_us : 0;
+    holding.stop_us =
+        holding.phase == Phase::draining ? std::min(holding.stop_us, std::max(stop_us, due_until_us)) : stop_us;
     holding.phase = Phase::draining;
   }
 }
@@ -287,9 +291,8 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   if (candidate.has_switched) {
     end_duty(chain, candidate.version ? first_withheld(*candidate.version, back_us) : back_us);
     if (!committed.over() && committed.has_run) begin_duty(chain, committed, back_us);
-  } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0 &&
-             candidate.from_us <= tables.time_us) {
-    // Nobody knows whether its sources have switched, so neither version is due meanwhile.
+  } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
+    // Nobody knows whether its sources switch before they hear, so neither version is due meanwhile.
     end_duty(chain, first_withheld(committed, candidate.from_us));
     begin_duty(chain, committed, back_us);
   }

@@ -46,8 +46,10 @@ class Ledger::Decision {
 
   // Its committed version loses its room, and would be missed.
   [[nodiscard]] bool is_interrupted(const Wish& wish) const {
-    if (!wish.chain || decide_.at || !is_worth_keeping(wish.chain->committed())) return false;
+    if (!wish.chain || decide_.at) return false;
     const Version& old = wish.chain->committed();
+    // A changeover may be aborted for another chain, and would then need even a version that has yet to run.
+    if (decide_.changeover ? old.over() : !is_worth_keeping(old)) return false;
     const auto is_taken = [&](const Holding& one) {
       return one.phase != Phase::draining && in_the_way_.contains(one.grant) && !has_not_begun(*wish.chain, one);
     };

@@ -27,7 +27,7 @@ void settle_duty(const Tables& tables, Draft& chain) {
   const Version* leading = chain.with_frames();
   if (leading == nullptr) return end_duty(chain, tables.time_us);
   if (!chain.duty && leading->has_run && !leading->grants.empty())
-    begin_duty(chain, *leading, std::max(tables.time_us, leading->grants.front().start_us));
+    begin_duty(chain, *leading, std::max({tables.time_us, leading->from_us, leading->grants.front().start_us}));
 }
 
 bool same_candidate(const std::optional<Candidate>& a, const std::optional<Candidate>& b) {
