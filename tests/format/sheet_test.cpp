@@ -140,6 +140,33 @@ TEST_F(Sheets, RefuseAColumnThatTheProofWouldNeed) {
     EXPECT_EQ(load(kNodes, links(heading)).links.at(0).description, heading + ": 1");
 }
 
+TEST_F(Sheets, NeverAdviseANewHeadingWithoutItsUnit) {
+  for (const auto& [headings, unit] : std::initializer_list<std::pair<std::string, std::string>>{
+           {"mbps,Delay (ms)", "convert its numbers to microseconds"},
+           {"kbps,Room", "convert its numbers to megabits"},
+           {"mbps,delay_us,Switch time (ms)", "in microseconds"}}) {
+    EXPECT_THAT(mistakes(kNodes, "id,a,b," + headings + "\nl1,sw,edge,1000,4\n"), ElementsAre(HasSubstr(unit)));
+  }
+  EXPECT_THAT(mistakes("id,kind,Memory (kB)\nsw,switch,\n", kLinks), ElementsAre(HasSubstr("to megabytes")));
+}
+
+TEST_F(Sheets, RefuseTwoCablesInOnePort) {
+  const auto links = [](const std::string& headings, const std::string& second) {
+    return "id,mbps,a,b," + headings + "\n1,1000,sw,edge,Gi1/0/24,eno1\n2,1000," + second + "\n";
+  };
+  for (const std::string headings : {"Local port,Remote port", "port_a,port_b", "Local Intf,Port ID", "Port,Port"}) {
+    for (const char* again :
+         {"edge,sw,eno1,Gi1/0/24", "sw,edge,gi1/0/24,", "edge,sw,,GigabitEthernet1/0/24", "sw,007,Gi1/0/24,eth0"}) {
+      EXPECT_THAT(mistakes(kNodes, links(headings, again)), ElementsAre(HasSubstr("already has the cable of line 2")))
+          << headings << again;
+    }
+    for (const char* another : {"edge,sw,ens1,Te1/0/24", "sw,007,Gi1/0/2,eno1", "sw,edge,,"})
+      EXPECT_THAT(load(kNodes, links(headings, another)).links, SizeIs(2)) << headings << another;
+  }
+  for (const char* headings : {"Note: local port,Note: remote port", "Local port type,Remote port type"})
+    EXPECT_THAT(load(kNodes, links(headings, "sw,edge,Gi1/0/24,eno1")).links, SizeIs(2));
+}
+
 TEST_F(Sheets, FullOfMistakesAreGivenUpEarly) {
   std::string nodes = "id,kind\n";
   for (int row = 0; row < 1'000; ++row) nodes += "n" + std::to_string(row) + ",hub\n";

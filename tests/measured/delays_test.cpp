@@ -28,6 +28,28 @@ TEST(DelayFile, SamplesMeanTheSameHoweverTheyAreSaved) {
   EXPECT_EQ(bins_of("1,7\n2,1100\n3,7", {.column = "2"}), expected);
 }
 
+TEST(DelayFile, AColumnThatHidesTheLongestSamplesIsRefused) {
+  for (const std::string heading : {"avg_latency_us", "Mean delay (us)", "rttAvg", "avgdelay_us", "min_latency_us",
+                                    "latency_p99_us", "latency 99th", "Median jitter", "latency_stddev"}) {
+    EXPECT_THAT(complaint([&] { bins_of(heading + "\n2\n12\n"); }), HasSubstr("hides the longest")) << heading;
+    EXPECT_THAT(complaint([&] { bins_of("n," + heading + "\n1,2\n", {.column = "2"}); }),
+                HasSubstr("hides the longest"));
+    EXPECT_THAT(complaint([&] { parse_run_times("frames," + heading + "\n1,2\n", {}); }),
+                HasSubstr("hides the longest"));
+  }
+  const char* beside_maxima = "time,latency_us,max_us\n1,40,900\n";
+  EXPECT_THAT(complaint([&] { bins_of(beside_maxima); }), HasSubstr("--column"));
+  EXPECT_EQ(bins_of(beside_maxima, {.column = "max_us"}), bins_of("900"));
+  EXPECT_EQ(bins_of("max_temp,p1_latency_us\n70,900\n"), bins_of("900"));
+}
+
+TEST(DelayFile, ARuledLineMayCloseTheSamplesButNotStandForOne) {
+  for (const std::string rule : {"------------------------------\n", "=====,=====\r\n\r\n"})
+    EXPECT_EQ(bins_of(rule + "packet, rtt(usec)\n0, 7\n1, 12\n" + rule), bins_of("7\n12\n")) << rule;
+  EXPECT_THAT(complaint([] { bins_of("7\n------\n12\n"); }), HasSubstr("is not a number"));
+  EXPECT_THAT(complaint([] { bins_of("7\n12\n--\n"); }), HasSubstr("has no number"));
+}
+
 TEST(DelayFile, AHeadingMayBeInARemark) {
   for (const char* text : {"# latency_ms\n2\n12\n", "# seq,delay_ms\n1,2\n2,12\n"})
     EXPECT_EQ(bins_of(text), bins_of("latency_ms\n2\n12\n")) << text;

@@ -42,6 +42,38 @@ bool is_delay_heading(const std::string& heading) {
   return mentions(heading, {"delay", "delays", "latency", "latencies", "jitter", "rtt"});
 }
 
+bool is_maximum_heading(const std::string& heading) {
+  return mentions(heading, {"max", "maximum", "worst", "peak", "longest"});
+}
+
+// Whether each number under this heading stands for many samples, and can be less than the longest of them.
+bool is_statistic_heading(const std::string& heading) {
+  const auto is_statistic = [](std::string_view word) {
+    const auto is_number = [](std::string_view text) {
+      return text.size() >= 2 && std::ranges::all_of(text, absl::ascii_isdigit);
+    };
+    const auto begins_or_ends = [word](std::string_view part) {
+      return word.starts_with(part) || word.ends_with(part);
+    };
+    return (word.starts_with('p') && is_number(word.substr(1))) ||
+           (word.ends_with("th") && is_number(word.substr(0, word.size() - 2))) ||
+           std::ranges::any_of(Words{"avg", "average", "mean", "median", "percentile", "quantile"}, begins_or_ends);
+  };
+  return std::ranges::any_of(format::words_of(heading), is_statistic) ||
+         mentions(heading, {"ave", "med", "typical", "smoothed", "srtt", "ewma", "percent", "pct", "std", "stdev",
+                            "stddev", "mdev", "deviation", "rms"});
+}
+
+// A bound that is made from means or minima is no bound on a single frame. In a histogram, a minimum is a bin's edge.
+void refuse_statistics(const std::string& heading, bool is_histogram) {
+  const bool is_minimum = mentions(heading, {"min", "minimum", "best", "shortest", "fastest"});
+  if (!is_statistic_heading(heading) && (is_histogram || !is_minimum || is_maximum_heading(heading))) return;
+  throw InputError(fmt::format(
+      "the column {} sums up several samples in each row, and hides the longest; give single samples, or name a "
+      "column of maxima with --column",
+      format::quote(heading)));
+}
+
 std::optional<std::size_t> count_column(const Table& table, const DelayHints& hints) {
   if (!hints.count_column.empty()) return table.column_named(hints.count_column);
   const auto headed = table.columns() > 1 ? only_column(table, is_count_heading) : std::nullopt;
@@ -75,6 +107,19 @@ std::string unit_in(const std::string& written) {
     unit = word;
   }
   return unit;
+}
+
+// Beside "max_us", a column that is headed only "latency_us" holds means or spot checks.
+void refuse_to_pass_over_maxima(const Table& table, std::size_t chosen) {
+  if (is_maximum_heading(table.heading(chosen))) return;
+  for (std::size_t column = 0; column < table.columns(); ++column) {
+    const std::string& heading = table.heading(column);
+    const bool is_time =
+        is_delay_heading(heading) || !unit_in(heading).empty() || format::words_of(heading).size() == 1;
+    if (!is_maximum_heading(heading) || !is_time) continue;
+    throw InputError(fmt::format("the column {} may hide the longer delays in {}; name the one to read with --column",
+                                 format::quote(table.heading(chosen)), format::quote(heading)));
+  }
 }
 
 // Such as "latencyms" or "100us", or a heading with two units.
@@ -148,6 +193,8 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
   if (counts == delays) throw InputError("the delays and the counts cannot be the same column");
   if (!counts && hints.samples) throw InputError("is a list of samples, and --samples is for a histogram of shares");
   if (hints.interval_us) throw InputError("is not cyclictest's output, which is what --interval is for");
+  refuse_statistics(table.heading(delays), counts.has_value());
+  if (hints.column.empty()) refuse_to_pass_over_maxima(table, delays);
   table.check_points(delays);
   if (counts) table.check_points(*counts);
   table.check_for_summary(counts.value_or(delays));
@@ -197,6 +244,7 @@ std::size_t time_column(const Table& table, const DelayHints& hints, std::size_t
   const std::string& heading = table.heading(times);
   if (times == sizes || heading.find('/') != std::string::npos || mentions(heading, {"fps", "throughput", "per"}))
     throw InputError(fmt::format("the column {} does not hold the time of a whole batch", format::quote(heading)));
+  refuse_statistics(heading, false);
   return times;
 }
 

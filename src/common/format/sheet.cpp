@@ -11,6 +11,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "format/sheet_ports.h"
 #include "format/table.h"
 #include "format/text.h"
 
@@ -56,16 +57,30 @@ bool may_mean(std::string_view heading, const Column& column) {
   return is_near(name, column.name) || (stem.size() > 2 && std::ranges::any_of(words, is_like));
 }
 
+// A new heading alone would make 4 us of the 4 under "Delay (ms)", so the advice names the field's unit.
+std::string advice_for(const Column& column) {
+  for (const auto& [ending, unit] : {std::pair{"_us", "microseconds"},
+                                     {"_mb", "megabytes"},
+                                     {"_bytes", "bytes"},
+                                     {"mbps", "megabits a second"},
+                                     {"reservable", "the share that chains may book, such as 0.9 or 90%"}}) {
+    if (column.name.ends_with(ending))
+      return fmt::format("convert its numbers to {}, if they are not, and then call it that", unit);
+  }
+  return "call it that";
+}
+
 // Why a column that is not listed cannot pass for a description, if so.
 std::string doubt_of(std::string_view heading, std::span<const Column> columns, std::span<const Column*> matched) {
   const Words words = words_of(heading);
   if (words.empty() || has_one_of({words.front()}, "note notes comment comments description")) return {};
   for (const Column& column : columns) {
     if (std::ranges::count(matched, &column) == 0 && column.name != "description" && may_mean(heading, column))
-      return fmt::format("looks like {}; call it that", column.name);
+      return fmt::format("looks like {}; {}", column.name, advice_for(column));
   }
   if (!has_one_of(words, "ns us ms usec msec microseconds milliseconds delay latency jitter")) return {};
-  return "has times that the proof would leave out; add them to the links' delay_us or jitter and remove it";
+  return "has times that the proof would leave out; add them, in microseconds, to the links' delay_us or jitter and "
+         "remove it";
 }
 
 // For each of the table's columns: which it is, or null.
@@ -181,11 +196,13 @@ Sheet load_sheet(const std::string& path, std::span<const Column> columns, std::
       if (matched[index] == nullptr && !table.heading(index).empty())
         sheet.others.push_back(quote(table.heading(index)));
     }
+    SheetPorts ports(table);
     table.for_each_record([&](const Table::Row& row, const Lines& lines) {
       if (sheet.rows.size() == most_rows) throw TooLarge(fmt::format("has more than {} rows", most_rows));
       Mistakes of_row;
       sheet.rows.push_back(object_of(table, row, matched, of_row));
       sheet.lines.push_back(lines.number());
+      of_row.attempt([&] { ports.plug_in(row, lines.number()); });
       of_rows.attempt([&] { lines.blame([&] { of_row.raise(); }); });
     });
   });

@@ -37,6 +37,19 @@ bool is_row(std::string_view line) {
   return line.find_first_not_of(" \t;|,\"\x1a") != std::string_view::npos;
 }
 
+// Tools such as sockperf close their table with a ruled line. Among the rows, dashes may stand for a lost sample.
+std::string_view without_closing_rule(std::string_view text) {
+  constexpr std::size_t kShortestRule = 5;
+  std::string_view last_line;
+  for (Lines lines(text); const auto line = lines.next();) {
+    if (is_row(*line)) last_line = trimmed(*line);
+  }
+  const auto is_stroke = [](char letter) { return letter == '-' || letter == '=' || letter == '_'; };
+  const bool is_rule = std::cmp_greater_equal(std::ranges::count_if(last_line, is_stroke), kShortestRule) &&
+                       last_line.find_first_not_of("-=_+ \t;|,\"") == std::string_view::npos;
+  return is_rule ? text.substr(0, last_line.data() - text.data()) : text;
+}
+
 // The first `letter` that is not between quotes. Only a mark that starts a cell opens one, unlike that in 19".
 std::size_t find_unquoted(std::string_view line, char letter, std::string_view separators = kSeparators) {
   bool quoted = false;
@@ -147,10 +160,10 @@ double Precision::step_at(double number) const {
   return number > 0 ? std::max(by_decimals, std::pow(10.0, std::floor(std::log10(number)) + 1 - digits)) : by_decimals;
 }
 
-Table::Table(std::string_view text, DecimalMark mark) : mark_(mark), before_rows_(text) {
+Table::Table(std::string_view text, DecimalMark mark) : mark_(mark), before_rows_(without_closing_rule(text)) {
   // The first lines may be titles of any shape, so the last line sets the form.
   std::string_view last_line;
-  for (Lines lines(text); const auto line = lines.next();) {
+  for (Lines lines = before_rows_; const auto line = lines.next();) {
     if (is_row(*line)) last_line = *line;
   }
   separator_ = separator_of(last_line, mark == DecimalMark::comma);
