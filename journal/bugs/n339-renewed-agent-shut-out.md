@@ -12,6 +12,7 @@
 
 **Cost.** A neighbour that has no controller shuts a thief out only once it has one again.
 
-**What is left.** If only the renewed agent loses the controllers just then, it is still shut out. `tests/known/test_open_certificates.py` shows that, and is expected to fail. Once the key is revoked, no fix is possible:
+**What is left is a limit.** If only the renewed agent loses the controllers just then, it is still shut out. Once the key is revoked, no fix is possible:
 nobody has seen a new key, so the cluster hears just what it would of a thief. The command could put the revocation off until the new key has been seen, but it cannot know that one is coming, and so would
-delay every revocation of a stolen key. That was not tried. The manual now says to wait between the two steps.
+delay every revocation of a stolen key. So `certificate revoke` says whether a controller has seen a newer key, and the manual says to wait for that.
+`test_certificates.py` checks both answers.

@@ -1,12 +1,14 @@
 """Renewing, replacing and revoking certificates while the cluster runs."""
 import datetime
+import re
 import shutil
 import signal
 import socket
 import ssl
+import subprocess
 import time
 
-from harness import chain, run, wait_for
+from harness import PATIENCE_S, chain, run, run_json, wait_for
 from machines import NODES, Machines
 
 
@@ -113,3 +115,55 @@ class Certificates(Machines):
         self.assertFalse((self.folder / "typo").exists())
         self.assertIn("Safari", run("certs", "--dir", self.certs, "--renew", "--days", 1825).stderr)
         self.assertEqual([path for path in self.certs.rglob("*") if path.stat().st_mode & 0o077], [])
+
+    def test_a_key_or_certificate_of_another_type_is_not_taken(self):
+        self.found()
+        rsa = {name: self.folder / name for name in ("key.pem", "cert.pem")}
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=other",
+                        "-keyout", rsa["key.pem"], "-out", rsa["cert.pem"]], check=True, capture_output=True)
+        for log, file in ((0, "controller-0/key.pem"), ("all", "agent-all/cert.pem")):
+            (self.certs / file).write_text(rsa[(self.certs / file).name].read_text())
+            self.logged(log, "of another type")
+        self.assertEqual(self.admit("second")["state"], "running")
+        self.assertEqual(self.agent("all").wait(PATIENCE_S), 2)
+
+    def test_running_certs_again_gives_new_keys_only_to_those_that_changed_or_are_renewed(self):
+        def new_keys(*options):
+            before = {file: file.read_text() for file in self.certs.glob("*/key.pem")}
+            said = run_json("certs", "--dir", self.certs, *options)
+            changed = [file for file in sorted(self.certs.glob("*/key.pem")) if file.read_text() != before.get(file)]
+            self.assertCountEqual(said.get("replaced", []), [str(file.parent) for file in changed if file in before])
+            return [file.parent.name for file in changed]
+        same = ["--controllers", ",".join(self.hosts), "--agent", "all=" + ",".join(reversed(NODES))]
+        self.assertEqual(new_keys(*same, "--agent", "new=edge-9"), ["agent-new"])
+        self.assertEqual(new_keys(*same, "--agent", "new=edge-9,edge-10"), ["agent-new"])
+        self.assertEqual(new_keys("--agent", "cameras=cam-1", "--renew"), ["agent-cameras"])
+        (self.certs / "controller-1/key.pem").write_text("damaged")
+        self.assertEqual(new_keys(*same), ["controller-1"])
+
+    def test_revoking_a_key_that_was_never_given_out_is_no_success(self):
+        self.found()
+        unused = shutil.copytree(self.certs, self.folder / "not-copied")
+        run("certs", "--dir", unused, "--renew")
+        missed = self.cli("certificate", "revoke", unused / "agent-all/cert.pem", expect=1)
+        self.assertEqual(missed.stdout, "")
+        [key] = re.findall(r"certificate revoke (\w+)", missed.stderr)
+        self.assertIn("No controller has seen a newer key", self.cli("certificate", "revoke", key).stdout)
+        wait_for(lambda: "agent-cell" not in dict(self.in_use(0, "issuer")), "the agent to be cut off")
+        self.assertIn("is not known", self.cli("certificate", "revoke", self.certs / "agent-cameras/cert.pem").stdout)
+
+    def test_revoking_the_old_key_after_a_renewal_says_that_the_new_one_works_on(self):
+        self.found()
+        old = shutil.copy(self.certs / "agent-all/cert.pem", self.folder / "old.pem")
+        old_key = wait_for(lambda: dict(self.in_use(0, "key_sha256")).get("agent-cell"), "the agent")
+        time.sleep(1)  # certificates are dated in whole seconds
+        run("certs", "--dir", self.certs, "--renew")
+        wait_for(lambda: dict(self.in_use(0, "key_sha256")).get("agent-cell", old_key) != old_key, "the new key")
+        self.assertIn("goes on working with its newer key", self.cli("certificate", "revoke", old).stdout)
+
+    def test_an_agent_takes_its_nodes_with_commas_between(self):
+        run("init", "--data-dir", self.data(0), "--plant", self.plant)
+        self.boot(0, 1, 2)
+        self.spawn("all", "agent", "--credentials", self.certs / "agent-all", "--controllers", ",".join(self.hosts),
+                   "--nodes", ",".join(NODES[1:]), NODES[0])
+        self.assertEqual(self.admit("first")["state"], "running")

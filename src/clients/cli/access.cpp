@@ -1,9 +1,11 @@
 // `token` and `certificate`.
 
 #include <absl/strings/escaping.h>
+#include <absl/time/time.h>
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <filesystem>
+#include <set>
 
 #include "api/gate.h"
 #include "base/error.h"
@@ -88,21 +90,82 @@ void print_certificates(const json::value& reply) {
   revoked.print();
 }
 
+// The certificates that any controller sees in use, and that are not revoked. An agent need not be connected to all.
+std::vector<net::Certificate> certificates_in_use(const client::Settings& settings) {
+  std::vector<net::Certificate> all;
+  std::set<std::string> revoked;
+  const auto take = [&](const json::value& reply) {
+    for (const json::value& one : list_of(reply, "revoked")) revoked.insert(text_of(one, "key_sha256"));
+    for (const json::value& one : list_of(reply, "certificates")) {
+      const std::string key = text_of(one, "key_sha256");
+      if (std::ranges::count(all, key, &net::Certificate::key_sha256) > 0) continue;
+      absl::Time since;
+      absl::ParseTime(absl::RFC3339_full, text_of(one, "valid_from"), &since, nullptr);
+      all.push_back({text_of(one, "name"), text_of(one, "issuer"), key, absl::ToUnixMicros(since)});
+    }
+  };
+  client::Client any(settings);
+  take(client::get(any, "/v1/certificates"));
+  for (std::size_t index = 0; settings.endpoints.size() > 1 && index < settings.endpoints.size(); ++index) {
+    client::Settings one = settings.only(index);
+    one.patience_us = kSecond;
+    one.wait_for_controllers = false;
+    const client::Response reply = client::Client(one).call({.target = "/v1/certificates"});
+    if (reply.status == 200) take(client::body_of(reply));
+  }
+  std::erase_if(all, [&](const net::Certificate& one) { return revoked.contains(one.key_sha256); });
+  return all;
+}
+
 // By its file, or by its name or key among those in use.
-net::Certificate find_certificate(client::Client& client, const std::string& given) {
+net::Certificate find_certificate(std::vector<net::Certificate> in_use, const std::string& given) {
   if (std::filesystem::is_regular_file(given))
     return format::naming(given, [&] { return net::describe(net::read_whole(given)); });
-  std::vector<net::Certificate> found;
-  const json::value reply = client::get(client, "/v1/certificates");
-  for (const json::value& one : list_of(reply, "certificates")) {
-    const std::string key = text_of(one, "key_sha256");
-    if (text_of(one, "name") == given || (given.size() >= kShortHash && key.starts_with(given)))
-      found.push_back({text_of(one, "name"), text_of(one, "issuer"), key});
-  }
-  if (found.size() == 1) return found.front();
-  if (!found.empty())
+  std::erase_if(in_use, [&](const net::Certificate& one) {
+    return one.name != given && !(given.size() >= kShortHash && one.key_sha256.starts_with(given));
+  });
+  if (in_use.size() == 1) return in_use.front();
+  if (!in_use.empty())
     throw InputError(format::quote(given) + " is the name of several certificates; give the key of one");
   throw InputError(format::quote(given) + " is no file, and no certificate that is in use; give its cert.pem");
+}
+
+std::string short_key(const net::Certificate& certificate) { return certificate.key_sha256.substr(0, kShortHash); }
+
+// The key is revoked whatever is in use, since it may have been stolen. But the operator usually means to shut its
+// holder out, so it is a success only if that has no other key in use, or has been renewed since.
+int revoke(client::Client& client, const Arguments& arguments) {
+  const std::string given = operand(arguments, "CERTIFICATE");
+  std::vector<net::Certificate> others = certificates_in_use(settings_of(arguments));
+  const net::Certificate found = find_certificate(others, given);
+  if (found.name == found.issuer) throw InputError("that is an authority; replace it with `certs --add-authority`");
+  json::object body{{"name", found.name}, {"key_sha256", found.key_sha256}};
+  change(client, "POST", "/v1/certificates/revoked", body);
+
+  const bool was_in_use =
+      std::erase_if(others, [&](const auto& one) { return one.key_sha256 == found.key_sha256; }) > 0;
+  std::erase_if(others, [&](const net::Certificate& one) { return one.name != found.name; });
+  std::ranges::sort(others, {}, &net::Certificate::not_before_us);
+  const bool has_missed = !others.empty() && others.front().not_before_us <= found.not_before_us;
+  if (arguments.json()) {
+    body["was_in_use"] = was_in_use;
+    json::array& keys = body["other_keys_in_use"].emplace_array();
+    for (const net::Certificate& other : others) keys.emplace_back(other.key_sha256);
+    print_json(body);
+  } else if (!has_missed) {
+    const std::string effect =
+        !others.empty() ? fmt::format("It goes on working with its newer key {}.", short_key(others.front()))
+        : was_in_use ? "Its connections end within a second. No controller has seen a newer key of it, so it is shut "
+                       "out unless it shows one at once."
+                     : "No controller has a connection from it, so whether it holds this key or another is not known.";
+    say("Revoked {} (key {}). {}", found.name, short_key(found), effect);
+  }
+  if (!has_missed) return kOk;
+  complain(
+      fmt::format("{0} is NOT shut out: it works on with the key {1}. Only the key {2} is revoked now. To shut it "
+                  "out, run `hollowmere certificate revoke {1}`",
+                  found.name, short_key(others.front()), short_key(found)));
+  return kFaultOrChanges;
 }
 
 int certificate(const Arguments& arguments) {
@@ -110,18 +173,9 @@ int certificate(const Arguments& arguments) {
   if (action != "list" && action != "revoke")
     throw InputError("the action is list or revoke, not " + format::quote(action) + "; `certs` makes and renews them");
   client::Client client(settings_of(arguments));
-  if (action == "list") {
-    const json::value reply = client::get(client, "/v1/certificates");
-    arguments.json() ? print_json(reply) : print_certificates(reply);
-    return kOk;
-  }
-  const net::Certificate found = find_certificate(client, operand(arguments, "CERTIFICATE"));
-  if (found.name == found.issuer) throw InputError("that is an authority; replace it with `certs --add-authority`");
-  const json::object body{{"name", found.name}, {"key_sha256", found.key_sha256}};
-  change(client, "POST", "/v1/certificates/revoked", body);
-  arguments.json() ? print_json(body)
-                   : say("Revoked {} (key {}). Its connections end within a second.", found.name,
-                         found.key_sha256.substr(0, kShortHash));
+  if (action == "revoke") return revoke(client, arguments);
+  const json::value reply = client::get(client, "/v1/certificates");
+  arguments.json() ? print_json(reply) : print_certificates(reply);
   return kOk;
 }
 

@@ -15,6 +15,8 @@
 namespace hollowmere::cli {
 namespace {
 
+namespace fs = std::filesystem;
+
 using Agents = std::map<std::string, std::vector<std::string>>;
 
 // With a plant, the nodes are checked, and each one that no --agent names gets an agent of its own.
@@ -54,10 +56,7 @@ int days_of(const Arguments& arguments) {
 
 // Works on the directories of an earlier run.
 std::vector<std::string> rework(const Arguments& arguments, const std::string& action) {
-  const std::string root = arguments.text("--dir");
-  if (!net::Issuer::exists(root))
-    throw InputError(fmt::format("{} needs the --dir of an earlier run, with its authority", action));
-  net::Issuer issuer(root, days_of(arguments));
+  net::Issuer issuer(arguments.text("--dir"), days_of(arguments));
   const auto folders = action == "--renew"           ? issuer.renew()
                        : action == "--add-authority" ? issuer.add_authority()
                                                      : issuer.drop_old_authorities();
@@ -82,8 +81,48 @@ std::vector<std::string> issue_all(const Arguments& arguments) {
     written.push_back(issuer.controller(index, hosts));
   }
   for (const auto& [name, nodes] : agents) written.push_back(issuer.agent(name, nodes));
+  if (arguments.has("--renew")) {
+    const auto renewed = issuer.renew({written.begin(), written.end()});
+    return {renewed.begin(), renewed.end()};
+  }
   written.push_back(issuer.client());
   return written;
+}
+
+// The text of each certificate under `root`, by its directory.
+std::map<fs::path, std::string> certificates_in(const fs::path& root) {
+  std::map<fs::path, std::string> texts;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(root, missing)) {
+    const fs::path& folder = entry.path();
+    if (fs::is_regular_file(folder / net::kCertificateFile, missing))
+      texts[folder] = format::read_bytes(folder / net::kCertificateFile);
+  }
+  return texts;
+}
+
+// Makes the directories of the processes that the options name, and says which of them have another key than before.
+int issue_named(const Arguments& arguments) {
+  const auto before = certificates_in(arguments.text("--dir"));
+  const std::vector<std::string> written = issue_all(arguments);
+  const auto after = certificates_in(arguments.text("--dir"));
+  boost::json::array kept, replaced;
+  for (const std::string& folder : written) {
+    if (before.contains(folder)) (before.at(folder) == after.at(folder) ? kept : replaced).emplace_back(folder);
+  }
+  if (arguments.json()) {
+    print_json({{"directories", boost::json::value_from(written)}, {"kept", kept}, {"replaced", replaced}});
+    return kOk;
+  }
+  for (const std::string& directory : written) print_line(directory);
+  print_line("Give each process its own directory as --credentials. Keep 'authority' elsewhere.");
+  if (!kept.empty()) say("Kept {} from an earlier run. Add --renew for new keys.", counted(kept.size(), "certificate"));
+  if (!replaced.empty()) {
+    say("These have a new key, so copy them over their processes' directories: {}. The old keys stay valid until you "
+        "revoke their certificates, which are in authority/replaced.",
+        some_of(replaced, replaced.size()));
+  }
+  return kOk;
 }
 
 // An option that stands alone, and what to do after it.
@@ -101,41 +140,44 @@ constexpr std::array kModes{
 
 int certs(const Arguments& arguments) {
   const auto* const mode = std::ranges::find_if(kModes, [&](const Mode& one) { return arguments.has(one.option); });
-  std::vector<std::string> written;
-  if (mode == kModes.end()) {
-    written = issue_all(arguments);
-  } else {
-    for (const std::string option :
-         {"--controllers", "--agent", "--plant", "--also", "--renew", "--add-authority", "--drop-old-authority"}) {
+  if (mode == kModes.end()) return issue_named(arguments);
+  const auto refuse_beside = [&](std::initializer_list<std::string> options) {
+    for (const std::string& option : options) {
       if (option != mode->option && arguments.has(option))
         throw InputError(fmt::format("{} does not go with {}", mode->option, option));
     }
-    const bool loopback = mode == kModes.begin();
-    if (loopback) net::make_loopback_credentials(arguments.text("--dir"));
-    written = loopback ? std::vector{arguments.text("--dir")} : rework(arguments, mode->option);
-  }
+  };
+  refuse_beside({"--renew", "--add-authority", "--drop-old-authority"});
+  const bool loopback = mode == kModes.begin();
+  if (!loopback && !net::Issuer::exists(arguments.text("--dir")))
+    throw InputError(fmt::format("{} needs the --dir of an earlier run, with its authority", mode->option));
+  const bool names_some = arguments.has("--controllers") || arguments.has("--agent") || arguments.has("--plant");
+  if (arguments.has("--renew") && names_some) return issue_named(arguments);
+  refuse_beside({"--controllers", "--agent", "--plant", "--also"});
+  if (loopback) net::make_loopback_credentials(arguments.text("--dir"));
+  const std::vector<std::string> written =
+      loopback ? std::vector{arguments.text("--dir")} : rework(arguments, mode->option);
   if (arguments.json()) {
     print_json({{"directories", boost::json::value_from(written)}});
     return kOk;
   }
   for (const std::string& directory : written) print_line(directory);
-  print_line(mode != kModes.end()
-                 ? mode->advice
-                 : "Give each process its own directory as --credentials. Keep 'authority' elsewhere.");
+  print_line(mode->advice);
   return kOk;
 }
 
 const Registration kCerts({
     .group = "Real machines",
     .name = "certs",
-    .summary = "Make a cluster's certificates and tokens. Run it again on the same directory to add or replace some",
+    .summary = "Make a cluster's certificates and tokens. Run it again on the same directory to add some",
     .options = {{"--dir", "Where to write a directory for each process", Option::required},
                 {"--controllers", "Every controller's host, with commas, in the order of their --index"},
                 {"--also", "Other hosts under which clients reach the controllers, with commas"},
                 {"--agent", "NAME=NODE,NODE: an agent and the only nodes that it may speak for", Option::list},
                 {"--plant", "Also make an agent for each other switch and edge node of this plant"},
                 {"--days", "How long the certificates last", Option::optional, "730"},
-                {"--renew", "Give every certificate in --dir a new key and a new lifetime", Option::flag},
+                {"--renew", "Give every certificate in --dir, or only those named, a new key and a new lifetime",
+                 Option::flag},
                 {"--add-authority", "Make a new authority, which is trusted beside the old and signs from now on",
                  Option::flag},
                 {"--drop-old-authority", "Trust only the newest authority", Option::flag},

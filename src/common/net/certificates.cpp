@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <ctime>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -122,6 +123,20 @@ std::string common_name(const X509_NAME* name) {
           static_cast<std::size_t>(ASN1_STRING_length(text))};
 }
 
+// Each in DER.
+std::set<std::string> alternative_names_in(const X509& certificate) {
+  const std::unique_ptr<GENERAL_NAMES, Free<GENERAL_NAMES_free>> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::set<std::string> all;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    unsigned char* bytes = nullptr;
+    const int size = i2d_GENERAL_NAME(sk_GENERAL_NAME_value(names.get(), i), &bytes);
+    if (size > 0) all.emplace(reinterpret_cast<const char*>(bytes), size);
+    OPENSSL_free(bytes);
+  }
+  return all;
+}
+
 Micros wall_time_of(const ASN1_TIME* time) {
   std::tm parts{};
   return ASN1_TIME_to_tm(time, &parts) == 1 ? timegm(&parts) * kSecond : 0;
@@ -159,6 +174,16 @@ Issued reissue(const Issued& authority, const std::string& certificate, int days
   for (const int kind : {NID_basic_constraints, NID_key_usage, NID_ext_key_usage, NID_subject_alt_name})
     draft.copy_extension(kind, *old);
   return draft.sign(issuer.get(), issuer_key.get());
+}
+
+bool serves_as(const Issued& present, const Issued& fresh) {
+  const X509Ptr old(PEM_read_bio_X509(reader_of(present.certificate).get(), nullptr, nullptr, nullptr));
+  const Key key(PEM_read_bio_PrivateKey(reader_of(present.key).get(), nullptr, nullptr, nullptr));
+  const X509Ptr wanted = read_certificate(fresh.certificate);
+  return old && key && EVP_PKEY_eq(X509_get0_pubkey(old.get()), key.get()) == 1 &&
+         X509_cmp_current_time(X509_get0_notAfter(old.get())) > 0 &&
+         X509_issuer_name_cmp(old.get(), wanted.get()) == 0 &&
+         alternative_names_in(*old) == alternative_names_in(*wanted);
 }
 
 Certificate describe(const X509& certificate) {

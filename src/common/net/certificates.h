@@ -32,6 +32,10 @@ Issued issue(const Issued& authority, const std::string& name, const Identity& i
 // The same with a new key, for the holder of that certificate.
 Issued reissue(const Issued& authority, const std::string& certificate, int days);
 
+// Whether `present` can stay in the place of `fresh`: it has the same names and signer, has not expired, and has its
+// key.
+bool serves_as(const Issued& present, const Issued& fresh);
+
 Identity identity_in(const x509_st& certificate);
 Certificate describe(const x509_st& certificate);
 // The first in the text. Throws InputError.

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
@@ -61,6 +62,12 @@ struct Loaded {
     for (ssl::context* context : {&cluster, &api}) {
       load(kCertificateFile, [&] { context->use_certificate_chain(boost::asio::buffer(files.certificate)); });
       load(kKeyFile, [&] { context->use_private_key(boost::asio::buffer(files.key), ssl::context::pem); });
+      // OpenSSL keeps a certificate and a key for each type of key, so loading compares them only within one type.
+      if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+        ERR_clear_error();
+        throw InputError(fmt::format("cannot use {}: it is of another type than the key in {}",
+                                     (directory / kKeyFile).string(), kCertificateFile));
+      }
     }
     SSL_CTX_set_min_proto_version(api.native_handle(), TLS1_2_VERSION);
     cluster.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);

@@ -56,12 +56,20 @@ fs::path Issuer::controller(std::size_t index, std::vector<std::string> hosts) c
   hosts.insert(hosts.end(), {"localhost", "127.0.0.1", "::1"});
   const std::string name = fmt::format("controller-{}", index);
   const Issued own = issue(authority_, name, {.controller = true}, hosts, days_);
-  return fill(name, {kAuthorityFile, kSecretFile, kTokenFile, kReadTokenFile}, &own);
+  return fill(name, {kAuthorityFile, kSecretFile, kTokenFile, kReadTokenFile}, unless_present(name, own));
 }
 
 fs::path Issuer::agent(const std::string& name, std::vector<std::string> nodes) const {
   const Issued own = issue(authority_, "agent", {.nodes = std::move(nodes)}, {}, days_);
-  return fill("agent-" + as_file_name(name), {kAuthorityFile, kSecretFile}, &own);
+  const std::string folder = "agent-" + as_file_name(name);
+  return fill(folder, {kAuthorityFile, kSecretFile}, unless_present(folder, own));
+}
+
+const Issued* Issuer::unless_present(const std::string& name, const Issued& fresh) const try {
+  const Issued present{read_whole(root_ / name / kCertificateFile), read_whole(root_ / name / kKeyFile)};
+  return serves_as(present, fresh) ? nullptr : &fresh;
+} catch (const InputError&) {
+  return &fresh;  // one of the files is missing
 }
 
 fs::path Issuer::client() const { return fill("client", {kAuthorityFile, kTokenFile, kReadTokenFile}, nullptr); }
@@ -76,9 +84,11 @@ std::vector<fs::path> Issuer::folders() const {
   return found;
 }
 
-std::vector<fs::path> Issuer::renew() const {
+std::vector<fs::path> Issuer::renew() const { return renew(folders()); }
+
+std::vector<fs::path> Issuer::renew(const std::vector<fs::path>& chosen) const {
   std::vector<fs::path> renewed;
-  for (const fs::path& folder : folders()) {
+  for (const fs::path& folder : chosen) {
     if (!fs::exists(folder / kCertificateFile)) continue;
     const Issued own = reissue(authority_, read_whole(folder / kCertificateFile), days_);
     renewed.push_back(fill(folder.filename(), {kAuthorityFile}, &own));

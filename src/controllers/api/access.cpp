@@ -76,6 +76,7 @@ void list_certificates(Call& call) {
   call.answer(json([&](Object& out) {
     out.objects("certificates", call.context.settings.certificates(), [](Object& entry, const net::Certificate& one) {
       entry.add("name", one.name).add("key_sha256", one.key_sha256).add("issuer", one.issuer);
+      format::write_time(entry.key("valid_from"), one.not_before_us);
       format::write_time(entry.key("expires"), one.not_after_us);
     });
     out.objects("revoked", access ? access->revoked : std::vector<ledger::RevokedKey>(),
