@@ -202,6 +202,33 @@ class Networks(harness.TestCase):
         complaint = self.logged("switches", "datagrams_unsent")
         self.assertEqual((complaint["to"], complaint["cause"]), ("[fd77::1]:7403", "Network is unreachable"))
 
+    def test_an_agent_whose_machine_gets_a_new_address_tells_its_neighbours(self):
+        def lease(address):
+            shell(f"ip address add {address}/32 dev near",
+                  f"ip route replace local {HERE} dev near table local src {address}")
+        self.start_switches_and_edges(HERE)
+        self.controller(0)
+        self.agent("switches")
+        lease("10.9.0.21")
+        self.agent("edges", "0.0.0.0")
+        self.assertRegex(self.logged("edges", "agent_started")["address"], "^10.9.0.21:")
+        self.wait_healthy()
+        lease("10.9.0.22")
+        shell("ip address delete 10.9.0.21/32 dev near")
+        self.assertRegex(self.logged("edges", "address_gone")["address"], "^10.9.0.21:")
+        self.logged("edges", "agent_starts_afresh")
+        wait_for(lambda: self.cli("apply", "-f", "-", stdin=json.dumps(chain("c1")), expect=None).returncode == 0,
+                 "a chain to run there", PROMPT_S)
+
+    def test_an_agent_without_listen_is_reached_from_other_machines(self):
+        self.start_switches_and_edges(HERE)
+        self.controller(0)
+        self.spawn("edges", "agent", "--credentials", self.certs / "agent-edges", "--controllers", self.members,
+                   "--nodes", *self.agents["edges"])
+        self.assertRegex(self.logged("edges", "agent_started")["address"], f"^{HERE}:")
+        self.agent("switches", "127.0.0.1")
+        self.assertIn("--listen", self.logged("switches", "address_is_loopback")["cause"])
+
     def test_an_address_with_a_zone_gets_a_certificate(self):
         shell("ip address add fe80::1/64 dev near nodad")
         self.start_switches_and_edges("[fe80::1%near]")

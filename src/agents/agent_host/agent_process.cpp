@@ -6,7 +6,9 @@
 
 #include <array>
 #include <boost/json/serialize.hpp>
+#include <csignal>
 
+#include "agent_host/address_watch.h"
 #include "agent_host/agent_socket.h"
 #include "agent_host/carrier_thread.h"
 #include "base/error.h"
@@ -78,6 +80,10 @@ class AgentProcess {
       agent::Output output = agent_.poll(now, !is_read);
       if (output.starts_afresh) {
         log(Level::warning, "agent_starts_afresh", {{"cause", output.rejected.value_or("")}});
+        return true;
+      }
+      if (address_.has_moved(now)) {
+        log(Level::warning, "agent_starts_afresh", {{"cause", "this machine has a new address"}});
         return true;
       }
       carry_out(std::move(output));
@@ -198,6 +204,7 @@ class AgentProcess {
   net::KeyPair keys_;
   PayloadSocket payloads_;
   AgentSocket socket_;
+  AddressWatch address_{socket_.address(), options_.advertise.value_or(options_.listen).host, options_.controllers};
   CarrierThread carrier_;
   CarrierThread::Report carried_;  // only its counters
   agent::Agent agent_;
@@ -213,6 +220,9 @@ void run_agent(const AgentOptions& options) {
   net::Credentials credentials(options.credentials);
   credentials.require_safe(options.listen);
   for (const net::Address& controller : options.controllers) credentials.require_safe(controller);
+  // Operators and logrotate send it out of habit, and systemd would not restart an agent that it had ended.
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // a log that has reached the limit on a file's size must not stop the frames
   std::optional<net::CredentialsWatcher> watcher;
   if (credentials.tls()) watcher.emplace([credentials] { return credentials.reload(); });
   ask_for_short_slices(300);  // on a busy machine that keeps keep-alives on time

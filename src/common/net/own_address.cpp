@@ -57,7 +57,27 @@ ip::address best_address(const std::string& host) {
   return is_placeholder(host, best) ? ip::address_v4::any() : best;
 }
 
+// The address off loopback from which this machine reaches a peer, if a socket on `wildcard` would listen there.
+std::optional<ip::address> outer_source(const Lookup& peer, const ip::address& wildcard) {
+  for (const ip::address& address : peer.addresses) {
+    const bool can_listen = address.is_v4() || wildcard.is_v6();
+    auto source = can_listen ? source_towards(address) : std::nullopt;
+    if (source && !source->is_loopback()) return source;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+bool is_own_address(const std::string& address) { return is_local(ip::make_address(address)); }
+
+bool has_address_to_advertise(const std::string& host, const std::vector<Address>& peers) {
+  if (known_addresses(host).addresses.empty()) return false;
+  const ip::address given = best_address(host);
+  if (!given.is_unspecified()) return is_local(given);
+  return std::ranges::any_of(
+      peers, [&](const Address& peer) { return outer_source(known_addresses(peer.host), given).has_value(); });
+}
 
 std::string address_to_bind(const std::string& host) { return best_address(host).to_string(); }
 
@@ -71,11 +91,7 @@ std::string address_to_advertise(const std::string& host, const std::vector<Addr
     for (const Address& peer : waiting) {
       const Lookup lookup = known_addresses(peer.host);
       if (lookup.pending) pending.push_back(peer);
-      for (const ip::address& address : lookup.addresses) {
-        const bool can_listen = address.is_v4() || given.is_v6();
-        const auto source = can_listen ? source_towards(address) : std::nullopt;
-        if (source && !source->is_loopback()) return source->to_string();
-      }
+      if (const auto source = outer_source(lookup, given)) return source->to_string();
     }
     waiting = std::move(pending);
   }

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "net/address.h"
+
+namespace hollowmere::agent_host {
+
+// Notices when the machine loses the address that the agent has told its neighbours, as with a new lease from DHCP.
+// The agent would otherwise reach the controllers again, while its neighbours went on sending to the old address.
+class AddressWatch {
+ public:
+  // `advertised` is the IP address and port that net::address_to_advertise() has made of `host` and `controllers`.
+  AddressWatch(const std::string& advertised, std::string host, std::vector<net::Address> controllers);
+
+  // Whether that address has gone, and there is another to advertise. It looks only once a second.
+  bool has_moved(Micros now);
+
+ private:
+  net::Address advertised_;
+  std::string host_;
+  std::vector<net::Address> controllers_;
+  Micros next_look_ = 0;
+  bool is_gone_ = false;
+};
+
+}  // namespace hollowmere::agent_host
