@@ -114,6 +114,34 @@ class UpTest(harness.TestCase):
         self.assertFalse(any(map(alive, pids(cluster.manifest))))
         self.assertEqual(cluster.up().status("c1")["id"], "c1")
 
+    def test_a_new_cluster_picks_again_if_a_port_is_taken_before_its_controller_listens(self):
+        for option in ("--api", "--controllers"):
+            cluster = harness.Cluster(self.folder / option.strip("-"), harness.plant(), controllers=1, agents=1)
+            # `up` waits in opening this log until it has a reader. That is after it has picked, and before it listens.
+            pipe = cluster.dir / "logs/agent-0.log"
+            pipe.parent.mkdir(parents=True)
+            os.mkfifo(pipe)
+            with ThreadPoolExecutor() as pool, socket.socket() as thief:
+                coming = pool.submit(cluster.up)
+                try:
+                    harness.wait_for((cluster.dir / "cluster.json").exists, "the choice of ports")
+                    argv = cluster.controller(0)["argv"]
+                    taken = argv[argv.index(option) + 1]
+                    thief.bind(("127.0.0.1", int(taken.split(":")[1])))
+                finally:
+                    self.addCleanup(os.close, os.open(pipe, os.O_RDONLY | os.O_NONBLOCK))
+                    self.addCleanup(cluster.down)
+                coming.result()
+                self.assertNotIn(taken, cluster.controller(0)["argv"])
+                self.assertEqual(cluster.put(chain("c1"), wait="running")["state"], "running")
+
+    def test_no_process_ends_at_a_hang_up_or_at_the_limit_on_file_size(self):
+        cluster = self.start(controllers=1, agents=1, traffic=0)
+        for pid in pids(cluster.manifest):
+            os.kill(pid, signal.SIGHUP)
+            os.kill(pid, signal.SIGXFSZ)
+        self.assertEqual(cluster.put(chain("c1"), wait="running")["state"], "running")
+
     def test_bad_input_starts_nothing(self):
         bad = self.write("bad.json", harness.plant(slot_us=7))
         good = self.write("good.json", harness.plant())

@@ -56,9 +56,17 @@ std::string unreadiness(const client::Response& response, bool with_agents) {
   return "it does not hear every agent";
 }
 
+// A process has exited because another program had its port.
+struct PortTaken : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 void require_running(const std::vector<Process>& processes) {
   const auto dead = std::ranges::find_if_not(processes, is_running);
-  if (dead != processes.end()) throw std::runtime_error(obituary(*dead));
+  if (dead == processes.end()) return;
+  const std::string why = obituary(*dead);
+  if (why.find(std::strerror(EADDRINUSE)) != std::string::npos) throw PortTaken(why);
+  throw std::runtime_error(why);
 }
 
 void await_controllers(const Manifest& manifest, Micros end, bool with_agents) {
@@ -284,7 +292,16 @@ Manifest up(const UpOptions& options, const Progress& progress) {
   if (fs::create_directories(options.dir, error)) fs::permissions(options.dir, fs::perms::owner_all);
   if (error) throw InputError(fmt::format("{}: {}", options.dir.string(), error.message()));
   const DirectoryLock lock(options.dir);
-  return Launch(options, progress, plant).run();
+  // Any program can take a port between its choice and its use. A new cluster then starts over with other ports. One
+  // that resumes cannot, since its clients know its addresses.
+  constexpr int kMostLaunches = 5;
+  for (int launches = 1;; ++launches) {
+    try {
+      return Launch(options, progress, plant).run();
+    } catch (const PortTaken&) {
+      if (Manifest::exists(options.dir) || launches == kMostLaunches) throw;
+    }
+  }
 }
 
 std::size_t down(const fs::path& dir) {
