@@ -1,4 +1,5 @@
 """An honest retry gets the first answer of its key, whatever has happened since."""
+import json
 import threading
 
 import harness
@@ -40,6 +41,26 @@ class Retries(harness.TestCase):
             self.assertEqual((status, error["reason"]), (400, "bad_input"))
             self.assertIn("edge-3", error["message"])
         self.assertEqual(cluster.get("/v1/chains")["chains"], [])
+
+    def test_a_retry_is_recognised_after_the_default_period_has_changed(self):
+        cluster = self.start_alone(harness.plant(hyperperiod_us=10_000))
+        calls = [("PUT", "/v1/chains/a", chain("a")), ("PUT", "/v1/chains/b", chain("b", release_us=7000)),
+                 ("PUT", "/v1/chains/f", chain("f", period_us=10_000))]
+        for name, fields in (("c", {"atomic": True}), ("d", {}), ("e", {"cycle_us": 10_000})):
+            calls.append(("POST", "/v1/changeovers", {**fields, "changes": [{"op": "put", "chain": chain(name)}]}))
+
+        def decisions():
+            # A status gives the period only where that is not the default.
+            return [(status, json.dumps(body).replace(', "period_us": 10000', ""))
+                    for status, body in (self.send(str(key), *call) for key, call in enumerate(calls))]
+        first = decisions()
+        self.assertEqual([status for status, _ in first], [200] * 6)
+        for cycle_us in (5000, 2500):
+            cluster.call("PUT", "/v1/plant", harness.plant(hyperperiod_us=10_000, cycle_us=cycle_us))
+            self.assertEqual(decisions(), first)
+        self.assertEqual(self.send("0", "PUT", "/v1/chains/z", chain("z"))[1]["reason"], "key_reused")
+        self.assertEqual(self.send("new", "PUT", "/v1/chains/z", chain("z", release_us=7000))[1]["field"], "release_us")
+        cluster.call("GET", "/v1/chains/z", expect=404)
 
     def test_a_plant_is_the_same_with_its_profiles_in_another_order(self):
         self.start_alone()
@@ -91,6 +112,24 @@ class Retries(harness.TestCase):
             self.assertEqual((result["state"], result["spec"].get("priority")), ("running", None))
             for name in "ab":
                 cluster.put(chain(name, priority=7))
+
+    def test_a_retry_that_waits_is_told_if_the_controller_has_forgotten_whether_its_spec_ran(self):
+        cluster = self.start_alone()
+        calls = [("a", "PUT", "/v1/chains/a?wait=running", chain("a"))]
+        for name, atomic in (("b", True), ("c", False)):
+            body = {"atomic": atomic, "changes": [{"op": "put", "chain": chain(name)}]}
+            calls.append((name, "POST", "/v1/changeovers?wait=running", body))
+
+        def outdated():
+            return [(status, body.get("outdated")) for status, body in (self.send(*call) for call in calls)]
+        self.assertEqual(outdated(), [(200, None)] * 3)
+        for name in "abc":
+            cluster.put(chain(name, priority=7))
+        self.assertEqual(outdated(), [(200, None)] * 3)
+        cluster.cli("token", "create", "makes-a-snapshot", "--role", "read")
+        cluster.down()
+        cluster.up()
+        self.assertEqual(outdated(), [(200, True)] * 3)
 
     def test_a_retry_is_not_made_stale_by_the_moves_of_its_first_attempt(self):
         cluster = self.start(harness.plant(edges=2, lanes=1), agents=1, traffic=0)

@@ -31,19 +31,3 @@ class Undo(harness.TestCase):
         cluster.cli("apply", "-f", back, expect=None)
         state = cluster.status("c")["state"]
         demand(state == "revoked", f"it is {state}")
-
-
-class Retries(harness.TestCase):
-    @expected_failure("N99")
-    def test_a_retry_that_waits_is_told_that_its_spec_ran_also_after_a_restart(self):
-        cluster = self.start(controllers=1, agents=1, traffic=0)
-
-        def put():
-            return cluster.request("PUT", "/v1/chains/a?wait=running", chain("a"), 0, {"Idempotency-Key": "k"}).body
-        self.assertEqual(put()["state"], "running")
-        cluster.put(chain("a", priority=7))
-        cluster.cli("token", "create", "makes-a-snapshot", "--role", "read")
-        cluster.down()
-        cluster.up()
-        state = put()["state"]
-        demand(state == "running", f"the retry says {state}")

@@ -30,12 +30,23 @@ std::vector<Part> all_removed(std::vector<Part> parts) {
   return parts;
 }
 
+// Layout::former_cycles_us, once the plant has the cycle `next_us`.
+std::vector<std::int32_t> former_cycles(const Layout& present, std::int32_t next_us) {
+  constexpr std::size_t kMostKept = 3;  // a request that is refused may be read again with each
+  std::vector<std::int32_t> cycles = present.former_cycles_us;
+  cycles.insert(cycles.begin(), present.timing.cycle_us);
+  std::erase(cycles, next_us);
+  cycles.resize(std::min(cycles.size(), kMostKept));
+  return cycles;
+}
+
 }  // namespace
 
 Layout renumber(const Plant& present, const Layout& wanted) {
   Layout next{
       wanted.name,       wanted.timing, wanted.profiles, all_removed(present.nodes()), all_removed(present.links()),
       wanted.description};
+  next.former_cycles_us = former_cycles(present.layout(), wanted.timing.cycle_us);
   // A node that was removed gets its place back, since specs that allow it still name that place.
   absl::flat_hash_map<std::pair<std::string_view, NodeKind>, NodeIndex> known;
   for (NodeIndex index = 0; index < present.nodes().size(); ++index) {

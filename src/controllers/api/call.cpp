@@ -95,6 +95,7 @@ const boost::json::value& Call::json() {
 }
 
 void Call::forget_body() {
+  if (reading_) return;
   json_.reset();
   std::string().swap(body);
 }
@@ -161,7 +162,11 @@ void Call::ask_anyway(controller::Request question, OnReply then) {
           if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
             reply.refusal = unanswered_question(reply.refusal->reason);
           }
-          self->run([&](Call& call) { then(call, reply); });
+          self->run([&](Call& call) {
+            if (reply.refusal && reply.refusal->reason == Reason::key_reused && call.reads_with_former_cycle()) return;
+            if (call.has_written_) call.reading_.reset();
+            then(call, reply);
+          });
         });
   });
 }
@@ -179,20 +184,42 @@ void Call::with_ledger(std::function<void(Call&, const ledger::View&)> then) {
 void Call::with_plant(ReadInput step) {
   ask(controller::ReadRevision{}, [step = std::move(step)](Call& call, auto& reply) {
     try {
-      step(call, reply.plant);
+      call.read_input(step, reply.plant);
     } catch (const InputError& fault) {
       if (!call.reads_as_retry(step, *reply.plant, fault)) throw;
     }
   });
 }
 
-bool Call::reads_as_retry(const ReadInput& step, const Plant& plant, const InputError& fault) try {
-  if (!changes || !request.idempotency_key || !plant.with_removed_parts()) return false;
-  objection_ = std::make_shared<const Refusal>(
-      Refusal{.reason = Reason::bad_input, .message = fault.what(), .field = fault.field()});
-  step(*this, plant.with_removed_parts());
+void Call::read_input(const ReadInput& step, const PlantPtr& plant) {
+  if (changes && request.idempotency_key && !plant->layout().former_cycles_us.empty()) reading_ = Reading{step, plant};
+  step(*this, plant);
+}
+
+bool Call::can_read(const ReadInput& step, const PlantPtr& plant) try {
+  step(*this, plant);
   return true;
 } catch (const InputError&) {
+  return false;
+}
+
+bool Call::reads_as_retry(const ReadInput& step, const Plant& plant, const InputError& fault) {
+  if (!changes || !request.idempotency_key) return false;
+  objection_ = std::make_shared<const Refusal>(
+      Refusal{.reason = Reason::bad_input, .message = fault.what(), .field = fault.field()});
+  return (plant.with_removed_parts() && can_read(step, plant.with_removed_parts())) || reads_with_former_cycle();
+}
+
+bool Call::reads_with_former_cycle() {
+  if (!reading_) return false;
+  if (!objection_)
+    objection_ = make_refusal(Reason::bad_input, "the plant's cycle_us has changed since the first attempt");
+  const PlantPtr& whole = reading_->plant->with_removed_parts();
+  Layout layout = (whole ? whole : reading_->plant)->layout();
+  while (reading_->cycles_tried < layout.former_cycles_us.size()) {
+    layout.timing.cycle_us = layout.former_cycles_us[reading_->cycles_tried++];
+    if (can_read(reading_->step, std::make_shared<const Plant>(layout))) return true;
+  }
   return false;
 }
 
@@ -200,7 +227,7 @@ void Call::with_plant_at_hand(const ReadInput& step) {
   const PlantPtr tried = context.service.plant();
   std::exception_ptr fault;
   try {
-    if (tried) return step(*this, tried);
+    if (tried) return read_input(step, tried);
   } catch (const InputError&) {
     fault = std::current_exception();
   }
@@ -230,6 +257,7 @@ void Call::answer(std::string json, std::optional<Revision> etag) {
 
 void Call::answer(http::Response response, std::optional<Revision> etag) {
   if (response.status != 401 && has_lost_its_token()) return turn_away_revoked();
+  if (std::exchange(is_outdated, false) && response.status == 200) Object::reopen(response.body).add("outdated", true);
   fails_condition(response, etag);
   ++context.tally.answers.at(response.status);
   if (response.content_type == "application/json" && !response.body.empty()) response.body += '\n';
@@ -263,6 +291,7 @@ struct Call::Listing {
 void Call::answer_list(http::Response start, std::string_view key, std::size_t count, WriteItem write_item,
                        std::optional<Revision> etag) {
   if (has_lost_its_token() || fails_condition(start, etag)) return answer(std::move(start));
+  if (std::exchange(is_outdated, false)) Object::reopen(start.body).add("outdated", true);
   start.body.pop_back();
   start.body += fmt::format(",\"{}\":[", key);
   const auto listing = std::make_shared<Listing>(Listing{count, std::move(write_item)});

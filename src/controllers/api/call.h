@@ -60,6 +60,7 @@ class Call : public std::enable_shared_from_this<Call> {
   std::string id;                   // the placeholder of the route's path
   bool changes = false;             // it is neither a read nor a dry run
   std::optional<AuthorPtr> author;  // of a call that may change something
+  bool is_outdated = false;         // a status in its answer may have had later states, which the answer must say
   std::string body;
   ExecutorPtr executor;
   job_pool::ProgressPtr progress;              // set if the call may take long
@@ -82,8 +83,9 @@ class Call : public std::enable_shared_from_this<Call> {
   void ask_anyway(controller::Request question, OnReply then);
   // Goes on with the ledger as it is now.
   void with_ledger(std::function<void(Call&, const ledger::View&)> then);
-  // For a step that reads input against the plant. It gets one that is no older than the call. A retry may name parts
-  // that have been removed since its key was decided. Then the step runs again with those, but can change nothing.
+  // For a step that reads input against the plant. It gets one that is no older than the call. Since a retry's key was
+  // decided, parts that it names may have been removed, or the default period changed. The step then runs again with
+  // the plant as it was, so that the ledger recognises the request, but it can change nothing.
   using ReadInput = std::function<void(Call&, const PlantPtr&)>;
   void with_plant(ReadInput step);
   // Spares that round trip, with a plant that may lag. The step must do nothing before it has read its input, and name
@@ -109,8 +111,12 @@ class Call : public std::enable_shared_from_this<Call> {
   bool fails_condition(http::Response& response, std::optional<Revision> etag) const;
   void continue_list(const std::shared_ptr<Listing>& listing);
 
-  // Whether the step could read its input with the plant's removed parts.
+  void read_input(const ReadInput& step, const PlantPtr& plant);
+  // Whether the step could read its input with the plant's removed parts, or with a former cycle.
   bool reads_as_retry(const ReadInput& step, const Plant& plant, const InputError& fault);
+  // Runs the last step again with the next of the plant's former cycles that lets it read its input, if there is one.
+  bool reads_with_former_cycle();
+  bool can_read(const ReadInput& step, const PlantPtr& plant);
 
   void turn_away_revoked();
   // A read may use what this controller has applied since the call began, so it asks this once its answer is made.
@@ -119,6 +125,14 @@ class Call : public std::enable_shared_from_this<Call> {
   std::optional<boost::json::value> json_;
   bool has_written_ = false;
   RefusalPtr objection_;  // for all its writes
+
+  // Kept until the ledger has answered, if the call has a key and the plant has had other cycles.
+  struct Reading {
+    ReadInput step;
+    PlantPtr plant;
+    std::size_t cycles_tried = 0;
+  };
+  std::optional<Reading> reading_;
 };
 
 using CallPtr = std::shared_ptr<Call>;

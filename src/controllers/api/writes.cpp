@@ -50,14 +50,15 @@ Unstarted unstarted_in(controller::Reply& reply) {
   return found;
 }
 
-void follow_events(const server::Service& service, Unstarted unstarted) {
+// False if this controller no longer has the revisions that would tell.
+bool follow_events(const server::Service& service, Unstarted unstarted) {
   Revision after = UINT64_MAX;
   for (const auto& [id, results] : unstarted) {
     for (const controller::Result* result : results) after = std::min(after, result->status->revision);
   }
   while (!unstarted.empty()) {
     const auto events = service.events(after, kEventsAtOnce);
-    if (!events || events->empty()) return;
+    if (!events || events->empty()) return events.has_value();
     for (const ChainPtr& event : *events) {
       const auto found = unstarted.find(event->id());
       if (found == unstarted.end()) continue;
@@ -68,6 +69,7 @@ void follow_events(const server::Service& service, Unstarted unstarted) {
     }
     after = events->back()->revision;
   }
+  return true;
 }
 
 }  // namespace
@@ -135,7 +137,7 @@ void with_last_statuses(Call& call, controller::Reply& reply, const Call::OnRepl
   if (unstarted_in(reply).empty()) return then(call, reply);
   call.executor = call.context.pool;
   call.post([then, kept = std::make_shared<controller::Reply>(std::move(reply))](Call& call) {
-    follow_events(call.context.service, unstarted_in(*kept));
+    call.is_outdated = !follow_events(call.context.service, unstarted_in(*kept));
     then(call, *kept);
   });
 }
