@@ -7,7 +7,7 @@ declare -A packages=(
   [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost-json-dev
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
-  [test]="chromium chromium-driver curl iproute2 promtool strace"
+  [test]="chromium chromium-driver curl iproute2 nginx openssl promtool strace"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
   [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll"
@@ -92,12 +92,13 @@ Or build libraft $raft_version from https://github.com/cowsql/raft and install i
   install --target-release bookworm-backports libraft-dev
 }
 
-# Debian 12 has it only in the package of the Prometheus server, which would start to listen once it is installed.
-unpack_promtool() {
+# Usage: unpack PACKAGE PATH-IN-IT NAME
+# Takes one program out of a server's package, since the server would start to listen once the package is installed.
+unpack() {
   local folder
   folder=$(mktemp -d)
-  (cd "$folder" && apt-get -q download prometheus && dpkg-deb --extract ./*.deb .) || fail "apt could not fetch prometheus"
-  as_root cp "$folder/usr/bin/promtool" /usr/local/bin/
+  (cd "$folder" && apt-get -q download "$1" && dpkg-deb --extract ./*.deb .) || fail "apt could not fetch $1"
+  as_root cp "$folder/$2" "/usr/local/bin/$3"
   rm -r "$folder"
 }
 
@@ -120,6 +121,7 @@ present=$(installed_names)
 missing=()
 needs_backports=false
 needs_promtool=false
+needs_nginx=false
 for name in "${wanted[@]}"; do
   case $debian:$name in
     *:libboost-json-dev) name=$(boost_packages) ;;
@@ -131,18 +133,23 @@ for name in "${wanted[@]}"; do
       command -v promtool >/dev/null || needs_promtool=true
       continue
       ;;
+    *:nginx) # under a name of its own, so that it hides no nginx that the machine serves with
+      command -v hollowmere-test-nginx >/dev/null || needs_nginx=true
+      continue
+      ;;
     12:zlib1g-dev | 12:libzstd-dev) continue ;; # only the OpenSSL of Debian 13 needs them
     13:clang-*-16) fail "the linters are those of LLVM 16, which only Debian 12 has" ;;
   esac
   [[ -z $name ]] || grep -qxF "$name" <<<"$present" || missing+=("$name")
 done
-((${#missing[@]} > 0)) || $needs_backports || $needs_promtool || exit 0
+((${#missing[@]} > 0)) || $needs_backports || $needs_promtool || $needs_nginx || exit 0
 
 echo "setup: installing with apt: ${missing[*]}$($needs_backports && echo " libraft-dev (from bookworm-backports)")$(
-  $needs_promtool && echo " promtool (in /usr/local/bin)")"
+  $needs_promtool && echo " promtool (in /usr/local/bin)")$($needs_nginx && echo " nginx (in /usr/local/bin)")"
 ((EUID == 0)) || command -v sudo >/dev/null || fail "that needs root, and sudo is missing: run '$0 $*' as root"
 # One broken source of some other software fails the update; the install says so if it matters.
 apt_get update || true
 ((${#missing[@]} == 0)) || install "${missing[@]}"
 ! $needs_backports || install_raft_from_backports
-! $needs_promtool || unpack_promtool
+! $needs_promtool || unpack prometheus usr/bin/promtool promtool
+! $needs_nginx || unpack nginx usr/sbin/nginx hollowmere-test-nginx

@@ -3,11 +3,24 @@
 groups:
   - name: hollowmere
     rules:
-      # A controller that knows of no leader may be behind the others.
+      # A controller that knows of no leader, or has yet to catch up, may be behind the others.
+      - record: instance:hollowmere_is_current
+        expr: hollowmere_has_leader == 1 unless on (job, instance) hollowmere_quarantined == 1
+      # While no controller can say what is wrong, these three keep their last values. An outage of the controllers
+      # would otherwise resolve every alert.
       - record: job:hollowmere_attention_for:max
-        expr: max by (job, subject, kind, name) (hollowmere_attention_for and on (job, instance) hollowmere_has_leader == 1)
+        expr: >
+          max by (job, subject, kind, name) (hollowmere_attention_for and on (job, instance) instance:hollowmere_is_current)
+          or (job:hollowmere_attention_for:max and on (job) up unless on (job) instance:hollowmere_is_current)
+      - record: job:hollowmere_has_leader:max
+        expr: max by (job) (hollowmere_has_leader) or (job:hollowmere_has_leader:max and on (job) up)
+      # Expired certificates may be why there is no leader, so every controller's word counts.
+      - record: job:hollowmere_certificate_expired:max
+        expr: >
+          max by (job, name) (hollowmere_attention_for{subject="certificate", kind="expired"})
+          or (job:hollowmere_certificate_expired:max and on (job) up unless on (job) hollowmere_has_leader)
       - alert: HollowmereNoLeader
-        expr: max by (job) (hollowmere_has_leader) == 0
+        expr: job:hollowmere_has_leader:max == 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No controller leads, so no chain can be repaired"}
@@ -72,9 +85,8 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The certificate {{ $labels.name }} is about to expire"}
-      # Expired certificates may be why there is no leader, so every controller's word counts.
       - alert: HollowmereCertificateExpired
-        expr: max by (job, name) (hollowmere_attention_for{subject="certificate", kind="expired"})
+        expr: job:hollowmere_certificate_expired:max
         for: 0s
         labels: {severity: critical}
         annotations: {summary: "The certificate {{ $labels.name }} has expired, so a connection that breaks stays broken"}

@@ -100,6 +100,24 @@ class AlertTest(harness.TestCase):
     def test_an_unfinished_upgrade_and_a_rejected_agent_call_no_node_unhealthy(self):
         self.check({("node", "not_upgraded"): 900, ("node", "second_agent"): 900}, [])
 
+    def test_no_alert_resolves_while_no_controller_can_tell(self):
+        def series(name, values, labels=""):
+            return {"series": f'{name}{{job="hollowmere",instance="a",{labels}}}', "values": values}
+
+        def firing(minute, *names):
+            return {"expr": 'group by (alertname) (ALERTS{alertstate="firing"})', "eval_time": f"{minute}m",
+                    "exp_samples": [{"labels": f'{{alertname="Hollowmere{name}"}}', "value": 1} for name in names]}
+        # It leads for a minute, lacks a leader for two, is down for ten, and then finds nothing wrong.
+        inputs = [series("up", "1x17 0x59 1x20"), series("hollowmere_has_leader", "1x5 0x11 stale _x59 1x20"),
+                  *(series("hollowmere_attention_for", "1x17 stale", f'subject="{subject}",kind="{kind}",name="x"')
+                    for subject, kind in (("chain", "revoked"), ("certificate", "expired")))]
+        lasting = ("ChainRevoked", "CertificateExpired")
+        queries = [firing(1, *lasting), firing(3, *lasting, "NoLeader"),
+                   firing(12, *lasting, "NoLeader", "NotScraped"), firing(14)]
+        promtool("test", "rules", self.write("rules-test.json", {
+            "rule_files": [str(RULES)], "evaluation_interval": f"{self.STEP_S}s",
+            "tests": [{"interval": f"{self.STEP_S}s", "input_series": inputs, "promql_expr_test": queries}]}))
+
     def test_what_lasts_raises_its_alert(self):
         for problem, alert in {
                 ("chain", "revoked"): "ChainRevoked", ("chain", "displaced"): "ChainStopped",

@@ -86,7 +86,9 @@ std::string Client::head(const Request& request) {
     target += (target.find('?') == std::string::npos ? "?message=" : "&message=") + escape(settings_.message);
   std::string text =
       fmt::format("{} {} HTTP/1.1\r\nAuthorization: Bearer {}\r\n", request.method, target, settings_.token);
-  text += "Prefer: processing\r\n";
+  // This asks for reports of progress. Unlike "Prefer: processing", it ends at a proxy, which might take the first
+  // report for the answer.
+  text += "Connection: processing\r\n";
   if (request.method == "GET") return text;
   require_header_text(request.key, "an idempotency key");
   auto out = std::back_inserter(text);

@@ -245,7 +245,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     head_only_ = message.method() == beast::http::verb::head;
     keep_alive_ = parser_->keep_alive();
     chunked_ = message.version() >= 11;
-    wants_reports_ = chunked_ && absl::StrContains(header(message, "Prefer").value_or(""), "processing");
+    wants_reports_ = chunked_ && (absl::StrContains(header(message, "Prefer").value_or(""), "processing") ||
+                                  absl::StrContains(header(message, "Connection").value_or(""), "processing"));
     // With any other coding the body could not be read, and might be taken for the next request.
     if (const auto coding = header(message, "Transfer-Encoding"); coding && !beast::iequals(*coding, "chunked")) {
       return reject(400, "Transfer-Encoding: only chunked is supported");
