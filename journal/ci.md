@@ -47,3 +47,26 @@ processes five times under ASan and five under TSan, all at once (`ctest --repea
 |---|---|---|
 | A chain that moved to another sink was 400 cycles short after an outage | It looked like four seconds lost for good, and 1,484 repeats did not bring it back. The test waited for 100 more frames, which a stale count followed by a fresh one satisfies at once (18 of 1,026 trials), and then read before the other sink's agent was back. Holding that agent back gave 425 short with `unheard_agents` at 1, and exactly 0 afterwards. | It reads only whole answers. One repeat was 3 short, probably as two agents answered 30 ms apart, so it takes the median of five. The slack is still 2. |
 | An agent did not know the link that it was told to silence | Agents learn of a new link after `PUT /v1/plant` is answered. | The test waits for that. |
+
+## From 45 minutes towards 20
+
+By 0.4.0, CI took 45 minutes on 32 cores. It ran about 100 files of tests with real processes three times, five at a time, and each step had the machine to itself.
+Those tests mostly wait. A fresh clone also found little in the compiler cache, since its paths differed.
+
+| Change | Why |
+|---|---|
+| Sanitizers get five of those files, and `make test-sanitized` the rest | It saves most of two of the three passes. |
+| Lint, the sanitized builds and the sanitized tests in simulated time run beside the release tests, under `SCHED_IDLE` | They fill the cores that those leave idle. Tests that go by the real clock never run at that priority. |
+| `CCACHE_BASEDIR` and `CCACHE_NOHASHDIR` | Another clone's objects count. |
+| Large unit test programs are dealt out in shards | `agent_test` alone took over a minute on a busy machine, without a sanitizer. |
+| ctest's timings outlive the clone, and the longest folders come first without them | No long test starts last. |
+
+These were not timed one by one. Three ways to compile less were tried on single files, in seconds of CPU on a busy machine, and dropped:
+
+| Idea | Before | After | Why not |
+|---|---|---|---|
+| A precompiled header of the standard library, Abseil and fmt | 4.6, 6.5, 7.3 | 2.4, 4.7, 6.4 | It has 129 MB, which the cache must hash for each file, and clang-tidy cannot read it. |
+| Tests at `-Og` | 13.4, 26.3 | 10.1, 20.7 | The time goes into parsing and templates. The linker could also pick a test's slow copy of a template for the product's code. |
+| Tests at `-O0` | 13.4, 26.3 | 10.8, 23.7 | The same. |
+
+I found no cache for clang-tidy among Debian's packages, so it reads every file each time.

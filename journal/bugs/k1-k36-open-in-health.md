@@ -1,12 +1,13 @@
 # K1, K2, K23 to K27, K30, K31, K35, K36, K46 and K49: older bugs of judging failures
 
 The simulation and the runs on separate machines found these before 0.3.0. No code was changed for them. The tests are in `tests/known/test_open_health.py`, and are expected to fail.
+K30 and K31 are limits, which `docs/promises.md` states. `tests/e2e/test_clock_limits.py` checks what it says of them.
 
 | Bug | What was seen now | Why it is open |
 |---|---|---|
 | K36 | An edge node and its switch lose the controllers, and its other link dies. Its chain is revoked, though it runs. It has a test. | The controllers hear just what they would if the node had died. Sparing a node while one of its links has no witness was tried. It failed three tests of the judge, since it leaves a dead node's chains `running` after fewer faults. Only heartbeats that are passed on over the plant's links could tell the two apart. |
-| K31 | A step of the leader's monotonic clock by an hour moves plant time by an hour. It has a test. An agent's step is now taken for its own stall ([N52](n52-pause-is-no-hang.md)); the seed that showed that half was not run again. | To the leader a step looks like its own pause, after which plant time must have moved. It would have to ask the others after every pause. |
-| K30 | A follower passes a step of 120 ms on to its agents. It has a test. On loopback that took a cut from the leader, whose next answer otherwise comes first. | A follower would have to give no time after any stall, until the leader has answered. |
+| K31 | A step of the leader's monotonic clock by an hour moves plant time by an hour. An agent's step is now taken for its own stall ([N52](n52-pause-is-no-hang.md)); the seed that showed that half was not run again. | To the leader a step looks like its own pause, after which plant time must have moved. The wall clock cannot tell them apart, since Linux derives both clocks from one counter, and no agent's clock may move plant time. So a lone controller cannot avoid it. One of several would have to ask the others after every pause, before it repairs anything. |
+| K30 | A follower passes a step of 120 ms on to its agents. On loopback that took a cut from the leader, whose next answer otherwise comes first. | A follower would have to give no time after any stall, until the leader has answered. That would only narrow it: a step that is shorter than the time between two of the leader's answers looks like any wait. |
 | K27 | When the other agents stand still for 1.8 s, a dead node's chain is revoked after more than 2 s. It has a test. Heavy loss on the management network was not run. | A witness that wakes must wait, since the other end may be waking too. While all witnesses stand still nothing tells a death from a blackout, so no bound is possible. |
 | K35 | Injected skews of 500 and of 5 µs were both noticed within 1.5 s, in two runs of two. `Measurement.ASkewOfAFewMicrosecondsIsFoundHoweverSlowTheHostsAre` holds that. | It no longer shows. Two hosts' real clocks can still differ unseen by a link's round trip. |
 | K26 | With one follower stopped, and the other running for 1 ms in each 700, the repair waits until one recovers. It has a test. | Every commit needs that follower, and a verdict, a repair and a start are three in a row. Only acting before a commit would be quicker, and that breaks the promise of one order. |

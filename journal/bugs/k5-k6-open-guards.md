@@ -1,6 +1,7 @@
 # K5: a flood by whoever can read a link
 
-**Found by** reading; the manual says so. No fix was tried.
+**Found by** reading. It is a limit, which `docs/security.md` states.
 
 Whoever can read a link can copy the mark by which the kernel tells real frames from a flood. A socket filter cannot check a seal, and a mark that changes is copied as
-quickly. `PassAFloodWhoseSenderHasCopiedTheMark` in `tests/agent_host/payload_socket_test.cpp` is marked as expected to fail.
+quickly. Even a filter that could would not help, since such a sender can fill the cable itself.
+`Payloads.ThatAreForgedWithTheRightMarkAreCountedAndNeverHandedOn` checks what does hold.

@@ -16,7 +16,6 @@
 
 #include "carrier/message.h"
 #include "carrier/segments.h"
-#include "support/known.h"
 
 namespace hollowmere::agent_host {
 namespace {
@@ -120,9 +119,13 @@ TEST_F(Payloads, PassAFloodThatTheReaderDoesNotSee) {
   EXPECT_EQ(receive(1), 1);
 }
 
-TEST_F(Payloads, PassAFloodWhoseSenderHasCopiedTheMark) {
+// The kernel cannot tell these from real ones, so they cost time. docs/security.md states that limit.
+TEST_F(Payloads, ThatAreForgedWithTheRightMarkAreCountedAndNeverHandedOn) {
   const std::string mark(reinterpret_cast<const char*>(far->keys.public_key().data()), 4);
-  expected_failure("K5", flood(5'000, mark) < 1'000);
+  flood(5'000, mark);
+  EXPECT_EQ(far->socket.unopened(), 5'000);
+  send(1);
+  EXPECT_EQ(receive(1), 1);
 }
 
 TEST_F(Payloads, OfANeighbourThatSendsNoMarkPassAFloodToo) {

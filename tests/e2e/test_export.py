@@ -70,7 +70,9 @@ class ExportTest(harness.TestCase):
         plant = {**PLANT, "links": [{**link, "mbps": 10_000, "reservable": 0.5} for link in PLANT["links"]]}
         chains = [status("a", 24_000, [[[[49, 2, 12_500]], [[52, 2, 12_500]]]])]
         files = self.write("plant.json", plant), self.write("ledger.json", {"chains": chains})
-        rows = rows_of(harness.run("export", *files, "--node", "cam").stdout)
+        done = harness.run("export", *files, "--node", "cam")
+        self.assertIn("On 1 port, windows pass the link's reservable share", done.stderr)
+        rows = rows_of(done.stdout)
         self.assertEqual([(float(row["start_ns"]), float(row["end_ns"])) for row in rows],
                          [(0, 11_233.6), (980e3, 990e3), (1000e3, 1_011_233.6), (1980e3, 1990e3)])
 
@@ -89,6 +91,18 @@ class ExportTest(harness.TestCase):
                           ("0", "[3]", 100, 400000, 1098000)])
         # 1,233.6 and 113.6 ns, each up to a tick.
         self.assertIn({"link": "(1, 2)", "queue": "0", "start": "40000", "end": "41500", "cycle": "2000000"}, gates)
+
+    def test_grants_that_wait_for_a_timed_change_are_upcoming_and_not_in_tsnkits_files(self):
+        cluster = self.start(controllers=1, agents=1, traffic=0)
+        cluster.put(harness.chain("now"), wait="running")
+        later = [harness.chain("later"), harness.chain("now", bytes=9000)]
+        cluster.cli("apply", "-f", self.write("later.json", later), "--at", "+10m")
+        wanted = {("now", "active"), ("now", "upcoming"), ("later", "upcoming")}
+        self.assertEqual({(row["chain"], row["phase"]) for row in rows_of(cluster.cli("export").stdout)}, wanted)
+        self.assertEqual({(row["chain"], row["phase"]) for table in cluster.cli_json("export")["timetables"]
+                          for row in table["windows"]}, wanted)
+        kit = cluster.cli_json("export", "--tsnkit", self.folder / "kit")
+        self.assertEqual((kit["chains"], kit["streams"]), (1, 4))  # three frames for 4,000 bytes, and the result
 
     def test_a_ledger_that_is_not_proven_in_whole_frames_is_flagged(self):
         cut = status("a", 1500, [[[[0, 2, 771]], [[3, 2, 771]]]])

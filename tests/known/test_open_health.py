@@ -3,10 +3,7 @@ import datetime
 import json
 import os
 import signal
-import struct
 import time
-from pathlib import Path
-from unittest import mock
 
 import harness
 from harness import wait_for
@@ -23,21 +20,6 @@ class OpenHealth(harness.TestCase):
         cluster.call("POST", "/v1/maintenance", {"action": "cordon", "nodes": ["sw-2"]})
         cluster.put(harness.chain("c", on=["edge-1"]), wait="running")
         return cluster
-
-    def clock_of(self, cluster, index):
-        """Restarts a controller, and gives a function that puts its monotonic clock so many seconds ahead."""
-        file = self.folder / "clock-step"
-        file.write_bytes(bytes(16))
-        cluster.kill(cluster.controller(index))
-        library = Path(harness.BINARY).with_name("stepped_clock.so")
-        with mock.patch.dict(os.environ, LD_PRELOAD=str(library), CLOCK_STEP_FILE=str(file)):
-            cluster.restart(cluster.controller(index))
-        cluster.wait_ready()
-
-        def step(seconds):
-            with file.open("r+b") as opened:
-                opened.write(struct.pack("q", round(seconds * 1e9)))
-        return step
 
     @expected_failure("N61", by_chance=True)
     def test_adding_very_many_devices_to_a_switch_costs_no_cycle(self):
@@ -60,31 +42,6 @@ class OpenHealth(harness.TestCase):
         self.tell(cluster, "sw-2", "silence", links=["edge-1:sw-2"])
         time.sleep(2.5)
         demand(cluster.status("c")["state"] != "revoked", "a chain on a healthy path was revoked")
-
-    @expected_failure("K31")
-    def test_a_step_of_the_leaders_monotonic_clock_does_not_move_plant_time(self):
-        cluster = self.start(controllers=1, agents=3)
-        step = self.clock_of(cluster, 0)
-        before_us = wait_for(lambda: cluster.get("/v1/cluster")["plant_us"], "plant time")
-        step(3600)
-        after_us = wait_for(lambda: cluster.get("/v1/cluster")["plant_us"], "plant time")
-        demand(after_us - before_us < 1800e6, "plant time jumped by an hour")
-
-    @expected_failure("K30", by_chance=True)
-    def test_a_step_of_a_followers_monotonic_clock_does_not_reach_the_agents(self):
-        cluster = self.start(agents=6)
-        follower = (cluster.leader() + 1) % 3
-        step = self.clock_of(cluster, follower)
-        time.sleep(3)  # its agents come back
-
-        def steps_of_agents():
-            return sum(Path(agent["log"]).read_text().count("has stepped") for agent in cluster.manifest["agents"])
-
-        before = steps_of_agents()
-        ask(cluster.controller(follower), "cut peers")  # or the leader's next answer would set it right at once
-        step(0.12)
-        time.sleep(0.5)
-        demand(steps_of_agents() == before, "the agents' plant time stepped too")
 
     @expected_failure("K27", by_chance=True)
     def test_agents_that_stand_still_delay_no_verdict_past_two_seconds(self):

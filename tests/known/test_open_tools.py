@@ -1,11 +1,8 @@
 """Open bugs of what-if, export, changes of the plant and restores."""
-import csv
-import io
 import json
 import time
 
 import harness
-import test_export as export
 from harness import chain, wait_for
 from known import demand, expected_failure
 from test_agent import ask
@@ -25,18 +22,6 @@ class WhatIf(harness.TestCase):
                      "sinks": [{"node": "plc-1"}, {"node": "plc-2"}]}, wait="running")
         [graph] = cluster.cli_json("what-if", "left:right", expect=None)["reduced"]
         demand(graph["unavoidable"], "it blames room or time")
-
-
-class Export(harness.TestCase):
-    @expected_failure("N294")
-    def test_no_window_is_longer_than_the_reservable_share_of_its_slot(self):
-        links = [{**link, "mbps": 2500, "reservable": 0.3} for link in export.PLANT["links"]]
-        plant = self.write("plant.json", {**export.PLANT, "links": links})
-        spec = {"id": "a", "source": "cam", "sink": "plc", "deadline_us": 1000, "bytes": 10_000, "stages": []}
-        harness.run("schedule", plant, self.write("a.json", spec), "--ledger", self.folder / "ledger.json")
-        rows = csv.DictReader(io.StringIO(harness.run("export", plant, self.folder / "ledger.json").stdout))
-        longest_ns = max(float(row["end_ns"]) - float(row["start_ns"]) for row in rows)
-        demand(longest_ns <= 6000, f"one takes {longest_ns:.0f} ns of a slot of 20,000")
 
 
 class Restore(harness.TestCase):

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "analysis/audit.h"
 #include "base/error.h"
@@ -18,7 +19,27 @@ namespace json = boost::json;
 struct Snapshot {
   PlantPtr plant;
   std::vector<ChainPtr> chains;
+  std::set<std::pair<std::string, GrantId>> upcoming;  // the grants that wait for a timed change, with their chains
+
+  [[nodiscard]] bool is_upcoming(const Holding& holding) const {
+    return !upcoming.empty() && upcoming.contains({holding.spec->id, holding.id});
+  }
+  [[nodiscard]] std::string_view phase_of(const Holding& holding) const {
+    return is_upcoming(holding) ? "upcoming" : name_of(holding.phase);
+  }
 };
+
+Snapshot parse_snapshot(const PlantPtr& plant, std::string_view ledger) {
+  Snapshot snapshot{plant, format::parse_ledger(ledger, *plant)};
+  // That reader leaves timed changes out, since their grants hold room like any others.
+  format::parse_json_items(ledger, "chains", [&](const json::value& status) {
+    for (const json::value& grant : client::list_of(status, "grants")) {
+      if (client::flag_of(grant, "upcoming"))
+        snapshot.upcoming.emplace(client::text_of(status, "id"), client::integer_of(grant, "id"));
+    }
+  });
+  return snapshot;
+}
 
 Snapshot fetch_snapshot(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
@@ -27,7 +48,7 @@ Snapshot fetch_snapshot(const Arguments& arguments) {
     const client::Response ledger = client.call({.target = "/v1/ledger"});
     if (ledger.status != 200) throw client::ApiError(ledger);
     const PlantPtr plant = client::fetch_plant(client);
-    if (plant->layout() == before->layout()) return {plant, format::parse_ledger(ledger.body, *plant)};
+    if (plant->layout() == before->layout()) return parse_snapshot(plant, ledger.body);
     before = plant;
   }
 }
@@ -36,7 +57,8 @@ Snapshot snapshot_of(const Arguments& arguments) {
   if (!arguments.has("PLANT")) return fetch_snapshot(arguments);
   if (!arguments.has("LEDGER")) throw InputError("give a ledger after the plant, or neither to ask the cluster");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
-  return {plant, format::load_ledger(arguments.text("LEDGER"), *plant)};
+  const std::string path = arguments.text("LEDGER");
+  return format::naming(path, [&] { return parse_snapshot(plant, format::read_text(path)); });
 }
 
 // In a timetable, each instance of a chain with a rate is a grant by itself.
@@ -77,7 +99,8 @@ std::vector<timetable::Timetable> chosen_tables(const Arguments& arguments, cons
   return tables;
 }
 
-json::object json_of(const Plant& plant, const timetable::Timetable& table) {
+json::object json_of(const Snapshot& snapshot, const timetable::Timetable& table) {
+  const Plant& plant = *snapshot.plant;
   const bool is_port = is_link_resource(table.resource);
   json::object out{{"node", plant.nodes()[plant.from(table.resource)].id}};
   if (is_port) {
@@ -90,7 +113,7 @@ json::object json_of(const Plant& plant, const timetable::Timetable& table) {
                      {"end_ns", window.end_ns},
                      {"chain", window.holding->spec->id},
                      {"grant", window.holding->id},
-                     {"phase", name_of(window.holding->phase)},
+                     {"phase", snapshot.phase_of(*window.holding)},
                      {"hop", window.hop}};
     if (is_port) row["bytes"] = window.bytes;
     if (window.batch > 0) row["batch"] = window.batch;
@@ -102,14 +125,21 @@ json::object json_of(const Plant& plant, const timetable::Timetable& table) {
 void print_timetables(const Arguments& arguments, const Snapshot& snapshot) {
   const Plant& plant = *snapshot.plant;
   const std::vector<timetable::Timetable> tables = chosen_tables(arguments, snapshot);
+  if (const auto ports = std::ranges::count_if(tables, &timetable::Timetable::passes_share); ports > 0) {
+    remark(
+        fmt::format("On {}, windows pass the link's reservable share by up to one frame in a slot, so that no frame "
+                    "is cut. Gates that follow them leave other traffic that much less time.",
+                    counted(ports, "port")));
+  }
   if (arguments.json()) {
     print_bytes(fmt::format(R"({{"cycle_ns":{},"timetables":[)", Micros{plant.timing().hyperperiod_us} * 1'000));
     for (const auto& table : tables)
-      print_bytes((&table == tables.data() ? "" : ",") + json_text(json_of(plant, table)));
+      print_bytes((&table == tables.data() ? "" : ",") + json_text(json_of(snapshot, table)));
     return print_bytes("]}\n");
   }
   print_bytes(timetable::kCsvHeader);
-  for (const timetable::Timetable& table : tables) print_bytes(timetable::csv_rows(plant, table));
+  const auto phase_of = [&](const Holding& holding) { return snapshot.phase_of(holding); };
+  for (const timetable::Timetable& table : tables) print_bytes(timetable::csv_rows(plant, table, phase_of));
 }
 
 void save_for_tsnkit(const Arguments& arguments, const Snapshot& snapshot) {
@@ -117,10 +147,12 @@ void save_for_tsnkit(const Arguments& arguments, const Snapshot& snapshot) {
   std::vector<const Holding*> present;
   std::size_t chains = 0;
   for (const ChainPtr& chain : snapshot.chains) {
-    if (chain->grants.empty() || chain->grants.front().phase == Phase::draining) continue;
+    const auto first =
+        std::ranges::find_if(chain->grants, [&](const Holding& holding) { return !snapshot.is_upcoming(holding); });
+    if (first == chain->grants.end() || first->phase == Phase::draining || first->grant->is_fallback()) continue;
     ++chains;
-    const std::size_t instances = std::max(chain->grants.front().spec->rate.instances, 1);
-    for (const Holding& holding : std::span(chain->grants).first(instances)) present.push_back(&holding);
+    const std::size_t instances = std::max(first->spec->rate.instances, 1);
+    for (const Holding& holding : std::span(first, instances)) present.push_back(&holding);
   }
   const timetable::TsnkitFiles files = timetable::tsnkit_files(*snapshot.plant, present);
   for (const auto& [name, text] : files.texts) format::save_text(folder / name, text);

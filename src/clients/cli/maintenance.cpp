@@ -92,9 +92,13 @@ int drain(const Arguments& arguments) {
   const Micros timeout_us = arguments.duration("--timeout");
   const bool waits = !arguments.has("--no-wait");
   client::Client client(settings_of(arguments));
-  const json::value begun = post(client, "/v1/maintenance", parts_of(arguments, client), "action", "drain");
-  const json::value progress = waits ? await_drain(client, begun, timeout_us) : begun;
+  const json::object parts = parts_of(arguments, client);
+  const json::array sharers = others_of_their_agents(client, parts);
+  const json::value begun = post(client, "/v1/maintenance", parts, "action", "drain");
+  json::value progress = waits ? await_drain(client, begun, timeout_us) : begun;
+  if (!sharers.empty()) progress.as_object()["same_agent"] = sharers;
   arguments.json() ? print_json(progress) : print_drain(progress);
+  if (!arguments.json()) print_cost_of_agents(client, parts, sharers);
   if (!waits) return kOk;
   return !list_of(progress, "moving").empty() ? kFailed : !list_of(progress, "stuck").empty() ? kRefused : kOk;
 }

@@ -1,5 +1,7 @@
 #include "cli/parts.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
 #include <boost/json/value_from.hpp>
 
 #include "base/error.h"
@@ -32,6 +34,27 @@ json::object parts_of(const Arguments& arguments, client::Client& client, PlantP
   return {{"nodes", json::value_from(nodes)},
           {"links", json::value_from(links)},
           {"zones", json::value_from(arguments.list("--zone"))}};
+}
+
+json::array others_of_their_agents(client::Client& client, const json::value& parts) {
+  absl::flat_hash_set<std::string> named;
+  for (const json::value& id : client::list_of(parts, "nodes")) named.emplace(id.as_string());
+  if (const json::array& zones = client::list_of(parts, "zones"); !zones.empty()) {
+    const PlantPtr plant = client::fetch_plant(client);
+    for (const Node& node : plant->nodes()) {
+      if (std::ranges::count(zones, json::value(node.zone)) > 0) named.insert(node.id);
+    }
+  }
+  json::array others;
+  if (named.empty()) return others;
+  const auto is_named = [&](const json::value& id) { return named.contains(std::string(id.as_string())); };
+  const json::value cluster = client::get(client, "/v1/cluster");
+  for (const json::value& agent : client::list_of(cluster, "agents")) {
+    const json::array& served = client::list_of(agent, "serves");
+    if (std::ranges::any_of(served, is_named))
+      std::ranges::remove_copy_if(served, std::back_inserter(others), is_named);
+  }
+  return others;
 }
 
 }  // namespace hollowmere::cli

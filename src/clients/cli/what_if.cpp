@@ -111,6 +111,18 @@ void print_sweep(const json::value& sweep) {
   table.print("  ");
 }
 
+void print_shared_agents(client::Client& client) {
+  const json::value cluster = client::get(client, "/v1/cluster");
+  json::array shared;
+  for (const json::value& agent : list_of(cluster, "agents")) {
+    if (list_of(agent, "serves").size() > 1) shared.push_back(list_of(agent, "serves").front());
+  }
+  if (shared.empty()) return;
+  say("Each part failed alone, but the agents of these serve other nodes too: {}. `what-if NODE` says what a whole "
+      "agent's failure would cost.",
+      some_of(shared));
+}
+
 int sweep(const Arguments& arguments) {
   if (arguments.has("PART") || arguments.has("--zone") || arguments.has("--node") || arguments.has("--link"))
     throw InputError("--all fails every part in turn, so name none");
@@ -118,6 +130,7 @@ int sweep(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const json::value sweep = ask_about(client, other, "/v1/what-if/all", {});
   arguments.json() ? print_json(sweep) : print_sweep(sweep);
+  if (!arguments.json() && !other) print_shared_agents(client);
   const auto loses_some = [](const json::value& failure) {
     return !list_of(failure, "lost").empty() || !list_of(failure, "cramped").empty();
   };
@@ -141,10 +154,29 @@ int forecast(const Arguments& arguments, bool drain) {
   client::Client client(settings_of(arguments));
   json::object body = parts_of(arguments, client, other);
   body["drain"] = drain;
-  const json::value outlook = ask_about(client, other, "/v1/what-if", std::move(body));
+  json::value outlook = ask_about(client, other, "/v1/what-if", body);
+  // The agents of another plant are not known.
+  const json::array sharers = other ? json::array() : others_of_their_agents(client, body);
+  if (!sharers.empty()) outlook.as_object()["same_agent"] = sharers;
   arguments.json() ? print_json(outlook) : print_forecast(outlook, drain);
+  if (!arguments.json()) print_cost_of_agents(client, std::move(body), sharers);
   const bool loses = !list_of(outlook, "lost").empty() || std::ranges::any_of(list_of(outlook, "reduced"), is_cramped);
   return loses || leaves_some_out(outlook) ? kFaultOrChanges : kOk;
+}
+
+void print_cost_of_agents(client::Client& client, json::object parts, const json::array& sharers) {
+  if (sharers.empty()) return;
+  json::array& nodes = parts["nodes"].as_array();
+  nodes.insert(nodes.end(), sharers.begin(), sharers.end());
+  parts["drain"] = false;
+  print_line("");
+  say("The same agent serves {}. If that agent or its machine stops, so do those and their devices.", some_of(sharers));
+  const client::Response reply = client.call({"POST", "/v1/what-if", json_text(parts)});
+  if (reply.status != 200) return;
+  const json::value outlook = client::body_of(reply);
+  json::array lost;
+  for (const json::value& loss : list_of(outlook, "lost")) lost.push_back(loss.at("id"));
+  if (!lost.empty()) say("That would cost {}: {}.", counted(lost.size(), "chain"), some_of(lost));
 }
 
 void print_refusals(const json::array& refusals) {

@@ -14,7 +14,8 @@ std::string csv_cell(std::string_view text) {
 
 std::string ns_text(double ns) { return fmt::to_string(std::round(ns * 1e3) / 1e3); }
 
-std::string csv_rows(const Plant& plant, const Timetable& table) {
+std::string csv_rows(const Plant& plant, const Timetable& table,
+                     absl::FunctionRef<std::string_view(const Holding&)> phase_of) {
   const bool is_port = is_link_resource(table.resource);
   const std::string place = fmt::format("{},{},{}", csv_cell(plant.nodes()[plant.from(table.resource)].id),
                                         is_port ? csv_cell(plant.part_id(part_of(table.resource))) : "",
@@ -24,9 +25,8 @@ std::string csv_rows(const Plant& plant, const Timetable& table) {
   for (const Window& window : table.windows) {
     const Holding& holding = *window.holding;
     fmt::format_to(std::back_inserter(rows), "{},{},{},{},{},{},{},{},{},{}\n", place, ns_text(window.start_ns),
-                   ns_text(window.end_ns), cycle, csv_cell(holding.spec->id), holding.id, name_of(holding.phase),
-                   window.hop, is_port ? fmt::to_string(window.bytes) : "",
-                   window.batch > 0 ? fmt::to_string(window.batch) : "");
+                   ns_text(window.end_ns), cycle, csv_cell(holding.spec->id), holding.id, phase_of(holding), window.hop,
+                   is_port ? fmt::to_string(window.bytes) : "", window.batch > 0 ? fmt::to_string(window.batch) : "");
   }
   return rows;
 }

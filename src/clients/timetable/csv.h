@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <string>
 #include <string_view>
 
@@ -10,8 +11,9 @@ namespace hollowmere::timetable {
 inline constexpr std::string_view kCsvHeader =
     "node,link,to,start_ns,end_ns,cycle_ns,chain,grant,phase,hop,bytes,batch\n";
 
-// A row for each window.
-std::string csv_rows(const Plant& plant, const Timetable& table);
+// A row for each window. `phase_of` gives the word for its grant's phase.
+std::string csv_rows(const Plant& plant, const Timetable& table,
+                     absl::FunctionRef<std::string_view(const Holding&)> phase_of);
 
 // A user's text as a cell that a spreadsheet neither splits nor runs.
 std::string csv_cell(std::string_view text);

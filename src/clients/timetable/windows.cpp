@@ -61,6 +61,8 @@ class Builder {
     const Message message = walk(*holding.spec, *holding.grant)[hop].message;
     for (const Run& run : joined_runs(holding.grant->hops[hop], capacity)) {
       const bool unbroken = !is_link_resource(table_.resource) || run.amount == capacity;
+      table_.passes_share |= is_link_resource(table_.resource) && unbroken && run.count > 1 &&
+                             plant_.links()[index_of_resource(table_.resource)].reservable < 1;
       room -= slots / period * (unbroken && !leaves_gaps(run) ? 1 : run.count);
       if (room < 0) throw TooLarge(fmt::format("the timetables have over {} windows", kMaxWindows));
       for (std::int64_t origin = 0; origin < slots; origin += period) {

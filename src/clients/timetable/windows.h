@@ -25,6 +25,7 @@ struct Timetable {
   ResourceIndex resource = 0;
   std::vector<Window> windows;  // by start
   std::size_t too_full = 0;     // slots and series of slots that have no room to start each frame on a tick
+  bool passes_share = false;    // some window is open for more of a slot than the link's reservable share
 };
 
 // A slot of a port is shared out in the order of the chains' ids. With `tick_ns`, each

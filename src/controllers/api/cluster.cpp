@@ -26,6 +26,7 @@ bool all_nodes_answer(const ledger::Tables& tables) {
 
 struct AgentRow {
   std::size_t nodes = 0;
+  std::vector<std::string> serves;  // the ids of those that are no devices
   std::optional<replica::Member> controller;
   Condition worst = Condition::healthy;
 };
@@ -39,6 +40,7 @@ std::map<NodeIndex, AgentRow> agent_rows(const Cluster& cluster, const ledger::T
     AgentRow*& row = by_address[tables.addresses[node]];
     if (row == nullptr) row = &rows[node];
     ++row->nodes;
+    if (const Node& one = tables.plant->nodes()[node]; one.kind != NodeKind::device) row->serves.push_back(one.id);
     row->worst = std::max(row->worst, tables.health[node_part(node)].condition);
   }
   for (const health::AgentStatus& agent : cluster.agents) {
@@ -54,6 +56,7 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
     const auto& [node, row] = entry;
     agent.add("node", tables.plant->nodes()[node].id)
         .add("nodes", row.nodes)
+        .list("serves", row.serves)
         .add("controller", row.controller)
         .add("health", name_of(row.controller ? row.worst : std::max(row.worst, Condition::unreachable)));
   });

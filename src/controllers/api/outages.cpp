@@ -21,6 +21,19 @@ bool is_end_of(PartIndex node, PartIndex link, const Plant& plant) {
   return node == node_part(ends.a) || node == node_part(ends.b);
 }
 
+// An edge node fails when all its links do, even if nothing is wrong with it. This gives the switch to blame for that,
+// if all that the node's cables lead to have failed.
+std::optional<PartIndex> switch_that_cut_off(PartIndex part, const absl::flat_hash_set<PartIndex>& failed,
+                                             const Plant& plant) {
+  if (is_link_part(part) || plant.nodes()[index_of_part(part)].kind == NodeKind::network_switch) return std::nullopt;
+  std::optional<PartIndex> culprit;
+  for (const Plant::Port& port : plant.ports(index_of_part(part))) {
+    if (!failed.contains(node_part(port.to))) return std::nullopt;
+    if (plant.nodes()[port.to].kind == NodeKind::network_switch) culprit = node_part(port.to);
+  }
+  return culprit;
+}
+
 // The first to be missed need not be what failed. A dead node's links are reported one by one, and a switch behind a
 // cut link is suspect until it is heard. So the later word counts, but for that of a false alarm's end.
 bool is_better_cause(const Outage& outage, const HistoryEntry& entry, const Plant& plant) {
@@ -136,6 +149,10 @@ void Outages::take_verdict(const HistoryEntry& verdict, const Plant& plant) {
         if (failed.contains(link_part(port.link))) outage.cause = link_part(port.link);
       }
     }
+    // A node that had failed well before its switch did so by itself.
+    const bool failed_earlier = outage.condition == Condition::failed &&
+                                verdict.plant_us - outage.from_us > micros(timers::kFailAfter + timers::kOverdueAfter);
+    if (!failed_earlier) outage.cause = switch_that_cut_off(*outage.cause, failed, plant).value_or(*outage.cause);
     if (failed.contains(*outage.cause)) outage.condition = Condition::failed;
   }
 }
