@@ -4,4 +4,4 @@
 
 Whoever can read a link can copy the mark by which the kernel tells real frames from a flood. A socket filter cannot check a seal, and a mark that changes is copied as
 quickly. Even a filter that could would not help, since such a sender can fill the cable itself.
-`Payloads.ThatAreForgedWithTheRightMarkAreCountedAndNeverHandedOn` checks what does hold.
+`Payloads.ThatAreForgedWithTheRightMarkAreNeverHandedOn` checks what does hold.
