@@ -25,7 +25,6 @@ install -D -m 644 "$timings" "$kept_timings" || true
 # With HOLLOWMERE_NO_SKIPS set, a test may not skip itself for lack of a tool or a right.
 if [[ -n ${HOLLOWMERE_NO_SKIPS-} ]]; then
   excused="a sanitizer |this machine is too busy "
-  [[ $(git rev-parse --is-shallow-repository) == false ]] || excused+="|release "
   skipped=$(grep -aE "(^|\.\.\. )skipped ['\"]|^\[  SKIPPED \] .* ms\)" "$build/Testing/Temporary/LastTest.log" |
     grep -avE "skipped '($excused)" || true)
   if [[ -n $skipped ]]; then

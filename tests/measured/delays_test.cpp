@@ -45,7 +45,7 @@ TEST(DelayFile, AColumnThatHidesTheLongestSamplesIsRefused) {
 
 TEST(DelayFile, ARuledLineMayCloseTheSamplesButNotStandForOne) {
   for (const std::string rule : {"------------------------------\n", "=====,=====\r\n\r\n"})
-    EXPECT_EQ(bins_of(rule + "packet, rtt(usec)\n0, 7\n1, 12\n" + rule), bins_of("7\n12\n")) << rule;
+    EXPECT_EQ(bins_of((rule + "packet, rtt(usec)\n0, 7\n1, 12\n").append(rule)), bins_of("7\n12\n")) << rule;
   EXPECT_THAT(complaint([] { bins_of("7\n------\n12\n"); }), HasSubstr("is not a number"));
   EXPECT_THAT(complaint([] { bins_of("7\n12\n--\n"); }), HasSubstr("has no number"));
 }
