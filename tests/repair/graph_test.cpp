@@ -294,11 +294,20 @@ TEST_P(GraphTest, IsNotProtectedByATwinThatLacksAnEnd) {
               ::testing::Contains(link_part(link_to(kDisplay))));
 }
 
-TEST_P(GraphTest, IsNotCancelledWhileAnyOfItsSourcesCannotHearOfThat) {
+TEST_P(GraphTest, IsNotCancelledUntilAllItsSourcesHaveConfirmedThat) {
+  Tables tables = decode_tables(encode_tables(ledger.tables()));
+  tables.programs = std::make_shared<const AttachedPrograms>();  // with no agents, nothing would need confirming
+  Ledger live(std::move(tables));
   const Instant at{3'600 * kSecond, 3'600 * kSecond};
-  leader.apply({Decide{.steps = {Retire{"strip"}}, .plant_version = 1, .at = at}});
-  leader.apply({SetHealth{{{node_part(kLowCamera), Condition::unreachable}}}});
-  EXPECT_TRUE(leader.apply({Cancel{at.wall_us}}).refusal);
+  const ChangeId id = live.apply({Decide{.steps = {Retire{"strip"}}, .plant_version = 1, .at = at}}).changes.at(0);
+  live.apply({Cancel{at.wall_us}});
+  const ChainPtr cancelled = live.find("strip");
+  ASSERT_THAT(cancelled->unconfirmed, ::testing::SizeIs(2));
+  for (const NodeIndex source : cancelled->unconfirmed) {
+    EXPECT_EQ(live.find_change(id)->state, ChangeState::aborting);
+    live.apply({Confirm{"strip", cancelled->order, {source}}});
+  }
+  EXPECT_EQ(live.find_change(id)->state, ChangeState::aborted);
 }
 
 TEST_P(GraphTest, OldGrantDrainsUntilItsLatestSinksDeadline) {

@@ -395,6 +395,7 @@ TEST_F(Programs, ADrainDoesNotWaitForAChainThatHasNoSource) {
   lose(kCamera, Condition::failed, "a", ProgramRole::source);
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   leader.mend();
+  leader.apply({Confirm{"a", ledger.find("a")->order, {kCamera}}});
   leader.pass(kSecond);
   EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing)));
   attach(kCamera, "a", 1, ProgramRole::source);

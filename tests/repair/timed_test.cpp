@@ -159,7 +159,7 @@ TEST_F(TimedTest, ARevocationLeavesItsGrantOnACordonedNode) {
   put(spec_of("c", {kEdgeB}), kEdgeB, kSix);
   leader.apply({SetMode{{node_part(kEdgeB)}, Mode::cordoned}});
   fail(kEdgeA);
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}}));
 }
 
 TEST_F(TimedTest, AndOneWhoseFallbackHasDied) {
@@ -303,7 +303,9 @@ TEST_F(TimedTest, ADrainMovesWhatIsReserved) {
   put(spec_of("c", {kEdgeA, kEdgeB}), kEdgeA, kSix);
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   leader.mend();
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  start("c");
+  leader.pass(1);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeB, Phase::active}}));
   EXPECT_EQ(chain()->grants.front().from_us, kSix.plant_us);
 }
 

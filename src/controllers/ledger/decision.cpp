@@ -153,7 +153,7 @@ class Ledger::Decision {
     const bool is_gone = chain.committed.state == State::retired && !chain.immediate && !chain.timed;
     if (!is_open_ || change_.interrupts || wish.is_paired || is_gone) {
       stop(tables_, chain);
-      if (chain.timed) withdraw(tables_, chain, chain.timed);
+      if (chain.timed && !wish.keeps_timed) withdraw(tables_, chain, chain.timed);
     } else {
       place_in(chain) = candidate(Candidate::retire);
       // An abort would give it only free room.

@@ -174,7 +174,7 @@ std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain) {
   if (needs.empty()) return {};
   // Such a need ends one way or the other, and soon.
   const Need& first = needs.front();
-  if (first.kind <= Need::branch && (first.version->has_frames || first.is_final())) return {};
+  if ((first.kind <= Need::branch && first.version->has_frames) || first.is_last_chance()) return {};
   return {needs.begin() + 1, needs.end()};
 }
 

@@ -40,6 +40,7 @@ void mark_pairs(const Decide& decide, Wishes& wishes) {
       retires.emplace(id_of(decide.steps[index]), &wishes[index]);
     } else if (const auto retire = retires.find(id_of(decide.steps[index])); retire != retires.end()) {
       wishes[index].is_paired = retire->second->is_paired = true;
+      retire->second->keeps_timed = wishes[index].put->interrupt;
     }
   }
 }

@@ -18,9 +18,10 @@ struct Wish {
   // The chain's part in the open change that the request may supersede: the timed one for a timed request, and
   // otherwise the immediate one.
   const Candidate* candidate = nullptr;
-  bool is_paired = false;   // the request retires the chain and puts it again
-  bool is_met = false;      // the chain is as it asks, or its open change is about to make it so
-  bool supersedes = false;  // the request replaces that open change as a whole
+  bool is_paired = false;    // the request retires the chain and puts it again
+  bool keeps_timed = false;  // it is the retire of such a pair, whose put only interrupts the chain
+  bool is_met = false;       // the chain is as it asks, or its open change is about to make it so
+  bool supersedes = false;   // the request replaces that open change as a whole
 
   // It passes from the open change to the request's own, with no switch back.
   [[nodiscard]] bool is_carried_over() const;
