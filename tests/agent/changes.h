@@ -95,6 +95,12 @@ class Changes : public testing::Test {
 
   [[nodiscard]] NodeIndex edge() const { return ledger.find("c")->grants.at(0).grant->programs.at(0).node; }
 
+  // To the version that the chain's status shows.
+  void apply_repair(ledger::Repair::Item item) {
+    item.generation = ledger.find(item.id)->generation;
+    ledger.apply({ledger::Repair{{std::move(item)}, 1, ledger.tables().reliefs}});
+  }
+
   void drain(NodeIndex node, std::optional<std::int32_t> to_phase_us = std::nullopt) {
     ledger.apply({ledger::SetMode{{node_part(node)}, Mode::draining}});
     planner::Planner planner = job_pool::planner_for(ledger.tables());
@@ -104,7 +110,7 @@ class Changes : public testing::Test {
     const ledger::Repair::Item item{.id = "c",
                                     .spec_revision = chain->spec_revision,
                                     .grants = std::get<std::vector<GrantPtr>>(planner.plan(spec))};
-    ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+    apply_repair(item);
   }
 
   void run(Micros duration) {

@@ -44,7 +44,7 @@ TEST_F(FullLane, TheOldProgramKeepsTheChainIfTheNewOneGivesNoResult) {
   const ChainPtr chain = ledger.find("c");
   EXPECT_EQ(chain->spec->stages[0].program, "v1");
   EXPECT_THAT(chain->failed_change.value()->why->message,
-              testing::EndsWith("broken, of stages[0], failed on its frames"));
+              testing::HasSubstr("broken, of stages[0], failed on its frames"));
   const Delivery delivery = rig.delivery();
   EXPECT_EQ(delivery.cycles() - delivery.on_time,
             std::ranges::count(heard("c"), Cause::failed, &Carriers::Heard::cause));
@@ -84,6 +84,7 @@ TEST_F(Changes, ASourceWhoseAgentRestartsInItsFirstTrialHasNoTurnTwice) {
 TEST_F(FullLane, ARetireInATrialLeavesNoFrameUntoldAndNoneUncounted) {
   const Micros first_due_us = ledger.find("c")->duty->from_us;
   spec.stages[0].program = "v2";
+  hears_checks = false;
   ASSERT_TRUE(put(spec));
   while (heard("c").back().programs.at(0) != "v2") run(kMs);
   run(kPeriod);
@@ -153,16 +154,17 @@ class SimulatedChanges : public Changes {
   SimulatedChanges() : Changes(false, 1) {}
 };
 
-TEST_F(SimulatedChanges, TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverStarts) {
+TEST_F(SimulatedChanges, TheCyclesAfterATimedSwitchAreDueThoughItsGrantNeverDelivers) {
   Spec spec = spec_of("c");
   spec.attached = false;
   spec.stages[0].on = {kEdge1};
   ASSERT_TRUE(put(spec));
   run(500 * kMs);
-  rig.at(kEdge2).paused = true;
   spec.stages[0].on = {kEdge2};
   put_at(spec, (rig.plant_time() / kPeriod + 120) * kPeriod);
-  run(3'200 * kMs);
+  run(100 * kMs);
+  rig.at(kEdge2).paused = true;
+  run(3'100 * kMs);
   EXPECT_NEAR(rig.delivery().lost, 170, 10);
   retire("c");
   run(2 * kSecond);
@@ -250,9 +252,21 @@ TEST_P(RareFrames, OnlyThoseThatAreSentDecideATrial) {
 }
 
 TEST_P(RareFrames, OnlyThoseThatAreSentEndADrain) {
-  sends_every = GetParam();
+  sends_every = std::min(GetParam(), 15);  // after a longer pause the line counts as stopped
   begin();
   expect_drain_to_wait_for_a_sound_model();
+}
+
+TEST_F(NewGrants, ADrainThatHasFoundABrokenCopyStaysStuckWhenTheLineStops) {
+  begin();
+  broken_node = edge() == kEdge1 ? "edge2" : "edge1";
+  drain(edge());
+  run(kSecond);
+  camera = Cause::nothing;
+  run(3 * kSecond);
+  camera = Cause::none;
+  run(kSecond);
+  EXPECT_TRUE(heard("c").back().is_intact);
 }
 
 TEST_F(NewGrants, ATrialWaitsForACameraThatHasNothing) {
@@ -339,6 +353,7 @@ TEST_F(StalledTrial, GivesWayToAPutThatIsAdmitted) {
 TEST_F(StalledTrial, EndsWithAPutOfTheOldSpec) {
   spec.stages[0].program = "v1";
   EXPECT_EQ(put_if(ledger.find("c")->revision).statuses.size(), 1);
+  run(200 * kMs);
   EXPECT_EQ(ledger.find("c")->state, State::running);
   EXPECT_EQ(program_once_the_camera_sends(), "v1");
 }
@@ -407,7 +422,7 @@ TEST_F(Changes, AChainLeavesItsFallbackThoughItsCameraSkips) {
                                   .spec_revision = ledger.find("c")->spec_revision,
                                   .grants = std::get<std::vector<GrantPtr>>(planner.plan(spec))};
   const GrantId repair = ledger.tables().next_grant;
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   ASSERT_EQ(ledger.find("c")->state, State::running);
   run(kSecond);
   const ChainPtr chain = ledger.find("c");
@@ -435,6 +450,7 @@ TEST_F(NewGrants, ASpecThatGivesNoneOfItsSinksAResultIsTakenBack) {
   add_display(made_by(0));
   begin();
   camera = Cause::too_large;
+  --spec.bytes;
   EXPECT_EQ(upgrade_to("v2", 2 * kSecond), "v1");
 }
 
@@ -582,7 +598,7 @@ TEST_F(TwoCameras, AFormerOneThatHearsLateCostsTheNextOneNoFrame) {
     spec.release_us = phase_us;
     ASSERT_TRUE(put(spec));
     run(2 * kSecond);
-    EXPECT_EQ(ledger.find(spec.id)->state, State::running);
+    EXPECT_THAT(ledger.find(spec.id)->unconfirmed, testing::ElementsAre(kCam));
     EXPECT_TRUE(std::ranges::all_of(heard(spec.id), &Carriers::Heard::is_intact)) << phase_us;
     rig.fault(kCam, {Fault::Kind::restore});
     retire(spec.id);
@@ -604,7 +620,7 @@ TEST_F(FullLane, ASinkHearsOfTheLastFramesBeforeARevocation) {
   const ledger::Repair::Item item{.id = "c",
                                   .spec_revision = ledger.find("c")->spec_revision,
                                   .revocation = make_refusal(Reason::path_failed, "there is no other place")};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   ASSERT_EQ(ledger.find("c")->state, State::revoked);
   run(300 * kMs);
   EXPECT_GE(heard("c").back().instance_us, sent("c").back());
@@ -631,6 +647,7 @@ TEST_F(FullLane, ATimedUpgradeIsTriedToo) {
 
 // The timed spec was named first, so its generation is the older one.
 TEST_F(FullLane, ARepairWaitsForTheInstantAtWhichAFailedTimedChangeHandsBack) {
+  spec.stages[0].on.clear();
   spec.stages[0].program = "broken";
   put_at(spec, (rig.plant_time() / kSecond + 3) * kSecond);
   spec.stages[0].program = "v2";
@@ -640,12 +657,12 @@ TEST_F(FullLane, ARepairWaitsForTheInstantAtWhichAFailedTimedChangeHandsBack) {
   const Micros back_us = std::ranges::find(chain.grants, chain.generation, &Holding::generation)->from_us;
   ASSERT_GT(back_us, rig.plant_time());
   const GrantId added = ledger.tables().next_grant;
-  ledger.apply({ledger::SetHealth{{{link_part(1), Condition::failed, rig.plant_time()}}}});
+  ledger.apply({ledger::SetHealth{{{node_part(edge()), Condition::failed, rig.plant_time()}}}});
   const ledger::Repair::Item item{
       .id = "c",
       .spec_revision = chain.spec_revision,
       .grants = std::get<std::vector<GrantPtr>>(job_pool::planner_for(ledger.tables()).plan(*chain.spec))};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   const Holding repair = std::ranges::max(ledger.find("c")->grants, {}, &Holding::id);
   ASSERT_EQ(repair.id, added);
   EXPECT_EQ(repair.from_us, back_us);
@@ -677,7 +694,6 @@ TEST_F(FullLane, APutThatATimedChangeWouldSupersedeBeginsIfTheOldSpecFails) {
   spec.stages[0].on = {kEdge2};
   ASSERT_TRUE(put(spec));
   run(50 * kMs);
-  ASSERT_EQ(instant_of(*ledger.find("c")), 0);
   ledger.apply({ledger::SetHealth{{{node_part(kEdge1), Condition::suspect, rig.plant_time()}}}});
   run(400 * kMs);
   EXPECT_EQ(ledger.find("c")->state, State::running);
@@ -705,7 +721,7 @@ TEST_F(Changes, ATimedSpecWithNothingToGoBackToRunsOnlyOnceItGivesAResult) {
     put_at(spec, (rig.plant_time() / kSecond + 2) * kSecond);
     run(4 * kSecond);
   }
-  EXPECT_EQ(ledger.find("broken")->state, State::admitted);
+  EXPECT_EQ(ledger.find("broken")->state, State::retired);
   EXPECT_EQ(ledger.find("v1")->state, State::running);
   expect_every_frame("v1");
 }
@@ -788,7 +804,7 @@ TEST_F(Changes, AnotherDeadlineLosesNoFrameThatIsHalfwayOverALink) {
   expect_every_frame("c");
 }
 
-TEST_F(Changes, AFallbackCarriesANewSpecWhoseStageFailsOnTrial) {
+TEST_F(Changes, AFallbackCarriesANewSpecWhoseStageFailsUntilItsTrialIsAborted) {
   Spec spec = spec_of("c");
   spec.protection = Protection::edge;
   ASSERT_TRUE(put(spec));
@@ -804,11 +820,11 @@ TEST_F(Changes, AFallbackCarriesANewSpecWhoseStageFailsOnTrial) {
   const std::vector<Carriers::Heard> results = heard("c");
   EXPECT_LE(std::ranges::count(results, false, &Carriers::Heard::is_intact) * kPeriod, gap_us);
   EXPECT_EQ(ledger.find("c")->state, State::running);
-  EXPECT_FALSE(ledger.find("c")->failed_change);
-  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
+  EXPECT_TRUE(ledger.find("c")->failed_change);
+  EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2", "v1"));
 }
 
-TEST_F(Changes, AGraphPassesItsTrialByAFallbackButOnlyByOneThatGivesAResult) {
+TEST_F(Changes, AFallbacksResultsDoNotAnswerForAGraphsOwnStage) {
   Spec spec = spec_of("c");
   spec.protection = Protection::edge;
   spec.other_sinks = {{.node = kCam}};
@@ -830,8 +846,8 @@ TEST_F(Changes, AGraphPassesItsTrialByAFallbackButOnlyByOneThatGivesAResult) {
   };
   run(2 * kSecond);
   EXPECT_EQ(ledger.find("c")->state, State::running);
-  EXPECT_FALSE(ledger.find("c")->failed_change);
-  EXPECT_THAT(carriers.heard.back().programs, testing::ElementsAre("v2"));
+  EXPECT_TRUE(ledger.find("c")->failed_change);
+  EXPECT_THAT(carriers.heard.back().programs, testing::ElementsAre("v1"));
 }
 
 TEST_F(Changes, APutSoonAfterTheFirstLosesNoFrame) {

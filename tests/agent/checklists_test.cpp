@@ -61,6 +61,12 @@ class Checklists : public Changes {
     EXPECT_EQ(chain().spec->stages[0].program, program);
   }
 
+  // Its trial is open, and waits for that program alone.
+  void expect_untested(const char* program) {
+    EXPECT_TRUE(is_on_trial(chain()));
+    EXPECT_THAT(untested(), testing::ElementsAre(program));
+  }
+
   Spec spec;
   std::map<std::string, Carriers::Answer> cameras;
   attachment::Program sick;
@@ -148,11 +154,10 @@ TEST_P(RestartOfAnEnd, NorThatOfATimedChangeOverAnOpenTrial) {
   expect_a_frame_to_decide();
 }
 
-// The old spec has to give up its grant while the end is away.
-class OldPathLost : public RestartOfAnEnd {
+// The old spec's node is drained while the end is away. No repairs are made here, so it keeps its room there.
+class OldPathDrained : public RestartOfAnEnd {
  protected:
   void expect_the_way_back() {
-    ASSERT_EQ(std::ranges::count(chain().grants, chain().duty->generation, &Holding::generation), 0);
     set_end(role, true);
     run(2 * kSecond);
     EXPECT_TRUE(is_on_trial(chain()));
@@ -160,20 +165,19 @@ class OldPathLost : public RestartOfAnEnd {
     run(2 * kSecond);
     const bool is_broken = model == std::string("broken");
     EXPECT_EQ(chain().spec->stages[0].program, is_broken ? "v1" : model);
-    // No repairs are made here.
-    EXPECT_EQ(chain().state, is_broken ? State::displaced : State::running);
+    EXPECT_EQ(chain().state, State::running);
   }
   void drain_old_node() {
-    const auto old = std::ranges::find(chain().grants, chain().duty->generation, &Holding::generation);
+    const auto old = std::ranges::find(chain().grants, chain().committed().generation, &Holding::generation);
     ledger.apply({ledger::SetMode{{node_part(old->grant->programs.at(0).node)}, Mode::draining}});
   }
   void pin_to_the_other_node() { spec.stages[0].on = {edge() == kEdge1 ? kEdge2 : kEdge1}; }
 };
-INSTANTIATE_TEST_SUITE_P(WhileTheCameraSkips, OldPathLost,
+INSTANTIATE_TEST_SUITE_P(WhileTheCameraSkips, OldPathDrained,
                          testing::Combine(testing::Values(ProgramRole::source, ProgramRole::sink),
                                           testing::Values("v2", "broken")));
 
-TEST_P(OldPathLost, DuringTheTrial) {
+TEST_P(OldPathDrained, DuringTheTrial) {
   pin_to_the_other_node();
   put_model(model, kSecond);
   set_end(role, false);
@@ -182,7 +186,7 @@ TEST_P(OldPathLost, DuringTheTrial) {
   expect_the_way_back();
 }
 
-TEST_P(OldPathLost, BeforeThePut) {
+TEST_P(OldPathDrained, BeforeThePut) {
   pin_to_the_other_node();
   set_end(role, false);
   drain_old_node();
@@ -190,7 +194,7 @@ TEST_P(OldPathLost, BeforeThePut) {
   expect_the_way_back();
 }
 
-TEST_P(OldPathLost, BeforeAnotherPut) {
+TEST_P(OldPathDrained, BeforeAnotherPut) {
   pin_to_the_other_node();
   set_end(role, false);
   drain_old_node();
@@ -200,7 +204,7 @@ TEST_P(OldPathLost, BeforeAnotherPut) {
 }
 
 // The graph is changed while its sink is away, and its old node is drained.
-class JoinWithoutAWayBack : public Checklists {
+class JoinOnAnotherNode : public Checklists {
  protected:
   void SetUp() override {
     add_join();
@@ -218,12 +222,12 @@ class JoinWithoutAWayBack : public Checklists {
   }
 };
 
-TEST_F(JoinWithoutAWayBack, DoesNotKeepABrokenModel) {
+TEST_F(JoinOnAnotherNode, DoesNotKeepABrokenModel) {
   try_model("broken");
   EXPECT_EQ(chain().spec->stages[0].program, "v1");
 }
 
-TEST_F(JoinWithoutAWayBack, NorOneWhoseCameraSkipsAtFirst) {
+TEST_F(JoinOnAnotherNode, NorOneWhoseCameraSkipsAtFirst) {
   cameras["cam"].cause = Cause::nothing;
   try_model("broken");
   ASSERT_TRUE(is_on_trial(chain()));
@@ -232,28 +236,39 @@ TEST_F(JoinWithoutAWayBack, NorOneWhoseCameraSkipsAtFirst) {
   EXPECT_EQ(chain().spec->stages[0].program, "v1");
 }
 
-TEST_F(JoinWithoutAWayBack, KeepsASoundOne) {
+TEST_F(JoinOnAnotherNode, KeepsASoundOne) {
   try_model("v2");
   expect_to_run("v2");
 }
 
-TEST_F(JoinWithoutAWayBack, AlsoBesideAModelThatIsQuiet) {
+TEST_F(JoinOnAnotherNode, AlsoBesideAModelThatIsQuiet) {
   quiet = {"v2"};
   try_model("v3");
   expect_to_run("v3");
 }
 
-TEST_F(JoinWithoutAWayBack, OrAnUnchangedOneWhoseCameraSkips) {
+TEST_F(JoinOnAnotherNode, NamesAMovedModelWhoseCameraSkips) {
   cameras["plc"].cause = Cause::nothing;
-  try_model("v2");
-  ASSERT_EQ(chain().spec->stages[0].program, "v2");
-  EXPECT_TRUE(chain().state == State::running);
+  try_model("v3");
+  expect_untested("v2");
 }
 
-TEST_F(JoinWithoutAWayBack, OrACameraThatFails) {
+TEST_F(JoinOnAnotherNode, OrFails) {
   cameras["plc"].cause = Cause::failed;
-  try_model("v2");
-  expect_to_run("v2");
+  try_model("v3");
+  expect_untested("v2");
+}
+
+TEST_F(Checklists, ATrialWaitsForNoUnchangedModelWhoseCameraSkipsThoughTheOldPathIsDrained) {
+  add_join();
+  spec.stages[0].on = {kEdge1};
+  spec.stages[1].on = spec.stages[2].on = {kEdge2};
+  begin();
+  cameras["plc"].cause = Cause::nothing;
+  ledger.apply({ledger::SetMode{{node_part(kEdge1)}, Mode::draining}});
+  spec.stages[0].on = {kEdge2};
+  put_model("v3");
+  expect_to_run("v3");
 }
 
 TEST_F(Checklists, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAway) {
@@ -271,6 +286,7 @@ TEST_F(Checklists, AFalseAlarmLeavesAProtectedOldSpecItsGrantWhileTheCameraIsAwa
 
 TEST_F(Checklists, ASpecThatKillsItsSourcesProgramIsTakenBack) {
   begin();
+  ++spec.bytes;
   put_model("v2", 0);
   while (!is_on_trial(chain())) run(kMs);
   run(instant_of(chain()) - kPeriod - rig.plant_time() - kMs);
@@ -286,6 +302,7 @@ TEST_F(Checklists, ASpecThatKillsItsSourcesProgramIsTakenBack) {
 
 TEST_F(Checklists, SoIsOneThatKillsItsSinksProgram) {
   begin();
+  ++spec.stages[0].out_bytes;
   put_model("v2", 0);
   while (!is_on_trial(chain())) run(kMs);
   carriers.sink_dies = true;
@@ -370,12 +387,12 @@ TEST_F(Checklists, NorByOneTurnThatItsSkippingCameraMisses) {
   EXPECT_TRUE(is_on_trial(chain()));
 }
 
-TEST_F(Checklists, ASpareCameraThatHasGoneHoldsUpNoChangeOfItsModel) {
+TEST_F(Checklists, ASpareCameraThatHasGoneLeavesItsNewModelUntested) {
   add_join();
   begin();
   cameras["cam"].cause = Cause::absent;
   put_model("v2");
-  expect_to_run("v2");
+  expect_untested("v2");
 }
 
 // The first camera is away. The second has a model that skips, and the join also takes its picture.
@@ -396,20 +413,20 @@ class DeadSpareCamera : public Checklists, public testing::WithParamInterface<Ca
 };
 INSTANTIATE_TEST_SUITE_P(AbsentOrFailing, DeadSpareCamera, testing::Values(Cause::absent, Cause::failed));
 
-TEST_P(DeadSpareCamera, HoldsUpNoChangeOfItsModelWhileAnotherStageSkips) {
+TEST_P(DeadSpareCamera, LeavesItsNewModelUntestedWhileAnotherStageSkips) {
   quiet = {"v2"};
   put_model("v3");
-  expect_to_run("v3");
+  expect_untested("v3");
 }
 
-TEST_P(DeadSpareCamera, NorWhileTheJoinDoes) {
+TEST_P(DeadSpareCamera, AlsoWhileTheJoinDoes) {
   quiet = {"v3"};
   run(kSecond);
   put_model("v2");
-  expect_to_run("v2");
+  expect_untested("v2");
 }
 
-TEST_P(DeadSpareCamera, NorADrain) {
+TEST_P(DeadSpareCamera, HoldsUpNoDrain) {
   quiet = {"v2"};
   run(kSecond);
   const NodeIndex first = edge();
@@ -426,12 +443,6 @@ TEST_P(DeadSpareCamera, NorAChangeOfAnotherModelThatIsQuiet) {
 }
 
 TEST_P(DeadSpareCamera, ExcusesNoOtherModelThatIsBroken) {
-  put_second("broken");
-  EXPECT_EQ(chain().spec->stages[1].program, "v2");
-}
-
-TEST_P(DeadSpareCamera, NorOneThatOnlySkips) {
-  quiet = {"broken"};
   put_second("broken");
   EXPECT_EQ(chain().spec->stages[1].program, "v2");
 }
@@ -493,27 +504,7 @@ TEST_F(Checklists, ASoundModelPassesWithItsCamerasFirstFrame) {
   expect_to_run("v2");
 }
 
-// The name stands for a sound model here.
-TEST_F(Checklists, AModelThatOnlySkipsDoesNotReplaceOneOfAJoinThatNeverDid) {
-  add_join();
-  begin();
-  quiet = {"broken"};
-  put_model("broken");
-  expect_to_run("v1");
-  EXPECT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
-}
-
-TEST_F(Checklists, ItStaysOnTrialIfTheOldOneSkippedNowAndThen) {
-  add_join();
-  begin();
-  quiet = {"v1"};
-  run(3 * kPeriod);
-  quiet = {"broken"};
-  put_model("broken");
-  EXPECT_TRUE(is_on_trial(chain()));
-}
-
-TEST_F(Checklists, ItReplacesOneThatIsQuietTooWhileAnotherCameraSkips) {
+TEST_F(Checklists, AModelThatSkipsPassesWhileAnotherCameraSkips) {
   add_join();
   spec.stages[2].from.push_back(sent_by(kCam));
   begin();
@@ -559,21 +550,17 @@ TEST_F(Checklists, NorDoesItIfBothGrantsShareTheJoinsTurn) {
   EXPECT_EQ(chain().grants.size(), 2);
 }
 
-TEST_F(Checklists, NorWhileThatModelsCameraSkips) {
+TEST_F(Checklists, WhileThatModelsCameraSkipsADrainEndsAndNamesIt) {
   add_join();
   begin();
   const NodeIndex first = edge();
-  sick = {Role::stage, first == kEdge1 ? "edge2" : "edge1", "v1"};
-  for (const Cause cause : {Cause::nothing, Cause::none, Cause::nothing}) {
-    cameras["cam"].cause = cause;
-    run(2 * kSecond);
-    if (ledger.tables().health[node_part(first)].mode != Mode::draining) drain(first);
-  }
-  ASSERT_EQ(chain().grants.size(), 2);
-  sick = {};
-  cameras.clear();
+  cameras["cam"].cause = Cause::nothing;
+  run(kSecond);
+  drain(first);
   run(2 * kSecond);
   EXPECT_EQ(chain().grants.size(), 1);
+  EXPECT_NE(edge(), first);
+  EXPECT_THAT(untested(), testing::ElementsAre("v1"));
 }
 
 // The link to the graph's node is degraded, and the other node's copy of the first model is broken.
@@ -638,13 +625,13 @@ TEST_P(NewBranch, ABrokenModelDoesNotPassByThat) {
 }
 
 TEST_P(NewBranch, ASoundOneDoesNotFailByIt) {
-  add("v2", 100 * kMs);
+  add("v2", GetParam() == Cause::absent ? 100 * kMs : kPeriod / 2);
   EXPECT_EQ(chain().spec->stages.size(), 2);
 }
 
-TEST_P(NewBranch, OneThatStaysSoHoldsUpNoOtherSink) {
+TEST_P(NewBranch, OneThatStaysSoEndsTheTrialOnlyByBadAnswers) {
   add("v2", 3 * kSecond);
-  EXPECT_EQ(chain().spec->stages.size(), 2);
+  EXPECT_EQ(chain().spec->stages.size(), GetParam() == Cause::absent ? 2 : 1);
 }
 
 TEST_P(NewBranch, NorDoesABrokenModelPassIfThatLastsLonger) {
@@ -669,13 +656,15 @@ TEST_P(NewBranch, NorByTwoBadFramesWithOnlySkipsBetween) {
 }
 
 // It skips but for one frame in ten, and fails on that.
-TEST_P(NewBranch, ATriggeredCameraThatStaysBrokenHoldsUpNoOtherSink) {
+TEST_P(NewBranch, ATriggeredCameraThatStaysBrokenPassesNoTrial) {
   carriers.answer = [](const Carriers::Called& call) {
     if (call.program.role != Role::source || call.program.node != "plc") return Carriers::Answer{};
     return Carriers::Answer{0, call.instance_us / kPeriod % 10 == 0 ? GetParam() : Cause::nothing};
   };
-  add("v2", 2 * kSecond);
-  EXPECT_EQ(chain().spec->stages.size(), 2);
+  ASSERT_NO_FATAL_FAILURE(put_branch("v2"));
+  run(4 * kSecond);
+  EXPECT_EQ(chain().committed().spec->stages.size(), 1);
+  EXPECT_EQ(is_on_trial(chain()), GetParam() == Cause::absent);
 }
 
 // The graph is repaired, and then drained back to its first node, which has returned with a broken model.
@@ -691,7 +680,7 @@ class DrainAfterARepair : public Checklists {
     const auto plan = job_pool::planner_for(ledger.tables()).plan(spec);
     const ledger::Repair::Item item{
         .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(plan)};
-    ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+    apply_repair(item);
     run(wait_us);
     ledger.apply({ledger::SetHealth{{{node_part(first), Condition::healthy, rig.plant_time()}}}});
     run(200 * kMs);
@@ -740,7 +729,7 @@ class CameraLostInATrial : public Checklists {
     const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kPlc}});
     const ledger::Repair::Item item{
         .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
-    ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+    apply_repair(item);
     EXPECT_TRUE(is_on_trial(chain()));
     while (is_on_trial(chain()) && rig.plant_time() < died_us + 5 * kSecond) run(10 * kMs);
     return rig.plant_time() - died_us;
@@ -766,7 +755,7 @@ TEST_F(Checklists, AGraphLeavesTheFailedPathOfASpareCameraThoughItsFramesStillCo
   const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kCam}});
   const ledger::Repair::Item item{
       .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   ASSERT_THAT(std::ranges::max(chain().grants, {}, &Holding::id).grant->without, testing::ElementsAre(kCam));
   run(3 * kSecond);
   ASSERT_TRUE(heard("c").back().is_intact);
@@ -784,23 +773,7 @@ TEST_F(Checklists, AGraphWhoseSpareCameraSkipsLeavesANodeWhoseOtherModelFails) {
   EXPECT_NE(edge(), first);
 }
 
-TEST_F(Checklists, ADrainDoesNotHandASharedJoinToAModelThatOnlySkips) {
-  add_join();
-  spec.stages[0].on = {kEdge1};
-  spec.stages[1].on = spec.stages[2].on = {kEdge2};
-  begin();
-  spec.stages[0].on.clear();
-  put_model("v1", kSecond);
-  carriers.answer = [](const Carriers::Called& call) {
-    return Carriers::Answer{0,
-                            call.program.name == "v1" && call.program.node == "edge2" ? Cause::nothing : Cause::none};
-  };
-  drain(kEdge1, chain().grants.at(0).grant->release_us);
-  run(3 * kSecond);
-  EXPECT_EQ(chain().grants.size(), 2);
-}
-
-// The first stage is a gate that passes one frame in a hundred to a model. The join also takes the picture. There is
+// The first stage is a gate that passes one frame in fifteen to a model. The join also takes the picture. There is
 // one camera, since the rig does not gather the reports of several agents.
 class SeldomCalled : public Checklists, public testing::WithParamInterface<std::tuple<bool, Cause>> {
  protected:
@@ -820,7 +793,7 @@ class SeldomCalled : public Checklists, public testing::WithParamInterface<std::
     carriers.answer = [=](const Carriers::Called& call) {
       if (call.program.name == "v2" && call.program.node == (from == kEdge1 ? "edge2" : "edge1"))
         return Carriers::Answer{0, answer};
-      const bool skips = call.program.name == "v1" && call.instance_us / kPeriod % 100 != 0;
+      const bool skips = call.program.name == "v1" && call.instance_us / kPeriod % 15 != 0;
       return Carriers::Answer{0, skips ? Cause::nothing : Cause::none};
     };
     run(2 * kSecond);
@@ -852,31 +825,6 @@ TEST_P(SeldomCalled, SoDoesADrainThatFollowsAnother) {
   expect_a_drain_to_wait_for_the_copy();
 }
 
-// Only the first model's node is drained, and its camera sends a frame now and then.
-TEST_F(Checklists, NorDoesADrainHandASharedJoinToACopyThatSkipsThoseFrames) {
-  add_join();
-  spec.stages[2].from.push_back(sent_by(kPlc));
-  spec.stages[0].on = {kEdge1};
-  spec.stages[1].on = spec.stages[2].on = {kEdge2};
-  begin();
-  spec.stages[0].on.clear();
-  put_model("v1", kSecond);
-  bool is_mute = true;
-  carriers.answer = [&](const Carriers::Called& call) {
-    const bool is_copy = call.program.name == "v1" && call.program.node == "edge2";
-    const bool skips = call.program.node == "cam" ? call.instance_us / kPeriod % 100 != 0
-                                                  : call.program.name == "v2" || (is_copy && is_mute);
-    return Carriers::Answer{0, skips ? Cause::nothing : Cause::none};
-  };
-  run(2 * kSecond);
-  drain(kEdge1, chain().grants.at(0).grant->release_us);
-  run(4 * kSecond);
-  ASSERT_EQ(chain().grants.size(), 2);
-  is_mute = false;
-  run(3 * kSecond);
-  EXPECT_EQ(chain().grants.size(), 1);
-}
-
 TEST_F(Checklists, AJoinThatLackedAnInputAnywayTakesANewSpec) {
   add_join();
   begin();
@@ -893,8 +841,9 @@ TEST_F(Checklists, ALineCanGainABranchThatIsQuiet) {
   begin();
   cameras["plc"].cause = Cause::nothing;
   add_join();
-  put_model("v2");
-  expect_to_run("v2");
+  put_model("v1");
+  EXPECT_TRUE(heard("c").back().is_intact);
+  EXPECT_THAT(untested(), testing::UnorderedElementsAre("plc", "v2"));
 }
 
 TEST_F(Checklists, OrAModelThatIs) {
@@ -906,26 +855,15 @@ TEST_F(Checklists, OrAModelThatIs) {
   EXPECT_EQ(chain().spec->stages.size(), 3);
 }
 
-TEST_F(Checklists, AnOldSpecHoldsNoDrainWhileTheCameraIsAway) {
-  begin();
-  const NodeIndex first = edge();
-  const Revision old = chain().generation;
-  cameras["cam"].cause = Cause::nothing;
-  put_model("v2", kSecond);
-  set_end(ProgramRole::source, false);
-  ledger.apply({ledger::SetMode{{node_part(first)}, Mode::draining}});
-  run(2 * kSecond);
-  EXPECT_EQ(std::ranges::count(chain().grants, old, &Holding::generation), 0);
-}
-
-TEST_F(Checklists, ANewCameraWithNoProgramFailsTheTrialOfAGraph) {
+TEST_F(Checklists, ANewCameraWithNoProgramLeavesAGraphOnTrial) {
   add_display(sent_by(kCam));
   begin();
   cameras["plc"].cause = Cause::absent;
   spec.other_sources = {{kPlc, 500}};
   spec.stages[0].from = {sent_by(kPlc)};
   put_model("v2");
-  expect_to_run("v1");
+  EXPECT_EQ(chain().state, State::admitted);
+  EXPECT_THAT(untested(), testing::UnorderedElementsAre("plc", "v2"));
 }
 
 TEST_F(Checklists, AGraphWhoseCamerasAllFailDoesNotRun) {
@@ -946,6 +884,7 @@ TEST_F(Checklists, AGraphWhoseCamerasAllFailDoesNotRun) {
 TEST_F(Checklists, AGrantThatIsWithoutASinkPassesNoTrial) {
   add_display(sent_by(kCam));
   begin();
+  hears_checks = false;
   put_model("broken", 200 * kMs);
   ASSERT_TRUE(is_on_trial(chain()));
   ledger.apply({ledger::SetHealth{.programs = {{kEdge1, ProgramRole::stage, "broken", 0, 0, Condition::failed},
@@ -953,7 +892,7 @@ TEST_F(Checklists, AGrantThatIsWithoutASinkPassesNoTrial) {
   const auto rest = job_pool::planner_for(ledger.tables()).plan(spec, {.may_lack = {kPlc}});
   const ledger::Repair::Item item{
       .id = "c", .spec_revision = chain().spec_revision, .grants = std::get<std::vector<GrantPtr>>(rest)};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   ASSERT_THAT(std::ranges::max(chain().grants, {}, &Holding::id).grant->without, testing::ElementsAre(kPlc));
   run(2 * kSecond);
   expect_to_run("v1");

@@ -25,7 +25,7 @@ TEST_F(Hearsay, ACameraThatLosesTouchAsItsSpecIsReplacedSendsNoMore) {
   spec.stages[0].min_inputs = 0;
   put_and_cut_off(kPlc);
   run(2 * kSecond);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
+  ASSERT_THAT(ledger.find("c")->unconfirmed, testing::ElementsAre(kPlc));
   carriers.calls.clear();
   run(100 * kMs);
   EXPECT_TRUE(std::ranges::none_of(carriers.calls, [](auto& call) { return call.program.node == "plc"; }));
@@ -46,7 +46,7 @@ TEST_F(Hearsay, TheFramesOfAFormerCameraThatHearsLateAreToldToo) {
   spec.release_us = 250;
   ASSERT_TRUE(put(spec));
   run(kSecond);
-  ASSERT_EQ(ledger.find("c")->state, State::running);
+  ASSERT_THAT(ledger.find("c")->unconfirmed, testing::ElementsAre(kCam));
   EXPECT_TRUE(each_frame_is_told());
 }
 

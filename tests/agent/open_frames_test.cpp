@@ -30,7 +30,7 @@ TEST_F(OpenFrames, AMoveToAnotherPhaseLosesNoFrameThoughItsEndIsToldLate) {
   run(3 * kSecond);
   ASSERT_EQ(ledger.find("c")->grants.size(), 1);
   ASSERT_EQ(ledger.find("c")->grants[0].grant->release_us, 5'000);
-  expected_failure("N253", all_are_good() && rig.delivery().on_time == rig.delivery().cycles());
+  EXPECT_TRUE(all_are_good() && rig.delivery().on_time == rig.delivery().cycles());
 }
 
 TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
@@ -40,7 +40,7 @@ TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
   lose_all_frames_for(kSecond);
   run(300 * kMs);
   ASSERT_TRUE(heard("c").back().is_intact);
-  expected_failure("K14", each_frame_is_told());
+  EXPECT_TRUE(each_frame_is_told());
 }
 
 TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
@@ -53,7 +53,7 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
   run(2 * kSecond);
   ASSERT_EQ(ledger.find("c")->grants.size(), 1);
   ASSERT_EQ(ledger.find("c")->grants[0].grant->release_us, 5'000);
-  expected_failure("K16", each_frame_is_told());
+  EXPECT_TRUE(each_frame_is_told());
 }
 
 TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineAreOnTime) {
@@ -100,7 +100,7 @@ TEST_F(OpenFrames, AChainWhoseCameraSkipsCanBeMovedToMakeRoom) {
   run(100 * kMs);
   drain(edge());
   run(3 * kSecond);
-  expected_failure("N181", ledger.find("c")->grants.size() == 1);
+  EXPECT_TRUE(ledger.find("c")->grants.size() == 1);
 }
 
 TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
@@ -112,7 +112,7 @@ TEST_F(OpenFrames, ATrialOfAnotherPeriodIsCountedWhileItLasts) {
   ASSERT_TRUE(is_on_trial(*ledger.find("c")));
   const std::uint64_t counted = rig.delivery().cycles();
   run(kSecond);
-  expected_failure("K17", rig.delivery().cycles() > counted);
+  EXPECT_TRUE(rig.delivery().cycles() > counted);
 }
 
 class OpenJoins : public OpenFrames {
@@ -136,7 +136,7 @@ TEST_F(OpenJoins, AModelWhoseCameraIsAwayPassesNoTrialUncalled) {
   spec.stages[0].program = "broken";
   ASSERT_TRUE(put(spec));
   run(3 * kSecond);
-  expected_failure("N240", ledger.find("c")->state != State::running);
+  EXPECT_TRUE(ledger.find("c")->state != State::running);
 }
 
 // The first stage is moved. The join's turn is shared, so the new grant brings what that has made of the old grant's
@@ -176,17 +176,17 @@ class SharedTurn : public OpenFrames {
 TEST_F(SharedTurn, AResultNamesNoNodeThatHasFailedOnItsFrame) {
   move_to_a_copy_that_answers(Cause::failed);
   ASSERT_THAT(heard("c").back().programs, testing::ElementsAre("v1", "v2", "v3"));
-  EXPECT_THAT(heard("c").back().nodes, testing::ElementsAre("", "edge2", "edge2"));
+  EXPECT_THAT(heard("c").back().nodes, testing::ElementsAre("edge1", "edge2", "edge2"));
 }
 
 TEST_F(SharedTurn, IfBothNodesHaveAnsweredItNamesTheOneWhoseOutputWasUsed) {
   move_to_a_copy_that_answers(Cause::none);
-  expected_failure("N244", std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
-                     const auto join = std::ranges::find_if(carriers.calls, [&](const Carriers::Called& call) {
-                       return call.program.name == "v3" && call.instance_us == result.instance_us;
-                     });
-                     return !result.is_intact || result.nodes.at(0) == join->makers.at(0);
-                   }));
+  EXPECT_TRUE(std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
+    const auto join = std::ranges::find_if(carriers.calls, [&](const Carriers::Called& call) {
+      return call.program.name == "v3" && call.instance_us == result.instance_us;
+    });
+    return !result.is_intact || result.nodes.at(0) == join->makers.at(0);
+  }));
 }
 
 class CameraAway : public OpenFrames {

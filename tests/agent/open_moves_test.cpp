@@ -34,7 +34,7 @@ TEST_F(OpenMoves, NoFrameTakesANewPathThatDiedBeforeItsReportWasCommitted) {
   ledger.apply({ledger::SetHealth{{{node_part(kEdge2), Condition::failed, died_us}}}});
   const ledger::Repair::Item item{
       .id = "c", .spec_revision = chain().spec_revision, .revocation = make_refusal(Reason::path_failed, "no place")};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   const auto lost = [&] { return std::ranges::count(heard("c"), false, &Carriers::Heard::is_intact); };
   run(1'900 * kMs);
   ASSERT_EQ(lost(), 0);
@@ -82,7 +82,7 @@ TEST_F(InLine, AGraphRunsWithinTwoSecondsOfLosingItsPath) {
   ASSERT_EQ(chain().state, State::running);
   run(kSecond);
   ASSERT_TRUE(heard("c").back().is_intact);
-  expected_failure("N364", took_us <= 2 * kSecond);
+  EXPECT_TRUE(took_us <= 2 * kSecond);
 }
 
 }  // namespace

@@ -151,14 +151,14 @@ TEST_F(OpenSwitches, TheCyclesAfterATimedSwitchAreDueThoughItsGrantsAreGone) {
   const ledger::Repair::Item item{.id = "c",
                                   .spec_revision = chain().spec_revision,
                                   .revocation = make_refusal(Reason::path_failed, "no other place")};
-  ledger.apply({ledger::Repair{{item}, 1, ledger.tables().reliefs}});
+  apply_repair(item);
   ASSERT_THAT(chain().grants, testing::IsEmpty());
   run(at_us + 500 * kMs - rig.plant_time());
   ASSERT_EQ(*chain().spec, spec);
   ASSERT_EQ(chain().state, State::displaced);
   const std::uint64_t counted = rig.delivery().cycles();
   run(kSecond);
-  expected_failure("N71", rig.delivery().cycles() > counted);
+  EXPECT_TRUE(rig.delivery().cycles() > counted);
 }
 
 }  // namespace

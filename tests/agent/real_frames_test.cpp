@@ -108,18 +108,16 @@ TEST(RealDelay, ALinkThatIsSlowerThanItsProfileIsDegradedButNotOneWhoseHostIsLat
   EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
 }
 
-TEST_P(RealFrames, AGrantStartsOnlyWhenAResultHasReachedASink) {
+TEST_P(RealFrames, AGrantIsReportedOnlyWhenAWordHasReachedItsSinkInTime) {
   carriers.has_sink = false;
+  carriers.is_stalled = [&](NodeIndex) { return rig.plant_time() % (2 * kPeriod) != 0; };
   rig.send(attached().install(rig.plant_time()));
   rig.run(kSecond);
   EXPECT_THAT(rig.started, IsEmpty());
-  carriers.has_sink = true;
+  carriers.is_stalled = [](NodeIndex) { return false; };
   carriers.answer = [](const Carriers::Called& call) {
     return Carriers::Answer{0, call.program.role == Role::stage ? Cause::failed : Cause::none};
   };
-  rig.run(kSecond);
-  EXPECT_THAT(rig.started, IsEmpty());
-  carriers.answer = [](const auto&) { return Carriers::Answer{}; };
   rig.run(200 * kMs);
   EXPECT_FALSE(rig.started.empty());
 }
@@ -444,7 +442,7 @@ TEST(RealMoves, ADrainingGrantDoesNotGetTheTurnBackWhenItsSuccessorIsToldToStop)
     Install next = attached({.id = 2, .edge = kEdge2, .release_us = 8'000 - from_us}).install(0);
     next.holding.start_us = works.start(next);
     works.rig.send(Update{1, Phase::draining, 0, works.rig.plant_time() + 500 * kMs});
-    works.rig.run(5 * kPeriod);
+    works.rig.run(12 * kPeriod);
     works.carriers.answer = [](const Carriers::Called& call) {
       return Carriers::Answer{0, call.program.node == "edge1" ? Cause::failed : Cause::none};
     };

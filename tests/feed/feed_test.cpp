@@ -142,6 +142,7 @@ TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
 TEST_F(Feeds, ATableHasTheDutyOfASpecThatIsDueAndHasNoGrant) {
   const ledger::Put put{.spec = share(chain_spec("a")), .grants = {grant_on(kEdgeA)}};
   propose({ledger::Decide{.steps = {put}, .plant_version = 1, .at = Instant{2 * kSecond, 2 * kSecond}}}, {});
+  propose({ledger::Started{"a", ledger.find("a")->grants.at(0).id}}, {});
   ledger.advance(2 * kSecond);
   const auto duties_in_a_table = [&] {
     const Welcome welcome(ledger, {{.session = 1, .hosted = {kSwitch, kCamera, kPlc}}}, counts);

@@ -141,8 +141,11 @@ std::optional<std::string> ChecklistFacts::failure_of(const HoldingView& holding
 bool ChecklistFacts::is_idle(const HoldingView& holding, const Watch& watch, const Record& record, Micros now_local) {
   const Micros since_local = now_local - trial_us(*holding.spec);
   if (std::max(record.busy_local, watch.sending_from_local) > since_local) return false;
-  return record.check.kind != Check::arrival || is_without(holding, record.node) ||
-         (record.has_word && record.silent_since_local > since_local);
+  if (record.check.kind != Check::arrival || is_without(holding, record.node)) return true;
+  // A line that stops must not be handed to a grant whose programs have failed where another grant's did not.
+  const bool is_worse = record.bad_answers >= kBadAnswersToFail && is_word_in_time(record.first_bad.fate) &&
+                        record.last_bad_local - record.busy_local < trial_us(*holding.spec);
+  return !is_worse && record.has_word && record.silent_since_local > since_local;
 }
 
 void ChecklistFacts::report(const HoldingView& holding, const Watch& watch, Record& record, Micros now_local,

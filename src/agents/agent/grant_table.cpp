@@ -1,6 +1,7 @@
 #include "agent/grant_table.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/codec.h"
 #include "protocol/grants.h"
@@ -270,6 +271,10 @@ std::vector<const GrantTable::Entry*> GrantTable::all_attached() const {
   std::vector<const Entry*> all;
   for (const auto& [chain, entries] : attached_) {
     for (const auto& [id, entry] : entries) all.push_back(entry);
+    const auto at_source = ordered_.find(all.back()->holding.spec->id);
+    if (at_source == ordered_.end()) continue;
+    std::ranges::copy_if(at_source->second, std::back_inserter(all),
+                         [](const Entry* one) { return !one->holding.spec->attached; });
   }
   std::ranges::sort(all, {}, [](const Entry* entry) { return entry->holding.id; });
   return all;

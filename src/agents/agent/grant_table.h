@@ -80,7 +80,7 @@ class GrantTable {
   [[nodiscard]] std::span<const Entry* const> fallbacks_of(GrantId twin) const;
   // Those of an attached chain.
   [[nodiscard]] const Entries& of_chain(ChainKey chain) const;
-  // These two ascend.
+  // These two ascend. The first also has the simulated grants that take turns with an attached one at a source here.
   [[nodiscard]] std::vector<const Entry*> all_attached() const;
   [[nodiscard]] std::vector<GrantId> ids() const;
 

@@ -70,7 +70,7 @@ void Hearsay::answer(const protocol::Terms& question, ResourceIndex back, const 
 
 bool Hearsay::follow(const protocol::Terms& answer, const Moment& now) {
   const GrantTable::Entry* entry = grants_.find(answer.grant);
-  if (entry == nullptr || entry->is_withdrawn || !entry->holding.spec->attached ||
+  if (entry == nullptr || entry->is_withdrawn || grants_.of_chain(entry->holding.grant->chain).empty() ||
       answer.known_us <= known_us(answer.grant) || !is_instant(answer.known_us) || !is_instant(answer.from_us) ||
       !is_instant(answer.until_us) || !is_instant(answer.stop_us.value_or(0)) ||
       (!answer.is_removed && is_awaited(*entry, grants_)))

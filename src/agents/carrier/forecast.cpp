@@ -186,6 +186,11 @@ bool Forecast::has_begun(Revision generation) const {
   return terms_.contains(generation) && terms_.at(generation).from_us != kNever;
 }
 
+bool Forecast::is_ending() const {
+  const auto drains = [](const auto& grant) { return grant.second.turns_end_us != kNever; };
+  return std::ranges::all_of(terms_, [&](const auto& term) { return std::ranges::all_of(term.second.grants, drains); });
+}
+
 Micros Forecast::longest_deadline_us() const {
   Micros longest_us = 0;
   for (const auto& [generation, term] : terms_) longest_us = std::max(longest_us, term.way.deadline_us);

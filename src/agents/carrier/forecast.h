@@ -56,6 +56,8 @@ class Forecast {
   // Whether the other spec has the source at that frame's time, in place of its own.
   [[nodiscard]] bool is_superseded(const Frame& frame, Revision other) const;
   [[nodiscard]] bool has_begun(Revision generation) const;
+  // All of its grants drain.
+  [[nodiscard]] bool is_ending() const;
   [[nodiscard]] Micros longest_deadline_us() const;
   // How soon after its start a cycle may have its release, and how late.
   [[nodiscard]] Micros least_phase_us() const;

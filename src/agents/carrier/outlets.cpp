@@ -58,6 +58,12 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   return origins;
 }
 
+// Whether the grant was stopped before that release, and not at an instant that its sources were told in advance.
+bool is_cut_off(const protocol::HoldingView& holding, Micros release_us) {
+  return holding.phase == Phase::draining && release_us >= holding.stop_us &&
+         (holding.until_us == 0 || holding.stop_us < holding.until_us);
+}
+
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
 // None for bad news that says nothing of the path, and is not known to be of a real frame.
@@ -192,7 +198,10 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
       {Cycles(flow), label.taken_us}, generation, label.frame.grant, flow.period_us, label.taken_us + deadline_us};
   if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
-  if (message.is_alive() && found == outlets_.end()) message.drop(Fate::no_grant);
+  // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
+  if (message.is_alive() &&
+      (found == outlets_.end() || (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.is_ending())))
+    message.drop(Fate::no_grant);
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
