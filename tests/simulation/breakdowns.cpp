@@ -166,7 +166,9 @@ Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
 
 Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Program& program) {
   const NodeIndex node = *plant_->find_node(program.node);
-  if (std::ranges::any_of(present_, [&](const Breakdown* each) { return !each->mended && each->program == program; }))
+  if (std::ranges::any_of(present_, [&](const Breakdown* each) {
+        return each->program == program && (!each->mended || each->mended_at + 4 * kRestartTime >= world_.now());
+      }))
     return nullptr;
   const Programs::State was = agents_.programs.state_of(program);
   agents_.programs.set(program, sickened(kind, was.processes));
@@ -303,14 +305,18 @@ Breakdowns::Breakdown& Breakdowns::begin(Breakdown breakdown) {
 
 void Breakdowns::mend(Breakdown& breakdown) {
   if (std::exchange(breakdown.mended, true)) return;
-  changed_at_ = world_.now();
+  breakdown.mended_at = changed_at_ = world_.now();
   Agents::Host& host = *breakdown.host;
   world_.trace("mended: {} {}", name_of(feature_of(breakdown.kind)), plant_->nodes()[host.node].id);
-  // One that was sick is restarted, since nothing else would give it chains again soon.
-  if (breakdown.kind == Kind::program_fails || breakdown.kind == Kind::program_overruns ||
-      breakdown.kind == Kind::program_crashes) {
+  // One that was sick is restarted, since nothing else would give it chains again soon. An agent can tell a restart
+  // from another crash only once the program has stayed up.
+  const auto restart = [this, &breakdown] {
     agents_.programs.set(*breakdown.program, {});
-    return world_.after(kRestartTime, [&] { agents_.programs.set(*breakdown.program, breakdown.program_was); });
+    world_.after(kRestartTime, [&] { agents_.programs.set(*breakdown.program, breakdown.program_was); });
+  };
+  if (breakdown.kind == Kind::program_fails || breakdown.kind == Kind::program_overruns) return restart();
+  if (breakdown.kind == Kind::program_crashes) {
+    for (const Micros delay : {kRestartTime, 3 * kRestartTime}) world_.after(delay, restart);
   }
   if (breakdown.program) return agents_.programs.set(*breakdown.program, breakdown.program_was);
   if (breakdown.other != nullptr) {

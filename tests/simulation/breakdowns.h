@@ -51,6 +51,7 @@ class Breakdowns {
     Micros struck_at = 0;
     Micros stalled_again_at = 0;
     bool mended = false;
+    Micros mended_at = 0;
     Micros over_at = kNever;  // a little after its agent serves again
   };
 

@@ -111,7 +111,10 @@ void ChangeRules::accept(const ledger::Decide& request, const ledger::ChangePtr&
     if (!status_of(id)) continue;
     touched_.insert(id);
     if (std::ranges::count(change->chains, id) > 0)
-      accept(id, {spec, world_.now(), retires_a_line || accounts_[id].has_run, accounts_[id].committed}, own);
+      accept(
+          id,
+          {spec, world_.now(), retires_a_line || accounts_[id].has_run, accounts_[id].committed, accounts_[id].proven},
+          own);
   }
 }
 
@@ -319,7 +322,8 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
   if (best == status->grants.end()) return;
   for (const WalkedHop& job : jobs_of(*best->grant)) {
     const Stage& stage = wish.spec->stages[job.stage()];
-    if (std::ranges::none_of(account.proven, [&](const Holding& old) { return runs_stage(old, stage, job.resource); }))
+    const auto ran_it = [&](const Holding& old) { return runs_stage(old, stage, job.resource); };
+    if (std::ranges::none_of(account.proven, ran_it) && std::ranges::none_of(wish.proven, ran_it))
       require_answer(Role::stage, index_of_resource(job.resource), stage.program);
   }
 }
@@ -333,7 +337,7 @@ void ChangeRules::require_old_room(const Account& account, const Chain& status) 
     return holding.phase != Phase::draining && holding.generation == account.proven.back().generation;
   };
   if (std::ranges::none_of(account.status->grants, holds_room)) return;
-  world_.require(std::ranges::any_of(status.grants, holds_room) || was_harmed(status.id(), world_.now()),
+  world_.require(std::ranges::any_of(status.grants, holds_room) || was_harmed(status.id(), world_.now() - kPromise),
                  "{} has lost its old room before the commit", status.id());
 }
 

@@ -25,8 +25,9 @@ class ChangeRules {
   struct Wish {
     SpecPtr spec;  // null for a retire
     Micros asked_at = 0;
-    bool must_be_tried = false;  // it replaces something that has run
-    SpecPtr before;              // the chain's committed spec when it was asked for
+    bool must_be_tried = false;   // it replaces something that has run
+    SpecPtr before;               // the chain's committed spec when it was asked for
+    std::vector<Holding> proven;  // by that spec
   };
   struct OpenChange {
     ledger::ChangePtr told;

@@ -28,8 +28,9 @@ void Dues::note(const ledger::StatusChange& change, Micros now) {
     Due& due = account.rows[row_of(after, duty.index, duty.sink)];
     due.sinks.insert(duty.sink);
     due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
-    // A sink counts from when it has a grant, which it may never have had.
-    if (was_installed) due.least += cycles_ended_by(duty, after.duty_ended_us);
+    // A sink counts from when it has a grant, which it may never have had. An end that lies ahead may yet
+    // come sooner.
+    if (was_installed) due.least += cycles_ended_by(duty, std::min(after.duty_ended_us, after.changed_us));
     // The last period may be cut short.
     due.most += cycles_ended_by(duty, after.duty_ended_us) + 1;
   }

@@ -43,8 +43,7 @@ void Machine::on_program(const Program& program) {
     std::erase_if(*pending, [&](const auto& entry) { return entry.second == program; });
   set_ready(program, state.processes);
   for (auto& [at, answer] : answers_) {
-    if (answer.program == program && state.processes == 0)
-      answer.done = {.tag = answer.done.tag, .cause = Cause::absent, .has_died = answer.done.run_time.has_value()};
+    if (answer.program == program && state.processes == 0) answer.done = {answer.done.tag, Cause::absent};
   }
 }
 

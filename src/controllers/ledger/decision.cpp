@@ -178,7 +178,7 @@ class Ledger::Decision {
 
   ChainPtr put(const Wish& wish) {
     const Put& put = *wish.put;
-    const ChainPtr before = wishes_.size() == 1 ? wish.chain : ledger_.find(put.spec->id);
+    const ChainPtr before = decide_.changeover ? ledger_.find(put.spec->id) : wish.chain;
     Draft chain = before ? Draft(*before) : Draft(put.spec);
     const bool is_carried_over = leave_superseded(wish, chain);
     if (!decide_.at) chain.failed_change.reset();

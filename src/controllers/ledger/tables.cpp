@@ -68,12 +68,28 @@ void read_all(Decoder& in, Read read) {
 
 // The encoding repeats a spec for each grant. One copy in memory is enough, but a grant that drains through an edit
 // keeps the spec that it had.
+void share_spec(Version& version) {
+  for (Holding& holding : version.grants) {
+    if (holding.generation == version.generation && holding.phase != Phase::draining) holding.spec = version.spec;
+  }
+}
+
+// A status in a change lists the grants of its versions again. The ledger tells grants apart by their addresses, so
+// both lists must share them, or a controller that has read a snapshot would decide otherwise than the rest.
 ChainPtr read_chain(Decoder& in) {
   auto chain = std::make_shared<Chain>();
   in.read(*chain);
-  for (Holding& holding : chain->grants) {
-    if (holding.generation == chain->generation && holding.phase != Phase::draining) holding.spec = chain->spec;
+  share_spec(*chain);
+  if (!chain->versions) return chain;
+  Draft draft(*chain);
+  for (Version* version : draft.all_versions()) {
+    share_spec(*version);
+    if (version->generation == chain->generation && *version->spec == *chain->spec) chain->spec = version->spec;
   }
+  for (Holding& listed : chain->grants) {
+    if (const Holding* own = draft.find_grant(listed.id).holding) listed = *own;
+  }
+  chain->versions = std::make_shared<const Versions>(std::move(static_cast<Versions&>(draft)));
   return chain;
 }
 
