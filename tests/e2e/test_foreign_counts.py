@@ -28,7 +28,7 @@ class Agents(harness.TestCase):
         folder = Path(argv[argv.index("--credentials") + 1])
         host, port = cluster.manifest["members"].split(":")
         plain = socket.create_connection((host, int(port)), timeout=harness.PATIENCE_S)
-        ours = b"HMR\x03\x00\x01\x00" + os.urandom(15)
+        ours = b"HMR\x04\x00\x01\x00" + os.urandom(15)
         plain.sendall(ours)
         theirs = plain.recv(len(ours))
         context = ssl.create_default_context(cafile=folder / "ca.pem")
@@ -41,7 +41,7 @@ class Agents(harness.TestCase):
     def test_an_agent_counts_only_for_its_own_sinks(self):
         cluster = self.start(controllers=1, agents=7, tls=True)
         cluster.cli("apply", "-f", self.write("weld.json", chain("weld", on=["edge-1"])))
-        hello = message((1, 3), (2, b"edge-2"), (3, b"none"), (4, 4711), (9, 1000))
+        hello = message((1, 4), (2, b"edge-2"), (3, b"none"), (4, 4711), (9, 1000))
         tallies = message((2, message((1, b"weld"), (6, 1_000_000))))
         frame = b"".join(varint(kind) + varint(len(body)) + body for kind, body in [(0, hello), (5, tallies)])
         self.connect_as(cluster, "edge-2").sendall(struct.pack("<I", len(frame)) + frame)

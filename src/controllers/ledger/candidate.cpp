@@ -100,6 +100,7 @@ Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& c
   const bool is_simulated = !spec.attached && !chain.committed.spec->attached && !tables.programs->assumed;
   const Micros back_us = next_instant(tables, spec, *chain.committed.spec, is_simulated ? kTimeToHear : 0);
   if (candidate.has_switched) return std::max({back_us, candidate.from_us, candidate.switched_us});
+  if (chain.committed.over() && candidate.from_us > tables.time_us) return 0;  // there is nothing to go back to
   return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
 }
 
@@ -278,6 +279,8 @@ void commit(const Tables& tables, Draft& chain) {
   }
   chain.committed.is_candidate = false;
   drop_timed_if_done(tables, chain);
+  // The timed instant follows the cycles of the spec that it ends.
+  if (chain.timed && chain.timed->from_us != 0) arm(chain.committed, *chain.timed, chain.timed->at->plant_us);
 }
 
 void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& place) {
@@ -288,13 +291,15 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   if (candidate.kind == Candidate::interruption) committed.is_candidate = false;
   if (!switches(candidate)) return;
   const Micros back_us = instant_back(tables, chain, candidate);
+  // A timed change may take the frames before they could go back.
+  const Micros timed_us = chain.timed && chain.timed->from_us != 0 ? chain.timed->from_us : kNever;
   if (candidate.has_switched) {
-    end_duty(chain, candidate.version ? first_withheld(*candidate.version, back_us) : back_us);
-    if (!committed.over() && committed.has_run) begin_duty(chain, committed, back_us);
+    if (candidate.version) end_duty(chain, first_withheld(*candidate.version, std::min(back_us, timed_us)));
+    if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
     // Nobody knows whether its sources switch before they hear, so neither version is due meanwhile.
     end_duty(chain, first_withheld(committed, candidate.from_us));
-    begin_duty(chain, committed, back_us);
+    if (back_us < timed_us) begin_duty(chain, committed, back_us);
   }
   if (candidate.version) {
     end_candidate(tables, *candidate.version, back_us);
