@@ -21,7 +21,6 @@ constexpr Micros kWatchEvery = 10 * kMillisecond;
 constexpr Micros kAftermath = 500 * kMillisecond;
 // Until an agent has found a controller again, and has its table.
 constexpr Micros kCatchUp = 700 * kMillisecond;
-constexpr Micros kRestartTime = 20 * kMillisecond;
 // It looks like a failure for a while, but loses no simulated frame.
 constexpr Micros kLongestBriefStall = 150 * kMillisecond;
 
@@ -56,6 +55,8 @@ Programs::State sickened(Kind kind, std::size_t processes) {
       return {};
   }
 }
+
+bool answers_badly(Kind kind) { return kind == Kind::program_fails || kind == Kind::program_overruns; }
 
 bool hides_the_ledger(Kind kind) {
   return kind <= Kind::pause || kind == Kind::deaf || kind == Kind::cut_management || kind >= Kind::clock_step;
@@ -167,7 +168,7 @@ Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
 Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Program& program) {
   const NodeIndex node = *plant_->find_node(program.node);
   if (std::ranges::any_of(present_, [&](const Breakdown* each) {
-        return each->program == program && (!each->mended || each->mended_at + 4 * kRestartTime >= world_.now());
+        return each->program == program && (!each->mended || each->mended_at + kRestartedWithin >= world_.now());
       }))
     return nullptr;
   const Programs::State was = agents_.programs.state_of(program);
@@ -308,16 +309,9 @@ void Breakdowns::mend(Breakdown& breakdown) {
   breakdown.mended_at = changed_at_ = world_.now();
   Agents::Host& host = *breakdown.host;
   world_.trace("mended: {} {}", name_of(feature_of(breakdown.kind)), plant_->nodes()[host.node].id);
-  // One that was sick is restarted, since nothing else would give it chains again soon. An agent can tell a restart
-  // from another crash only once the program has stayed up.
-  const auto restart = [this, &breakdown] {
-    agents_.programs.set(*breakdown.program, {});
-    world_.after(kRestartTime, [&] { agents_.programs.set(*breakdown.program, breakdown.program_was); });
-  };
-  if (breakdown.kind == Kind::program_fails || breakdown.kind == Kind::program_overruns) return restart();
-  if (breakdown.kind == Kind::program_crashes) {
-    for (const Micros delay : {kRestartTime, 3 * kRestartTime}) world_.after(delay, restart);
-  }
+  // One that was sick is restarted, since nothing else would give it chains again soon.
+  if (answers_badly(breakdown.kind) || breakdown.kind == Kind::program_crashes)
+    return agents_.programs.restart(*breakdown.program, breakdown.program_was);
   if (breakdown.program) return agents_.programs.set(*breakdown.program, breakdown.program_was);
   if (breakdown.other != nullptr) {
     agents_.impair(host, *breakdown.other, {});
@@ -517,8 +511,10 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
              std::max(each->struck_at, each->stalled_again_at) > world_.now() - kAftermath && harms(*each, holding);
     });
     const bool runs = (chain->state == State::running || is_stalled) && holding.phase == Phase::active;
-    const bool loads =
-        holding.phase == Phase::installing && !holding.grant->is_fallback() && startup_of(*chain->spec) > 0;
+    // A chain stays with a program that answers badly until there is another place, which may have opened only now.
+    const bool may_begin_late = startup_of(*chain->spec) > 0 ||
+                                (answers_badly(breakdown.kind) && chain->changed_us + kAftermath > record_.plant_now());
+    const bool loads = holding.phase == Phase::installing && !holding.grant->is_fallback() && may_begin_late;
     return (runs || loads) && !chain->is_upcoming(holding) && !harms(breakdown, holding);
   });
 }

@@ -222,7 +222,10 @@ void ChangeRules::review(const std::string& id) {
       account.proven.push_back(holding);
   }
   account.has_run |= status->state == State::running && is_same(shown, account.committed);
-  account.has_run &= status->state != State::revoked;
+  const auto has_only_failed = [&](const Holding& one) {
+    return is_same(one.spec, account.committed) && one.checklist.failed != 0;
+  };
+  account.has_run &= status->state != State::revoked && std::ranges::none_of(status->grants, has_only_failed);
   account.status = status;
 }
 

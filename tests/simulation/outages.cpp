@@ -184,9 +184,16 @@ bool Outages::is_harmed(const Holding& holding, const WalkedHop& hop) const {
 }
 
 bool Outages::delivers(const Holding& holding, NodeIndex sink) const {
+  // A skipped input counts as missing, so a join may then be unable to spare another.
+  const bool has_stopped_line =
+      holding.spec->attached && std::ranges::any_of(sources_of(*holding.spec), [&](const Source& one) {
+        return agents_.programs.was_stopped(record_.tables().plant->nodes()[one.node].id,
+                                            world_.now() - kLongestFlight);
+      });
   absl::InlinedVector<bool, 32> is_alive;
   for (const WalkedHop& hop : walk(*holding.spec, *holding.grant)) {
-    const std::size_t needed = hop.is_job() ? inputs_needed(*holding.spec, hop.stage()) : hop.after().size();
+    const std::size_t needed =
+        hop.is_job() && !has_stopped_line ? inputs_needed(*holding.spec, hop.stage()) : hop.after().size();
     const std::size_t come = std::ranges::count_if(hop.after(), [&](HopIndex index) { return is_alive[index]; });
     is_alive.push_back(come >= needed && !is_harmed(holding, hop));
     if (!hop.is_job() && record_.tables().plant->to(hop.resource) == sink) return is_alive.back();
@@ -199,6 +206,7 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
   const auto lacks_an_end = [](const Version* version) { return version->source_missing || version->sink_missing; };
   if (chain.state == State::revoked || lacks_an_end(&chain) || lacks_an_end(&chain.leading())) return false;
   if (has_switched(chain) && !is_ready_to_switch(chain)) return false;
+  if (chain.duty_ended_us > record_.plant_now()) return false;  // a spec that has been aborted is still due
   return std::ranges::all_of(generations_of(chain), [&](Revision generation) {
     if (chain.timed && chain.next().spec && chain.next().generation == generation && !has_switched(chain)) return true;
     const bool is_switching = generation == chain.generation && switches_from(chain) != 0;
@@ -364,7 +372,10 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
-  const bool interrupts = is_new && interrupting_.contains(serial_of(*after.spec));
+  // A spec that replaces one which has yet to end its gap prolongs that gap.
+  const bool inherits_gap = change.before && change.before->state != State::running && after.duty &&
+                            after.duty->generation == after.revision && account.out_at == world_.now();
+  const bool interrupts = is_new && (inherits_gap || interrupting_.contains(serial_of(*after.spec)));
   if (interrupts) mix_.note(Feature::interrupt, after.id());
   const bool is_taken_back =
       !account.cover && (loses_a_provisional_repair(change) ||

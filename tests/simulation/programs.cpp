@@ -16,7 +16,7 @@ constexpr std::array<Micros, kModels> kTimeForABatch{200, 1'100, 2'800};
 constexpr std::array<Micros, kModels> kTimeForAFrame{400, 600, 900};
 constexpr std::array<Mood, kModels> kFlaws{Mood::failing, Mood::overrunning, Mood::crashing};
 constexpr std::string_view kBroken = "broken";
-constexpr Micros kRestartTime = 20 * kMillisecond;
+constexpr Micros kRestartTime = kRestartedWithin / 4;
 
 // The start of each payload. The rest is never read.
 struct Mark {
@@ -82,11 +82,9 @@ void Programs::start_broken_models(const Plant& plant) {
 
 void Programs::mend_broken_models() {
   for (const auto& [program, state] : states_) {
-    if (!is_broken_model(program.name, world_.now())) continue;
-    world_.after(kRestartTime, std::bind_front(&Programs::set, this, program, State{state.processes}));
-    set(program, {});
+    if (is_broken_model(program.name, world_.now())) restart(program, {state.processes});
   }
-  models_mended_at_ = world_.now() + kRestartTime;
+  models_mended_at_ = world_.now() + kRestartedWithin;
 }
 
 bool Programs::is_broken_model(std::string_view name, Micros at) const {
@@ -135,6 +133,21 @@ void Programs::start_ends(const Plant& plant, const Spec& spec) {
 void Programs::set(const Program& program, const State& state) {
   states_[program] = state;
   on_change(program);
+}
+
+void Programs::restart(const Program& program, const State& state) {
+  const auto set_after = [&](Micros delay, const State& next) {
+    world_.after(delay, std::bind_front(&Programs::set, this, program, next));
+  };
+  // An agent can tell a restart from another crash only once the program has stayed up.
+  if (state_of(program).mood == Mood::crashing) {
+    for (const Micros delay : {2 * kRestartTime, 3 * kRestartTime}) {
+      set_after(delay, {});
+      set_after(delay + kRestartTime / 2, state);
+    }
+  }
+  set_after(kRestartTime, state);
+  set(program, {});
 }
 
 Programs::State Programs::state_of(const Program& program) const {

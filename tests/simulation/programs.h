@@ -12,6 +12,7 @@
 namespace hollowmere::simulation {
 
 inline constexpr std::uint32_t kModels = 3;
+inline constexpr Micros kRestartedWithin = 80 * kMillisecond;
 
 // Each stage of an attached chain is one of a few models, which always takes the same time for so many frames.
 std::string model_name(std::uint32_t model);
@@ -64,6 +65,7 @@ class Programs {
   [[nodiscard]] bool is_broken_model(std::string_view name, Micros at) const;
   void start_ends(const Plant& plant, const Spec& spec);
   void set(const attachment::Program& program, const State& state);
+  void restart(const attachment::Program& program, const State& state);
   [[nodiscard]] State state_of(const attachment::Program& program) const;
   [[nodiscard]] const std::map<attachment::Program, State>& all() const { return states_; }
 

@@ -96,7 +96,8 @@ void Record::apply(const ledger::Command& command) {
   }
   if (const auto* repair = std::get_if<ledger::Repair>(&command.action); repair != nullptr && world_.tracing()) {
     for (const ledger::Repair::Item& item : repair->items)
-      world_.trace("  a round would {} {}", item.revocation ? "revoke" : "mend", item.id);
+      world_.trace("  a round would {} {} of {}, with {} grants", item.revocation ? "revoke" : "mend", item.id,
+                   item.generation, item.grants.size());
   }
   for (const std::uint32_t serial : serials_in(&command))
     world_.require(revision() == before || !was_admitted(serial), "the request for spec {} took effect twice", serial);

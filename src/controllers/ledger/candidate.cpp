@@ -63,11 +63,9 @@ bool has_sent_nothing(const Holding& holding) {
 void drain_all(Version& version, Micros stop_us) {
   std::erase_if(version.grants, has_sent_nothing);
   for (Holding& holding : version.grants) {
-    // The sinks of a version that has just been aborted expect its frames until the end of its term.
-    const Micros due_until_us =
-        holding.generation != version.generation && holding.until_us > holding.from_us ? holding.until_us : 0;
-    holding.stop_us =
-        holding.phase == Phase::draining ? std::min(holding.stop_us, std::max(stop_us, due_until_us)) : stop_us;
+    // An earlier version may have an end that lies a little ahead, and its sinks expect its frames until then.
+    if (holding.phase == Phase::draining && holding.generation != version.generation) continue;
+    holding.stop_us = holding.phase == Phase::draining ? std::min(holding.stop_us, stop_us) : stop_us;
     holding.phase = Phase::draining;
   }
 }
@@ -206,6 +204,8 @@ bool is_time_to_switch(const Tables& tables, const Draft& chain) {
 
 void pass_frames(const Tables& tables, Draft& chain) {
   Candidate& candidate = *chain.immediate;
+  // A chain can leave an interrupting change before that is armed.
+  if (candidate.from_us == 0 && !candidate.overlaps) candidate.from_us = tables.time_us;
   Micros& at_us = candidate.switched_us = std::max(candidate.from_us, candidate.switched_us);
   const bool is_due = chain.duty || candidate.at;
   if (candidate.overlaps && candidate.version && !candidate.version->grants.empty()) {

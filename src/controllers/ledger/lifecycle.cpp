@@ -120,7 +120,7 @@ void keep_draining_grants(const Tables& tables, const Version& version, std::vec
 
 // A grant that is to take the place of one that still delivers must first show that its programs do too.
 bool may_start(const Tables& tables, const Version& version, const Holding& holding) {
-  if (holding.checklist.untested == 0 || !version.has_frames) return true;
+  if (holding.checklist.untested == 0 || !version.has_frames || version.is_held) return true;
   return std::ranges::all_of(version.grants, [&](const Holding& old) {
     if (old.phase != Phase::active || old.grant->is_fallback() || old.id == holding.twin || old.twin == holding.id)
       return true;
