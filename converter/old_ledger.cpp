@@ -61,16 +61,22 @@ class OldLedger::Replay {
     for (const old::Chore& chore : ledger.take_chores()) chore();
   }
 
-  // Release 0.4.0 would have done the same once every controller and agent had it.
-  const old::Tables& finish() {
-    old::Ledger& ledger = tagged();
+  // Members that began with different snapshots have the same tables, but by the old rules perhaps not the same indexes
+  // over them, nor the same wall time. So the last steps are taken on a ledger that is made anew from the tables.
+  ledger::Tables finish() {
+    load(tagged().tables());
+    old::Ledger& ledger = *tagged_;
+    const old::Tables& tables = ledger.tables();
+    // Below feature version 3 the wall time is that of a single clock, which may have been wrong.
+    const Micros wall_us = tables.has_rules_of(frozen::kRelease040) ? tables.wall_us : 0;
+    Micros stamp_us = wall_us;
+    for (const frozen::ChainPtr& chain : tables.sorted_chains()) stamp_us = std::max(stamp_us, chain->changed.wall_us);
+    ledger.advance(tables.time_us, stamp_us);
     ledger.apply({old::RaiseFeatures{frozen::kRelease040}});
     ledger.finish_mending();
-    return ledger.tables();
+    ledger.advance(tables.time_us, wall_us);
+    return import_tables(tables);
   }
-
-  // Below feature version 3 the log's wall time is that of a single clock, which may have been wrong.
-  bool has_agreed_wall_time() { return tagged().tables().has_rules_of(frozen::kRelease040); }
 
  private:
   void load(old::Tables tables) {
@@ -111,12 +117,7 @@ void OldLedger::apply(std::string_view entry) {
 }
 
 ledger::Tables OldLedger::convert() && {
-  return with_todays_errors([&] {
-    const bool keeps_wall_time = replay_->has_agreed_wall_time();
-    ledger::Tables tables = import_tables(replay_->finish());
-    if (!keeps_wall_time) tables.wall_us = 0;
-    return tables;
-  });
+  return with_todays_errors([&] { return replay_->finish(); });
 }
 
 ledger::AccessPtr access_in(std::string_view snapshot) {

@@ -16,3 +16,5 @@ K30 and K31 are limits, which `docs/promises.md` states. `tests/e2e/test_clock_l
 | K25 | `Verdicts.K25…` in `health_test` lets the other agents in over 2.5 s, with no real handshakes. A dead node whose witness is heard from the start fails only after the last of them. | No verdict is final during the roll call, so that no chain is revoked while its other places are only unheard. No fix was tried. |
 | K49 | `tests/known/test_open_networks.py` has 200 watchers on a link of 2 Mbit/s. The second put took over 2 s in three runs of three. With `pfifo_fast` on the same link, all five puts were in time. | A controller does not know its link's speed. No fix was tried. |
 | K46 | `OpenUpgrades` in `agent_test` shows the wait and the misses. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |
+
+**In 0.5.0.** K46 has ended, since no cluster [runs by the rules of 0.2.0](../converter.md) any more. Its tests are gone.

@@ -20,3 +20,5 @@ had stood still. `Rows.AnotherOrderAfterTheUpgradeMovesNoEarlierCounts` shows th
 
 **What is left.** Two sinks in one agent of 0.3.0 are still told apart only by their places, as that release does. So are those of a graph that has had more sinks.
 Any other new order during the upgrade still moves counts, and so does swapping the two back after it.
+
+**In 0.5.0.** It has ended: after [the conversion](../converter.md) no agent of 0.3.0 counts beside newer ones. The guess for that case is deleted, with its test.

@@ -1,6 +1,6 @@
 # N350: a timed changeover that was set before an upgrade's end is not taken back whole
 
-**Found by** an independent tester that is a model. It is open.
+**Found by** an independent tester that is a model.
 
 **How it shows.** The next shift's changeover is set on 0.3.0, and its new model fails after the upgrade. The chain that it retired stays retired, as it would on 0.3.0.
 
@@ -11,3 +11,5 @@ brought back a chain that the other had retired on purpose. That is worse. A tim
 The upgrade's steps say to set them again.
 
 **Test.** `Changeovers.AreExpectedToFailToGoBackIfTheirTimeWasSetBeforeAnUpgrade`.
+
+**In 0.5.0.** The missing fact cannot be recovered, so this is a stated limit of [the conversion](../converter.md). Its test went with the old rules.

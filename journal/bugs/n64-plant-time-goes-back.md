@@ -24,3 +24,5 @@ goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0
 controller can tell from a long outage. Now only one of them jumps, and all still lie years apart and run backwards.
 The simulation then showed that a lone controller believed its wall clock after 300 ms, before running agents had dialled again. It now gives them 3 s.
 If they have restarted too, its clock is the only one, and is believed. So in the simulation a lone controller's does not jump.
+
+**In 0.5.0.** That one wall clock in the data of 0.3.0 can set plant time back is a stated limit of [the conversion](../converter.md). The two cases above stay open.

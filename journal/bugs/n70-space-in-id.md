@@ -11,3 +11,5 @@ read the new rows as they read the old.
 **Test.** `Rows` in `delivery_test`, and the tester's script against 0.3.0.
 
 **What is left.** Where 0.3.0 counted both a graph `cam` and a line `cam 0`, it added them in one row, which stays with the line.
+
+**In 0.5.0.** A sum that 0.3.0 made cannot be taken apart, so that rest is a stated limit of [the conversion](../converter.md), and its marked test is gone.

@@ -16,3 +16,5 @@ patience has no test of its own.
 
 **What is left.** An agent of 0.3.0 cannot get such a table, and `status` does not name an agent that lacks its table.
 `tests/known/test_open_tools.py` shows the first with that release's own agent. Its limit is in its own code, and it takes its table in one frame.
+
+**In 0.5.0.** The rest has ended, since agents of 0.3.0 are [turned away](../converter.md). Its marked test is gone.

@@ -127,24 +127,5 @@ TEST_F(Payloads, ThatAreForgedWithTheRightMarkAreNeverHandedOn) {
   EXPECT_EQ(receive(1), 1);
 }
 
-TEST_F(Payloads, OfANeighbourThatSendsNoMarkPassAFloodToo) {
-  net::KeyPair keys;
-  const std::string contact = net::Contact{{"127.0.0.1", 2}, 2, keys.public_key()}.text();
-  net::Sealer sealer(keys, contact, net::Purpose::payloads);
-  far->socket.set_neighbours({contact});
-  for (std::uint64_t number = 1; number <= 3; ++number) {
-    std::array<char, 4 + net::kSealBytes> sealed{};
-    sealer.seal(*sealer.meet(far->contact), std::array{std::string_view("head")}, sealed);
-    std::string segment(carrier::kSegmentBytes, 0);
-    segment.resize(carrier::cut_into_segments(number, sealed, segment));
-    send_raw(segment);
-    std::string heard;
-    for (const Micros began = monotonic_now(); heard.empty() && monotonic_now() < began + kPatience;)
-      far->socket.read([&](auto /*from*/, std::string_view bytes, auto /*waited*/) { heard = bytes; });
-    EXPECT_EQ(heard, "head");
-    flood(500);
-  }
-}
-
 }  // namespace
 }  // namespace hollowmere::agent_host

@@ -84,6 +84,13 @@ TEST(OldData, AReplayedLogEqualsTheBackupThatWasTakenAtItsEnd) {
   EXPECT_TRUE(encode_backup(saved.cluster, saved.tables) == encode_backup(replayed.cluster, replayed.tables));
 }
 
+// One member may have a snapshot where another has only entries.
+TEST(OldData, IsMendedAlikeFromALogAndFromASnapshot) {
+  const fs::path unproven = HOLLOWMERE_SOURCE_DIR "/tests/e2e/fixtures/unproven-0.3.0";
+  const Backup saved = decode_backup(replica::read_what_is_left(unproven / "backup").bytes);
+  EXPECT_TRUE(ledger::encode_tables(saved.tables) == ledger::encode_tables(salvage(unproven / "data").state.tables));
+}
+
 TEST(Restore, ReplaysNothingThatConcernsAChain) {
   const Salvage replaced =
       salvage(HOLLOWMERE_SOURCE_DIR "/tests/server/fixtures/aborted-at-a-revocation", Wanted::access);

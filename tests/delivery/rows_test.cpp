@@ -27,8 +27,7 @@ class Rows : public testing::Test {
     specs[id] = std::make_shared<const Spec>(spec);
   }
   Lost read() {
-    const std::vector<Delivery> chains = by_chain(
-        rows, [&](std::string_view id) { return specs[std::string(id)]; }, can_be_of);
+    const std::vector<Delivery> chains = by_chain(rows, [&](std::string_view id) { return specs[std::string(id)]; });
     EXPECT_TRUE(std::ranges::is_sorted(chains, {}, &Delivery::id));
     Lost lost;
     for (const Delivery& chain : chains) {
@@ -39,7 +38,6 @@ class Rows : public testing::Test {
   }
 
   std::vector<Delivery> rows;
-  std::function<bool(const Delivery&, NodeIndex)> can_be_of = [](const Delivery&, NodeIndex) { return true; };
   std::map<std::string, SpecPtr> specs;
 };
 
@@ -63,16 +61,6 @@ TEST_F(Rows, ThoseOfAnEarlierReleaseAreReadByTheLedgersIds) {
   EXPECT_EQ(read(), (Lost{{"cam", {1}}, {"cam 0", {2}}, {"my fan", {3, 3, 14}}, {"weld check", {5}}}));
 }
 
-// Release 0.3.0 has added the graph's 1 and the line's 2 in one row.
-TEST_F(Rows, N70AGraphKeepsWhatAnEarlierReleaseCountedUnderALinesId) {
-  rows = {{.id = "cam 0", .lost = 3}, {.id = "cam 1", .lost = 4}};
-  put("cam", kPlc, {{kDisplay}});
-  put("cam 0", kPlc);
-  Lost lost = read();
-  ASSERT_EQ(lost["cam"].back(), 4);
-  expected_failure("N70", lost["cam 0"] == std::vector<std::uint64_t>{2});
-}
-
 TEST_F(Rows, ASinkKeepsItsCountsInAnyPlaceAndTheChainsOwnNeverFall) {
   count("fan", {}, kPlc, 100);
   count("fan", 0, kPlc, 1);
@@ -84,26 +72,8 @@ TEST_F(Rows, ASinkKeepsItsCountsInAnyPlaceAndTheChainsOwnNeverFall) {
   EXPECT_EQ(read(), (Lost{{"fan", {101, 20}}}));
 }
 
-TEST_F(Rows, ASinkWhoseAgentIsNotYetUpgradedKeepsItsCountsInAnotherOrder) {
-  rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 0}, {.id = "fan 1", .lost = 2'000}};
-  can_be_of = [&](const Delivery& row, NodeIndex sink) { return sink == (&row == &rows[2] ? kDisplay : kPlc); };
-  count("fan", 1, kDisplay, 30);
-  put("fan", kPlc, {{kDisplay}});
-  EXPECT_EQ(read(), (Lost{{"fan", {100, 100, 2'030}}}));
-  put("fan", kDisplay, {{kPlc}});
-  rows[1].lost = 4;
-  count("fan", 0, kDisplay, 5);
-  EXPECT_EQ(read(), (Lost{{"fan", {105, 2'035, 104}}}));
-  count("fan", 1, kPlc, 1);
-  ASSERT_EQ(read(), (Lost{{"fan", {105, 2'035, 105}}}));
-  put("fan", kPlc, {{kDisplay}});
-  expected_failure("N341", read() == Lost{{"fan", {105, 105, 2'035}}});
-}
-
-// The display has taken over from a device that lived in the PLC's agent.
 TEST_F(Rows, AnotherOrderAfterTheUpgradeMovesNoEarlierCounts) {
   rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 2'000}};
-  can_be_of = [&](const Delivery& /*row*/, NodeIndex sink) { return sink == kPlc; };
   count("fan", 0, kDisplay, 10);
   count("fan", 1, kPlc, 20);
   put("fan", kDisplay, {{kPlc}});
@@ -113,18 +83,6 @@ TEST_F(Rows, AnotherOrderAfterTheUpgradeMovesNoEarlierCounts) {
   EXPECT_EQ(read(), (Lost{{"fan", {110, 2'020, 111}}}));
   count("fan", 0, kPlc, 2);
   EXPECT_EQ(read(), (Lost{{"fan", {112, 2'022, 111}}}));
-}
-
-TEST_F(Rows, N360SinksThatSwapAndSwapBackKeepWhatAnEarlierReleaseCounted) {
-  rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 2'000}};
-  for (const int place : {0, 1}) {
-    count("fan", place, kPlc, 0);
-    count("fan", place, kDisplay, 0);
-  }
-  put("fan", kDisplay, {{kPlc}});
-  ASSERT_EQ(read(), (Lost{{"fan", {100, 2'000, 100}}}));
-  put("fan", kPlc, {{kDisplay}});
-  expected_failure("N360", read() == Lost{{"fan", {100, 100, 2'000}}});
 }
 
 TEST_F(Rows, WhatALineCountedAtEachOfItsSinksStaysThere) {

@@ -143,8 +143,7 @@ class SickPrograms : public ::testing::Test {
             {{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind, stage, is_on_trial},
             now);
       evidence.hear(*plant, 1, {now, now, {nodes, {}, watch.reports({now, now})}}, plant_time(now));
-      for (const AttachedProgram& verdict :
-           judge_programs(*plant, evidence, present, plant_time(now), tells_ailments)) {
+      for (const AttachedProgram& verdict : judge_programs(*plant, evidence, present, plant_time(now))) {
         present.set(verdict);
         ++count;
       }
@@ -164,7 +163,6 @@ class SickPrograms : public ::testing::Test {
 
   PlantPtr plant = small_plant();
   std::vector<NodeIndex> nodes{kCamera, kEdgeA, kEdgeB};
-  bool tells_ailments = true;
   agent::ProgramWatch watch;
   Evidence evidence;
   AttachedPrograms present;
@@ -190,15 +188,6 @@ TEST_F(SickPrograms, OneThatFailsWhereAnotherNodeSucceedsHasFailedUntilItRestart
   set(kEdgeA, 1);
   run(1, {});
   EXPECT_EQ(word_on(kEdgeA), kWell);
-}
-
-TEST_F(SickPrograms, NothingIsLoggedThatRelease020WouldReadOtherwise) {
-  run(5, {{kEdgeA, Kind::bad}});
-  ASSERT_EQ(word_on(kEdgeA), kOnTrial);
-  tells_ailments = false;
-  EXPECT_EQ(run(20, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::good}}), 1);
-  EXPECT_EQ(word_on(kEdgeA), kWell);
-  EXPECT_EQ(run(40, {{kEdgeA, Kind::bad}, {kEdgeA, Kind::good, "d"}}), 0);
 }
 
 TEST_F(SickPrograms, ANewSpecsFailuresBeginNoStreakButEndNoneEither) {

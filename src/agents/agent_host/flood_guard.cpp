@@ -13,7 +13,7 @@
 namespace hollowmere::agent_host {
 namespace {
 
-// In a second. An unmarked neighbour's first parcels are whole before that.
+// In a second.
 constexpr int kMostUnmarked = 4 * carrier::kMostSegments;
 
 }  // namespace
@@ -33,7 +33,7 @@ void FloodGuard::note_unmarked(Micros now) {
     counted_until_ = now + kSecond;
     unmarked_ = 0;
   }
-  if (++unmarked_ < kMostUnmarked || now < needed_until_ || filtered_until_ != kNever) return;
+  if (++unmarked_ < kMostUnmarked || filtered_until_ != kNever) return;
   std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
                                     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(own_), 0, 1),
                                     BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};

@@ -19,20 +19,15 @@ class FloodGuard {
 
   [[nodiscard]] bool is_marked(std::span<const char> datagram) const;
   void note_unmarked(Micros now);
-  // A neighbour of an earlier release sends no mark, and must not be shut out.
-  void note_unmarked_neighbour(Micros now) { needed_until_ = now + kRememberNeighbour; }
 
   void poll(Micros now);
   [[nodiscard]] Micros next_poll() const { return filtered_until_; }
 
  private:
-  static constexpr Micros kRememberNeighbour = 10 * kSecond;
-
   int socket_;
   Mark own_;
   int unmarked_ = 0;
   Micros counted_until_ = -kNever;
-  Micros needed_until_ = -kNever;
   Micros filtered_until_ = kNever;  // kNever while there is no filter
 };
 

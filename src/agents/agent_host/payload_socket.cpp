@@ -207,13 +207,11 @@ bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
 }
 
 void PayloadSocket::take_datagram(std::span<char> datagram, Micros waited_us, Take take) {
-  const bool is_marked = open_->guard.is_marked(datagram);
-  if (!is_marked) open_->guard.note_unmarked(monotonic_now());
+  if (!open_->guard.is_marked(datagram)) open_->guard.note_unmarked(monotonic_now());
   const std::span parcel = open_->reassembly.add(datagram);
   if (parcel.empty()) return;
   const auto opened = open_->sealer.open(parcel);
   if (!opened) return void(++unopened_);
-  if (!is_marked) open_->guard.note_unmarked_neighbour(monotonic_now());
   take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
 }
 

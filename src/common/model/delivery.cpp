@@ -8,8 +8,7 @@
 namespace hollowmere {
 namespace {
 
-// No id has a control character. Release 0.3.0 takes what is before the space as the id, and the last digit as the
-// index.
+// No id has a control character.
 constexpr std::string_view kBeforeSink = " \x1f";
 
 struct SinkRow {
@@ -31,37 +30,24 @@ std::vector<std::optional<NodeIndex>> order_of(const SpecPtr& spec, const std::v
   return order;
 }
 
-// For a row that names none. Nothing if it is of whichever has its place.
+// For a row of a release before 0.4.0, which names no sink. Nothing if it is of whichever has its place.
 std::optional<NodeIndex> sink_of(const SinkRow& row, const std::vector<SinkRow>& rows,
-                                 const std::vector<Delivery>& sinks, CanBeOf can_be_of) {
+                                 const std::vector<Delivery>& sinks) {
   if (row.index >= sinks.size()) return std::nullopt;
-  // It is mostly older than those that name theirs. So it is of the one that has left its place since, if any.
+  // It is older than those that name theirs. So it is of the one that has left its place since, if any.
   const std::optional<NodeIndex> present = sinks[row.index].sink;
   const auto left = std::ranges::find_if(rows, [&](const SinkRow& other) {
     return other.index == row.index && other.counts.sink && other.counts.sink != present;
   });
-  const std::optional<NodeIndex> node = left != rows.end() ? left->counts.sink : present;
-  if (!node || can_be_of(row.counts, *node)) return node;
-  // During an upgrade it may be newer: a sink of its process may have swapped places with that one, and named neither.
-  const auto is_there = [&](const Delivery& sink) { return sink.sink && can_be_of(row.counts, *sink.sink); };
-  const auto is_beyond = [&](const SinkRow& other) { return other.index >= sinks.size(); };
-  if (std::ranges::count_if(sinks, is_there) != 1 || std::ranges::any_of(rows, is_beyond)) return node;
-  const auto own = std::ranges::find_if(sinks, is_there);
-  const auto partner = std::ranges::find(sinks, node, &Delivery::sink);
-  const auto has_named = [&](const auto& sink, const auto& place) {
-    return std::ranges::any_of(rows, [&](const SinkRow& other) {
-      return other.counts.sink == sink->sink && std::cmp_equal(other.index, place - sinks.begin());
-    });
-  };
-  return partner != sinks.end() && has_named(partner, own) && !has_named(own, partner) ? own->sink : node;
+  return left != rows.end() ? left->counts.sink : present;
 }
 
-void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec, CanBeOf can_be_of) {
+void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec) {
   std::vector<Delivery>& sinks = chain.sinks.value;
   std::vector<Delivery>& former = chain.former_sinks.value;
   for (const std::optional<NodeIndex> node : order_of(spec, rows)) sinks.push_back({.id = chain.id, .sink = node});
   for (const SinkRow& row : rows) {
-    const std::optional<NodeIndex> node = row.counts.sink ? row.counts.sink : sink_of(row, rows, sinks, can_be_of);
+    const std::optional<NodeIndex> node = row.counts.sink ? row.counts.sink : sink_of(row, rows, sinks);
     const std::size_t index = node ? std::ranges::find(sinks, node, &Delivery::sink) - sinks.begin() : row.index;
     index < sinks.size() ? sinks[index].add(row.counts) : former.push_back(row.counts);
   }
@@ -81,19 +67,16 @@ void disown_if_stale(Delivery& row, const Plant& plant) {
     row.sink = NodeIndex(UINT32_MAX);
 }
 
-std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> index) {
-  return index ? fmt::format("{} {}", chain, int{*index}) : std::string(chain);
-}
-
 std::string_view chain_of(const Delivery& row, FindSpec find_spec) {
   const std::string_view id = row.id;
   if (id.size() < 3 || static_cast<std::size_t>(id.back() - '0') >= kMaxSinks) return id;
   if (const std::size_t end = id.find(kBeforeSink); end != std::string::npos) return id.substr(0, end);
+  // Release 0.3.0 named a graph's row by the id, a space and the sink's index. That may also be another chain's id.
   const bool is_former = !row.sink && id[id.size() - 2] == ' ' && !find_spec(id);
   return is_former ? id.substr(0, id.size() - 2) : id;
 }
 
-std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec, CanBeOf can_be_of) {
+std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec) {
   std::vector<std::pair<std::string_view, const Delivery*>> sorted;
   sorted.reserve(rows.size());
   for (const Delivery& row : rows) sorted.emplace_back(chain_of(row, find_spec), &row);
@@ -110,7 +93,7 @@ std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_
       if (own.back().index == 0) chain.add(row);
       has_sinks |= is_placed;
     }
-    if (has_sinks) add_sinks(chain, own, find_spec(chain.id), can_be_of);
+    if (has_sinks) add_sinks(chain, own, find_spec(chain.id));
   }
   return chains;
 }

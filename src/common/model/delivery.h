@@ -54,18 +54,12 @@ std::string row_id(std::string_view chain, std::optional<std::uint8_t> index, No
 std::uint32_t sink_key_of(const Node& node);
 // Rows outlive a restore, which may give a later node's index out again. This takes such a row from its new owner.
 void disown_if_stale(Delivery& row, const Plant& plant);
-// As release 0.3.0 names it. That may also be another chain's id.
-std::string former_row_id(std::string_view chain, std::optional<std::uint8_t> index);
 
 // Null if there is no such chain, live or retired.
 using FindSpec = absl::FunctionRef<SpecPtr(std::string_view id)>;
 std::string_view chain_of(const Delivery& row, FindSpec find_spec);
-// Whether that sink can have lived in the process that has counted the row.
-using CanBeOf = absl::FunctionRef<bool(const Delivery& row, NodeIndex sink)>;
 // Adds up the rows of any number of processes. Sorted by id.
-std::vector<Delivery> by_chain(
-    const std::vector<Delivery>& rows, FindSpec find_spec,
-    CanBeOf can_be_of = [](const Delivery& /*row*/, NodeIndex /*sink*/) { return true; });
+std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec);
 // Of a graph's counts, or the line's own. Nothing counted if it has no such sink.
 Delivery counts_at(const Delivery& chain, NodeIndex sink);
 

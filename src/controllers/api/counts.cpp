@@ -64,18 +64,10 @@ std::vector<Delivery> deliveries_in(const controller::Reply& reply) {
   absl::flat_hash_map<std::string_view, SpecPtr> live;
   absl::flat_hash_map<std::string_view, std::size_t> retired;
   std::vector<Delivery> rows;
-  std::vector<std::size_t> process_of;  // beside the rows
-  for (std::size_t process = 0; process < reply.tallies.size(); ++process) {
-    rows.insert(rows.end(), reply.tallies[process]->begin(), reply.tallies[process]->end());
-    process_of.resize(rows.size(), process);
-  }
+  for (const auto& of_a_process : reply.tallies) rows.insert(rows.end(), of_a_process->begin(), of_a_process->end());
   if (reply.view) {
     for (Delivery& row : rows) disown_if_stale(row, *reply.view->plant);
   }
-  const auto can_be_of = [&](const Delivery& row, NodeIndex sink) {
-    return !reply.view ||
-           delivery::can_live_in(*reply.view->plant, sink, reply.tallied_nodes.at(process_of[&row - rows.data()]));
-  };
   const auto find_spec = [&](std::string_view id) -> SpecPtr {
     if (!reply.view) return nullptr;
     if (live.empty()) for_each_chain(*reply.view, [&](const Chain& chain) { live.emplace(chain.id(), chain.spec); });
@@ -88,7 +80,7 @@ std::vector<Delivery> deliveries_in(const controller::Reply& reply) {
     const auto found = retired.find(id);
     return found == retired.end() ? nullptr : archive.item(found->second)->spec;
   };
-  return by_chain(rows, find_spec, can_be_of);
+  return by_chain(rows, find_spec);
 }
 
 std::shared_ptr<const Counts> CountsCache::find() {

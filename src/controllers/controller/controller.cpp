@@ -301,7 +301,6 @@ class Controller::Parts final : private admission::Context {
         deliveries.read(counts_read->lasting, [this, id = id](const delivery::Counts& counts) {
           reply(id, {.view = standing.ledger ? standing.ledger->view() : nullptr,
                      .tallies = counts.tallies,
-                     .tallied_nodes = counts.nodes,
                      .unheard_agents = counts.unheard_agents});
         });
       } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {

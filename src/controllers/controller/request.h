@@ -35,7 +35,7 @@ struct ReadRevision {};
 // Gives `view`.
 struct ReadLedger {};
 
-// Gives `tallies`, `tallied_nodes` and `unheard_agents`.
+// Gives `tallies` and `unheard_agents`.
 struct ReadDelivery {
   bool lasting = false;  // no later read finds less, even after a crash of everything. That costs a write to disk
 };
@@ -75,8 +75,7 @@ struct Reply {
   ledger::View view;
   std::shared_ptr<const Cluster> cluster;
   delivery::Tallies tallies;
-  std::vector<std::vector<NodeIndex>> tallied_nodes;  // of each of those processes
-  std::size_t unheard_agents = 0;                     // whose counts are the last that this controller got, if any
+  std::size_t unheard_agents = 0;  // whose counts are the last that this controller got, if any
 };
 
 }  // namespace hollowmere::controller

@@ -45,8 +45,7 @@ using Tallies = std::vector<std::shared_ptr<const std::vector<Delivery>>>;
 // The answer to a read.
 struct Counts {
   Tallies tallies;
-  std::vector<std::vector<NodeIndex>> nodes;  // of each of those processes
-  std::size_t unheard_agents = 0;             // whose counts are the last that any controller got
+  std::size_t unheard_agents = 0;  // whose counts are the last that any controller got
 };
 
 [[nodiscard]] SinkRecord merge(const SinkRecord& one, const SinkRecord& other);

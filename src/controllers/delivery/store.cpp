@@ -69,13 +69,11 @@ struct Unobserved {
     };
     const std::uint64_t cycles = periods_since(std::max(record.silent_us, record.presumed_us));
     if (cycles == 0) return;
-    Delivery& row = lost.emplace_back(Delivery{
-        .id = former_row_id(chain, duty.index), .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
-    // A process of release 0.3.0 may come back, and go on with its own rows.
+    Delivery& row =
+        lost.emplace_back(Delivery{.id = chain, .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
     const Delivery* own = find_row(record, row.id);
-    if (own != nullptr && !own->sink) return;
-    const bool is_later_sink =
-        !duty.index && own != nullptr && (own->sink != duty.sink || (own->sink_key != 0 && own->sink_key != sink_key));
+    const bool is_later_sink = !duty.index && own != nullptr && own->sink &&
+                               (own->sink != duty.sink || (own->sink_key != 0 && own->sink_key != sink_key));
     row.id = row_id(chain, is_later_sink ? 0 : duty.index, duty.sink, sink_key);
     row.sink = duty.sink;
     row.sink_key = sink_key;
@@ -223,7 +221,6 @@ Counts Store::counts() const {
   Counts counts;
   for (const auto& [boot, entry] : entries_) {
     counts.tallies.push_back(entry.record.chains);
-    counts.nodes.push_back(entry.record.nodes);
   }
   return counts;
 }

@@ -164,12 +164,6 @@ AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
   return program;
 }
 
-AttachedProgram without_ailment(AttachedProgram program) {
-  program.set_ailment(Ailment::none, 0);
-  program.streaks.clear();
-  return program;
-}
-
 bool is_news(const AttachedProgram& verdict, const AttachedProgram* known) {
   return known == nullptr || verdict.processes != known->processes || verdict.condition != known->condition ||
          verdict.ailment != known->ailment ||
@@ -179,7 +173,7 @@ bool is_news(const AttachedProgram& verdict, const AttachedProgram* known) {
 }  // namespace
 
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
-                                            const AttachedPrograms& present, PlantTime now, bool tells_ailments) {
+                                            const AttachedPrograms& present, PlantTime now) {
   const auto is_current = [&](const Testimony& last) {
     return last.exists() && now - last.sent() < timers::kOverdueAfter && plant.has_part(node_part(last.node));
   };
@@ -199,15 +193,14 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
   std::vector<AttachedProgram> verdicts;
   for (const AttachedProgram* told : attached) {
     const AttachedProgram* known = present.find(told->node, told->role, key_of_name(told->name));
-    AttachedProgram verdict = !tells_ailments                    ? without_ailment(*told)
-                              : told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now))
-                                                                 : inquiry.judge_end(*told);
+    AttachedProgram verdict =
+        told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now)) : inquiry.judge_end(*told);
     if (is_news(verdict, known)) verdicts.push_back(std::move(verdict));
   }
   for (const AttachedProgram& known : present.all) {
     const Testimony& last = evidence.of(known.node);
     if (!is_current(last) || last.programs.processes(known.node, known.role, key_of_name(known.name)) > 0) continue;
-    AttachedProgram gone = tells_ailments ? as_gone(known, last) : without_ailment(as_gone(known, last));
+    AttachedProgram gone = as_gone(known, last);
     if (gone != known) verdicts.push_back(std::move(gone));
   }
   return verdicts;

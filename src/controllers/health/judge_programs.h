@@ -13,10 +13,7 @@ namespace hollowmere::health {
 // A chain whose frames keep failing on a stage tries another node. If they fail there too, the frames are at fault, and
 // all is as before. A stage that fails on all its chains is `degraded`, and gets no new one. If it goes on failing on
 // frames that another node does well on, it has `failed`, as if it had died.
-//
-// Release 0.2.0 would replay such verdicts to another ledger, so without `tells_ailments` a program only runs or has
-// gone.
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
-                                            const AttachedPrograms& present, PlantTime now, bool tells_ailments = true);
+                                            const AttachedPrograms& present, PlantTime now);
 
 }  // namespace hollowmere::health

@@ -230,7 +230,7 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   ledger::SetHealth set = judge(plant, evidence_, at.tables->health, now);
   const std::optional<PlantTime> due = alarm_delay_.hold_back(set, at.tables->health, now);
   held_until_ = due ? at.now + (*due - now) : host_time(kNever);
-  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now, true);
+  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now);
   if (set.verdicts.empty() && set.programs.empty()) return;
   std::vector<VerdictRecord> records;
   records.reserve(set.verdicts.size());

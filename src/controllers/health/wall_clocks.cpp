@@ -12,9 +12,9 @@ constexpr Micros kMostDisagreement = 60 * kSecond;
 // A majority is up, but a follower reads its clock only once it has loaded the ledger.
 constexpr Duration kToLoad = std::chrono::seconds(10);
 
-// A ledger that was stored before release 0.4.0 has no wall time. A timed change has both
-// times, and by those it is not made early. Failing all that, the last change of a chain was no later than the
-// snapshot, so it errs towards the future.
+// A ledger that was converted from a release before 0.4.0 has no wall time. A timed change has both times, and by those
+// it is not made early. Failing that, the last change of a chain was no later than the snapshot, so it errs towards the
+// future.
 std::optional<Micros> lead_in(const ledger::Tables& tables) {
   if (tables.wall_us != 0) return tables.wall_us - tables.time_us;
   Micros changed_us = 0;
