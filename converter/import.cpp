@@ -1,38 +1,14 @@
 #include "converter/import.h"
 
-#include <algorithm>
+#include <utility>
 
-#include "base/codec.h"
-#include "converter/frozen/base/codec.h"
+#include "converter/by_tags.h"
+#include "converter/import_chains.h"
 
 namespace hollowmere::converter {
 namespace {
 
 using OldTables = frozen::ledger::Tables;
-
-// Copies a struct field by field, going by the fields' numbers. A released number keeps its meaning, so this is right
-// for any struct that has only gained or lost fields. A new field gets its default.
-template <class Today, class Old>
-Today by_tags(const Old& old) {
-  return decode<Today>(frozen::encode(old));
-}
-
-template <class Today, class Old>
-void copy_by_tags(const Old& old, Today& today) {
-  today = by_tags<Today>(old);
-}
-
-// For a live chain, a retired one, and the status that a key was answered with.
-Chain import_chain(const frozen::Chain& old) {
-  auto chain = by_tags<Chain>(old);
-  // The answer to a key may still show a grant that was to be mended.
-  for (Holding& holding : chain.grants) {
-    if (holding.flaw != Flaw::too_close) holding.flaw = Flaw::none;
-  }
-  return chain;
-}
-
-ChainPtr share(Chain chain) { return std::make_shared<const Chain>(std::move(chain)); }
 
 // Keeps the new tables small while they are filled.
 void pack(ledger::Tables& tables) {
@@ -51,29 +27,13 @@ void import_plant(const OldTables& old, ledger::Tables& tables) {
   copy_by_tags(old.programs, tables.programs);
 }
 
-void import_live_chains(const OldTables& old, ledger::Tables& tables) {
-  for (const frozen::ChainPtr& chain : old.sorted_chains()) tables.chains.push_back(share(import_chain(*chain)));
-  copy_by_tags(old.nominations, tables.nominations);
-  copy_by_tags(old.below_promise, tables.below_promise);
-  old.ended.for_each([&](const auto& duty) { tables.ended.push_back(by_tags<ledger::EndedDuty>(duty)); });
-}
-
-// An id that is in use again has left a gap, which counts towards the number of retired chains that are remembered.
-void import_retired_chains(const OldTables& old, ledger::Tables& tables) {
-  const ChainPtr gap = share({{std::make_shared<const Spec>()}});
-  for (std::size_t at = old.retired.begin_position(); at < old.retired.end_position(); ++at) {
-    const std::string& id = old.retired.label(at);
-    tables.retired.push_back(id, id.empty() ? gap : share(import_chain(*old.retired.item(at))));
-    pack(tables);
-  }
-}
-
 void import_keys(const OldTables& old, ledger::Tables& tables) {
   for (std::size_t at = old.decisions.begin_position(); at < old.decisions.end_position(); ++at) {
     frozen::ledger::Outcome answer = old.outcome_at(at);
     const std::vector<frozen::ChainPtr> statuses = std::exchange(answer.statuses, {});
     auto outcome = by_tags<ledger::Outcome>(answer);
-    for (const frozen::ChainPtr& status : statuses) outcome.statuses.push_back(share(import_chain(*status)));
+    for (const frozen::ChainPtr& status : statuses)
+      outcome.statuses.push_back(std::make_shared<const Chain>(import_status(*status)));
     tables.add_decision(by_tags<ledger::Claim>(old.decisions.label(at)), std::move(outcome));
     pack(tables);
   }
@@ -95,7 +55,8 @@ void import_history(const frozen::ledger::History& old, ledger::Tables& tables) 
 
 }  // namespace
 
-ledger::Tables import_tables(const OldTables& old) {
+ledger::Tables import_tables(const frozen::ledger::Ledger& from) {
+  const OldTables& old = from.tables();
   ledger::Tables tables;
   tables.epoch = old.epoch;
   tables.revision = old.revision;
@@ -106,8 +67,12 @@ ledger::Tables import_tables(const OldTables& old) {
   tables.reliefs = old.reliefs;
   tables.access = import_access(*old.access);
   import_plant(old, tables);
-  import_live_chains(old, tables);
-  import_retired_chains(old, tables);
+  copy_by_tags(old.below_promise, tables.below_promise);
+  old.ended.for_each([&](const auto& duty) { tables.ended.push_back(by_tags<ledger::EndedDuty>(duty)); });
+  for (const frozen::ledger::NominationPtr& nomination : old.nominations) {
+    if (!is_of_a_way_back(*nomination)) tables.nominations.push_back(by_tags<ledger::NominationPtr>(nomination));
+  }
+  import_chains(from, tables);
   import_keys(old, tables);
   import_history(old.history, tables);
   return tables;

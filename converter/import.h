@@ -4,14 +4,14 @@
 // a stored struct changes. The result may depend on nothing but the input: every controller works it out by itself.
 
 #include "converter/frozen/delivery/record.h"
-#include "converter/frozen/ledger/tables.h"
+#include "converter/frozen/ledger/ledger.h"
 #include "delivery/record.h"
 #include "ledger/tables.h"
 
 namespace hollowmere::converter {
 
-// The old tables are at feature version 3, and their mending is finished.
-[[nodiscard]] ledger::Tables import_tables(const frozen::ledger::Tables& old);
+// The old ledger is at feature version 3, and its mending is finished.
+[[nodiscard]] ledger::Tables import_tables(const frozen::ledger::Ledger& from);
 [[nodiscard]] ledger::AccessPtr import_access(const frozen::ledger::Access& old);
 [[nodiscard]] delivery::Checkpoint import_notes(const frozen::delivery::Checkpoint& old);
 

@@ -75,7 +75,7 @@ class OldLedger::Replay {
     ledger.apply({old::RaiseFeatures{frozen::kRelease040}});
     ledger.finish_mending();
     ledger.advance(tables.time_us, wall_us);
-    return import_tables(tables);
+    return import_tables(ledger);
   }
 
  private:

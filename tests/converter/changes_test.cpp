@@ -89,6 +89,41 @@ TEST_F(StoppedInChanges, ATimedChangeKeepsItsSpecAndItsTime) {
   }
 }
 
+std::string program_of(const Version& version) { return version.spec->stages[0].program; }
+
+TEST_F(StoppedInChanges, EachChainKeepsTheSpecThatHadItsFramesAndItsWayBack) {
+  ledger::Ledger ledger(converted("confirmed"));
+  ledger.advance(ledger.tables().time_us + kSecond);
+  const auto state_of = [&](const char* id) { return ledger.find_change(ledger.find(id)->change_id())->state; };
+  EXPECT_EQ(ledger.find("steady")->state, State::running);
+  EXPECT_EQ(ledger.find("steady")->change_id(), 0);
+  EXPECT_EQ(state_of("timed"), ChangeState::armed);
+  EXPECT_EQ(ledger.find("timed")->change_id(), frozen::ledger::Ledger(original()).find("timed-new")->next().changeover);
+
+  EXPECT_EQ(state_of("waiting"), ChangeState::preparing);
+  EXPECT_EQ(program_of(ledger.find("waiting")->leading()), "good");
+  EXPECT_EQ(program_of(*ledger.find("waiting")), "better");
+  EXPECT_EQ(program_of(ledger.find("dormant")->committed()), "gone");
+
+  EXPECT_EQ(state_of("on-trial"), ChangeState::trial);
+  EXPECT_EQ(program_of(ledger.find("on-trial")->committed()), "good");
+  EXPECT_THAT(ledger.find("on-trial")->committed().grants, ElementsAre(Field(&Holding::phase, Phase::active)));
+  EXPECT_THAT(untested_names(*ledger.find("on-trial"), ledger.plant()), ElementsAre(testing::HasSubstr("bad")));
+}
+
+TEST_F(StoppedInChanges, AChangeoverWhoseTrialFailsAfterTheUpgradeIsUndoneWhole) {
+  ledger::Ledger ledger(converted("confirmed"));
+  ledger.advance(ledger.tables().time_us + kSecond);
+  const ChainPtr tried = ledger.find("in-changeover");
+  EXPECT_THAT(ledger.find_change(tried->change_id())->chains, ElementsAre("added", "in-changeover", "pruned"));
+  EXPECT_EQ(ledger.find("pruned")->state, State::retired);
+  ledger.apply(
+      {ledger::Checked{tried->id(), tried->grants.front().id, {Check::stage, 0}, Finding::failed, "it failed"}});
+  EXPECT_EQ(program_of(*ledger.find("in-changeover")), "good");
+  EXPECT_EQ(ledger.find("added")->state, State::retired);
+  EXPECT_FALSE(ledger.find("pruned")->over());
+}
+
 TEST_F(StoppedInChanges, RecoverKeepsTheWholeLogTheCountsAndTheOldFiles) {
   const fs::path directory = folder / "ahead";
   const std::string snapshot = replica::read_what_is_left(directory / "snapshot").bytes;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <set>
 
@@ -13,6 +14,7 @@
 #include "converter/frozen/ledger/log_entry.h"
 #include "converter/old_ledger.h"
 #include "ledger/ledger.h"
+#include "ledger/lifecycle.h"
 #include "replica/file.h"
 
 namespace hollowmere::converter {
@@ -76,25 +78,69 @@ TEST(OldLogs, HaveEveryCommand) {
   EXPECT_THAT(kinds, ::testing::SizeIs(std::variant_size_v<decltype(old::Command::action)>));
 }
 
-// The controllers may have been stopped in the middle of anything, so each log is cut off at several places.
+// A new spec whose grants had no proof has lost them, and holds none until the leader has placed it again.
+std::vector<std::string> faults_of(const ledger::Ledger& ledger) {
+  const std::vector<ChainPtr> chains = ledger.tables().sorted_chains();
+  std::vector<std::string> faults = analysis::audit(ledger.plant(), chains).faults;
+  for (const ChainPtr& chain : chains) {
+    const auto awaits_a_place = [](const Version* one) { return one->is_candidate && one->state == State::displaced; };
+    if (std::ranges::any_of(chain->all_versions(), awaits_a_place) && need_of(ledger.tables(), *chain))
+      std::erase(faults, chain->id() + ": is admitted, but has no grant for its spec");
+  }
+  return faults;
+}
+
+void expect_kept(const frozen::Chain& old, const ChainPtr& chain) {
+  SCOPED_TRACE(old.id());
+  ASSERT_NE(chain, nullptr);
+  for (const Version* version : chain->all_versions()) EXPECT_TRUE(ledger::is_consistent(*version));
+  EXPECT_EQ(chain->timed ? chain->next().at.plant_us : 0, old.timed ? old.next().at.plant_us : 0);
+  // A changeover whose undo was due has been undone, and a revoked chain no longer shows its timed spec as its own.
+  if (chain->failed_change || (old.is_waiting() && old.next().revoked)) return;
+  EXPECT_EQ(chain->over(), old.over());
+  // A chain that an open changeover retires shows the spec that an abort would bring back.
+  if (chain->immediate() != nullptr && chain->immediate()->kind == Candidate::retire) return;
+  EXPECT_TRUE(*chain->spec == decode<Spec>(frozen::encode(*old.spec)));
+}
+
+// An operator can end every change that was imported, and the ledger is sound afterwards.
+void expect_changes_to_end(ledger::Ledger& ledger) {
+  ledger.advance(ledger.tables().time_us + 1);
+  std::vector<ChangeId> ids;
+  ledger.tables().for_each_change([&](const ledger::ChangePtr& change) { ids.push_back(change->id); });
+  for (const ChangeId id : ids) {
+    if (id % 2 == 0 && ledger.find_change(id)->at) ledger.advance(ledger.find_change(id)->at->plant_us);
+    if (id % 3 == 0) ledger.apply({ledger::Commit{id}});
+    ledger.apply({ledger::Cancel{.change = id}});
+  }
+  for (const ChainPtr& chain : ledger.unconfirmed_chains())
+    ledger.apply({ledger::Confirm{chain->id(), chain->order, chain->unconfirmed}});
+  ledger.advance(ledger.tables().time_us + 3'600 * kSecond);
+  for (const ChangeId id : ids) EXPECT_FALSE(ledger.find_change(id)->is_open());
+  const ledger::Ledger reloaded(ledger::decode_tables(ledger::save_tables(ledger.tables())));
+  for (const ChainPtr& chain : reloaded.tables().sorted_chains()) EXPECT_EQ(chain->change_id(), 0) << chain->id();
+}
+
+// The controllers may have been stopped in the middle of anything, so each log is cut off at several places. CUTS may
+// ask for more.
 TEST(OldLogs, ConvertToASoundLedgerWhereverTheyEnd) {
-  constexpr std::size_t kCuts = 5;
+  const char* more = std::getenv("CUTS");
+  const std::size_t cuts = more != nullptr ? std::stoul(more) : 8;
   for (const RecordedLog& log : recorded_logs()) {
     old::Ledger original(old::decode_tables(log.snapshot));
     std::size_t end = 0;
-    for (std::size_t cut = 1; cut <= kCuts; ++cut) {
-      for (; end < log.entries.size() * cut / kCuts; ++end)
+    for (std::size_t cut = 1; cut <= cuts; ++cut) {
+      for (; end < log.entries.size() * cut / cuts; ++end)
         apply_and_hash(original, old::decode_entry(log.entries[end]));
       SCOPED_TRACE(testing::Message() << log.name << " up to entry " << end);
       OldLedger stopped(log.snapshot);
       for (const std::string& entry : std::span(log.entries).first(end)) stopped.apply(entry);
       ledger::Ledger ledger(ledger::decode_tables(ledger::save_tables(std::move(stopped).convert())));
-      EXPECT_THAT(analysis::audit(ledger.plant(), ledger.tables().sorted_chains()).faults, testing::IsEmpty());
+      EXPECT_THAT(faults_of(ledger), testing::IsEmpty());
       EXPECT_EQ(ledger.tables().decisions.size(), original.tables().decisions.size());
       for (const frozen::ChainPtr& chain : original.tables().sorted_chains())
-        EXPECT_NE(ledger.find(chain->id()), nullptr);
-      // Today's rules check every status that they touch.
-      ledger.advance(ledger.tables().time_us + 3'600 * kSecond);
+        expect_kept(*chain, ledger.find(chain->id()));
+      expect_changes_to_end(ledger);
     }
   }
 }

@@ -35,12 +35,16 @@ class Recording:
     def __init__(self, cluster, stack):
         self.cluster, self.stack, self.programs = cluster, stack, {}
 
-    def attach(self, *programs):
+    def start_programs(self, *programs):
         for arguments in programs:
             child = subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("moody_program.py"),
                                       self.cluster.folder, *arguments], stdout=subprocess.DEVNULL)
+            self.stack.callback(child.wait)
             self.stack.callback(child.kill)
             self.programs[arguments] = child
+
+    def attach(self, *programs):
+        self.start_programs(*programs)
         wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == len(self.programs), "the programs")
 
     def apply(self, specs, *options):

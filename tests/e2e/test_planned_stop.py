@@ -3,11 +3,12 @@ import json
 import shutil
 import socket
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import harness
 from harness import wait_for
-from record_planned_stop import simulated
+from record_planned_stop import Recording, simulated
 
 FIXTURE = Path(__file__).parent / "fixtures/changes-0.4.0"
 KEY = {"Idempotency-Key": "fixture"}
@@ -66,6 +67,18 @@ class PlannedStop(harness.TestCase):
         self.start_and_check()
         for data, name in zip(self.data, names):
             self.assertEqual(files_in(data / "before-upgrade-1"), files_in(FIXTURE / name))
+
+    def test_the_open_changes_end_by_what_their_programs_do(self):
+        self.stopped_with("behind", "confirmed", "ahead")
+        harness.run("up", "--dir", self.cluster.dir)
+        (self.folder / "edge-2").write_text("fails")
+        Recording(self.cluster, self.enterContext(ExitStack())).start_programs(
+            ("stage", "edge-1", "good"), ("stage", "edge-1", "better"), ("stage", "edge-2", "bad"),
+            *[(*end, name) for end in (("source", "cam-1"), ("sink", "plc-1")) for name in ("steady", "in-changeover")])
+        self.cluster.wait_state("pruned", "running")
+        self.assertEqual(self.cluster.status("added")["state"], "retired")
+        for name in ("steady", "in-changeover"):
+            self.assertEqual(self.cluster.wait_state(name, "running")["spec"]["stages"][0]["program"], "good")
 
     def test_one_whole_log_is_enough_beside_an_empty_and_an_old_disk(self):
         self.stopped_with(None, "behind", "confirmed")

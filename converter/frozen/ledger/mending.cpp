@@ -77,16 +77,6 @@ void mark_unproven(const Plant& plant, Chain& chain) {
   take_away(chain, "proves nothing", [&](const Holding& holding) { return std::ranges::count(spare, holding.id) > 0; });
 }
 
-// A chain whose only spec is that of its timed change must hold grants to count as admitted. Without any it is revoked,
-// and waits for its time again as soon as it has new ones.
-void wait_without_grants(Chain& chain, std::string_view why) {
-  Spec spec = *chain.spec;
-  spec.readmit = false;  // or it would start before its time
-  chain.spec = chain.next().revoked.value_or(std::make_shared<const Spec>(std::move(spec)));
-  --chain.generation;
-  undergo(chain, LifeEvent::revoke, chain.trouble.value_or(withdrawal(why)));
-}
-
 // Each with its chain's id. The grants that carry chains are booked first, so a spare one gives way to those.
 std::vector<std::pair<std::string, GrantId>> grants_past_capacity(const Tables& tables) {
   std::vector<std::pair<const Chain*, const Holding*>> all;
@@ -153,7 +143,8 @@ void Ledger::withdraw(const std::string& id, const absl::flat_hash_set<GrantId>&
   if (const auto reserved = std::ranges::find_if(chain.grants, goes); reserved != chain.grants.end()) {
     if (!chain.hindrance) chain.hindrance = part_of(reserved->grant->hops.front().resource);
     std::erase_if(chain.grants, [&](const Holding& holding) { return before->is_upcoming(holding); });
-    if (chain.is_waiting()) wait_without_grants(chain, why);
+    // By these rules only a revoked chain can wait for its time without grants. The importer sees that it is waiting.
+    if (chain.is_waiting()) undergo(chain, LifeEvent::revoke, chain.trouble.value_or(withdrawal(why)));
   }
   publish(before, std::move(chain));
 }
