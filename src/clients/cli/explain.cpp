@@ -1,9 +1,14 @@
 #include <fmt/ranges.h>
 #include <array>
 
+#include "analysis/proof.h"
+#include "api/explain.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "cli/wording.h"
+#include "format/read.h"
+#include "format/text.h"
+#include "model/protection.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -26,6 +31,7 @@ std::string parts_text(const json::value& parts) {
 }
 
 std::string hop_name(const json::value& hop) {
+  if (field_of(hop, "queues").is_array()) return fmt::format("{} => {}", text_of(hop, "from"), text_of(hop, "to"));
   return field_of(hop, "link").is_string()
              ? fmt::format("{} -> {} ({})", text_of(hop, "from"), text_of(hop, "to"), text_of(hop, "link"))
              : fmt::format("{}{}on {}", text_of(hop, "name"), text_of(hop, "name").empty() ? "" : " ",
@@ -73,6 +79,20 @@ void print_timings(const json::value& grant) {
   for (const std::string& breach : breaches) say("  Worse than declared, so the proof does not hold: {}.", breach);
 }
 
+void print_segment(const json::value& hop) {
+  std::vector<std::string> queues;
+  for (const json::value& queue : client::list_of(hop, "queues"))
+    queues.push_back(
+        fmt::format("{} us at {} ({})", text_of(queue, "queue_us"), text_of(queue, "from"), text_of(queue, "link")));
+  if (queues.empty()) return;
+  say("  {} is paced at {:.1f} Mbit/s. Its delay allows for queues of {}.", hop_name(hop), number_of(hop, "mbps"),
+      fmt::join(queues, ", "));
+  if (field_of(hop, "packet_delay_ns").is_number()) {
+    say("  Set {} to packets of 1,500 bytes, with a packet delay of {} ns.", text_of(hop, "from"),
+        text_of(hop, "packet_delay_ns"));
+  }
+}
+
 // Every column is in microseconds, and the last runs up to the deadline.
 void print_path(const json::value& path, const std::string& source) {
   Table table({"HOP", "WAIT", "SEND", "COMPUTE", "DELAY", "JITTER", "CHANCES", "ELAPSED us"});
@@ -81,7 +101,7 @@ void print_path(const json::value& path, const std::string& source) {
   const auto cell = [](std::int64_t us) { return us > 0 ? std::to_string(us) : ""; };
   if (elapsed > 0) table.add({"at " + source, cell(totals[0]), "", "", "", cell(totals[4]), "", cell(elapsed)});
   for (const json::value& hop : client::list_of(path, "hops")) {
-    const bool link = field_of(hop, "link").is_string();
+    const bool link = field_of(hop, "from").is_string();
     const std::int64_t service = integer_of(hop, "service_us");
     const std::array times{integer_of(hop, "wait_us"), link ? service : 0, link ? 0 : service,
                            integer_of(hop, "delay_us"), integer_of(hop, "jitter_us")};
@@ -101,6 +121,7 @@ void print_path(const json::value& path, const std::string& source) {
   table.add({"slack", "", "", "", "", "", "", text_of(path, "slack_us")});
   table.add({"deadline", "", "", "", "", "", "", text_of(path, "deadline_us")});
   table.print("  ");
+  std::ranges::for_each(client::list_of(path, "hops"), print_segment);
 }
 
 void print_batches(const json::value& grant) {
@@ -191,10 +212,31 @@ void print_waits(client::Client& client, const json::value& chain) {
     say("Untested so far: {}.", some_of(untested));
 }
 
+json::value explanation_from_files(const Arguments& arguments) {
+  if (!arguments.has("--plant") || !arguments.has("--ledger")) throw InputError("give both --plant and --ledger");
+  const PlantPtr plant = format::load_plant(arguments.text("--plant"));
+  ledger::Tables tables = ledger::genesis(plant, 1, true);
+  std::optional<Chain> chain;
+  for (const ChainPtr& one : format::load_ledger(arguments.text("--ledger"), *plant)) {
+    tables.chains.push_back(one);
+    if (one->id() == arguments.text("CHAIN")) chain = *one;
+  }
+  if (!chain) throw InputError("the ledger has no chain " + format::quote(arguments.text("CHAIN")));
+  for (const Holding& holding : chain->grants) {
+    if (const auto fault = analysis::path_fault(*plant, *holding.spec, *holding.grant))
+      throw InputError(fmt::format("a grant of {} is not legal in this plant: {}", chain->id(), *fault));
+  }
+  // A file does not say whose twin a standby is.
+  if (has_twin(*chain->spec) && chain->grants.size() > 1 && !chain->grants[1].grant->is_fallback())
+    chain->grants[1].twin = chain->grants.front().id;
+  return format::parse_reply(api::explanation_of(tables, *chain));
+}
+
 int explain(const Arguments& arguments) {
-  client::Client client(settings_of(arguments));
+  std::optional<client::Client> client;
+  if (!arguments.has("--plant") && !arguments.has("--ledger")) client.emplace(settings_of(arguments));
   const std::string path = client::chain_path(arguments.text("CHAIN"));
-  const json::value chain = client::get(client, path + "/explain");
+  const json::value chain = client ? client::get(*client, path + "/explain") : explanation_from_files(arguments);
   if (arguments.json()) {
     print_json(chain);
     return kOk;
@@ -212,12 +254,12 @@ int explain(const Arguments& arguments) {
       say("No program is attached as its {} on {}{}.", end, ends(end) == text_of(chain, end) ? "" : "one or more of ",
           ends(end));
   }
-  print_waits(client, chain);
+  if (client) print_waits(*client, chain);
   if (field_of(chain, "failed_change").is_object())
     print_refusal("Its last change was taken back", field_of(chain, "failed_change"));
   if (field_of(chain, "advice").is_string()) say("{}.", text_of(chain, "advice"));
   if (field_of(chain, "reason").is_string()) {
-    const json::value status = client::get(client, path);
+    const json::value status = client ? client::get(*client, path) : chain;
     print_refusal("Why", field_of(status, "reason").is_string() ? status : chain);
   }
   for (const json::value& grant : client::list_of(chain, "grants")) {
@@ -230,7 +272,7 @@ int explain(const Arguments& arguments) {
                 text_of(chain, "source"));
   }
   if (field_of(chain, "exposed").is_object()) print_protection(chain);
-  print_measured(field_of(chain, "measured"));
+  if (client) print_measured(field_of(chain, "measured"));
   return kOk;
 }
 
@@ -238,7 +280,9 @@ const Registration kExplain({
     "Chains",
     "explain",
     "Show where a chain's deadline goes, hop by hop, with its proven and its measured miss rate",
-    with_connection({{"CHAIN", "Its id", Option::required}}),
+    with_connection({{"CHAIN", "Its id", Option::required},
+                     {"--plant", "Ask no cluster, but read this plant's file and --ledger"},
+                     {"--ledger", "A ledger from `schedule` or GET /v1/ledger"}}),
     explain,
 });
 

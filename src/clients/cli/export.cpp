@@ -57,6 +57,9 @@ Snapshot snapshot_of(const Arguments& arguments) {
   if (!arguments.has("PLANT")) return fetch_snapshot(arguments);
   if (!arguments.has("LEDGER")) throw InputError("give a ledger after the plant, or neither to ask the cluster");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
+  if (plant->has_segments())
+    throw InputError(
+        "a plant with passive switches or hosts books rates on its links, so it has no timetable to export");
   const std::string path = arguments.text("LEDGER");
   return format::naming(path, [&] { return parse_snapshot(plant, format::read_text(path)); });
 }

@@ -139,6 +139,8 @@ int schedule(const Arguments& arguments) {
   if (strategy != offline::Strategy::ladders && (arguments.has("--together") || arguments.has("--make-room")))
     throw InputError("--strategy compares single plans, so it takes neither --together nor --make-room");
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
+  if (strategy != offline::Strategy::ladders && plant->has_segments())
+    throw InputError("--strategy compares ways to use slots, so it takes no plant with passive switches or hosts");
   if (!arguments.has("FILE")) throw InputError("name a scenario or chain files after the plant");
   std::vector<Input> inputs;
   format::Mistakes mistakes;

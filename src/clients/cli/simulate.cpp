@@ -40,7 +40,7 @@ simulator::Failure read_failure(const std::string& id, const Plant& plant, std::
 }
 
 simulator::Settings settings_of(const Arguments& arguments, const Plant& plant) {
-  simulator::Settings settings{.correlated = arguments.has("--correlated")};
+  simulator::Settings settings{.correlated = arguments.has("--correlated"), .unpaced = arguments.has("--unpaced")};
   settings.cycles = arguments.integer("--cycles", 1, 1'000'000'000);
   settings.seed = arguments.integer("--seed", 0, INT64_MAX);
   settings.threads = arguments.has("--threads") ? arguments.integer("--threads", 1, 1'024) : usable_cores();
@@ -116,13 +116,22 @@ int simulate(const Arguments& arguments) {
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   const simulator::Settings settings = settings_of(arguments, *plant);
   const std::vector<ChainPtr> ledger = format::load_ledger(arguments.text("LEDGER"), *plant);
-  std::vector<Delivery> chains = simulator::simulate(*plant, ledger, settings);
+  simulator::PacketCounts packets;
+  std::vector<Delivery> chains = simulator::simulate(*plant, ledger, settings, &packets);
   if (arguments.json()) {
     std::string list;
     format::write_deliveries(list, chains);
+    if (plant->has_segments()) {
+      list += fmt::format(R"(,"packets":{{"sent":{},"dropped":{},"longest_stay":{:.4f}}})", packets.sent,
+                          packets.dropped, packets.longest_stay);
+    }
     say("{{\"chains\":{}}}", list);
   } else {
     if (settings.failure) print_failure(*plant, *settings.failure, ledger, chains);
+    if (plant->has_segments()) {
+      say("Packets in segments: {}. Dropped by a full queue: {}. The longest stay in a queue was {:.0f}% of its bound.",
+          packets.sent, packets.dropped, 100 * packets.longest_stay);
+    }
     print_for_a_person(std::move(chains));
   }
   return kOk;
@@ -139,6 +148,7 @@ const Registration kSimulate({
      {"--correlated", "Tie the hops' jitters together; a plant without jitter_independent must pass", Option::flag},
      {"--skew", "NODE=US: that node's clock runs so many microseconds ahead", Option::list},
      {"--fail", "This node or link falls silent after a second, and nothing is repaired"},
+     {"--unpaced", "Send each message across passive switches all at once, to see what pacing prevents", Option::flag},
      {"--threads", "[default: one for each core]"}},
     simulate,
 });

@@ -25,7 +25,7 @@ class Comparison {
         spec_(spec),
         search_(search),
         costs_(search.topology(), search.bookings(), search.marks(), search.effort()),
-        router_(search.topology(), search.bookings(), costs_, search.effort()),
+        router_(search.topology(), search.bookings(), costs_, search.marks(), search.effort()),
         placer_(search.bookings(), search.plant(), search.effort()) {
     search.allow_effort(spec);
     search.bookings().focus(spec);

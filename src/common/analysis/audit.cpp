@@ -9,8 +9,11 @@
 #include "analysis/proof.h"
 #include "analysis/service.h"
 #include "analysis/survival.h"
+#include "model/carry.h"
 #include "model/load.h"
 #include "model/programs.h"
+#include "model/protection.h"
+#include "model/queues.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -96,6 +99,52 @@ void check_capacity(const Plant& plant, std::span<const Grant* const> grants, Au
   audit.compute_booked = booked / std::max(lanes * plant.timing().slots(), 1.0);
 }
 
+// What segments and real frames take at all times.
+class SteadyLoads {
+ public:
+  explicit SteadyLoads(const Plant& plant) : plant_(plant), queues_(plant) {}
+
+  void add_chain(std::span<const Grant* const> grants) {
+    add_carry_loads(plant_, grants, 1, carried_);
+    if (!plant_.has_segments()) return;
+    for (const PortDraw& draw : port_draws_of(plant_, grants)) queues_.add(draw, 1);
+  }
+
+  void check(Audit& audit) const {
+    for (NodeIndex index = 0; index < plant_.nodes().size(); ++index) {
+      const Node& node = plant_.nodes()[index];
+      if (const auto load = carried_.find(index); load != carried_.end() && load->second > carry_limit(node))
+        audit.faults.push_back(fmt::format("node {}: it carries {}", node.id, describe_carry(node, load->second)));
+      for (const Plant::Port& port : plant_.ports(index)) {
+        const Queues::Fill fill = queues_.fill(port.out);
+        if (const auto limit = queues_.limit_passed(port.out, fill)) {
+          audit.faults.push_back(fmt::format("link {} from {} is overbooked: {}", plant_.links()[port.link].id, node.id,
+                                             queues_.describe(port.out, fill, *limit)));
+        }
+      }
+    }
+  }
+
+ private:
+  const Plant& plant_;
+  Queues queues_;
+  CarryLoads carried_;
+};
+
+// A second grant is known to go with the first only where the chain has no more of them than it asks for.
+void check_pacers(const Plant& plant, const Chain& chain, Audit& audit) {
+  std::vector<const Grant*> present;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase == Phase::active && *holding.spec == *chain.spec) present.push_back(holding.grant.get());
+  }
+  const auto flowing = std::ranges::count(present, false, &Grant::is_fallback);
+  if (flowing == 0 || flowing > (has_twin(*chain.spec) ? 2 : 1)) return;
+  for (const Grant* grant : present) {
+    if (const auto fault = pacer_fault(plant, *grant, *present.front()))
+      audit.faults.push_back(fmt::format("{}: {}", chain.id(), *fault));
+  }
+}
+
 void check_memory(const Plant& plant, std::span<const Grant* const> grants, Audit& audit) {
   LoadedPrograms programs;
   for (const Grant* grant : grants) {
@@ -115,6 +164,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
   Audit audit;
   absl::flat_hash_set<std::string_view> ids;
   std::vector<const Grant*> legal;
+  SteadyLoads steady(plant);
   for (const ChainPtr& chain : chains) {
     if (!ids.insert(chain->id()).second) audit.faults.push_back(chain->id() + ": is listed more than once");
     if (const char* fault = status_fault(*chain)) {
@@ -130,11 +180,16 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
       if (const char* fault = holding.grant->is_fallback() ? fallback_fault(plant, *chain, *holding.grant) : nullptr)
         audit.faults.push_back(fmt::format("{}: {}", chain->id(), fault));
     }
-    if (legal.size() - known == chain->grants.size()) check_protection(plant, *chain, audit);
+    if (legal.size() - known == chain->grants.size()) {
+      check_protection(plant, *chain, audit);
+      check_pacers(plant, *chain, audit);
+    }
+    steady.add_chain(std::span(legal).subspan(known));
     check_standby(*chain, audit);
   }
   check_capacity(plant, legal, audit);
   check_memory(plant, legal, audit);
+  steady.check(audit);
   return audit;
 }
 

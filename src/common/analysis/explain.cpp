@@ -20,6 +20,11 @@ Micros jitter_within(const Jitter& jitter, Micros pause_us) {
   return static_cast<Micros>(std::min(static_cast<double>(pause_us), point->us));
 }
 
+// How much of the spare slots in a segment's run the sender's stall can fill.
+Micros stall_within(const HopTiming& segment, Micros slot_us) {
+  return jitter_within(*segment.jitter, (std::ssize(segment.chances) - 1) * slot_us);
+}
+
 // From the sink backwards, the last chance on each hop that still leads to an arrival in time.
 std::vector<Chance> latest_chances(const std::vector<HopTiming>& steps, Micros deadline_us, Micros slot_us) {
   std::vector<Chance> chosen(steps.size());
@@ -27,6 +32,7 @@ std::vector<Chance> latest_chances(const std::vector<HopTiming>& steps, Micros d
   for (std::size_t i = steps.size(); i-- > 0;) {
     const HopTiming& step = steps[i];
     chosen[i] = step.chances.empty() ? Chance{due_us / slot_us, due_us / slot_us} : step.chances.front();
+    if (step.segment_end) due_us = step.segment_end->slot * slot_us - stall_within(step, slot_us);
     for (const Chance& chance : step.chances) {
       if (chance.done * slot_us + step.delay_us <= due_us) chosen[i] = chance;
     }
@@ -35,10 +41,12 @@ std::vector<Chance> latest_chances(const std::vector<HopTiming>& steps, Micros d
   return chosen;
 }
 
-Breakdown along(const Plant& plant, const Spec& spec, const Grant& grant, const Walk& hops, const Path& path,
+Breakdown along(const Plant& plant, const Spec& spec, const Grant& grant, const Walk& hops, Path path,
                 const Sink& sink) {
   const Micros slot_us = plant.timing().slot_us;
   const Micros allowed_us = time_allowed_us(spec, sink.deadline_us);
+  const auto is_onward = [&](HopIndex hop) { return grant.hops[hop].pacing == Pacing::onward; };
+  path.erase(std::remove_if(path.begin(), path.end(), is_onward), path.end());
   std::vector<HopTiming> steps;
   steps.reserve(path.size());
   for (const HopIndex hop : path) steps.push_back(timing_of(plant, spec, grant, hops[hop]));
@@ -58,7 +66,13 @@ Breakdown along(const Plant& plant, const Spec& spec, const Grant& grant, const 
                                .delay_us = steps[i].delay_us,
                                .jitter_us = jitter_within(*steps[i].jitter, due_us(i + 1) - left_us),
                                .chances = static_cast<std::int32_t>(steps[i].chances.size())});
-    now_us = left_us + breakdown.steps.back().jitter_us;
+    Breakdown::Share& share = breakdown.steps.back();
+    if (const auto& end = steps[i].segment_end) {
+      share.jitter_us = end->slot * slot_us - left_us;
+      share.delay_us = end->travel_us;
+      share.chances = 1;
+    }
+    now_us = chosen[i].done * slot_us + share.delay_us + share.jitter_us;
   }
   breakdown.slack_us = allowed_us - now_us;
   return breakdown;

@@ -4,6 +4,8 @@
 
 #include "model/frames.h"
 #include "model/graph.h"
+#include "model/passive.h"
+#include "model/segment.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -63,13 +65,25 @@ void add_link_chances(const Plant& plant, const Grant& grant, const Hop& hop, st
   }
 }
 
-void add_job_chances(const Plant& plant, const Grant& grant, const Hop& hop, std::int64_t length, HopTiming& timing) {
+// For work that takes so many slots in a row of one run.
+void add_unbroken_chances(const Plant& plant, const Grant& grant, const Hop& hop, std::int64_t length,
+                          HopTiming& timing) {
   for (const Run& run : hop.runs) {
     const std::int64_t first = run.first - grant.release_us / plant.timing().slot_us;
     for (std::int64_t slot = first; slot + length <= first + run.count; ++slot) {
       timing.chances.push_back({slot, slot + length});
     }
   }
+}
+
+void add_segment(const Plant& plant, const Spec& spec, const Grant& grant, const WalkedHop& hop, HopTiming& timing) {
+  const Segment segment = segment_at(grant.hops, hop.index);
+  const Run& run = segment.run();
+  add_unbroken_chances(plant, grant, *hop.hop, message_in(plant, spec, segment, hop.message).slots_to_send(run.amount),
+                       timing);
+  timing.jitter = &stall_of(plant, segment.sender(plant));
+  timing.segment_end = {std::int64_t{run.first} + run.count - grant.release_us / plant.timing().slot_us,
+                        travel_us(plant, segment) + plant.timing().clock_error_us};
 }
 
 }  // namespace
@@ -81,7 +95,11 @@ HopTiming timing_of(const Plant& plant, const Spec& spec, const Grant& grant, co
     timing.jitter = &plant.jitter(node.jitter);
     const Stage& stage = spec.stages[hop.stage()];
     const Micros us = hop.hop->seats > 0 ? batch_times_on(stage, node)[hop.hop->seats - 1] : wcet_on(stage, node);
-    add_job_chances(plant, grant, *hop.hop, ceil_div(us, plant.timing().slot_us), timing);
+    add_unbroken_chances(plant, grant, *hop.hop, ceil_div(us, plant.timing().slot_us), timing);
+  } else if (hop.hop->pacing == Pacing::first) {
+    add_segment(plant, spec, grant, hop, timing);
+  } else if (hop.hop->pacing == Pacing::onward) {
+    timing.is_onward = true;
   } else {
     const Link& link = plant.links()[index_of_resource(hop.resource)];
     timing.delay_us = Micros{link.delay_us} + plant.timing().clock_error_us;

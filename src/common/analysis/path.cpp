@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <algorithm>
 
@@ -5,6 +6,7 @@
 #include "analysis/proof.h"
 #include "model/graph.h"
 #include "model/seats.h"
+#include "model/segment.h"
 #include "model/walk.h"
 
 namespace hollowmere::analysis {
@@ -59,6 +61,11 @@ class Follower {
       if (Fault fault = hop.is_job() ? compute(hop) : send(hop)) return fault;
     }
     if (std::ranges::count_if(grant_.hops, &Hop::seats) != std::ssize(grant_.seats)) return "only a stage has seats";
+    if (Fault fault = plant_.has_segments() ? segments_fault() : std::nullopt) return fault;
+    const auto is_too_small = [&](const Payload& booked) {
+      return has_message(spec_, booked.message) && booked.bytes < bytes_of(spec_, booked.message);
+    };
+    if (std::ranges::any_of(grant_.payloads, is_too_small)) return "its agents are booked for smaller messages";
     return ends_fault();
   }
 
@@ -76,9 +83,64 @@ class Follower {
     const NodeIndex at = after.empty() ? source_of(hop.message) : plant_.to(hops_[after[0]].resource);
     const Node& here = plant_.nodes()[at];
     if (plant_.from(hop.resource) != at) return fmt::format("link {} does not continue from {}", link, here.id);
-    if (!after.empty() && !hops_[after[0]].is_job() && here.kind != NodeKind::network_switch)
+    if (!after.empty() && !hops_[after[0]].is_job() && here.kind != NodeKind::network_switch && !relays(hop))
       return fmt::format("{} forwards but is no switch", here.id);
     if (node_after(hop.index).removed) return fmt::format("{} has been removed", node_after(hop.index).id);
+    return plant_.has_segments() || hop.hop->is_paced() ? pacing_fault(hop) : std::nullopt;
+  }
+
+  // A host passes on what its device sends, and what is for its device.
+  [[nodiscard]] bool relays(const WalkedHop& hop) const {
+    return plant_.is_hosted(segment_at(grant_.hops, hop.after().front()).sender(plant_)) ||
+           plant_.is_hosted(segment_at(grant_.hops, hop.index).receiver(plant_));
+  }
+
+  [[nodiscard]] Fault pacing_fault(const WalkedHop& hop) const {
+    const std::string& link = plant_.part_id(part_of(hop.resource));
+    const NodeIndex at = plant_.from(hop.resource);
+    if (hop.hop->is_paced() != plant_.is_paced(hop.resource)) {
+      return hop.hop->is_paced() ? fmt::format("link {} has agents at both ends, so it cannot be in a segment", link)
+                                 : fmt::format("link {} lacks an agent at one end, so it must be in a segment", link);
+    }
+    if ((hop.hop->pacing == Pacing::onward) != plant_.is_passive(at)) {
+      return plant_.is_passive(at) ? fmt::format("{} is passive, so no segment can start there", plant_.nodes()[at].id)
+                                   : fmt::format("{} is not passive, so no segment can pass it", plant_.nodes()[at].id);
+    }
+    if (hop.hop->is_paced() && hop.runs().size() != 1) return fmt::format("the segment on {} must have one run", link);
+    if (hop.hop->pacing == Pacing::onward &&
+        (hop.after().front() + 1 != hop.index || hop.hop->runs != grant_.hops[hop.index - 1].runs))
+      return fmt::format("link {} does not go on with the segment before it", link);
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Fault segment_fault(const Segment& segment) const {
+    const NodeIndex sender = segment.sender(plant_);
+    const NodeIndex receiver = segment.receiver(plant_);
+    for (const auto& [device, other] : {std::pair(sender, receiver), std::pair(receiver, sender)}) {
+      const Node& node = plant_.nodes()[device];
+      if (plant_.is_hosted(device) && std::ranges::count(node.hosts, other) == 0)
+        return fmt::format("{} is no host of {}", plant_.nodes()[other].id, node.id);
+    }
+    const std::string& from = plant_.nodes()[sender].id;
+    const PacedMessage message = message_in(plant_, spec_, segment, hops_[segment.first].message);
+    if (segment.hops.front().frame_bytes < message.largest_frame())
+      return fmt::format("the segment from {} is booked for smaller frames", from);
+    if (segment.run().count + message.slots_to_rest(segment.run().amount) > spec_.period_us / plant_.timing().slot_us)
+      return fmt::format("the run from {} leaves its pacer no time to rest before the next instance", from);
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Fault segments_fault() const {
+    absl::flat_hash_set<std::tuple<NodeIndex, Message, std::uint16_t>> pacers;
+    for (const Segment& segment : segments_of(grant_.hops)) {
+      if (Fault fault = segment_fault(segment)) return fault;
+      const NodeIndex sender = segment.sender(plant_);
+      const std::uint16_t pacer = segment.hops.front().pacer;
+      if (plant_.is_hosted(sender) && pacer != 0)
+        return fmt::format("{} runs no agent, so it has only pacer 0", plant_.nodes()[sender].id);
+      if (!pacers.emplace(sender, hops_[segment.first].message, pacer).second)
+        return fmt::format("{} sends a message twice through one pacer", plant_.nodes()[sender].id);
+    }
     return std::nullopt;
   }
 

@@ -134,15 +134,20 @@ double path_bound(const Plant& plant, const Spec& spec, NodeIndex source, std::s
   Departures* before = &first;
   Departures* after = &second;
   double dropped = 0;
-  for (const HopIndex hop : path) {
+  const auto carry = [&](const HopTiming& step) {
     after->resize(0);
     if (independent) {
-      dropped += carry_chances(*before, *jitter, timings[hop], slot_us, *after);
+      dropped += carry_chances(*before, *jitter, step, slot_us, *after);
     } else {
-      carry_risks(*before, *jitter, timings[hop], slot_us, *after);
+      carry_risks(*before, *jitter, step, slot_us, *after);
     }
     std::swap(before, after);
-    jitter = timings[hop].jitter;
+    jitter = step.jitter;
+  };
+  for (const HopIndex hop : path) {
+    if (!timings[hop].is_onward) carry(timings[hop]);
+    if (const auto& end = timings[hop].segment_end)
+      carry({{Chance{end->slot, end->slot}}, end->travel_us, &plant.jitter(kNoJitter)});
   }
   if (!independent) return least_risk(*before, *jitter, allowed_us);
   return std::min(1.0, dropped + Lateness(*before, *jitter).after(allowed_us));

@@ -36,6 +36,7 @@ std::optional<std::string> proof_fault(const Plant& plant, const Spec& spec, con
 
 // Where a sink's deadline goes, on its slowest path, for the latest instance that is still on time.
 struct Breakdown {
+  // A segment has one share, under its first hop. Its delay includes the queues, and its jitter is the sender's stall.
   struct Share {
     HopIndex hop = 0;
     ResourceIndex resource = 0;

@@ -5,6 +5,8 @@
 
 #include "analysis/proof.h"
 #include "model/protection.h"
+#include "model/segment.h"
+#include "model/walk.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -66,6 +68,28 @@ Fault grant_fault(const Plant& plant, const Spec& spec, const Grant& grant) {
   return memory_fault(plant, grant);
 }
 
+Fault pacer_fault(const Plant& plant, const Grant& grant, const Grant& twin) {
+  if (!plant.has_segments()) return std::nullopt;
+  const std::vector<Stretch> stretches = stretches_of(plant, twin);
+  for (const Stretch& own : stretches_of(plant, grant)) {
+    const Stretch* other = find_stretch(stretches, own.device, own.from_device);
+    if (other != nullptr && other->host != own.host)
+      return fmt::format("its grants give {} two hosts", plant.nodes()[own.device].id);
+  }
+  const Walk hops = walk(plant, grant);
+  const Walk twins = walk(plant, twin);
+  for (const Segment& own : segments_of(grant.hops)) {
+    const NodeIndex sender = own.sender(plant);
+    if (grant.is_fallback() && !plant.is_hosted(sender)) continue;
+    for (const Segment& other : segments_of(twin.hops)) {
+      if (other.sender(plant) == sender && twins[other.first].message == hops[own.first].message &&
+          other.hops.front().pacer == own.hops.front().pacer && !std::ranges::equal(own.hops, other.hops))
+        return fmt::format("{} would send two segments through one pacer at once", plant.nodes()[sender].id);
+    }
+  }
+  return std::nullopt;
+}
+
 bool has_own_edge_nodes(const Grant& grant, const Grant& twin) {
   return std::ranges::none_of(grant.hops, [&](const Hop& hop) {
     return !is_link_resource(hop.resource) && std::ranges::count(twin.hops, hop.resource, &Hop::resource) > 0;
@@ -77,6 +101,7 @@ Fault service_fault(const Plant& plant, const Spec& spec, std::span<const GrantP
   if (grants.empty() || grants.front()->is_fallback()) return "it has no grant";
   for (const GrantPtr& grant : grants) {
     if (Fault fault = grant_fault(plant, spec, *grant)) return fault;
+    if (Fault fault = pacer_fault(plant, *grant, *grants.front())) return fault;
     for (const NodeIndex end : grant->without) {
       if (std::ranges::count(may_lack, end) == 0) return fmt::format("it leaves out {}", plant.nodes()[end].id);
     }

@@ -25,4 +25,8 @@ bool has_own_edge_nodes(const Grant& grant, const Grant& twin);
 std::optional<std::string> service_fault(const Plant& plant, const Spec& spec, std::span<const GrantPtr> grants,
                                          std::span<const NodeIndex> may_lack = {});
 
+// Why a standby, a second copy or a fallback cannot go with its twin across passive switches, or nothing if it can. A
+// device has one host and sends once, and only a fallback may take over a pacer of an agent. The paths must be legal.
+std::optional<std::string> pacer_fault(const Plant& plant, const Grant& grant, const Grant& twin);
+
 }  // namespace hollowmere::analysis

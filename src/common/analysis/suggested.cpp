@@ -26,6 +26,7 @@ bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const G
 // Takes no word of the grant's for what follows from the spec.
 Grant bound_to(const Plant& plant, const Spec& spec, Grant grant) {
   bind_seats(grant, spec, plant);
+  bind_segments(grant, spec, plant);
   bind_to_chain(grant, spec);
   grant.books_headers = spec.attached;
   grant.unavoidable.clear();
@@ -39,7 +40,8 @@ std::vector<PartIndex> unavoidable_for(const Plant& plant, const Spec& spec, con
   all.reserve(grants.size());
   for (const Grant& grant : grants) all.push_back(&grant);
   std::vector<PartIndex> parts = exposure_of(plant, spec, all).missing;
-  std::erase_if(parts, [&](PartIndex part) { return has_way_around(plant, spec, part); });
+  std::erase_if(parts,
+                [&](PartIndex part) { return has_way_around(plant, spec, part, stretches_of(plant, grants.front())); });
   return parts;
 }
 

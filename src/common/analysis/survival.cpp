@@ -35,8 +35,10 @@ Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) 
 
 }  // namespace
 
-bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
+bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part, std::span<const Stretch> stretches) {
+  if (is_on_a_stretch(plant, stretches, part)) return false;
   for (const NodeIndex end : ends_of(spec)) {
+    if (plant.is_hosted(end) && std::ranges::count(stretches, end, &Stretch::device) == 0) return false;
     const auto is_open = [&](const Plant::Port& port) { return avoids(port, part); };
     if (part == node_part(end) || std::ranges::none_of(plant.ports(end), is_open)) return false;
   }
@@ -46,7 +48,11 @@ bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
     places[message] = reached_from(plant, senders, part);
     if (!is_from_source(message)) places[message].merge(senders);
   };
-  for (const Source& source : sources_of(spec)) spread(sent_by(source.node), {source.node});
+  for (const Source& source : sources_of(spec)) {
+    const NodeIndex sender = host_of(stretches, source.node, true);
+    spread(sent_by(source.node), {sender});
+    if (sender != source.node) places[sent_by(source.node)].insert(sender);
+  }
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
     const Messages inputs = inputs_of(spec, stage);
     Nodes hosts = places[inputs.front()];
@@ -56,7 +62,9 @@ bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part) {
     });
     spread(made_by(stage), std::move(hosts));
   }
-  return std::ranges::all_of(sinks_of(spec), [&](const Sink& sink) { return places[sink.from].contains(sink.node); });
+  return std::ranges::all_of(sinks_of(spec), [&](const Sink& sink) {
+    return places[sink.from].contains(host_of(stretches, sink.node, false));
+  });
 }
 
 std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) {
@@ -73,7 +81,8 @@ std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) 
   std::ranges::stable_partition(grants, [&](const Grant* grant) { return grant->without == chain.without; });
   std::vector<PartIndex> parts = exposure_of(plant, *chain.spec, grants).missing;
   std::erase_if(parts, [&](PartIndex part) {
-    return !is_named_by(chain.spec->protection, plant, part) || !has_way_around(plant, *chain.spec, part);
+    return !is_named_by(chain.spec->protection, plant, part) ||
+           !has_way_around(plant, *chain.spec, part, stretches_of(plant, *grants.front()));
   });
   return parts;
 }

@@ -9,6 +9,7 @@
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/seats.h"
+#include "model/segment.h"
 
 namespace hollowmere::format {
 namespace {
@@ -68,19 +69,54 @@ std::vector<NodeIndex> read_without(const Fields& fields, const Plant& plant) {
   return nodes;
 }
 
-// Of the hop that the grant has just got.
-Wire read_wire(const Fields& hop, const Plant& plant, const Grant& grant, std::size_t jobs_before) {
-  const auto index = static_cast<HopIndex>(grant.hops.size() - 1);
+// Appends a hop for each link of a segment. They differ from `shared` only in their links and queues.
+void read_segment(const Fields& fields, const Plant& plant, Hop shared, std::vector<Hop>& hops) {
+  constexpr std::uint16_t kDefaultQueueUs = 1'000;
+  const Items links = fields.get("links").items();
+  if (links.empty()) fields.get("links").fail("needs at least one link");
+  const auto queues = fields.find("queue_us");
+  if (queues && queues->items().size() != links.size()) queues->fail("must have one time for each link");
+  if (const auto pacer = fields.find("pacer")) shared.pacer = pacer->integer<std::uint16_t>(0, UINT16_MAX);
+  if (shared.runs.size() != 1) fields.get("runs").fail("a segment must have one run");
+  NodeIndex at = read_node(fields.get("from"), plant);
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    const LinkIndex link = read_link(links[index], plant);
+    Hop& hop = hops.emplace_back(shared);
+    hop.resource = link_resource(link, plant.links()[link].b == at);
+    if (plant.from(hop.resource) != at)
+      links[index].fail(fmt::format("does not leave {}", quote(plant.nodes()[at].id)));
+    hop.pacing = index == 0 ? Pacing::first : Pacing::onward;
+    hop.queue_us = queues ? queues->items()[index].integer<std::uint16_t>(1, kMaxQueueUs) : kDefaultQueueUs;
+    at = plant.to(hop.resource);
+  }
+}
+
+void read_hop(const Fields& fields, const Plant& plant, std::vector<Hop>& hops) {
+  Hop hop;
+  if (!fields.find("links")) hop.resource = read_resource(fields, plant);
+  for (const Field run : fields.get("runs").items()) hop.runs.push_back(read_run(run));
+  if (const auto field = fields.find("seats")) {
+    const auto seats = field->integer<std::uint8_t>(1, kMaxSeats);
+    hop.seats = seats > 1 ? seats : 0;
+  }
+  fields.find("links") ? read_segment(fields, plant, std::move(hop), hops) : hops.push_back(std::move(hop));
+}
+
+// Of the grant's first hop that has none yet. `ends` has the last of the grant's hops for each one listed before.
+Wire read_wire(const Fields& hop, const Plant& plant, const Grant& grant, std::span<const HopIndex> ends,
+               std::size_t jobs_before) {
+  const auto index = static_cast<HopIndex>(grant.wiring.size());
   Wire wire;
   if (const auto after = hop.find("after")) {
     for (const Field before : after->items(kMaxSources + kMaxGraphStages)) {
-      wire.after.push_back(before.integer<HopIndex>(0, INT32_MAX));
-      if (wire.after.back() >= index) before.fail("is no earlier hop");
+      const auto listed = before.integer<HopIndex>(0, INT32_MAX);
+      if (listed >= ends.size()) before.fail("is no earlier hop");
+      wire.after.push_back(ends[listed]);
     }
   } else if (index > 0) {
     wire.after = {index - 1};
   }
-  if (const ResourceIndex resource = grant.hops.back().resource; is_link_resource(resource)) {
+  if (const ResourceIndex resource = grant.hops[index].resource; is_link_resource(resource)) {
     wire.message = wire.after.empty() ? sent_by(plant.from(resource)) : grant.wiring[wire.after.front()].message;
   } else {
     const auto stage = hop.find("stage");
@@ -101,20 +137,22 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
   };
   const bool is_wired = !is_line(spec) || std::ranges::any_of(fields.get("hops").value().get_array(), says_its_place);
   std::size_t jobs = 0;
+  std::vector<HopIndex> ends;
   for (const Field field : hops) {
     const Fields hop(field);
-    auto& runs = grant->hops.emplace_back(Hop{.resource = read_resource(hop, plant)}).runs;
-    for (const Field run : hop.get("runs").items()) runs.push_back(read_run(run));
-    if (const auto field = hop.find("seats")) {
-      const auto seats = field->integer<std::uint8_t>(1, kMaxSeats);
-      grant->hops.back().seats = seats > 1 ? seats : 0;
-    }
-    if (is_wired) grant->wiring.push_back(read_wire(hop, plant, *grant, jobs));
+    read_hop(hop, plant, grant->hops);
+    if (!is_wired) continue;
+    std::vector<Wire>& wiring = grant->wiring;
+    wiring.push_back(read_wire(hop, plant, *grant, ends, jobs));
+    while (wiring.size() < grant->hops.size())
+      wiring.push_back({wiring.back().message, {static_cast<HopIndex>(wiring.size() - 1)}});
+    ends.push_back(static_cast<HopIndex>(wiring.size() - 1));
     jobs += is_link_resource(grant->hops.back().resource) ? 0 : 1;
   }
   grant->without = read_without(fields, plant);
   bind_to_chain(*grant, spec);
   bind_seats(*grant, spec, plant);
+  bind_segments(*grant, spec, plant);
   return grant;
 }
 
@@ -144,7 +182,11 @@ Holding read_fallback(const Fields& fields, const Plant& plant, const Chain& cha
     holding.twin = other.id;
   }
   if (const auto twin = fields.find("grant")) holding.twin = twin->integer(0, INT64_MAX);
-  if (const auto kept_at = fields.find("kept_at")) grant.kept_at = kept_at->integer<std::uint32_t>(0, UINT16_MAX);
+  if (const auto kept_at = fields.find("kept_at")) {
+    grant.kept_at = 0;
+    for (auto listed = kept_at->integer(0, UINT16_MAX); listed > 0 && grant.kept_at < grant.hops.size(); --listed)
+      grant.kept_at = segment_at(grant.hops, grant.kept_at).end();
+  }
   if (grant.kept_at >= grant.hops.size()) fields.get("hops").fail("has no hop of its own");
   holding.grant = std::make_shared<const Grant>(std::move(grant));
   return holding;

@@ -6,6 +6,7 @@
 #include "format/listed_grants.h"
 #include "format/put.h"
 #include "format/write.h"
+#include "model/segment.h"
 #include "model/waits.h"
 
 namespace hollowmere::format {
@@ -21,11 +22,22 @@ void open_resource(std::string& out, ResourceIndex resource, const Plant& plant)
   }
 }
 
+void open_segment(std::string& out, const Segment& segment, const Plant& plant) {
+  put(out, R"({"from":)", plant.nodes()[segment.sender(plant)].id);
+  write_list(out += R"(,"links":)", segment.hops,
+             [&](const Hop& hop) { write_string(out, plant.part_id(part_of(hop.resource))); });
+  write_list(out += R"(,"queue_us":)", segment.hops, [&](const Hop& hop) { write_number(out, +hop.queue_us); });
+  put(out, R"(,"pacer":)", +segment.hops.front().pacer);
+}
+
 void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant& plant) {
-  open_resource(out, hop.resource, plant);
+  hop.is_paced() ? open_segment(out, segment_at(grant.hops, &hop - grant.hops.data()), plant)
+                 : open_resource(out, hop.resource, plant);
   if (!grant.wiring.empty()) {
     const Wire& wire = grant.wiring[&hop - grant.hops.data()];
-    write_list(out += R"(,"after":)", wire.after, [&](HopIndex before) { write_number(out, before); });
+    write_list(out += R"(,"after":)", wire.after, [&](HopIndex before) {
+      write_number(out, plant.has_segments() ? listed_index(grant.hops, before) : before);
+    });
     if (!is_link_resource(hop.resource)) put(out, R"(,"stage":)", stage_of(wire.message));
   }
   out += R"(,"runs":)";
@@ -44,7 +56,9 @@ void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
   if (grant.cuts_frames) out += R"(,"cuts_frames":true)";
   put_ids(out, R"(,"without":)", grant.without, plant.nodes());
   out += R"(,"hops":)";
-  write_list(out, grant.hops, [&](const Hop& hop) { write_hop(out, grant, hop, plant); });
+  const auto is_listed = [](const Hop& hop) { return hop.pacing != Pacing::onward; };
+  write_list(out, grant.hops | std::views::filter(is_listed),
+             [&](const Hop& hop) { write_hop(out, grant, hop, plant); });
 }
 
 void put_parts(std::string& out, std::string_view key, const std::vector<PartIndex>& parts, const Plant& plant) {
@@ -67,7 +81,7 @@ void close_grant(std::string& out, const Chain& chain, const Holding& holding, b
   if (holding.grant->is_fallback()) {
     put_parts(out, R"(,"covers":)", holding.grant->covers, plant);
     put(out, R"(,"grant":)", holding.twin);
-    put(out, R"(,"kept_at":)", holding.grant->kept_at);
+    put(out, R"(,"kept_at":)", listed_index(holding.grant->hops, holding.grant->kept_at));
   }
   if (chain.is_upcoming(holding)) out += R"(,"upcoming":true)";
   if (has_other_spec(chain, holding)) {

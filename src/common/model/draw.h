@@ -1,7 +1,7 @@
 #pragma once
 
 // The capacity rule: which slots a grant takes, and how they add up. The planner, the ledger and the agents all book
-// through this. Seats in batches become draws in model/seats.h.
+// through this. Seats in batches become draws in model/seats.h. Segments take no slots (model/queues.h).
 
 #include <algorithm>
 #include <compare>
@@ -45,7 +45,7 @@ template <class Visit>
 void for_each_draw_beyond(const Grant& grant, std::int32_t slot_us, const Sharing& sharing,
                           std::span<const Grant* const> others, Visit visit) {
   const auto take = [&](const Hop& hop, std::span<const Run> runs) {
-    if (hop.seats > 0) return;
+    if (hop.seats > 0 || hop.is_paced()) return;
     for_each_draw(grant, slot_us, hop.resource, runs,
                   [&](const Draw& draw, std::int32_t instance) { visit(hop, draw, instance); });
   };

@@ -1,5 +1,6 @@
 #include "model/grant.h"
 
+#include "model/graph.h"
 #include "model/walk.h"
 
 namespace hollowmere {
@@ -8,6 +9,12 @@ void bind_to_chain(Grant& grant, const Spec& spec) {
   grant.chain = chain_key(spec.id);
   grant.attached = spec.attached;
   grant.books_headers = spec.books_headers.value;
+  grant.payloads.clear();
+  if (spec.attached) {
+    for (const Source& source : sources_of(spec)) grant.payloads.push_back({sent_by(source.node), source.bytes});
+    for (std::size_t stage = 0; stage < spec.stages.size(); ++stage)
+      grant.payloads.push_back({made_by(stage), spec.stages[stage].out_bytes});
+  }
   grant.programs.clear();
   for (const WalkedHop& job : jobs_of(grant)) {
     if (job.stage() >= spec.stages.size() || !spec.stages[job.stage()].must_be_loaded()) continue;

@@ -101,7 +101,7 @@ void for_each_load(const Plant& plant, std::span<const Grant* const> grants, con
     slots.assign(reserve.size(), 0);
     add_seats(slots, own.seated, kGranted);
     for (const auto& [hop, grant] : own.hops) {
-      if (hop->seats > 0) continue;
+      if (hop->seats > 0 || hop->is_paced()) continue;
       const std::size_t period = pattern_slots(*grant, plant.timing().slot_us);
       for_each_in_pattern(grant->rate, hop->runs, [&](const Run& run) { add_run(slots, run, period); });
     }

@@ -27,9 +27,9 @@ Grant with_calls_only(const Grant& grant, ProgramKey program) {
 }
 
 // Of one chain, apart from its seats. A stage is called once for an instance, however many grants pass it, and one
-// fallback carries at a time. If it `is_blind`, the chain counts with the most that any one grant needs.
+// fallback carries at a time.
 std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing& timing, NodeIndex node,
-                                   ProgramKey program, bool is_blind) {
+                                   ProgramKey program) {
   if (chain.size() == 1) return calls_of(*chain.front(), timing, node, program);
   std::vector<std::int32_t> granted(timing.slots());
   std::vector<std::int32_t> most(granted.size());
@@ -44,7 +44,7 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
       std::vector<std::int32_t> sum = calls_of(added, timing, node, program);
       std::ranges::transform(sum, granted, sum.begin(), std::plus());
       std::ranges::transform(most, sum, most.begin(), std::ranges::max);
-      if (is_fallback || is_blind) continue;
+      if (is_fallback) continue;
       granted = std::move(sum);
       counted.push_back(std::make_shared<const Grant>(with_calls_only(*grant, program)));
     }
@@ -54,7 +54,7 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
 
 }  // namespace
 
-Occupancy::Occupancy(PlantPtr plant, bool is_blind) : is_blind_(is_blind) { set_plant(std::move(plant)); }
+Occupancy::Occupancy(PlantPtr plant) : queues_(*plant) { set_plant(std::move(plant)); }
 
 void Occupancy::set_plant(PlantPtr plant) {
   plant_ = std::move(plant);
@@ -62,12 +62,22 @@ void Occupancy::set_plant(PlantPtr plant) {
   rows_.resize(plant_->resource_bound());
   for (ResourceIndex resource = 0; resource < rows_.size(); ++resource)
     rows_[resource].capacity = plant_->capacity(resource);
+  queues_ = Queues(*plant_);
+  carry_loads_.clear();
+  for (const auto& [chain, booked] : by_chain_) add_steady_loads(booked, 1);
+}
+
+// The loads that count at all times, and not slot by slot. A chain's grants share them, so they are added together.
+void Occupancy::add_steady_loads(std::span<const GrantPtr> chain, std::int32_t sign) {
+  add_carry_loads(*plant_, pointers_to(chain), sign, carry_loads_);
+  if (!plant_->has_segments()) return;
+  for (const PortDraw& draw : port_draws_of(*plant_, pointers_to(chain))) queues_.add(draw, sign);
 }
 
 bool Occupancy::book(const GrantPtr& grant) {
   bool within = true;
   if (grant->chain == kNoChain) {
-    CHECK(!grant->is_fallback() && grant->seats.empty());
+    CHECK(!grant->is_fallback() && grant->seats.empty() && !plant_->has_segments());
     within = add_beside(*grant, {}, 1) == Fill::within;
   } else {
     auto& booked = by_chain_[grant->chain];
@@ -75,13 +85,18 @@ bool Occupancy::book(const GrantPtr& grant) {
     const Fill fill = add_beside(*grant, booked, 1);
     within = fill == Fill::within;
     booked.push_back(grant);
+    if (has_steady_loads(*grant)) {
+      add_steady_loads(booked, 1);
+      add_steady_loads(std::span(booked).first(booked.size() - 1), -1);
+      within = within && is_within(*grant);
+    }
     if (!grant->seats.empty()) change_seats(seats_of(std::span(booked).first(booked.size() - 1)), seats_of(booked));
     last_draws_ = draws_of(booked);
     if (last_draws_ != before || !grant->seats.empty()) {
       change_draws(before, last_draws_);
       // The reserve may have shrunk, so the rows decide. But a sum that has wrapped can read as anything there.
-      within = is_within(*grant) && (fill != Fill::wrapped || overlooks_wraps_);
-    } else if (booked.size() > 1 && !is_blind_) {
+      within = is_within(*grant) && fill != Fill::wrapped;
+    } else if (booked.size() > 1) {
       // It must not inherit a slot that its chain overbooks.
       within = within && is_within(*grant);
     }
@@ -114,8 +129,10 @@ void Occupancy::release(const Grant& grant) {
   CHECK(own != booked.end());
   const std::vector<Draw> before = present_draws(grant.chain, booked);
   const std::vector<TakenSeat> seated = grant.seats.empty() ? std::vector<TakenSeat>() : seats_of(booked);
+  if (has_steady_loads(grant)) add_steady_loads(booked, -1);
   const GrantPtr kept_alive = std::move(*own);
   booked.erase(own);
+  if (has_steady_loads(grant)) add_steady_loads(booked, 1);
   if (!grant.seats.empty()) change_seats(seated, seats_of(booked));
   add_beside(grant, booked, -1);
   last_draws_ = draws_of(booked);
@@ -194,6 +211,8 @@ bool Occupancy::is_within(const Grant& grant) const {
 }
 
 bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
+  if (!grant.payloads.empty() && overloaded_end(*plant_, carry_loads_, hop.resource)) return true;
+  if (hop.is_paced()) return queues_.is_overbooked(hop.resource);
   const Row& row = rows_[hop.resource];
   bool is_over = false;
   for_each_draw(grant, plant_->timing().slot_us, hop.resource, hop.runs,
@@ -225,8 +244,7 @@ std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, C
     for (const TakenSeat& seat : std::span(seats.begin(), std::unique(seats.begin(), seats.end()))) {
       if (seat.node == node && seat.seat->program == program) batches.take(seat, 1, seated);
     }
-    std::ranges::transform(all, calls_by(booked_for(chain), plant_->timing(), node, program, is_blind_), all.begin(),
-                           std::plus());
+    std::ranges::transform(all, calls_by(booked_for(chain), plant_->timing(), node, program), all.begin(), std::plus());
   }
   for (const Draw& draw : seated.added) add_draw(draw, 1, std::span(all));
   return all;
@@ -236,13 +254,10 @@ bool Occupancy::finds_processes(const Grant& grant, const AttachedPrograms& atta
   return std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
     const std::int32_t processes = attached.processes(use.node, ProgramRole::stage, use.program);
     if (processes >= plant_->capacity(node_resource(use.node))) return true;
-    const bool adds_own = is_blind_ && grant.seats.empty();
     Grant unseated = grant;
     for (Hop& hop : unseated.hops) hop.seats = 0;
-    return std::ranges::equal(
-        calls_of(unseated, plant_->timing(), use.node, use.program),
-        calls(use.node, use.program, adds_own ? grant.chain : kNoChain),
-        [&](std::int32_t own, std::int32_t all) { return own == 0 || all + (adds_own ? own : 0) <= processes; });
+    return std::ranges::equal(calls_of(unseated, plant_->timing(), use.node, use.program), calls(use.node, use.program),
+                              [&](std::int32_t own, std::int32_t all) { return own == 0 || all <= processes; });
   });
 }
 
@@ -253,6 +268,7 @@ bool Occupancy::has_memory(NodeIndex node) const {
 
 bool Occupancy::is_overbooked(ResourceIndex resource) const {
   if (!is_link_resource(resource) && !has_memory(index_of_resource(resource))) return true;
+  if (queues_.is_overbooked(resource) || overloaded_end(*plant_, carry_loads_, resource)) return true;
   return std::ranges::any_of(row(resource), [&](std::int32_t amount) { return amount > rows_[resource].capacity; });
 }
 

@@ -7,28 +7,27 @@
 #include <vector>
 
 #include "model/attached.h"
+#include "model/carry.h"
 #include "model/grant.h"
 #include "model/programs.h"
+#include "model/queues.h"
 #include "model/reserve.h"
 #include "model/seats.h"
 
 namespace hollowmere {
 
-// The amount booked in every slot of every resource, over one hyperperiod, and the programs in each node's memory.
+// The amount booked in every slot of every resource, over one hyperperiod, the programs in each node's memory, the
+// queues of segments (model/queues.h) and the real frames that each agent carries (model/carry.h).
 // Grants of one chain share what they can (model/sharing.h), frames share batches (model/seats.h), and fallbacks share
 // the reserve, which the amounts include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
-  // If it `is_blind`, it books as Sharing::blind says.
-  explicit Occupancy(PlantPtr plant, bool is_blind = false);
-
-  // The rule of a ledger below feature version 3: a grant may seem to fit because its amounts add up to about 2^32.
-  void overlook_wraps() { overlooks_wraps_ = true; }
+  explicit Occupancy(PlantPtr plant);
 
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
 
-  // Books even past the capacity, and says whether all that it added, in slots and in memory, is within it.
+  // Books even past the capacity, and says whether all that it added is within it.
   // A fallback needs less beside its chain's grants, so those come first.
   bool book(const GrantPtr& grant);
   // An equal grant must have been booked.
@@ -39,16 +38,18 @@ class Occupancy {
   // The amounts in the first slots, which repeat from then on: a row is only as long as the least common multiple of
   // the periods that were ever booked there. Empty if there were none.
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
-  // In any slot, or in the node's memory.
+  // In any slot, in the node's memory, in the link's queue or at an agent on the link.
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
   // In any slot of one hop of a booked grant.
   [[nodiscard]] bool is_overbooked(const Grant& grant, const Hop& hop) const;
-  [[nodiscard]] Sharing sharing() const { return is_blind_ ? Sharing::blind() : Sharing(*plant_); }
+  [[nodiscard]] Sharing sharing() const { return Sharing(*plant_); }
   // Null if there is none. Valid until the next change.
   [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const { return rows_[resource].reserve.get(); }
   // Null if nobody has a seat there. Valid until the next change.
   [[nodiscard]] const Batches* batches(NodeIndex node) const;
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
+  [[nodiscard]] const Queues& queues() const { return queues_; }
+  [[nodiscard]] const CarryLoads& carry_loads() const { return carry_loads_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
   // How many calls of a program on a node the attached chains, other than one, may make in each slot of the
@@ -80,13 +81,13 @@ class Occupancy {
   void take_seat(const TakenSeat& seat, std::int32_t sign);
   void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
   void change_reserve(std::span<const Draw> draws, bool adds);
+  void add_steady_loads(std::span<const GrantPtr> chain, std::int32_t sign);
+  [[nodiscard]] bool has_steady_loads(const Grant& grant) const { return grant.attached || plant_->has_segments(); }
   [[nodiscard]] bool is_within(const Grant& grant) const;
   [[nodiscard]] bool finds_processes(const Grant& grant, const AttachedPrograms& attached) const;
   [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
-  bool is_blind_;
-  bool overlooks_wraps_ = false;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<NodeIndex, Batches> batches_;
@@ -94,6 +95,8 @@ class Occupancy {
   ChainKey last_chain_ = kNoChain;
   std::vector<Draw> last_draws_;
   LoadedPrograms programs_;
+  Queues queues_;
+  CarryLoads carry_loads_;
   // For each program on a node, the attached chains that call it, with the number of their uses of it.
   absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;
 };

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/sorted.h"
+#include "model/segment.h"
 #include "model/timers.h"
 #include "model/walk.h"
 
@@ -17,6 +18,23 @@ bool contains(const std::vector<PartIndex>& parts, PartIndex part) { return std:
 bool touches(const Plant& plant, const Hop& hop, PartIndex part) {
   return part_of(hop.resource) == part || node_part(plant.from(hop.resource)) == part ||
          node_part(plant.to(hop.resource)) == part;
+}
+
+Micros delay_on(const Plant& plant, const WalkedHop& hop) {
+  if (hop.is_job()) return 0;
+  return hop.hop->is_paced() ? travel_us(plant, *hop.hop) : plant.links()[index_of_resource(hop.resource)].delay_us;
+}
+
+// A fallback's segment that takes over its twin's pacer at another time of the period may find that pacer still busy,
+// or resting, and lose its first frame.
+bool may_find_a_pacer_busy(const Plant& plant, const Grant& twin, const Grant& fallback) {
+  const std::int32_t period = twin.period_us / plant.timing().slot_us;
+  return plant.has_segments() && std::ranges::any_of(segments_of(fallback.hops), [&](const Segment& own) {
+           return std::ranges::any_of(segments_of(twin.hops), [&](const Segment& other) {
+             return own.sender(plant) == other.sender(plant) && own.hops.front().pacer == other.hops.front().pacer &&
+                    (own.run().first - other.run().first) % period != 0;
+           });
+         });
 }
 
 // The first slot of the hops that a grant does not share, where they begin.
@@ -114,11 +132,15 @@ bool has_hop(const Grant& twin, const Hop& hop, Message message) {
 
 std::uint32_t common_hops(const Grant& twin, const Grant& fallback) {
   if (twin.release_us != fallback.release_us) return 0;
-  if (twin.wiring.empty() || fallback.wiring.empty())
-    return std::ranges::mismatch(twin.hops, fallback.hops).in1 - twin.hops.begin();
   std::uint32_t count = 0;
-  while (count < fallback.wiring.size() && has_hop(twin, fallback.hops[count], fallback.wiring[count].message)) ++count;
-  return count;
+  if (twin.wiring.empty() || fallback.wiring.empty()) {
+    count = std::ranges::mismatch(twin.hops, fallback.hops).in1 - twin.hops.begin();
+  } else {
+    while (count < fallback.wiring.size() && has_hop(twin, fallback.hops[count], fallback.wiring[count].message))
+      ++count;
+  }
+  // A passive switch keeps no frame, so the two part only where a segment begins.
+  return count < fallback.hops.size() ? segment_at(fallback.hops, count).first : count;
 }
 
 // An instance is lost if it has yet to clear the part when that fails, and its turn on the fallback comes before the
@@ -130,6 +152,7 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
     return fallback.wiring.empty() ? hop.index < fallback.kept_at
                                    : has_hop_before(fallback, fallback.kept_at, *hop.hop, hop.message);
   };
+  const bool has_agent = !is_link_part(part) && !plant.is_passive(index_of_part(part));
   struct Passing {
     Micros left_us = 0;    // when a frame has left the hop's agent
     Micros notice_us = 0;  // that a notice takes from the hop's end back to the keeping node
@@ -146,15 +169,18 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
       here = {std::max(here.left_us, earlier.left_us), std::max(here.notice_us, earlier.notice_us),
               here.is_hit || earlier.is_hit};
     }
-    const Micros delay_us = hop.is_job() ? 0 : plant.links()[index_of_resource(hop.resource)].delay_us;
+    const Micros delay_us = delay_on(plant, hop);
+    if (hop.hop->is_paced()) here.left_us += delay_us;
     // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive,
     // from which the time to notice is counted.
     if (touches(plant, *hop.hop, part)) {
-      cleared = std::max(cleared.value_or(0), here.left_us + (is_link_part(part) ? tick_us : 0));
+      cleared = std::max(cleared.value_or(0), here.left_us + (has_agent ? 0 : tick_us));
       if (!std::exchange(here.is_hit, true)) notice_us = std::max(notice_us, here.notice_us + delay_us);
     }
-    if (plant.home(plant.from(hop.resource)) != plant.home(plant.to(hop.resource))) here.left_us += tick_us;
-    if (!hop.is_job() && !is_shared(hop)) here.notice_us += delay_us + micros(timers::kNoticePerHop);
+    const NodeIndex to = plant.to(hop.resource);
+    if (!plant.is_passive(to) && plant.home(plant.from(hop.resource)) != plant.home(to)) here.left_us += tick_us;
+    if (!hop.is_job() && !is_shared(hop))
+      here.notice_us += delay_us + (plant.is_passive(to) ? 0 : micros(timers::kNoticePerHop));
     passings.push_back(here);
   }
   if (!cleared) return {};
@@ -171,7 +197,7 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
   return {.on_the_way_us = cleared_us - twin_turn_us,
           .detection_us = known_us,
           .kept_us = turn_us - twin_turn_us,
-          .gap_us = cycles.start_of(lost)};
+          .gap_us = cycles.start_of(lost + (may_find_a_pacer_busy(plant, twin, fallback) ? 1 : 0))};
 }
 
 Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {

@@ -58,11 +58,7 @@ Runs beyond(const Runs& own, std::span<const Runs> others) {
 }  // namespace
 
 Walk Sharing::hops_of(const Grant& grant) const {
-  Walk hops = plant_ != nullptr ? walk(*plant_, grant) : walk(source_of_ ? (*source_of_)(grant) : NodeIndex(0), grant);
-  for (WalkedHop& hop : hops) {
-    if (is_blind_) hop.message = Message::none;
-  }
-  return hops;
+  return plant_ != nullptr ? walk(*plant_, grant) : walk(source_of_ ? (*source_of_)(grant) : NodeIndex(0), grant);
 }
 
 void Sharing::for_each_beyond(const Grant& grant, std::span<const Grant* const> others, Visit visit) const {
@@ -72,6 +68,7 @@ void Sharing::for_each_beyond(const Grant& grant, std::span<const Grant* const> 
   }
   const Walk hops = hops_of(grant);
   for (const WalkedHop& hop : hops) {
+    if (hop.hop->is_paced()) continue;
     const auto is_alike = [&](const WalkedHop& other) { return is_like(other, hop); };
     bool is_shared = false;
     bool is_met = false;

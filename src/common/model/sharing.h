@@ -28,15 +28,9 @@ class Sharing {
   explicit Sharing(SourceOf source_of) : source_of_(source_of) {}
   // For grants that are known to have the same sources.
   Sharing() = default;
-  // The rule of a ledger below feature version 2, which takes all of a chain's messages for one.
-  static Sharing blind() {
-    Sharing sharing;
-    sharing.is_blind_ = true;
-    return sharing;
-  }
 
   // What the grant needs beyond the most that any of the `others` holds for the same instance and message. The hops
-  // form no path. Seats in a batch are left as they are, and count for nothing in the others.
+  // form no path. Seats in a batch are left as they are, and count for nothing in the others. Segments are left out.
   [[nodiscard]] std::vector<Hop> budget_beyond(const Grant& grant, std::span<const Grant* const> others) const;
   // The same, as the runs that are left of each hop.
   using Visit = absl::FunctionRef<void(const Hop& hop, std::span<const Run> runs)>;
@@ -47,7 +41,6 @@ class Sharing {
  private:
   const Plant* plant_ = nullptr;
   std::optional<SourceOf> source_of_;
-  bool is_blind_ = false;
 };
 
 // For the grants of one spec.

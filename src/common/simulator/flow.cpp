@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "model/passive.h"
 #include "model/pattern.h"
 #include "simulator/physics.h"
 
@@ -45,17 +46,32 @@ void Flow::add_fallback(const Grant& fallback, const Failure& failure) {
   if (!path || fallback.hops[fallback.kept_at].runs.empty()) return;
   path->from_us = failure.at_us + failure.detection_us;
   path->kept_at = fallback.kept_at;
+  hand_pacers_to(*path);
   paths_.push_back(std::move(*path));
 }
 
-// Only switches forward, and a job takes only what is on its node.
+void Flow::hand_pacers_to(const Path& fallback) {
+  for (const Leg& own : std::span(fallback.legs).subspan(fallback.kept_at)) {
+    for (Path& path : paths_) {
+      for (Leg& leg : path.legs) {
+        if (own.hop->pacing == Pacing::first && leg.message == own.message && leg.hop->pacer == own.hop->pacer &&
+            plant_.from(leg.hop->resource) == plant_.from(own.hop->resource))
+          leg.gives_way_us = fallback.from_us;
+      }
+    }
+  }
+}
+
+// Only switches and devices' hosts forward, and a job takes only what is on its node.
 bool Flow::continues(const Walk& hops, const WalkedHop& hop) const {
   const NodeIndex at = plant_.from(hop.resource);
   if (hop.after().empty()) return at == source_of(hop.message);
   return std::ranges::all_of(hop.after(), [&](HopIndex before) {
     if (plant_.to(hops[before].resource) != at) return false;
     if (hop.is_job()) return std::ranges::count(inputs_of(spec_, hop.stage()), hops[before].message) > 0;
-    return hops[before].is_job() || plant_.nodes()[at].kind == NodeKind::network_switch;
+    const auto is_host_of = [&](NodeIndex end) { return std::ranges::count(plant_.nodes()[end].hosts, at) > 0; };
+    return hops[before].is_job() || plant_.nodes()[at].kind == NodeKind::network_switch ||
+           std::ranges::any_of(ends_of(spec_), is_host_of);
   });
 }
 
@@ -78,6 +94,11 @@ Flow::Leg Flow::leg_of(const Grant& grant, const WalkedHop& hop) const {
     leg.batch.program = stage.program;
     for (std::size_t frames = 1; frames <= hop.hop->seats; ++frames)
       leg.batch.lengths.push_back(job_slots(stage, node, slot_us, frames));
+  } else if (hop.hop->is_paced()) {
+    const NodeIndex receiver = segment_at(grant.hops, hop.index).receiver(plant_);
+    leg.work = paced_bytes(plant_, at, receiver, bytes_of(spec_, hop.message), spec_.attached);
+    leg.jitter = &stall_of(plant_, at);
+    leg.delay_us = clock_ahead_us(receiver) == leg.clock_ahead_us ? plant_.timing().clock_error_us : 0;
   } else {
     const Link& link = plant_.links()[index_of_resource(hop.resource)];
     leg.work = wire_bytes(spec_, hop.message, grant);
@@ -130,16 +151,26 @@ void Flow::attach(std::map<ResourceIndex, Meter>& meters) {
   }
 }
 
+void Flow::attach(Network& network) {
+  for (Path& path : paths_) {
+    for (const Segment& segment : segments_of(path.grant->hops)) {
+      Leg& leg = path.legs[segment.first];
+      leg.route = network.add_route(chain_key(spec_.id), leg.message, segment);
+      network_ = &network;
+    }
+  }
+}
+
 Micros Flow::next_release_us() const {
   return Cycles(spec_).start_of(static_cast<std::int64_t>(cycle_)) +
          (paths_.empty() ? 0 : paths_[0].grant->release_us % spec_.period_us);
 }
 
 // The uniform number for one of the `places` where a copy meets jitter. Place 0 is the source, which copies share.
-double Flow::draw(std::uint64_t instance, std::size_t copy, std::size_t place, std::size_t places) const {
+double Flow::draw(const Journey& journey, std::uint64_t instance, std::size_t place) const {
   if (!settings_.correlated)
-    return uniform(mix(instance + (place == 0 ? 0 : std::max<std::size_t>(paths_.size(), 2) * place + copy)));
-  const std::uint64_t turn = cycle_ % 2 == 0 ? 0 : UINT64_MAX / places * place;
+    return uniform(mix(instance + (place == 0 ? 0 : std::max<std::size_t>(paths_.size(), 2) * place + journey.copy)));
+  const std::uint64_t turn = journey.cycle % 2 == 0 ? 0 : UINT64_MAX / (journey.path.legs.size() + 1) * place;
   return uniform(instance + turn);
 }
 
@@ -149,7 +180,7 @@ Flow::Arrival Flow::gather(const Journey& journey, HopIndex hop) const {
   if (leg.after.empty()) {
     const NodeIndex source = source_of(leg.message);
     const std::uint64_t own = source == spec_.source ? journey.instance : mix(journey.instance ^ source);
-    const double u = draw(settings_.correlated ? journey.instance : own, journey.copy, 0, journey.path.legs.size() + 1);
+    const double u = draw(journey, settings_.correlated ? journey.instance : own, 0);
     return {journey.release_us + clock_ahead_us(spec_.source) - clock_ahead_us(source) +
             draw_jitter(plant_.jitter(plant_.nodes()[source].jitter), u)};
   }
@@ -161,7 +192,7 @@ Flow::Arrival Flow::gather(const Journey& journey, HopIndex hop) const {
   Arrival last{-kNever};
   std::size_t inputs = 0;
   for (const HopIndex before : leg.after) {
-    const Arrival& input = arrivals_[before];
+    const Arrival& input = journey.arrivals[before];
     last.miss = std::max(last.miss, input.miss);
     if (input.at_us > start_us) continue;
     last.at_us = std::max(last.at_us, input.at_us);
@@ -194,13 +225,56 @@ Flow::Arrival Flow::pass(const Journey& journey, HopIndex place, Arrival arrival
     if (done != alone && alone && *alone * slot_us - leg.clock_ahead_us <= due_us) miss = Fate::lost;
   }
   if (!done) return {kNever, miss};
-  const double u = draw(journey.instance, journey.copy, place + 1, journey.path.legs.size() + 1);
+  const double u = draw(journey, journey.instance, place + 1);
   const Micros left_us = *done * slot_us - leg.clock_ahead_us + leg.delay_us + draw_jitter(*leg.jitter, u);
   if (leg.fails && journey.origin_us + left_us >= settings_.failure->at_us) return {kNever, Fate::lost};
   return {left_us, miss};
 }
 
-void Flow::travel(std::size_t copy, std::uint64_t instance) {
+// The first hop of a segment stands for all of it.
+Flow::Arrival Flow::cross(const Journey& journey, HopIndex place, Arrival arrival) {
+  const Leg& leg = journey.path.legs[place];
+  if (leg.hop->pacing == Pacing::first) {
+    if (arrival.at_us > journey.release_us + leg.deadline_us) return {kNever, arrival.miss};
+    const Micros slot_us = plant_.timing().slot_us;
+    const Run& run = journey.grant.hops[place].runs.front();
+    const auto true_time_of = [&](std::int64_t slot) {
+      return journey.origin_us + slot * slot_us - leg.clock_ahead_us;
+    };
+    const Micros start_us =
+        true_time_of(std::max<std::int64_t>(run.first, ceil_div(arrival.at_us + leg.clock_ahead_us, slot_us)));
+    if (start_us >= leg.gives_way_us) return {kNever, Fate::lost};
+    Instance& instance = open_[open_.size() - (cycle_ - journey.cycle)];
+    const auto* sent = std::ranges::find(instance.sent, leg.route, [](const auto& one) { return one.first; });
+    if (sent == instance.sent.end()) {
+      const auto on_end = [this, cycle = journey.cycle, sending = instance.sent.size(), miss = arrival.miss,
+                           offset_us = leg.delay_us - journey.origin_us](Network::Outcome outcome, Micros at_us) {
+        on_crossed(cycle, sending,
+                   {outcome == Network::Outcome::arrived ? at_us + offset_us : kNever,
+                    outcome == Network::Outcome::dropped ? Fate::lost : miss});
+      };
+      sent = &instance.sent.emplace_back(leg.route, Arrival{.is_known = false});
+      ++instance.in_network;
+      network_->send({leg.route, leg.work, start_us, true_time_of(std::int64_t{run.first} + run.count),
+                      draw_jitter(*leg.jitter, draw(journey, journey.instance, place + 1)), journey.instance ^ place,
+                      on_end});
+    }
+    arrival = sent->second;
+  }
+  const bool is_hit =
+      leg.fails && arrival.at_us < kNever && journey.origin_us + arrival.at_us >= settings_.failure->at_us;
+  return is_hit ? Arrival{kNever, Fate::lost} : arrival;
+}
+
+void Flow::on_crossed(std::uint64_t cycle, std::size_t sending, Arrival arrival) {
+  Instance& instance = open_[open_.size() - (cycle_ - cycle)];
+  instance.sent[sending].second = arrival;
+  --instance.in_network;
+  for (Journey& journey : instance.journeys) advance(journey);
+  count_ended_instances();
+}
+
+std::optional<Flow::Journey> Flow::begin_journey(std::size_t copy) const {
   const Path& path = paths_[copy];
   const Rate& rate = spec_.rate;
   const auto cycle = static_cast<std::int64_t>(cycle_);
@@ -210,24 +284,63 @@ void Flow::travel(std::size_t copy, std::uint64_t instance) {
   const auto is_too_soon = [&](const Hop& hop) {
     return !hop.runs.empty() && origin_us + hop.runs.front().first * Micros{plant_.timing().slot_us} < path.from_us;
   };
-  if (path.from_us > -kNever && std::any_of(grant.hops.begin() + path.kept_at, grant.hops.end(), is_too_soon)) return;
+  if (path.from_us > -kNever && std::any_of(grant.hops.begin() + path.kept_at, grant.hops.end(), is_too_soon))
+    return std::nullopt;
   const Micros release_us =
       Cycles(spec_).start_of(cycle) - origin_us + path.grant->release_us - clock_ahead_us(spec_.source);
-  const Journey journey{path, grant, copy, instance, origin_us, release_us};
-  arrivals_.resize(path.legs.size());
-  for (HopIndex hop = 0; hop < path.legs.size(); ++hop) arrivals_[hop] = pass(journey, hop, gather(journey, hop));
+  Journey journey{path, grant, copy, mix(key_ + cycle_), origin_us, release_us, cycle_};
+  journey.arrivals.assign(path.legs.size(), {.is_known = false});
+  return journey;
+}
+
+// Takes every hop whose inputs are known.
+void Flow::advance(Journey& journey) {
+  const auto is_known = [&](HopIndex hop) { return journey.arrivals[hop].is_known; };
+  for (HopIndex hop = 0; hop < journey.arrivals.size(); ++hop) {
+    const Leg& leg = journey.path.legs[hop];
+    if (is_known(hop) || !std::ranges::all_of(leg.after, is_known)) continue;
+    const Arrival ready = gather(journey, hop);
+    journey.arrivals[hop] = leg.hop->is_paced() ? cross(journey, hop, ready) : pass(journey, hop, ready);
+  }
+}
+
+void Flow::judge(const Journey& journey) {
   for (std::size_t sink = 0; sink < sinks_.size(); ++sink) {
-    const std::optional<HopIndex> last = path.arrivals[sink];
+    const std::optional<HopIndex> last = journey.path.arrivals[sink];
     if (!last) continue;
-    const bool is_on_time = arrivals_[*last].at_us <= release_us + sinks_[sink].deadline_us;
-    tallies_[sink].fate = std::min(tallies_[sink].fate, is_on_time ? Fate::on_time : arrivals_[*last].miss);
+    const Arrival& arrival = journey.arrivals[*last];
+    const bool is_on_time = arrival.at_us <= journey.release_us + sinks_[sink].deadline_us;
+    tallies_[sink].fate = std::min(tallies_[sink].fate, is_on_time ? Fate::on_time : arrival.miss);
   }
 }
 
 void Flow::run_cycle() {
-  const std::uint64_t instance = mix(key_ + cycle_);
-  for (std::size_t copy = 0; copy < paths_.size(); ++copy) travel(copy, instance);
+  if (network_ != nullptr) open_.emplace_back();
+  for (std::size_t copy = 0; copy < paths_.size(); ++copy) {
+    std::optional<Journey> journey = begin_journey(copy);
+    if (!journey) continue;
+    if (network_ != nullptr) {
+      open_.back().journeys.push_back(std::move(*journey));
+    } else {
+      advance(*journey);
+      judge(*journey);
+    }
+  }
   ++cycle_;
+  if (network_ == nullptr) return count_cycle();
+  for (Journey& journey : open_.back().journeys) advance(journey);
+  count_ended_instances();
+}
+
+// Gaps are counted in the order of the releases, whichever instance ends first.
+void Flow::count_ended_instances() {
+  for (; !open_.empty() && open_.front().in_network == 0; open_.pop_front()) {
+    for (const Journey& journey : open_.front().journeys) judge(journey);
+    count_cycle();
+  }
+}
+
+void Flow::count_cycle() {
   for (Tally& tally : tallies_) {
     const Fate fate = std::exchange(tally.fate, Fate::no_path);
     Delivery& seen = tally.delivery;

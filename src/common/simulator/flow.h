@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "model/graph.h"
 #include "model/walk.h"
 #include "simulator/meter.h"
+#include "simulator/network.h"
 #include "simulator/simulate.h"
 
 namespace hollowmere::simulator {
@@ -22,10 +24,12 @@ class alignas(64) Flow {
   [[nodiscard]] std::vector<const Grant*> grants() const;
   // From now on it spends the capacity of those resources that have a meter.
   void attach(std::map<ResourceIndex, Meter>& meters);
+  // Its segments cross this network, which must outlive its last instance. The flow must not move from now on.
+  void attach(Network& network);
 
   [[nodiscard]] bool done() const { return cycle_ == settings_.cycles; }
   [[nodiscard]] Micros next_release_us() const;
-  // Takes the next instance from its release to its end.
+  // Takes the next instance from its release to its end, or as far as it can get before the network has carried it on.
   void run_cycle();
   [[nodiscard]] Delivery delivery() const;
 
@@ -47,6 +51,9 @@ class alignas(64) Flow {
     Micros deadline_us = 0;  // the latest of the sinks that it leads to
     // If it has a seat.
     Meter::BatchKind batch;
+    // If it begins a segment. Its `jitter` is then the sender's stall.
+    Network::RouteId route = 0;
+    Micros gives_way_us = kNever;  // when a fallback takes over its pacer
   };
 
   struct Path {
@@ -62,6 +69,7 @@ class alignas(64) Flow {
   struct Arrival {
     Micros at_us = kNever;
     Fate miss = Fate::late;
+    bool is_known = true;  // not while the message, or one that leads to it, is in the network
   };
   // One instance on one path. Times are true times from the start of its period.
   struct Journey {
@@ -71,6 +79,14 @@ class alignas(64) Flow {
     std::uint64_t instance;
     Micros origin_us;
     Micros release_us;
+    std::uint64_t cycle;
+    absl::InlinedVector<Arrival, 12> arrivals;  // by hop
+  };
+  // An instance that has been released. Copies that have the same segment send it once.
+  struct Instance {
+    std::vector<Journey> journeys;
+    absl::InlinedVector<std::pair<Network::RouteId, Arrival>, 2> sent;
+    std::size_t in_network = 0;
   };
 
   struct Tally {
@@ -84,8 +100,15 @@ class alignas(64) Flow {
   [[nodiscard]] Leg leg_of(const Grant& grant, const WalkedHop& hop) const;
   void add_fallback(const Grant& fallback, const Failure& failure);
   [[nodiscard]] Micros clock_ahead_us(NodeIndex node) const;
-  [[nodiscard]] double draw(std::uint64_t instance, std::size_t copy, std::size_t place, std::size_t places) const;
-  void travel(std::size_t copy, std::uint64_t instance);
+  void hand_pacers_to(const Path& fallback);
+  [[nodiscard]] double draw(const Journey& journey, std::uint64_t instance, std::size_t place) const;
+  [[nodiscard]] std::optional<Journey> begin_journey(std::size_t copy) const;
+  void advance(Journey& journey);
+  Arrival cross(const Journey& journey, HopIndex place, Arrival arrival);
+  void on_crossed(std::uint64_t cycle, std::size_t sending, Arrival arrival);
+  void judge(const Journey& journey);
+  void count_cycle();
+  void count_ended_instances();
   [[nodiscard]] Arrival gather(const Journey& journey, HopIndex hop) const;
   [[nodiscard]] Arrival pass(const Journey& journey, HopIndex hop, Arrival ready) const;
 
@@ -96,8 +119,9 @@ class alignas(64) Flow {
   std::uint64_t key_;
   std::vector<Path> paths_;
   std::uint64_t cycle_ = 0;
-  std::vector<Tally> tallies_;     // by sink
-  std::vector<Arrival> arrivals_;  // by hop, of the journey that is under way
+  std::vector<Tally> tallies_;  // by sink
+  Network* network_ = nullptr;  // if it has any segment
+  std::deque<Instance> open_;   // the latest instances, from the oldest that is still in the network
 };
 
 }  // namespace hollowmere::simulator

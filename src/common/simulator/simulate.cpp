@@ -13,7 +13,7 @@ namespace hollowmere::simulator {
 namespace {
 
 using Meters = std::map<ResourceIndex, Meter>;
-// Flows that compete for a slot, directly or through others. Nothing passes between two groups.
+// Flows that compete for a slot or a queue, directly or through others. Nothing passes between two groups.
 using Group = std::vector<Flow*>;
 
 Meters meters_for(const Plant& plant, const std::vector<Flow>& flows, const Settings& settings) {
@@ -31,13 +31,17 @@ Meters meters_for(const Plant& plant, const std::vector<Flow>& flows, const Sett
   return meters;
 }
 
-std::vector<Group> group(std::vector<Flow>& flows, const Meters& meters) {
+std::vector<Group> group(const Plant& plant, std::vector<Flow>& flows, const Meters& meters) {
   boost::disjoint_sets_with_storage<> sets(flows.size());
   std::map<ResourceIndex, std::size_t> first_user;
   for (std::size_t i = 0; i < flows.size(); ++i) {
     for (const Grant* grant : flows[i].grants()) {
       for (const Hop& hop : grant->hops) {
         if (meters.contains(hop.resource)) sets.union_set(i, first_user.try_emplace(hop.resource, i).first->second);
+        // A switch's ports share its memory. Its node's resource has no other use, and a sender's only joins more
+        // flows.
+        if (hop.is_paced())
+          sets.union_set(i, first_user.try_emplace(node_resource(plant.from(hop.resource)), i).first->second);
       }
     }
   }
@@ -48,21 +52,32 @@ std::vector<Group> group(std::vector<Flow>& flows, const Meters& meters) {
 }
 
 // Instances go in the order of their releases, so a slot that runs short serves the oldest message first.
-void run(const Group& group) {
+PacketCounts run(const Plant& plant, const Group& group, const Settings& settings) {
+  Network network(plant, settings);
+  for (Flow* flow : group) flow->attach(network);
+  // A sender whose clock is ahead starts so much before its release.
+  Micros lead_us = 0;
+  for (const auto& [node, ahead_us] : settings.clock_ahead_us) lead_us = std::max(lead_us, ahead_us);
   using Turn = std::pair<Micros, Flow*>;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns;
   for (Flow* flow : group) turns.emplace(flow->next_release_us(), flow);
   while (!turns.empty()) {
     Flow* const flow = turns.top().second;
     turns.pop();
-    while (!flow->done() && (turns.empty() || Turn(flow->next_release_us(), flow) < turns.top())) flow->run_cycle();
+    while (!flow->done() && (turns.empty() || Turn(flow->next_release_us(), flow) < turns.top())) {
+      if (plant.has_segments()) network.run_until(flow->next_release_us() - lead_us);
+      flow->run_cycle();
+    }
     if (!flow->done()) turns.emplace(flow->next_release_us(), flow);
   }
+  network.run_until(kNever);
+  return network.counts();
 }
 
 }  // namespace
 
-std::vector<Delivery> simulate(const Plant& plant, std::span<const ChainPtr> chains, const Settings& settings) {
+std::vector<Delivery> simulate(const Plant& plant, std::span<const ChainPtr> chains, const Settings& settings,
+                               PacketCounts* packets) {
   std::vector<Flow> flows;
   for (const ChainPtr& chain : chains) {
     if (!chain->over()) flows.emplace_back(plant, *chain, settings);
@@ -70,16 +85,21 @@ std::vector<Delivery> simulate(const Plant& plant, std::span<const ChainPtr> cha
   Meters meters = meters_for(plant, flows, settings);
   for (Flow& flow : flows) flow.attach(meters);
 
-  const std::vector<Group> groups = group(flows, meters);
+  const std::vector<Group> groups = group(plant, flows, meters);
+  std::vector<PacketCounts> counts(groups.size());
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
-    for (std::size_t mine = next++; mine < groups.size(); mine = next++) run(groups[mine]);
+    for (std::size_t mine = next++; mine < groups.size(); mine = next++)
+      counts[mine] = run(plant, groups[mine], settings);
   };
   {
     std::vector<std::jthread> others;
     for (std::size_t i = 1; i < std::min<std::size_t>(settings.threads, groups.size()); ++i) others.emplace_back(work);
     work();
   }
+  for (const PacketCounts& own : packets != nullptr ? counts : std::vector<PacketCounts>())
+    *packets = {packets->sent + own.sent, packets->dropped + own.dropped,
+                std::max(packets->longest_stay, own.longest_stay)};
 
   std::vector<Delivery> deliveries;
   deliveries.reserve(flows.size());

@@ -33,11 +33,21 @@ struct Settings {
   // A slot whose budgets add up to no more than its capacity cannot run short, so by default only the others are
   // counted down. Counting all of them gives the same result, slowly.
   bool meter_every_slot = false;
+  // The senders of segments send each message all at once. It shows what pacing prevents, and that queues are finite.
+  bool unpaced = false;
+};
+
+// What became of the packets of all segments.
+struct PacketCounts {
+  std::uint64_t sent = 0;
+  std::uint64_t dropped = 0;  // for lack of memory in a switch
+  double longest_stay = 0;    // in any queue, as a share of what the packet's grant allows for there
 };
 
 // One entry for each chain that is not over, in the order given. A message that was too late for its budget or its
-// deadline counts under `jitter`, one that found its slots taken or met the failed part under `lost`,
+// deadline counts under `jitter`, one that found its slots taken or a queue full or met the failed part under `lost`,
 // and one with no path under `no_grant`.
-std::vector<Delivery> simulate(const Plant& plant, std::span<const ChainPtr> chains, const Settings& settings);
+std::vector<Delivery> simulate(const Plant& plant, std::span<const ChainPtr> chains, const Settings& settings,
+                               PacketCounts* packets = nullptr);
 
 }  // namespace hollowmere::simulator

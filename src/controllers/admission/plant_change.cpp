@@ -55,6 +55,25 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
   return std::nullopt;
 }
 
+// A device that gets another agent takes its load along, so this does not depend on the altered parts alone.
+CarryLoads carry_loads_in(const Plant& next, const ledger::Tables& tables) {
+  CarryLoads loads;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    absl::InlinedVector<const Grant*, 4> grants;
+    for (const Holding& holding : chain->grants) grants.push_back(holding.grant.get());
+    add_carry_loads(next, grants, 1, loads);
+  });
+  return loads;
+}
+
+std::optional<std::string> overload_of(const Plant& next, const CarryLoads& loads, const Holding& holding) {
+  const std::optional<NodeIndex> agent = overloaded_agent(next, loads, *holding.grant);
+  if (!agent) return std::nullopt;
+  const Node& node = next.nodes()[*agent];
+  return fmt::format("{} would carry {}", node.id, describe_carry(node, loads.at(*agent)));
+}
+
 // A failure is noticed later over a longer link, also if every grant still proves its deadline.
 std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Spec& spec,
                                        std::span<const Grant* const> grants) {
@@ -152,11 +171,13 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
       if (touches(present, holding, altered)) booked.book(holding.grant);
     }
   }
+  const CarryLoads carried = carry_loads_in(next, tables);
   Refusal refusal{Reason::breaks_grants};
   for (const ChainPtr& chain : chains) {
     std::optional<std::string> fault;
     for (const Holding& holding : chain->grants) {
       if (!fault && touches(present, holding, altered)) fault = break_of(present, next, booked, holding);
+      if (!fault) fault = overload_of(next, carried, holding);
     }
     if (!fault) fault = slowdown_of(present, next, *chain);
     if (!fault) fault = eviction_of(tables, next, *chain);
@@ -282,8 +303,9 @@ void PlantChanges::spoil_all() {
 void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& chain) {
   const Plant& present = ledger.plant();
   const auto breaks = [&](const Holding& holding) {
-    return (holding.id >= proven_below || chain.spec_revision > proven_at) && touches(present, holding, altered) &&
-           break_of(present, *next, ledger.occupancy(), holding);
+    if (holding.id < proven_below && chain.spec_revision <= proven_at) return false;
+    return (touches(present, holding, altered) && break_of(present, *next, ledger.occupancy(), holding)) ||
+           (holding.grant->attached && overload_of(*next, carry_loads_in(*next, ledger.tables()), holding));
   };
   spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks) ||
            (chain.revision > proven_at &&

@@ -7,6 +7,7 @@
 #include "api/attention.h"
 #include "api/cluster.h"
 #include "api/counts.h"
+#include "api/explain.h"
 #include "api/parts.h"
 #include "api/routes.h"
 #include "api/sharers.h"
@@ -16,13 +17,34 @@
 #include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/segment.h"
 #include "model/walk.h"
 
 namespace hollowmere::api {
 namespace {
 
-void add_hop(Object& out, const Plant& plant, const Hop& hop, const analysis::Breakdown::Share& step) {
-  add_resource(out, plant, hop.resource);
+// A GigE Vision camera is told the pause after each packet, and other senders the time from one packet to the next.
+void add_segment(Object& out, const Plant& plant, const Segment& segment) {
+  const auto link_of = [&](const Hop& hop) -> const Link& { return plant.links()[index_of_resource(hop.resource)]; };
+  const std::int64_t frame_bytes = segment.hops.front().frame_bytes;
+  const std::int64_t interval_ns = ceil_div(1'000 * frame_bytes * plant.timing().slot_us, segment.run().amount);
+  out.add("from", plant.nodes()[segment.sender(plant)].id)
+      .add("to", plant.nodes()[segment.receiver(plant)].id)
+      .add("mbps", 8.0 * segment.run().amount / plant.timing().slot_us)
+      .add("packet_interval_ns", interval_ns);
+  if (plant.is_hosted(segment.sender(plant))) {
+    const double sending_ns = 8'000 * static_cast<double>(frame_bytes) / link_of(segment.hops.front()).mbps;
+    out.add("packet_delay_ns", interval_ns - static_cast<std::int64_t>(sending_ns));
+  }
+  out.objects("queues", segment.hops, [&](Object& entry, const Hop& hop) {
+    add_resource(entry, plant, hop.resource);
+    entry.add("queue_us", +hop.queue_us);
+  });
+}
+
+void add_hop(Object& out, const Plant& plant, const Grant& grant, const analysis::Breakdown::Share& step) {
+  const Hop& hop = grant.hops[step.hop];
+  hop.is_paced() ? add_segment(out, plant, segment_at(grant.hops, step.hop)) : add_resource(out, plant, hop.resource);
   out.add("wait_us", step.wait_us)
       .add("service_us", step.service_us)
       .add("delay_us", step.delay_us)
@@ -74,7 +96,7 @@ void add_path(Object& out, const Surroundings& around, const Holding& holding, c
       .add("slack_us", breakdown.slack_us);
   out.objects("hops", breakdown.steps, [&](Object& entry, const analysis::Breakdown::Share& share) {
     const WalkedHop& hop = hops[share.hop];
-    add_hop(entry, around.plant, *hop.hop, share);
+    add_hop(entry, around.plant, *holding.grant, share);
     add_work(entry, around, holding, hop);
     if (has_graph_form(spec)) entry.add("hop", hop.index);
     if (!hop.is_job()) return;
@@ -258,6 +280,11 @@ void answer(Call& call, const ChainPtr& chain, const controller::Reply& cluster)
 }
 
 }  // namespace
+
+std::string explanation_of(const ledger::Tables& tables, const Chain& chain) {
+  const Surroundings around{tables, *tables.plant, {}, Sharers(tables, chain)};
+  return json([&](Object& out) { add_chain(out, around, chain); });
+}
 
 void explain_chain(Call& call) {
   call.ask(controller::ReadChain{chain_id(call)}, [](Call& call, controller::Reply& read) {

@@ -34,7 +34,8 @@ std::int64_t slots_for_a_frame(const Hop& job) { return ceil_div(total_of(job), 
 // With one chance each, links in a row would carry the same bytes, apart from what whole slots waste.
 bool has_ladder(const Grant& grant) {
   return std::ranges::adjacent_find(grant.hops, [](const Hop& one, const Hop& next) {
-           if (!is_link_resource(one.resource) || !is_link_resource(next.resource)) return false;
+           if (!is_link_resource(one.resource) || !is_link_resource(next.resource) || one.is_paced() || next.is_paced())
+             return false;
            const auto [less, more] = std::minmax({total_of(one), total_of(next)});
            return more - less >= std::min(less, 2 * kFullFrame);
          }) != grant.hops.end();
@@ -103,6 +104,10 @@ void Bookings::release(const Grant& grant) {
 // After the grant has been booked or released.
 void Bookings::count(const Grant& grant, std::int32_t sign) {
   forget_answers();
+  for (const Hop& hop : grant.hops) {
+    if (hop.is_paced())
+      meter_link(hop.resource, occupancy_.queues().fill(hop.resource).rate * slots_ - meters_[hop.resource].load);
+  }
   if (grant.is_fallback() || !grant.seats.empty()) meter_reserve(grant);
   if (grant.is_fallback()) return;
   open_batches_.count_jobs(grant, sign);
@@ -166,7 +171,7 @@ void Bookings::meter(std::span<const Hop> hops, std::int32_t period_us, std::int
   const std::int32_t period = period_us / topology_.plant().timing().slot_us;
   for (const Hop& hop : hops) {
     // A grant that is still on its way out can lie on a part that has been removed.
-    if (meters_[hop.resource].capacity == 0 || hop.seats > 0) continue;
+    if (meters_[hop.resource].capacity == 0 || hop.seats > 0 || hop.is_paced()) continue;
     const std::int64_t load = total_of(hop) * sign * (slots_ / period);
     is_link_resource(hop.resource) ? meter_link(hop.resource, load) : meter_node(hop.resource, load, period, captive);
   }

@@ -7,9 +7,9 @@
 
 namespace hollowmere::planner {
 
-bool Borrowing::has_any(ResourceIndex resource) const {
-  return reserve(resource) != nullptr || std::ranges::count(own_, resource, &Hop::resource) > 0;
-}
+bool Borrowing::has_own(ResourceIndex resource) const { return std::ranges::count(own_, resource, &Hop::resource) > 0; }
+
+bool Borrowing::has_any(ResourceIndex resource) const { return reserve(resource) != nullptr || has_own(resource); }
 
 void Borrowing::add_to(ResourceIndex resource, const Rate& rate, std::span<std::int32_t> free) const {
   const std::size_t period = free.size();

@@ -18,6 +18,8 @@ class Borrowing {
 
   // Whether jobs may also take lanes that are free.
   [[nodiscard]] bool adds_compute() const { return adds_compute_; }
+  [[nodiscard]] std::span<const PartIndex> covers() const { return covers_; }
+  [[nodiscard]] bool has_own(ResourceIndex resource) const;
   [[nodiscard]] bool has_any(ResourceIndex resource) const;
   // Adds it to each slot of a period.
   void add_to(ResourceIndex resource, const Rate& rate, std::span<std::int32_t> free) const;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "analysis/hop_timing.h"
+#include "model/passive.h"
 #include "planner/lateness.h"
 
 namespace hollowmere::planner {
@@ -29,7 +30,8 @@ std::uint64_t key_of(TransitId id, bool to_sink) {
 BoundSearch::BoundSearch(const Topology& topology, CostModel& costs, Effort& effort)
     : topology_(topology), costs_(costs), effort_(effort), hop_counts_(topology.plant()) {}
 
-BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit, Route& route) {
+BoundSearch::Outcome BoundSearch::find(const Spec& spec, std::span<const Stretch> stretches, View view, Slots limit,
+                                       Route& route) {
   spec_ = &spec;
   view_ = view;
   risk_ = allowed_risk(spec);
@@ -42,7 +44,16 @@ BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit,
   comparisons_.clear();
   labels_.clear();
   next_layer_ = {};
-  queue({0, extended(0, topology_.transit_after(node_resource(spec.source)), false), 0, 0, spec.source}, next_layer_);
+  target_ = host_of(stretches, spec.sink, false);
+  Label start{0, extended(0, topology_.transit_after(node_resource(spec.source)), false), 0, 0,
+              host_of(stretches, spec.source, true)};
+  for (const Stretch& stretch : stretches) {
+    if (stretch.device != (stretch.from_device ? spec.source : spec.sink)) continue;
+    const std::int64_t bytes = stretch.from_device || spec.stages.empty() ? spec.bytes : spec.stages.back().out_bytes;
+    for (const ResourceIndex link : stretch.links) add_paced_link(start, link, wire_bytes(bytes));
+    start.shape = extended(start.shape, topology_.transit_after(stretch.links.front()), false);
+  }
+  queue(start, next_layer_);
   for (layer_ = 0; layer_ <= spec.stages.size(); ++layer_) {
     costs_.open_layer(layer_);
     still_to_come_ = 0;
@@ -54,7 +65,9 @@ BoundSearch::Outcome BoundSearch::find(const Spec& spec, View view, Slots limit,
   if (best_ == 0) return none;
   route.clear();
   layer_ = spec.stages.size();
-  for (LabelIndex index = best_; index != 0; index = labels_[index].parent) {
+  // A source and a sink on one host, with no stage, have no hop between their stretches.
+  const bool has_no_hop = spec.stages.empty() && !is_link_resource(labels_[best_].resource);
+  for (LabelIndex index = has_no_hop ? 0 : best_; index != 0; index = labels_[index].parent) {
     if (!is_link_resource(labels_[index].resource)) --layer_;
     route.push_back(costs_.leg(labels_[index].resource, labels_[index].node, layer_));
   }
@@ -112,6 +125,7 @@ NodeIndex BoundSearch::last_host(LabelIndex index) const {
 }
 
 bool BoundSearch::may_host(NodeIndex node) {
+  if (costs_.barred(node_part(node))) return false;
   const Job job = costs_.job_in(topology_.district_of(node));
   return job.slots > 0 && costs_.node_cost(node, topology_.number_of(node_resource(node)), job) != kUnusable;
 }
@@ -125,14 +139,15 @@ void BoundSearch::run_stage(LabelIndex from) {
 
 void BoundSearch::reach_sink(LabelIndex from) {
   // A branch of a graph may end on the node of its last job.
-  if (const Label& here = labels_[from]; from > 0 && here.resource == node_resource(spec_->sink))
+  if (const Label& here = labels_[from];
+      here.node == target_ && (from > 0 || here.node != spec_->source || target_ != spec_->sink))
     return arrive(Label(here));
-  for (const Plant::Port& port : topology_.plant().ports(spec_->sink)) {
+  for (const Plant::Port& port : topology_.plant().ports(target_)) {
     effort_.spend(1);
     if (port.to != labels_[from].node) continue;
     const Arc arc = topology_.arc(spec_->sink, port.in);
     if (costs_.link_cost(arc) == kUnusable) continue;
-    arrive(after_link(from, arc, true));
+    arrive(after_link(from, arc, target_ == spec_->sink));
   }
 }
 
@@ -143,7 +158,32 @@ void BoundSearch::arrive(const Label& label) {
   labels_.push_back(label);
 }
 
+// Each port holds at least the message's own frame and the foreign bytes.
+void BoundSearch::add_paced_link(Label& label, ResourceIndex link, std::int64_t bytes) const {
+  const Plant& plant = topology_.plant();
+  const Micros slot_us = plant.timing().slot_us;
+  const PacedMessage message(bytes);
+  const Slots sending = std::max(label.sending, message.slots_to_send(plant.capacity(link)));
+  const Micros us = longest_crossing_us(plant, link) - label.unused_us +
+                    (message.largest_frame() + other_bytes(plant, link)) * slot_us / plant.capacity(link);
+  const Slots slots = std::max<Slots>(ceil_div(us, slot_us), 0);
+  label.service += slots + sending - label.sending;
+  const bool goes_on = plant.is_passive(plant.to(link));
+  label.sending = goes_on ? sending : 0;
+  label.unused_us = goes_on ? slots * slot_us - us : 0;
+  // A deadline may lie within the slot in which the last segment ends.
+  if (plant.to(link) == spec_->sink && odd_us(plant, *spec_) > 0) --label.service;
+}
+
 BoundSearch::Label BoundSearch::after_link(LabelIndex from, const Arc& arc, bool to_sink) {
+  if (topology_.plant().is_paced(arc.resource)) {
+    const Label before = labels_[from];
+    Label label{
+        before.service,  extended(before.shape, arc.transit, to_sink), from, arc.resource, arc.to, before.sending,
+        before.unused_us};
+    add_paced_link(label, arc.resource, costs_.work_on(arc.resource, layer_));
+    return label;
+  }
   const Slots service = ceil_div(costs_.work_on(arc.resource, layer_), std::max(arc.capacity, 1));
   return {labels_[from].service + service, extended(labels_[from].shape, arc.transit, to_sink), from, arc.resource,
           arc.to};
@@ -161,6 +201,13 @@ void BoundSearch::queue(const Label& label, Layer& layer) {
 }
 
 bool BoundSearch::no_later(const Label& one, const Label& other) {
+  // A way that has paid for less of its segment in advance may still fall behind by that much.
+  if (one.sending < other.sending || one.unused_us < other.unused_us) {
+    Label paid = one;
+    paid.service += std::max<Slots>(other.sending - one.sending, 0) + (one.unused_us < other.unused_us ? 1 : 0);
+    std::tie(paid.sending, paid.unused_us) = std::tie(other.sending, other.unused_us);
+    return no_later(paid, other);
+  }
   if (one.shape == other.shape) return one.service <= other.service;
   const Shape& early = shapes_[one.shape];
   const Shape& late = shapes_[other.shape];

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "model/segment.h"
 #include "planner/cost_model.h"
 #include "planner/hop_counts.h"
 
@@ -27,7 +28,8 @@ class BoundSearch {
   BoundSearch(const Topology& topology, CostModel& costs, Effort& effort);
 
   // Looks for the quickest route among those that take at most `limit`. The cost model must be open for the spec.
-  Outcome find(const Spec& spec, View view, Slots limit, Route& route);
+  // With hosted devices, the route is that between their hosts.
+  Outcome find(const Spec& spec, std::span<const Stretch> stretches, View view, Slots limit, Route& route);
 
  private:
   using Arc = Topology::Arc;
@@ -47,6 +49,10 @@ class BoundSearch {
     LabelIndex parent;
     ResourceIndex resource;
     NodeIndex node;
+    // Within a segment, whose links all send at once: the part of `service` that the slowest of them takes, and how
+    // much of its last slot the links' own times have not yet used.
+    Slots sending = 0;
+    Micros unused_us = 0;
   };
   using Entry = std::pair<Slots, LabelIndex>;
 
@@ -65,6 +71,7 @@ class BoundSearch {
   void reach_sink(LabelIndex from);
   void arrive(const Label& label);
   Label after_link(LabelIndex from, const Arc& arc, bool to_sink);
+  void add_paced_link(Label& label, ResourceIndex link, std::int64_t bytes) const;
   void queue(const Label& label, Layer& layer);
   [[nodiscard]] bool no_later(const Label& one, const Label& other);
   ShapeIndex extended(ShapeIndex shape, TransitId id, bool to_sink);
@@ -78,6 +85,7 @@ class BoundSearch {
   HopCounts hop_counts_;
 
   const Spec* spec_ = nullptr;
+  NodeIndex target_ = 0;  // the sink, or its host
   double risk_ = 0;
   double negligible_ = 0;
   bool independent_ = false;

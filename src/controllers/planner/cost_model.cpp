@@ -188,9 +188,8 @@ float CostModel::load_cost(NodeIndex node) const {
 float CostModel::node_fee(NodeIndex node, float job_cost) const {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
   // A node that lacks the program is closed to this stage.
-  // A graph's branch has its chain's id, and then further lines.
-  const auto chain = [&] { return chain_key(std::string_view(spec_->id).substr(0, spec_->id.find('\n'))); };
-  if (spec_->attached && (filter_.barred & kClosed) != 0 && !bookings_.attached().serves(node, program_, chain()))
+  if (spec_->attached && (filter_.barred & kClosed) != 0 &&
+      !bookings_.attached().serves(node, program_, chain_of(*spec_)))
     return kUnusable;
   float fee = 0;
   if (!filter_.empty && stage_->must_be_loaded()) fee += load_cost(node);

@@ -52,6 +52,7 @@ class CostModel {
   // The bookings' focus must be the spec's period.
   void open(const Spec& spec, SearchFilter filter, Aim aim);
   void open_layer(std::size_t layer);
+  [[nodiscard]] const SearchFilter& filter() const { return filter_; }
   [[nodiscard]] Aim aim() const { return aim_; }
   // Until the next open(), ways that are much too slow for the deadline are of no use.
   void set_horizon();

@@ -1,12 +1,14 @@
 #include "planner/detour.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <numeric>
 #include <tuple>
 #include <utility>
 
 #include "analysis/proof.h"
+#include "analysis/service.h"
 #include "model/protection.h"
 #include "model/sharing.h"
 #include "model/walk.h"
@@ -40,9 +42,12 @@ std::vector<bool> shared_hops(const Plant& plant, const Grant& way, const Grant&
     const std::vector<HopIndex>& after = way.wiring[hop].after;
     is_shared[hop] = is_shared[hop] && has_hop(twin, way.hops[hop], way.wiring[hop].message) &&
                      std::ranges::all_of(after, [&](HopIndex before) { return is_shared[before]; });
+    // A passive switch keeps no frame, so a segment is shared as a whole or not at all.
+    const bool splits_segment = !is_shared[hop] && way.hops[hop].pacing == Pacing::onward && is_shared[hop - 1];
     const bool is_kept_for =
         !is_shared[hop] && is_link_resource(way.hops[hop].resource) && !after.empty() && is_shared[after[0]];
-    if (is_kept_for && !leads_to_any(plant, twin, way.hops[after[0]], way.wiring[hop].message, covers)) {
+    if (splits_segment ||
+        (is_kept_for && !leads_to_any(plant, twin, way.hops[after[0]], way.wiring[hop].message, covers))) {
       hop = after[0];
       is_shared[hop] = false;
     } else {
@@ -71,10 +76,12 @@ void put_first(Grant& way, const std::vector<bool>& is_shared) {
 Detours::Detours(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> own)
     : search_(search), plant_(search.plant()), spec_(spec), own_(own), twin_(*own.front()) {}
 
-// A way that starts late shares only the hop on which the source sends.
+// A way that starts late shares only the hop on which the source sends, and the rates of segments.
 std::vector<Hop> Detours::own_budget(std::int32_t late) const {
-  if (late > 0) return {twin_.hops.front()};
   std::vector<Hop> budget;
+  std::ranges::copy_if(twin_.hops, std::back_inserter(budget), &Hop::is_paced);
+  if (late > 0 && !twin_.hops.front().is_paced()) budget.push_back(twin_.hops.front());
+  if (late > 0) return budget;
   std::vector<const Grant*> before;
   for (const GrantPtr& grant : own_) {
     if (grant->is_fallback() || !can_share(twin_, *grant)) continue;
@@ -89,6 +96,10 @@ std::optional<Grant> Detours::mirrored(const Route& route) const {
   if (!std::ranges::equal(route, twin_.hops, is_alike)) return std::nullopt;
   Grant copy = twin_;
   for (std::size_t index = 0; index < route.size(); ++index) copy.hops[index].resource = route[index].resource;
+  for (const Segment& segment : segments_of(copy.hops)) {
+    if (!std::ranges::equal(segment.hops, segment_at(twin_.hops, segment.first).hops))
+      give_own_pacer(copy, segment, spec_.id);
+  }
   return copy;
 }
 
@@ -164,6 +175,15 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
   const std::int32_t wcet_us = wcet_on(stage, plant_.nodes()[failed]);
   const Occupancy& occupancy = search_.bookings().occupancy();
   const Borrowing borrowing(occupancy, {}, covers, false);
+  // No reserve is shared in a queue, so a spare's port fills up long before its lanes do.
+  const std::vector<PortDraw> draws =
+      plant_.has_segments() ? port_draws_of(plant_, std::array{&twin_}) : std::vector<PortDraw>();
+  const auto has_port_for = [&](ResourceIndex link) {
+    return std::ranges::all_of(draws, [&](PortDraw draw) {
+      return plant_.to(std::exchange(draw.port, link)) != failed || !plant_.is_paced(link) ||
+             !occupancy.queues().limit_passed(link, occupancy.queues().fill_with(draw, {}));
+    });
+  };
   std::vector<std::int32_t> lent;
   // By the slots added, the same zone, the reserve that is there already, and the room for more.
   std::vector<std::tuple<std::int32_t, bool, std::int64_t, std::int64_t, NodeIndex>> ranked;
@@ -182,6 +202,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
       if (spec_.attached &&
           !search_.bookings().attached().serves(arc.to, key_of_name(stage.program), chain_key(spec_.id)))
         continue;
+      if (!has_port_for(arc.resource)) continue;
       lent.assign(period, 0);
       if (reserved > 0) borrowing.add_to(lanes, twin_.rate, lent);
       std::int32_t added = 0;
@@ -204,7 +225,7 @@ std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartI
                                        bool adds_compute) const {
   Spec sooner = sooner_by(pinned, Micros{late} * longest_period_us(spec_));
   sooner.release_us = twin_.release_us;
-  SearchFilter filter{.gives_up_early = !adds_compute};
+  SearchFilter filter{.gives_up_early = !adds_compute, .twin = &twin_};
   if (const auto node = std::ranges::find_if_not(covers, is_link_part); node != covers.end())
     filter.away_from_zone = plant_.zone_of(index_of_part(*node));
   const GrantPtr found = is_line(spec_)
@@ -256,7 +277,8 @@ const Route* Detours::route_beside(const Spec& pinned) const {
 Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::int32_t late) const {
   if (way.wiring.empty()) {
     // The source sends each frame once. A way that leaves it by another link starts with that link.
-    if (way.hops.front().resource == twin_.hops.front().resource) way.hops.front() = twin_.hops.front();
+    if (way.hops.front().resource == twin_.hops.front().resource && !way.hops.front().is_paced())
+      way.hops.front() = twin_.hops.front();
     way.kept_at = common_hops(twin_, way);
   } else {
     put_first(way, shared_hops(plant_, way, twin_, covers));

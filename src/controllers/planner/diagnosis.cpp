@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "analysis/survival.h"
 #include "model/frames.h"
 #include "model/remnant.h"
 #include "model/walk.h"
@@ -38,6 +39,8 @@ class Diagnosis {
       : search_(search), plant_(search.plant()), spec_(spec), failure_(failure), numbers_(numbers) {}
 
   Refusal run() {
+    if (std::optional<Refusal> overloaded = spec_.attached ? short_of_carry() : std::nullopt)
+      return std::move(*overloaded);
     const SearchResult on_empty = ask(spec_, kEmpty);
     if (on_empty.grant) return failure_.gave_up ? gave_up() : no_room(*on_empty.grant);
     const SearchResult on_healthy =
@@ -46,6 +49,8 @@ class Diagnosis {
       return result.ruled_out || (!result.routed && !result.gave_up);
     };
     if (on_healthy.grant) return on_empty.gave_up ? gave_up() : unhealthy(*on_healthy.grant);
+    if (std::optional<Refusal> full = on_healthy.ruled_out ? std::nullopt : short_of_queue(on_healthy, true))
+      return std::move(*full);
     if (!hopeless(on_healthy)) return gave_up();
     return on_healthy.routed ? too_tight(on_healthy) : no_route();
   }
@@ -61,6 +66,37 @@ class Diagnosis {
   const Route* any_route(const Spec& spec) {
     search_.allow_effort(spec);
     return search_.any_route(spec, kEmptyAndHealthy);
+  }
+
+  // If it has a place but for what the agents can carry.
+  std::optional<Refusal> short_of_carry() {
+    const SearchResult alone = ask(spec_, kEmptyAndHealthy);
+    SearchFilter filter = alone.grant ? SearchFilter{} : kEmptyAndHealthy;
+    filter.ignores_carry = true;
+    const GrantPtr grant = ask(spec_, filter).grant;
+    const auto overload = grant ? search_.carry().overload_by(*grant, filter.empty) : std::nullopt;
+    if (!overload) return std::nullopt;
+    return Refusal{.reason = alone.grant ? Reason::no_room : Reason::impossible,
+                   .message = (alone.grant ? "there is no room now: " : "even on an empty plant, ") +
+                              search_.carry().describe(*overload),
+                   .part = node_part(overload->agent),
+                   .field = "carry_mbps"};
+  }
+
+  // If a port of a segment held the search up. On an empty plant, that settles it only where nothing leads around.
+  std::optional<Refusal> short_of_queue(const SearchResult& result, bool empty) {
+    const auto cause = result.shortage ? search_.ports().cause_at(result.shortage->resource, empty) : std::nullopt;
+    if (!result.shortage || !cause) return std::nullopt;
+    const ResourceIndex port = result.shortage->resource;
+    Refusal refusal{.reason = Reason::no_room,
+                    .message = fmt::format("there is no room {} on {}: {}", empty ? "even on an empty plant" : "now",
+                                           name_of_resource(plant_, port), *cause),
+                    .shortage = result.shortage};
+    if (empty) {
+      const bool is_avoidable = analysis::has_way_around(plant_, spec_, part_of(port), search_.stretches());
+      refusal.reason = is_avoidable ? Reason::search_gave_up : Reason::impossible;
+    }
+    return with_guess(std::move(refusal));
   }
 
   Refusal gave_up() {
@@ -79,6 +115,7 @@ class Diagnosis {
     if (!nowhere) refusal.shortage = scarcest_near(ideal);
     if (refusal.shortage->available >= refusal.shortage->needed) {
       if (!failure_.shortage) return gave_up();
+      if (std::optional<Refusal> full = short_of_queue(failure_, false)) return std::move(*full);
       refusal.shortage = failure_.shortage;
       refusal.message += fmt::format(": {} at the time when it needs them", describe(plant_, *refusal.shortage));
     } else {
@@ -220,7 +257,9 @@ class Diagnosis {
     const std::int64_t period = spec_.period_us / plant_.timing().slot_us;
     if (empty) return period * plant_.capacity(resource);
     std::int64_t available = 0;
-    if (is_link_resource(resource)) {
+    if (plant_.is_paced(resource)) {
+      available = period * (plant_.capacity(resource) - search_.bookings().occupancy().queues().fill(resource).rate);
+    } else if (is_link_resource(resource)) {
       std::vector<std::int32_t> free(period);
       search_.bookings().read_free(resource, free, search_.effort());
       available = LinkTable(free, plant_.capacity(resource), search_.effort()).frame_room().bytes();

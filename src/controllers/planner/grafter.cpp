@@ -54,10 +54,15 @@ bool Grafter::is_there_in_time(const Branch& branch) {
 // The fork that needs the fewest new links comes first, and then the one that has the message soonest.
 Grafter::Forks Grafter::forks_for(const Branch& branch, NodeIndex target) const {
   Topology& topology = search_.topology();
+  const bool is_hosted = is_from_source(branch.from) && plant_.is_hosted(source_of(branch.from));
+  const NodeIndex host =
+      is_hosted ? host_of(search_.stretches(), source_of(branch.from), true) : NodeIndex(Topology::kNoSwitch);
   std::vector<HopIndex> holders;
   for (HopIndex hop = 0; hop < draft_.entries().size(); ++hop) {
     const GraphDraft::Entry& entry = draft_.entries()[hop];
-    const bool can_send = !is_link_resource(entry.hop.resource) || topology.is_switch(draft_.node_after(hop));
+    const NodeIndex holder = draft_.node_after(hop);
+    const bool can_send = !is_link_resource(entry.hop.resource) || holder == host ||
+                          (topology.is_switch(holder) && !plant_.is_passive(holder));
     if (entry.wire.message == branch.from && can_send && (!branch.jobs.empty() || draft_.node_after(hop) != target))
       holders.push_back(hop);
   }
@@ -73,7 +78,10 @@ Grafter::Forks Grafter::forks_for(const Branch& branch, NodeIndex target) const 
     const HopIndex soonest = std::ranges::min(holders, {}, [&](HopIndex hop) { return draft_.end_of(hop); });
     if (forks.front() != soonest) forks.emplace_back(soonest);
   }
-  if (is_from_source(branch.from) && (holders.empty() || plant_.ports(source_of(branch.from)).size() > 1))
+  const auto can_send_again = [&](std::span<const Plant::Port> ports) {
+    return !is_hosted && (ports.size() > 1 || plant_.is_paced(ports.front().out));
+  };
+  if (is_from_source(branch.from) && (holders.empty() || can_send_again(plant_.ports(source_of(branch.from)))))
     forks.emplace_back();
   return forks;
 }
@@ -185,7 +193,7 @@ void Grafter::attach(const Branch& branch, Fork fork, const Grant& line, Slots s
   auto own = hops.begin();
   for (auto hop = hops.begin(); hop != hops.end() && is_link_resource(hop->resource); ++hop) {
     const std::optional<HopIndex> there = draft_.bringing(branch.from, plant_.to(hop->resource));
-    if (!there) continue;
+    if (!there || plant_.is_passive(plant_.to(hop->resource))) continue;
     const bool is_next_in_time = hop + 1 != hops.end() && ready_after(*there) <= hop[1].runs.front().first;
     if (is_next_in_time || draft_.end_of(*there) <= hop->runs.front().first + hop->runs.front().count)
       std::tie(own, fork) = std::pair(hop + 1, there);

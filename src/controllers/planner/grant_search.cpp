@@ -30,10 +30,11 @@ GrantSearch::GrantSearch(const PlantPtr& plant)
       bookings_(plant, topology_),
       marks_(plant->part_bound()),
       costs_(topology_, bookings_, marks_, effort_),
-      router_(topology_, bookings_, costs_, effort_),
+      router_(topology_, bookings_, costs_, marks_, effort_),
       bound_search_(topology_, costs_, effort_),
       ladders_(topology_, effort_),
-      placer_(bookings_, *plant, effort_) {}
+      placer_(bookings_, *plant, effort_),
+      segments_(topology_, router_.ports(), placer_, effort_) {}
 
 void GrantSearch::allow_effort(const Spec& spec, int searches) {
   constexpr std::int64_t kUsualHops = 12;
@@ -181,7 +182,9 @@ BoundSearch::Outcome GrantSearch::find_quickest(const Spec& spec, SearchFilter f
                                                 Slots limit, std::int64_t most_effort) {
   const std::int64_t kept = filter.empty ? 0 : std::max<std::int64_t>(effort_.left() - most_effort, 0);
   effort_.spend(kept);
-  const BoundSearch::Outcome outcome = bound_search_.find(spec, view, limit, route_);
+  const BoundSearch::Outcome outcome =
+      router_.lacks_a_stretch(spec) ? BoundSearch::none : bound_search_.find(spec, stretches(), view, limit, route_);
+  if (outcome == BoundSearch::found) router_.add_stretches(spec, route_);
   effort_.spend(-kept);
   return outcome;
 }
@@ -207,6 +210,7 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
   // Paid in advance, since it also bounds the memory for a very long route.
   effort_.spend(std::ssize(route_) * (std::ssize(route_) / 2 + spec.period_us / plant().timing().slot_us / 2));
   if (effort_.spent()) return Fit::no_slots;
+  segments_.open(spec, route_, filter);
   Slots allowed = deadline_slots(plant(), spec);
   for (const Leg& leg : route_) allowed -= leg.service;
   ladders_.open(spec, route_, pass.aim == Aim::quick);
@@ -221,11 +225,11 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
   placer_.open(spec, route_, filter);
   Slots span = allowed;
   for (int step = 0; step < kLaddersPerRoute && ladder->span < kForever; ++step) {
-    if (std::optional<Grant> grant = placer_.place(*ladder, pass.anywhere)) {
+    if (std::optional<Grant> grant = segments_.place(*ladder, pass.anywhere)) {
       if (accept(spec, filter, std::move(*grant), result)) return Fit::done;
       break;
     }
-    const Placer::Miss& miss = placer_.miss();
+    const Placer::Miss& miss = segments_.miss();
     if (miss.late < closest.late || step == 0) closest = miss;
     if (miss.late >= kForever) {
       if (ladder->rungs[miss.leg].offsets.size() == 1) break;
@@ -296,6 +300,8 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
   }
   bind_to_chain(grant, spec);
   if (!has_memory(grant)) return false;
+  if (carry().matters() && bookings_.borrowing() == nullptr && carry().overload_by(grant, filter.empty)) return false;
+  if (plant().has_segments() && !ports().fits_together(grant)) return false;
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));
   if (!fits_as_booked(proven)) return false;
   result.grant = std::move(proven);

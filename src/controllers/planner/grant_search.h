@@ -6,6 +6,7 @@
 #include "planner/ladder_optimizer.h"
 #include "planner/placer.h"
 #include "planner/router.h"
+#include "planner/segment_fitter.h"
 
 namespace hollowmere::planner {
 
@@ -39,6 +40,9 @@ class GrantSearch {
   [[nodiscard]] const Plant& plant() const { return topology_.plant(); }
   [[nodiscard]] Topology& topology() { return topology_; }
   [[nodiscard]] Bookings& bookings() { return bookings_; }
+  [[nodiscard]] Stretches& stretches() { return router_.stretches(); }
+  [[nodiscard]] PortRoom& ports() { return router_.ports(); }
+  [[nodiscard]] CarryRoom& carry() { return router_.carry(); }
   [[nodiscard]] Marks& marks() { return marks_; }
   [[nodiscard]] Effort& effort() { return effort_; }
   [[nodiscard]] const Effort& effort() const { return effort_; }
@@ -90,6 +94,7 @@ class GrantSearch {
   BoundSearch bound_search_;
   LadderOptimizer ladders_;
   Placer placer_;
+  SegmentFitter segments_;
   Route route_;
   Hints hints_;
   bool offers_seats_ = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/seats.h"
+#include "model/segment.h"
 
 namespace hollowmere::planner {
 
@@ -10,7 +11,11 @@ GraphDraft::GraphDraft(const Plant& plant, const Grant& grant, absl::FunctionRef
                        bool keeps_later_jobs)
     : release_us(grant.release_us), plant_(&plant) {
   std::vector<std::optional<HopIndex>> places(grant.hops.size());
-  for (const WalkedHop& hop : walk(plant, grant)) {
+  const Walk hops = walk(plant, grant);
+  for (const WalkedHop& hop : hops) {
+    const Segment segment = segment_at(grant.hops, hop.index);
+    if (hop.hop->is_paced() && !std::all_of(hops.begin() + segment.first, hops.begin() + segment.end(), stays))
+      continue;
     Wire wire{hop.message};
     for (const HopIndex before : hop.after()) {
       if (const std::optional<HopIndex> place = places[before]) wire.after.push_back(*place);
@@ -22,6 +27,11 @@ GraphDraft::GraphDraft(const Plant& plant, const Grant& grant, absl::FunctionRef
 }
 
 std::int64_t GraphDraft::end_of(HopIndex hop) const {
+  if (entries_[hop].hop.is_paced()) {
+    std::vector<Hop> hops{entries_[hop].hop};
+    while (hops.back().pacing == Pacing::onward) hops.push_back(entries_[--hop].hop);
+    return arrival_slot(*plant_, {0, hops});
+  }
   const Run& last = entries_[hop].hop.runs.back();
   return std::int64_t{last.first} + last.count;
 }

@@ -72,7 +72,7 @@ class GraphSearch {
                             .waits = std::min(1.0, most) * waits_.value(),
                             .spared = static_cast<Slots>(spared_.value()),
                             .salt = static_cast<std::size_t>(tried)};
-    const bool borrows = terms_.shares || !draft.entries().empty();
+    const bool borrows = terms_.shares || !draft.entries().empty() || plant_.has_segments();
     if (graft_all(branches, division, draft)) accept(draft.finished(spec_, remnant_), borrows);
   }
 

@@ -22,7 +22,7 @@ void HopCounts::open(NodeIndex sink) {
   };
   for (; !reached.empty(); reached.pop_front()) {
     const auto [node, by_edge] = reached.front();
-    const std::int32_t count = counts_[node][by_edge] + 1;
+    const std::int32_t count = counts_[node][by_edge] + (plant_.has_segments() ? 0 : 1);
     for (const Plant::Port& port : plant_.ports(node)) {
       reach(port.to, by_edge, count);
       if (kinds_[port.to] == NodeKind::edge) reach(port.to, true, count);

@@ -9,7 +9,8 @@
 
 namespace hollowmere::planner {
 
-// The fewest links from each switch and edge node to one sink, whatever is booked and whatever has failed.
+// The fewest links from each switch and edge node to one sink, whatever is booked and whatever has failed. Each takes
+// a slot at least, but those of a segment do not, so in a plant with segments all counts are zero.
 class HopCounts {
  public:
   static constexpr std::int32_t kNoWay = INT32_MAX;

@@ -30,6 +30,8 @@ struct SearchFilter {
   bool spares_batches = false;  // the lanes that open batches need to fill up count as booked
   std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
   const Mending* mending = nullptr;             // for a graph
+  const Grant* twin = nullptr;                  // the grant that a standby, a second copy or a fallback goes with
+  bool ignores_carry = false;                   // as if agents could carry any amount of real frames
   // The line is a branch of a graph. It may start on any node and end on an edge node, and is proven with the others.
   bool is_branch = false;
   std::span<const std::int64_t> waits;  // of a branch: slots before each stage, which come on top of its deadline

@@ -141,7 +141,7 @@ bool Placer::try_aligned(Slots slack) {
 // every repeat. So where either matters, a frame that has time is spread thinly.
 Slots Placer::slots_to_spread(std::size_t index) const {
   const Leg& leg = (*route_)[index];
-  if (!leg.is_link() || ladder_->rungs[index].offsets.size() > 1) return 0;
+  if (!leg.is_link() || leg.is_paced || ladder_->rungs[index].offsets.size() > 1) return 0;
   const std::int64_t capacity = plant_.capacity(leg.resource);
   // Slots that are shared lose what is left after their last full frame.
   if (capacity % kFullFrame * kThinness > capacity) return 0;
@@ -277,6 +277,12 @@ Slots Placer::serve_legs(std::size_t from, std::size_t to, Slots time, Slots pat
     }
     ready_[index] = ready;
     if (ready > origin_ + 3 * kLongestDeadline) return kForever;
+    if (leg.is_paced) {
+      runs_[index] = {{static_cast<std::int32_t>(ready), 0, 0}};
+      waits_[index] = 0;
+      time = ready + leg.service;
+      continue;
+    }
     time = leg.is_link() ? link(index).send(leg, rung, ready, paces_[index], scratch_, runs_[index])
                          : lanes(index).compute(leg, rung, ready, runs_[index]);
     waits_[index] = time - ready - leg.service;

@@ -42,8 +42,28 @@ class Planner::Impl {
 
   [[nodiscard]] GrantSearch& search() { return search_; }
 
-  // The options are dropped one by one, the phase first.
   Plan plan(const Spec& spec, const PlanOptions& options) {
+    search_.carry().forget_overloads();
+    if (!plant_->has_segments()) return plan_with_hosts(spec, options);
+    search_.ports().forget_causes();
+    const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
+    std::optional<Plan> best;
+    for (Stretches& stretches : twin ? std::vector<Stretches>{stretches_of(*plant_, *twin)} : choices_of_hosts(spec)) {
+      search_.stretches() = std::move(stretches);
+      Plan plan = plan_with_hosts(spec, options);
+      if (std::holds_alternative<Grants>(plan)) return plan;
+      // It is impossible only if that is so with every host.
+      if (!best || std::get<Refusal>(*best).reason == Reason::impossible) best = std::move(plan);
+    }
+    return std::move(best).value_or(Refusal{});
+  }
+
+  [[nodiscard]] std::vector<Stretches> choices_of_hosts(const Spec& spec) {
+    return planner::choices_of_hosts(search_.topology(), search_.bookings(), search_.marks(), spec);
+  }
+
+  // The options are dropped one by one, the phase first.
+  Plan plan_with_hosts(const Spec& spec, const PlanOptions& options) {
     search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
     if (!options.protects.empty()) return plan_protection(search_, spec, options.protects);
     if (!options.alone && !options.twin) return plan_whole(spec, options);
@@ -74,6 +94,7 @@ class Planner::Impl {
 
   Impl& empty() {
     if (!empty_) empty_ = std::make_unique<Impl>(plant_);
+    empty_->search_.stretches() = search_.stretches();
     empty_->search_.effort().heed(search_.effort().heeded());
     return *empty_;
   }
@@ -291,7 +312,12 @@ bool Planner::is_booked(const Grant& grant) const {
 
 void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(part, kClosed, !open); }
 
-bool Planner::fits_when_empty(const Spec& spec) { return impl_->fits_when_empty(spec); }
+bool Planner::fits_when_empty(const Spec& spec) {
+  return std::ranges::any_of(impl_->choices_of_hosts(spec), [&](const Stretches& stretches) {
+    search().stretches() = stretches;
+    return impl_->fits_when_empty(spec);
+  });
+}
 
 GrantSearch& Planner::search() { return impl_->search(); }
 
@@ -329,6 +355,11 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
           Refusal{.reason = Reason::search_gave_up, .message = "the best place that was found will not do: " + *fault};
   }
   Refusal* refusal = std::get_if<Refusal>(&plan);
+  // A fallback or a branch that finds no way does not say why.
+  if (const auto& overload = search().carry().last_overload(); refusal != nullptr && options.explain && overload &&
+                                                               refusal->field != "carry_mbps" &&
+                                                               (asks_for_protection(spec) || !is_line(spec)))
+    refusal->message += "; on one way that was tried, " + search().carry().describe(*overload);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)
     refusal->message += limits_of_programs(search().plant(), search().bookings().attached(), spec);
   return plan;

@@ -25,6 +25,11 @@ inline Micros odd_us(const Plant& plant, const Spec& spec) {
   return deadline_slots(plant, spec) * plant.timing().slot_us - planned_deadline_us(spec);
 }
 
+// A graph's branch has its chain's id, and then further lines.
+inline ChainKey chain_of(const Spec& spec) {
+  return chain_key(std::string_view(spec.id).substr(0, spec.id.find('\n')));
+}
+
 // A job's seat in a batch.
 struct Seating {
   std::uint8_t seats = 0;             // as in Hop
@@ -42,10 +47,11 @@ struct Leg {
 
   bool crowded = false;  // a ladder has already failed to fit here
   Seating seating;
+  bool is_paced = false;  // a link of a segment: it holds no slots, and takes `service` whenever its message is ready
 
   [[nodiscard]] bool is_link() const { return is_link_resource(resource); }
   // A link on which a frame needs no slot to itself.
-  [[nodiscard]] bool shares_slots() const { return is_link() && capacity >= kFullFrame; }
+  [[nodiscard]] bool shares_slots() const { return is_link() && (is_paced || capacity >= kFullFrame); }
 };
 
 using Route = std::vector<Leg>;

@@ -14,6 +14,7 @@ constexpr std::size_t kInSight = 1100;
 constexpr std::size_t kCompared = 160;
 constexpr int kSecondThoughts = 24;
 constexpr int kFarFromHome = 48;
+constexpr float kLeastPenalty = 1e3F;
 
 std::size_t size_of(const Topology::Bay& bay) { return bay.arcs.size() + 16; }
 
@@ -33,16 +34,24 @@ Entry pop(std::vector<Entry>& heap) {
 
 }  // namespace
 
-Router::Router(Topology& topology, Bookings& bookings, CostModel& costs, Effort& effort)
+Router::Router(Topology& topology, Bookings& bookings, CostModel& costs, const Marks& marks, Effort& effort)
     : topology_(topology),
       costs_(costs),
       effort_(effort),
       precheck_(topology, costs, effort),
       seats_(topology, bookings, costs, effort),
+      marks_(marks),
+      ports_(topology, bookings),
+      carry_(topology.plant(), bookings),
       visits_(topology.switch_count()) {}
 
 bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hints) {
   spec_ = &spec;
+  origin_ = host_of(stretches_, spec.source, true);
+  target_ = host_of(stretches_, spec.sink, false);
+  ports_.open(spec, costs_.filter());
+  carry_.open(spec, costs_.filter());
+  if (lacks_a_stretch(spec)) return false;
   hints_ = hints;
   thorough_ = thorough;
   if (thorough && ruled_out()) return false;
@@ -55,8 +64,27 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
   return true;
 }
 
+// Nothing leads around a stretch, so a ban on its parts is only for the rest of the route.
+bool Router::lacks_a_stretch(const Spec& spec) const {
+  return (costs_.filter().barred & kClosed) != 0 && std::ranges::any_of(stretches_, [&](const Stretch& one) {
+           return one.device == (one.from_device ? spec.source : spec.sink) &&
+                  is_closed(topology_.plant(), marks_, one);
+         });
+}
+
+void Router::add_stretches(const Spec& spec, Route& route) {
+  for (const Stretch& stretch : stretches_) {
+    if (stretch.device != (stretch.from_device ? spec.source : spec.sink)) continue;
+    auto place = stretch.from_device ? route.begin() : route.end();
+    const std::size_t layer = stretch.from_device ? 0 : spec.stages.size();
+    for (const ResourceIndex link : stretch.links)
+      place = route.insert(place, costs_.leg(link, topology_.plant().to(link), layer)) + 1;
+  }
+}
+
+// The precheck does not know that a host forwards.
 bool Router::ruled_out() {
-  if (!precheck_outcome_) precheck_outcome_ = precheck_.rules_out(*spec_);
+  if (!precheck_outcome_) precheck_outcome_ = stretches_.empty() && precheck_.rules_out(*spec_);
   return *precheck_outcome_;
 }
 
@@ -77,14 +105,14 @@ bool Router::search(Route& route) {
       !costs_.add_transit(path, topology_.transit_after(node_resource(spec.source)))) {
     return false;
   }
-  to_sink_ = topology_.distances_to(spec.sink);
-  sink_to_edges_ = topology_.exits(spec.sink).bays.empty() && !is_edge(spec.sink) ? Topology::kNoWay : 0;
-  for (const Arc& arc : topology_.exits(spec.sink).switches) {
+  to_sink_ = topology_.distances_to(target_);
+  sink_to_edges_ = topology_.exits(target_).bays.empty() && !is_edge(target_) ? Topology::kNoWay : 0;
+  for (const Arc& arc : topology_.exits(target_).switches) {
     sink_to_edges_ = std::min<float>(sink_to_edges_, topology_.distances_to_edges()[arc.to_number]);
   }
-  if (!is_edge(spec.sink)) sink_to_edges_ += topology_.link_distance();
+  if (!is_edge(target_)) sink_to_edges_ += topology_.link_distance();
 
-  labels_.assign(1, {path, 0, node_resource(spec.source), spec.source});
+  labels_.assign(1, {path, 0, node_resource(origin_), origin_});
   seeds_.assign(1, 0);
   best_seed_ = 0;
   bytes_sent_ = 0;
@@ -92,7 +120,7 @@ bool Router::search(Route& route) {
     begin_layer(layer);
     last_layer() ? find_sink() : find_hosts();
     if (seeds_.empty()) return false;
-    bytes_sent_ += static_cast<float>(costs_.work_on(link_resource(0, false), layer));
+    bytes_sent_ += static_cast<float>(bytes_);
   }
   trace(route);
   return true;
@@ -104,6 +132,7 @@ void Router::begin_layer(std::size_t layer) {
     round_ = 1;
   }
   layer_ = layer;
+  bytes_ = costs_.work_on(link_resource(0, false), layer);
   costs_.open_layer(layer);
   if (costs_.takes_seat()) seats_.open_layer(*spec_, layer);
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
@@ -126,7 +155,8 @@ void Router::begin_layer(std::size_t layer) {
     // A branch of a graph may start on an edge node, and end on that of its last job.
     const NodeIndex node = labels_[start].node;
     if (!last_layer() && is_edge(node)) stay_on_node(start);
-    if (last_layer() && layer > 0 && node == spec_->sink) add_seed(Label(labels_[start]), 0);
+    if (last_layer() && (layer > 0 || origin_ != spec_->source || target_ != spec_->sink) && node == target_)
+      add_seed(Label(labels_[start]), 0);
     expand(start);
   }
 }
@@ -163,7 +193,7 @@ void Router::find_hosts() {
 // help. Otherwise a penalty behind it would be paid only after the whole plant had been searched. Where time counts, a
 // way that reaches it later may still be the better one.
 NodeIndex Router::last_gate() const {
-  if (layer_ == 0 || costs_.aim() != Aim::any || is_edge(spec_->sink)) return Topology::kNoSwitch;
+  if (layer_ == 0 || costs_.aim() != Aim::any || is_edge(target_) || target_ != spec_->sink) return Topology::kNoSwitch;
   const auto gates = topology_.gates_of(spec_->sink);
   return gates.empty() ? Topology::kNoSwitch : index_of_part(gates.back());
 }
@@ -219,24 +249,27 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   // A way back through the switches of the way out has fewer parts that can fail, and leaves room for a standby.
   if (layer_ > 0 && visit.passed != round_) cost += costs_.least_link_cost() / 8;
   PathCost path = labels_[from].path;
-  if (cost == kUnusable || !costs_.add_link(path, arc, cost)) return;
+  if (cost == kUnusable || !add_link(path, from, arc, cost)) return;
   const float key = costs_.score_before_job(path, distance);
   if (key == kUnusable || (visit.round == round_ && key >= visit.key) || (last_layer() && key >= best_key_)) return;
   visit.round = round_;
   visit.key = key;
   push(switches_, {key, static_cast<LabelIndex>(labels_.size()), nullptr});
   labels_.push_back({path, from, arc.resource, arc.to, arc.to_number});
+  if (!topology_.plant().is_passive(arc.to)) return;
+  underway_.resize(labels_.size());
+  underway_.back() = ports_.passed(underway_before(from, arc), arc.resource, bytes_);
 }
 
 void Router::reach_sink(LabelIndex from) {
-  const std::span<const Plant::Port> ports = topology_.plant().ports(spec_->sink);
+  const std::span<const Plant::Port> ports = topology_.plant().ports(target_);
   effort_.spend(std::ssize(ports));
   for (const Plant::Port& port : ports) {
     if (port.to != labels_[from].node) continue;
     const Arc arc = topology_.arc(spec_->sink, port.in);
     const float cost = link_cost(from, arc);
     PathCost path = labels_[from].path;
-    if (cost != kUnusable && costs_.add_link(path, arc, cost)) add_seed({path, from, arc.resource, arc.to}, 0);
+    if (cost != kUnusable && add_link(path, from, arc, cost)) add_seed({path, from, arc.resource, target_}, 0);
   }
 }
 
@@ -245,7 +278,7 @@ float Router::least_score(LabelIndex from, const Topology::Bay& bay) {
   PathCost path = labels_[from].path;
   const Job job = costs_.job_in(bay.district);
   const float cost = costs_.least_node_cost(bay.district, job);
-  if (cost == kUnusable || !costs_.add_link(path, bay.arcs.front(), costs_.least_link_cost()) ||
+  if (cost == kUnusable || !add_link(path, from, bay.arcs.front(), costs_.least_link_cost()) ||
       !costs_.add_job(path, job, bay.job_transit, cost)) {
     return kUnusable;
   }
@@ -285,7 +318,7 @@ bool Router::scan_bay(const Entry& entry, std::uint32_t shares) {
 
 bool Router::open_for_seats(LabelIndex from, const Topology::Bay& bay) {
   PathCost arrived = labels_[from].path;
-  if (!costs_.add_link(arrived, bay.arcs.front(), costs_.least_link_cost())) return false;
+  if (!add_link(arrived, from, bay.arcs.front(), costs_.least_link_cost())) return false;
   seats_.open_district(bay.district, bay.job_transit, arrived, distance_after_host(labels_[from].number));
   return true;
 }
@@ -324,7 +357,7 @@ SeatOffer Router::offer_on(LabelIndex from, NodeIndex node, float to_beat) {
 void Router::add_host(const Entry& entry, const Host& host) {
   const NodeIndex node = host.arc->to;
   PathCost arrived = labels_[entry.label].path;
-  if (!costs_.add_link(arrived, *host.arc, host.link_cost)) return;
+  if (!add_link(arrived, entry.label, *host.arc, host.link_cost)) return;
   const auto arrival = static_cast<LabelIndex>(labels_.size());
   labels_.push_back({arrived, entry.label, host.arc->resource, node});
   add_job(arrival, entry.bay->district, entry.bay->job_transit, host, distance_after_host(labels_[entry.label].number));
@@ -346,7 +379,7 @@ void Router::stay_on_node(LabelIndex from) {
   const NodeIndex node = labels_[from].node;
   const std::uint32_t district = topology_.district_of(node);
   const Job job = costs_.job_in(district);
-  if (job.slots == 0) return;
+  if (job.slots == 0 || costs_.barred(node_part(node))) return;
   const TransitId after = topology_.transit_after(node_resource(node));
   const std::vector<Arc>& uplinks = topology_.exits(node).switches;
   const float distance = distance_after_host(uplinks.empty() ? Topology::kNoSwitch : uplinks.front().to_number);
@@ -360,7 +393,7 @@ void Router::stay_on_node(LabelIndex from) {
 }
 
 void Router::add_seed(const Label& label, float distance) {
-  const float key = costs_.score_after_job(label.path, label.node == spec_->sink ? 0 : distance);
+  const float key = costs_.score_after_job(label.path, label.node == target_ ? 0 : distance);
   if (key == kUnusable) return;
   seeds_.push_back(static_cast<LabelIndex>(labels_.size()));
   labels_.push_back(label);
@@ -410,7 +443,39 @@ float Router::node_cost(LabelIndex from, NodeIndex node, const Job& job) {
   return cost;
 }
 
+PortRoom::Underway Router::underway_before(LabelIndex from, const Arc& arc) const {
+  return topology_.plant().is_passive(labels_[from].node) ? underway_[from]
+                                                          : ports_.begin_on(arc.resource, layer_, bytes_);
+}
+
+// The last link of the way to a label.
+std::optional<CarryRoom::Arrival> Router::arrival_at(LabelIndex index) const {
+  for (std::size_t layer = layer_; index != 0; index = labels_[index].parent, --layer) {
+    if (is_link_resource(labels_[index].resource)) return CarryRoom::Arrival{labels_[index].resource, layer};
+  }
+  return std::nullopt;
+}
+
+bool Router::add_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
+  if (!topology_.plant().is_paced(arc.resource)) return costs_.add_link(path, arc, cost);
+  path.links += cost;
+  path.fixed += ports_.least_slots(underway_before(from, arc), arc.resource, bytes_);
+  return costs_.add_transit(path, arc.transit);
+}
+
 float Router::link_cost(LabelIndex from, const Arc& arc) {
+  const float cost = slots_cost(from, arc);
+  if (cost == kUnusable || (carry_.matters() && !carry_.has_room(arc.resource, layer_, arrival_at(from))))
+    return kUnusable;
+  if (!topology_.plant().is_paced(arc.resource)) return cost;
+  effort_.spend(60);
+  const PortRoom::Underway way = underway_before(from, arc);
+  // Penalties and fees are far above any price, and stay.
+  if (ports_.is_booked(way, arc.resource)) return cost < kLeastPenalty ? costs_.least_link_cost() : cost;
+  return cost + ports_.queue_cost(way, arc.resource, bytes_);
+}
+
+float Router::slots_cost(LabelIndex from, const Arc& arc) {
   const float cost = costs_.link_cost(arc);
   if (cost == kUnusable || costs_.spare(arc) >= bytes_sent_) return cost;
   const Works own = own_use(from, arc.resource);
@@ -423,11 +488,13 @@ void Router::trace(Route& route) {
   route.clear();
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
     const Label& label = labels_[index];
-    if (!is_link_resource(label.resource)) --layer_;
+    // A way that ends on the host where it starts has only a copy of the first label.
+    if (!is_link_resource(label.resource) && layer_-- == 0) break;
     route.push_back(costs_.leg(label.resource, label.node, layer_));
     if (label.offer > 0) offers_[label.offer - 1].apply_to(route.back());
   }
   std::ranges::reverse(route);
+  add_stretches(*spec_, route);
 }
 
 }  // namespace hollowmere::planner

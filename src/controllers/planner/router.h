@@ -4,6 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "planner/carry_room.h"
+#include "planner/host_choice.h"
+#include "planner/port_room.h"
 #include "planner/precheck.h"
 #include "planner/seat_finder.h"
 
@@ -21,7 +24,7 @@ struct Hints {
 class Router {
  public:
   // All must outlive this.
-  Router(Topology& topology, Bookings& bookings, CostModel& costs, Effort& effort);
+  Router(Topology& topology, Bookings& bookings, CostModel& costs, const Marks& marks, Effort& effort);
 
   // Call this before the first search for a spec, and again if what it may use has changed.
   void begin_search() { precheck_outcome_.reset(); }
@@ -29,6 +32,15 @@ class Router {
   [[nodiscard]] bool has_ruled_out() const { return precheck_outcome_.value_or(false); }
   // The cost model must be open for the spec. A thorough search finds a route whenever each hop by itself has room.
   bool find(const Spec& spec, bool thorough, Route& route, const Hints& hints = {});
+
+  // Every route from or to a hosted device takes its stretch. They hold for all of a request.
+  [[nodiscard]] Stretches& stretches() { return stretches_; }
+  // Adds them to a route between the hosts. The cost model must be open for the spec.
+  void add_stretches(const Spec& spec, Route& route);
+  // Whether the cost model's filter bars a stretch of the spec.
+  [[nodiscard]] bool lacks_a_stretch(const Spec& spec) const;
+  [[nodiscard]] PortRoom& ports() { return ports_; }
+  [[nodiscard]] CarryRoom& carry() { return carry_; }
 
  private:
   using Arc = Topology::Arc;
@@ -89,6 +101,10 @@ class Router {
   bool ruled_out();
   bool is_in_vain(int switches);
   float link_cost(LabelIndex from, const Arc& arc);
+  float slots_cost(LabelIndex from, const Arc& arc);
+  [[nodiscard]] bool add_link(PathCost& path, LabelIndex from, const Arc& arc, float cost);
+  [[nodiscard]] PortRoom::Underway underway_before(LabelIndex from, const Arc& arc) const;
+  [[nodiscard]] std::optional<CarryRoom::Arrival> arrival_at(LabelIndex index) const;
   float node_cost(LabelIndex from, NodeIndex node, const Job& job);
   // Beside the programs of the stages that the way to a label has put there.
   [[nodiscard]] bool has_memory(LabelIndex index, NodeIndex node) const;
@@ -100,21 +116,29 @@ class Router {
   Effort& effort_;
   Precheck precheck_;
   SeatFinder seats_;
+  const Marks& marks_;
+  PortRoom ports_;
+  CarryRoom carry_;
+  Stretches stretches_;
   std::optional<bool> precheck_outcome_;
   std::vector<Visit> visits_;  // by switch number
   std::uint32_t round_ = 0;    // counts the layers of all searches
 
   const Spec* spec_ = nullptr;
+  NodeIndex origin_ = 0;  // the source, or its host
+  NodeIndex target_ = 0;  // the sink, or its host
   bool thorough_ = false;
   Hints hints_;
   Topology::Distances to_sink_;
   float sink_to_edges_ = 0;
   std::vector<Label> labels_;
+  std::vector<PortRoom::Underway> underway_;  // by label, for those at passive switches
   std::vector<SeatOffer> offers_;
   std::vector<ResourceIndex> clashes_;  // had room for the chain once, but not again
 
   std::size_t layer_ = 0;
-  float bytes_sent_ = 0;  // in the layers before
+  std::int64_t bytes_ = 0;  // of this layer's message
+  float bytes_sent_ = 0;    // in the layers before
   std::vector<Entry> switches_;
   std::vector<Entry> bays_;
   std::size_t in_sight_ = 0;

@@ -103,7 +103,7 @@ class Overlap {
     return only(shared, [&](PartIndex part) {
       if (contains(unavoidable_, part)) return false;
       if (contains(avoidable_, part)) return true;
-      const bool avoidable = analysis::has_way_around(plant_, spec_, part);
+      const bool avoidable = analysis::has_way_around(plant_, spec_, part, search_.stretches());
       (avoidable ? avoidable_ : unavoidable_).push_back(part);
       return avoidable;
     });
@@ -131,13 +131,18 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
                     SearchFilter filter) {
   Pairing pairing{.second_spec = spec};
   pairing.second_spec.release_us = twin.release_us;
-  pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) { return !contains(shared, part); });
+  // Both pass a device's host, but only one may have a job there.
+  pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) {
+    return !contains(shared, part) ||
+           std::ranges::any_of(jobs_of(twin), [&](const WalkedHop& job) { return part_of(job.resource) == part; });
+  });
   const Marking banned(search.marks(), pairing.apart, kBanned);
   if (const auto edge = std::ranges::find_if(pairing.apart, std::bind_front(is_edge, std::cref(search.plant())));
       edge != pairing.apart.end())
     filter.away_from_zone = search.plant().zone_of(index_of_part(*edge));
   const Mending alike{.twin = &twin};
   filter.mending = &alike;
+  filter.twin = &twin;
   pairing.second = find_beside_own(search, pairing.second_spec, filter);
   return pairing;
 }

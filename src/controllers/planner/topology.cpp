@@ -110,6 +110,11 @@ void Topology::find_transits() {
     const Link& link = plant_->links()[index];
     const TransitId id = intern(link.jitter, Micros{link.delay_us} + timing.clock_error_us);
     transit_after_[link_resource(index, false)] = transit_after_[link_resource(index, true)] = id;
+    // The time of a segment is its first leg's. All that varies after that is the sender's stall.
+    for (const ResourceIndex way : {link_resource(index, false), link_resource(index, true)}) {
+      const Node& sender = plant_->nodes()[plant_->from(way)];
+      if (plant_->is_paced(way)) transit_after_[way] = intern(sender.stall.value_or(sender.jitter), 0);
+    }
     distance += transit_distances_[id];
     const auto unavoidable = static_cast<float>(1 + transits_[id].least() + transits_[id].usual_loss());
     unavoidable_share_ = std::min(unavoidable_share_, unavoidable / static_cast<float>(transit_distances_[id]));
@@ -118,6 +123,8 @@ void Topology::find_transits() {
   if (plant_->links().empty()) return;
   const std::int32_t least_delay_us = std::ranges::min_element(plant_->links(), {}, &Link::delay_us)->delay_us;
   mildest_link_ = intern(mildest_jitter(*plant_), Micros{least_delay_us} + timing.clock_error_us);
+  // A link of a segment need not take a whole slot.
+  if (plant_->has_segments()) std::tie(mildest_link_, unavoidable_share_) = std::pair(intern(kNoJitter, 0), 0.0F);
   link_distance_ = static_cast<float>(distance / static_cast<double>(plant_->links().size()));
   guard_share_ = static_cast<float>(1 - fixed / distance);
 }
@@ -287,8 +294,10 @@ void Topology::number_resources() {
 }
 
 std::vector<Topology::Reach> Topology::approach_to(NodeIndex node) const {
+  if (is_switch(node)) return {{numbers_[node], 0}};
   std::vector<Reach> approach;
-  for (const Arc& out : exits_[node].switches) approach.emplace_back(numbers_[out.to], transit_distances_[out.transit]);
+  for (const Arc& out : exits_[node].switches)
+    approach.emplace_back(numbers_[out.to], plant_->is_passive(out.to) ? 1 : transit_distances_[out.transit]);
   return approach;
 }
 
@@ -297,7 +306,8 @@ void Topology::find_approaches() {
   std::vector<Reach> beside_edges;
   approach_of_.resize(exits_.size());
   for (NodeIndex node = 0; node < exits_.size(); ++node) {
-    if (is_switch(node)) continue;
+    // A way ends at a switch only if that is a device's host.
+    if (is_switch(node) && (!plant_->has_segments() || plant_->is_passive(node))) continue;
     std::vector<Reach> approach = approach_to(node);
     if (plant_->nodes()[node].kind == NodeKind::edge)
       beside_edges.insert(beside_edges.end(), approach.begin(), approach.end());

@@ -108,6 +108,8 @@ class Books:
             spec, own = spec_of(status, grant), Counter()
             period = spec.get("period_us", self._cycle_us) // self._slot_us
             for hop, _, message in specs.hops(grant):
+                if "links" in hop:
+                    continue  # a segment holds no slots (ports.py)
                 what, runs = (hop["link"], hop["from"]) if "link" in hop else (hop["node"], None), hop["runs"]
                 if hop.get("seats", 1) > 1:
                     stage = spec["stages"][message]

@@ -72,6 +72,11 @@ def hops(grant):
         yield hop, after, messages[-1]
 
 
+def links(hop):
+    """Those of a segment, the one of a hop between two agents, or none for a job."""
+    return hop.get("links", [hop["link"]] if "link" in hop else [])
+
+
 def jobs(spec, grant):
     """The node, the index and the stage of each."""
     return [(hop["node"], index, spec["stages"][index]) for hop, _, index in hops(grant) if "node" in hop]

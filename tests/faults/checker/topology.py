@@ -20,7 +20,7 @@ class Paths:
             self._ports[link["b"]].append((link["id"], link["a"]))
 
     def parts(self, grant):
-        return set().union(*(self._parts[hop["link"]] for hop in grant["hops"] if "link" in hop))
+        return set().union(*(self._parts[link] for hop in grant["hops"] for link in specs.links(hop)))
 
     def neighbours(self, node):
         return {to for _, to in self._ports[node]}
@@ -63,20 +63,25 @@ class Paths:
         """The parts that every grant needs and no fallback covers."""
         return set.intersection(*map(self.parts, grants)).difference(*map(covered, its_fallbacks))
 
-    def must_survive(self, spec, part):
-        """Its protection names the part, and the topology has a way around it, however full or slow."""
+    def must_survive(self, spec, part, hosts=None):
+        """Its protection names the part, and the topology has a way around it, however full or slow.
+
+        `hosts` has the host of each hosted device, by the device and its role. A way leads from host to host.
+        """
+        hosts = hosts or {}
         is_edge = self.nodes.get(part, {}).get("kind") == "edge"
         if spec.get("protection") not in (("full", "edge") if is_edge else ("full",)):
             return False
         ends = [*specs.sources(spec), *specs.sinks(spec)]
         if any(part == end or all(part in port for port in self._ports[end]) for end in ends):
             return False  # which spares most searches of a large plant
-        made_at = {source: {source} for source in specs.sources(spec)}
+        made_at = {source: {hosts.get((source, "source"), source)} for source in specs.sources(spec)}
         for index, stage in enumerate(spec["stages"]):
             reached = [made_at[message] | self._reached(made_at[message], part)
                        for message in specs.inputs(spec, index)]
             made_at[index] = {node for node in set.intersection(*reached) if may_run(stage, self.nodes[node])}
-        return all(sink in self._reached(made_at[message], part) for sink, (message, _) in specs.sinks(spec).items())
+        return all(hosts.get((sink, "sink"), sink) in self._reached(made_at[message], part)
+                   for sink, (message, _) in specs.sinks(spec).items())
 
     def _reached(self, senders, without):
         reached, senders = set(), list(senders)

@@ -4,6 +4,7 @@ from math import ceil
 
 from checker import specs
 from checker.books import limits_of
+from checker.ports import FULL_FRAME, Cabling
 from checker.topology import may_run
 
 Arrival = namedtuple("Arrival", "node message time_us may_leave")
@@ -16,9 +17,8 @@ class Stuck(Exception):
 class Walk:
     def __init__(self, plant):
         self.slot_us, self.clock_error_us = plant["slot_us"], plant.get("clock_error_us", 0)
-        self.links = {link["id"]: link for link in plant["links"]}
-        self.limits = limits_of(plant)
-        self.nodes = {node["id"]: node for node in plant["nodes"]}
+        self.cabling, self.limits = Cabling(plant), limits_of(plant)
+        self.links, self.nodes = self.cabling.links, self.cabling.nodes
 
     def fault(self, spec, grant, wait_us):
         arrivals = []
@@ -27,7 +27,8 @@ class Walk:
                 taken = [arrivals[index] for index in after]
                 if not taken and message in specs.sources(spec):
                     taken = [Arrival(message, message, grant["release_us"], True)]
-                arrivals.append((self._cross if "link" in hop else self._compute)(spec, hop, message, taken))
+                take = self._compute if "node" in hop else self._cross if "link" in hop else self._pace
+                arrivals.append(take(spec, hop, message, taken))
         except Stuck as stuck:
             return str(stuck)
         for sink, (message, deadline_us) in specs.sinks(spec).items():
@@ -42,12 +43,38 @@ class Walk:
         link, at = self.links[hop["link"]], hop["from"]
         if [(one.node, one.may_leave) for one in taken] != [(at, True)] or at not in (link["a"], link["b"]):
             raise Stuck(f"cannot take {link['id']} from {at}")
+        if self.cabling.lacks_agent(link["a"]) or self.cabling.lacks_agent(link["b"]):
+            raise Stuck(f"holds slots on {link['id']}, where no agent keeps to them")
         ready = ceil(taken[0].time_us / self.slot_us)
         if not (done := self._sent(hop["runs"], ready, specs.size(spec, message), self.limits[link["id"], at])):
             raise Stuck(f"has too little budget on {link['id']}")
         to = link["b"] if at == link["a"] else link["a"]
         return Arrival(to, message, done * self.slot_us + link.get("delay_us", 0) + self.clock_error_us,
                        self.nodes[to]["kind"] == "switch")
+
+    def _pace(self, spec, hop, message, taken):
+        """A host passes on what comes from its device, and what goes to it."""
+        sender, *between, receiver = self.cabling.stops(hop)
+        hosts = self.cabling.hosts
+        if [one.node for one in taken] != [sender] or not (taken[0].may_leave or hosts(receiver)):
+            raise Stuck(f"cannot start a segment from {sender}")
+        passive = [bool(self.nodes[node].get("passive")) for node in (sender, receiver, *between)]
+        if any(passive[:2]) or not all(passive[2:]) or not (between or hosts(sender) or hosts(receiver)):
+            raise Stuck(f"has a segment from {sender} that does not lead across passive switches")
+        if any(hosts(end) and other not in hosts(end) for end, other in ((sender, receiver), (receiver, sender))):
+            raise Stuck(f"has a segment from {sender} that joins a hosted device to another node than its host")
+        (first, count, _), = hop["runs"]
+        need, arrival_us = self._paced(spec, hop, message)
+        if max(first, ceil(taken[0].time_us / self.slot_us)) + need > first + count:
+            raise Stuck(f"has too short a run from {sender}")
+        return Arrival(receiver, message, arrival_us, self.nodes[receiver]["kind"] == "switch" or bool(hosts(sender)))
+
+    def _paced(self, spec, hop, message):
+        """The slots from a segment's first frame to its last, and the time by which its message has arrived."""
+        (first, count, rate), = hop["runs"]
+        travel_us = sum(hop["queue_us"]) + sum(map(self.cabling.crossing_us, hop["links"])) + self.clock_error_us
+        return (-(-self.cabling.frames(spec, hop, message)[0] * FULL_FRAME // rate),
+                (first + count) * self.slot_us + ceil(travel_us))
 
     def _compute(self, spec, hop, index, taken):
         node = self.nodes[hop["node"]]

@@ -1,0 +1,202 @@
+#include "model/queues.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "model/passive.h"
+#include "model/walk.h"
+
+namespace hollowmere {
+namespace {
+
+__extension__ using Wide = __int128;
+
+// The bytes that a rate gives in a time, rounded up. The ceiling is past any memory, and safe to add up.
+std::int64_t bytes_in(Micros us, std::int64_t rate, Micros slot_us) {
+  constexpr std::int64_t kCeiling = std::int64_t{1} << 42;
+  std::int64_t product = 0;
+  return __builtin_mul_overflow(us, rate, &product) ? kCeiling : std::min(ceil_div(product, slot_us), kCeiling);
+}
+
+}  // namespace
+
+std::int64_t PortDraw::burst_bytes(Micros slot_us) const { return frame_bytes + bytes_in(lag_us, rate, slot_us); }
+
+bool PortDraw::shares_with(const PortDraw& other) const {
+  return port == other.port && input == other.input && sender == other.sender && message == other.message &&
+         pacer == other.pacer;
+}
+
+void PortDraw::widen_to(const PortDraw& other) {
+  rate = std::max(rate, other.rate);
+  frame_bytes = std::max(frame_bytes, other.frame_bytes);
+  lag_us = std::max(lag_us, other.lag_us);
+  queue_us = std::min(queue_us, other.queue_us);
+}
+
+std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants) {
+  std::vector<PortDraw> each;
+  for (const Grant* grant : grants) {
+    const Walk hops = walk(plant, *grant);
+    for (const Segment& segment : segments_of(grant->hops)) {
+      PortDraw draw{.sender = segment.sender(plant),
+                    .message = hops[segment.first].message,
+                    .pacer = segment.hops.front().pacer,
+                    .rate = segment.run().amount,
+                    .frame_bytes = segment.hops.front().frame_bytes,
+                    .lag_us = send_window_us(plant, segment.sender(plant))};
+      for (const Hop& hop : segment.hops) {
+        draw.port = hop.resource;
+        draw.queue_us = hop.queue_us;
+        each.push_back(draw);
+        draw.input = hop.resource;
+        draw.lag_us += travel_us(plant, hop);
+      }
+    }
+  }
+  std::ranges::sort(each);
+  std::vector<PortDraw> draws;
+  for (const PortDraw& draw : each)
+    !draws.empty() && draws.back().shares_with(draw) ? draws.back().widen_to(draw) : draws.push_back(draw);
+  return draws;
+}
+
+// In t slots an input brings at most the lesser of two lines: its draws' bursts and then their rates, or what its cable
+// can pass. The sum of those, less what the port sends, rises until enough inputs have used up their bursts. The
+// backlog is largest at that corner.
+std::int64_t Queues::backlog_bytes(const Inputs& inputs, std::int64_t capacity) {
+  struct Corner {  // it lies at `bytes / rate` slots
+    std::int64_t bytes;
+    std::int64_t rate;
+  };
+  absl::InlinedVector<Corner, 32> corners;
+  std::int64_t bytes = 0;
+  std::int64_t slope = -capacity;
+  for (const Input& input : inputs) {
+    const Corner corner{input.burst_bytes - input.line_burst_bytes, input.line_rate - input.rate};
+    const bool is_held_back = corner.bytes > 0 && corner.rate > 0;
+    bytes += is_held_back ? input.line_burst_bytes : input.burst_bytes;
+    slope += is_held_back ? input.line_rate : input.rate;
+    if (is_held_back) corners.push_back(corner);
+  }
+  if (slope <= 0) return bytes;
+  std::ranges::sort(corners, [](Corner a, Corner b) { return Wide{a.bytes} * b.rate < Wide{b.bytes} * a.rate; });
+  for (const Corner& corner : corners) {
+    bytes += corner.bytes;
+    slope -= corner.rate;
+    if (slope <= 0) return bytes - static_cast<std::int64_t>(Wide{-slope} * corner.bytes / corner.rate);
+  }
+  return bytes;  // the rates alone overbook the port
+}
+
+void Queues::add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const {
+  const Micros slot_us = plant_->timing().slot_us;
+  Input* input = std::ranges::find(inputs, draw.input, &Input::link);
+  if (input == inputs.end()) {
+    input = &inputs.emplace_back(Input{draw.input});
+    if (draw.input != kOwnFrames) {
+      const double mbps = plant_->links()[index_of_resource(draw.input)].mbps;
+      input->line_rate = static_cast<std::int64_t>(std::ceil(mbps * static_cast<double>(slot_us) / 8));
+      input->line_burst_bytes =
+          kFullFrame + bytes_in(longest_crossing_us(*plant_, draw.input), input->line_rate, slot_us);
+    }
+  }
+  input->rate += sign * draw.rate;
+  input->burst_bytes += sign * draw.burst_bytes(slot_us);
+  if (input->rate == 0) inputs.erase(input);
+}
+
+Queues::Fill Queues::fill_of(ResourceIndex port, const Inputs& inputs) const {
+  Fill fill;
+  if (inputs.empty()) return fill;
+  for (const Input& input : inputs) fill.rate += input.rate;
+  const std::int64_t capacity = std::max(plant_->capacity(port), 1);
+  const std::int64_t ahead = backlog_bytes(inputs, capacity) + other_bytes(*plant_, port);
+  std::int64_t product = 0;
+  fill.stay_us =
+      __builtin_mul_overflow(ahead, plant_->timing().slot_us, &product) ? kNever : ceil_div(product, capacity);
+  // A frame keeps all its memory until its last byte has left.
+  if (plant_->is_passive(plant_->from(port))) fill.memory_bytes = ahead + kFullFrame;
+  return fill;
+}
+
+void Queues::add(const PortDraw& draw, std::int32_t sign) {
+  Port& port = ports_[draw.port];
+  add_to(port.inputs, draw, sign);
+  if ((port.allowances[draw.queue_us] += sign) == 0) port.allowances.erase(draw.queue_us);
+  const Fill before = std::exchange(port.fill, fill_of(draw.port, port.inputs));
+  memory_bytes_[plant_->from(draw.port)] += port.fill.memory_bytes - before.memory_bytes;
+  if (port.allowances.empty()) {
+    ports_.erase(draw.port);
+  } else {
+    port.fill.allowed_us = port.allowances.begin()->first;
+  }
+}
+
+Queues Queues::excerpt(std::span<const PortDraw> draws) const {
+  Queues part(*plant_);
+  for (const PortDraw& draw : draws) {
+    if (const auto found = ports_.find(draw.port); found != ports_.end()) part.ports_.insert(*found);
+    part.memory_bytes_[plant_->from(draw.port)] = memory_of(plant_->from(draw.port));
+  }
+  return part;
+}
+
+std::int64_t Queues::memory_of(NodeIndex node) const {
+  const auto found = memory_bytes_.find(node);
+  return found == memory_bytes_.end() ? 0 : found->second;
+}
+
+Queues::Fill Queues::fill(ResourceIndex port) const {
+  const auto found = ports_.find(port);
+  if (found == ports_.end()) return {};
+  Fill fill = found->second.fill;
+  fill.switch_memory_bytes = memory_of(plant_->from(port));
+  return fill;
+}
+
+Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const {
+  const auto found = ports_.find(more.port);
+  const Fill before = found == ports_.end() ? Fill{} : found->second.fill;
+  Inputs inputs = found == ports_.end() ? Inputs{} : found->second.inputs;
+  add_to(inputs, more, 1);
+  if (less.rate > 0) add_to(inputs, less, -1);
+  Fill fill = fill_of(more.port, inputs);
+  fill.allowed_us = std::min(before.allowed_us, more.queue_us);
+  fill.switch_memory_bytes = memory_of(plant_->from(more.port)) + fill.memory_bytes - before.memory_bytes;
+  return fill;
+}
+
+std::optional<Queues::Limit> Queues::limit_passed(ResourceIndex port, const Fill& fill) const {
+  if (fill.rate > plant_->capacity(port)) return Limit::rate;
+  if (fill.memory_bytes > 0) {
+    const Node& node = plant_->nodes()[plant_->from(port)];
+    if (node.port_buffer_bytes && fill.memory_bytes > *node.port_buffer_bytes) return Limit::port_memory;
+    if (fill.switch_memory_bytes > node.buffer_bytes) return Limit::switch_memory;
+  }
+  return fill.stay_us > fill.allowed_us ? std::optional(Limit::stay) : std::nullopt;
+}
+
+std::string Queues::describe(ResourceIndex port, const Fill& fill, Limit limit) const {
+  const Node& node = plant_->nodes()[plant_->from(port)];
+  const auto mbps = [&](std::int64_t rate) { return 8.0 * static_cast<double>(rate) / plant_->timing().slot_us; };
+  switch (limit) {
+    case Limit::rate:
+      return fmt::format("its rates come to {:.1f} Mbit/s, and {:.1f} are reservable", mbps(fill.rate),
+                         mbps(plant_->capacity(port)));
+    case Limit::port_memory:
+      return fmt::format("its queue can take {} bytes, and the port_buffer_bytes of {} is {}", fill.memory_bytes,
+                         node.id, port_buffer_bytes(node));
+    case Limit::switch_memory:
+      return fmt::format("the queues of {} can take {} bytes together, and its buffer_bytes is {}", node.id,
+                         fill.switch_memory_bytes, node.buffer_bytes);
+    case Limit::stay:
+      break;
+  }
+  return fmt::format("a frame can stay in its queue for {} us, and a chain's proof allows for only {}", fill.stay_us,
+                     fill.allowed_us);
+}
+
+}  // namespace hollowmere

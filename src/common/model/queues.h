@@ -1,0 +1,104 @@
+#pragma once
+
+// The capacity rule for segments. A port is the queue at the start of one direction of a paced link. Its segments count
+// at all times, also outside their runs, so no stall and no wrong clock can overfill it. docs/switches.md has the
+// proof. Rates are in bytes a slot.
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "model/segment.h"
+
+namespace hollowmere {
+
+// Stands for the input of a sender's own network card, which no cable limits.
+inline constexpr ResourceIndex kOwnFrames = 0;
+
+// What one pacer can bring to one port over one input: in any time t, a frame and what its rate gives in t + lag.
+// Segments that share a pacer count once, with the worst of their numbers.
+struct PortDraw {
+  ResourceIndex port = 0;
+  ResourceIndex input = kOwnFrames;
+  NodeIndex sender = 0;
+  Message message = Message::none;
+  std::uint16_t pacer = 0;
+  std::int64_t rate = 0;
+  std::int64_t frame_bytes = 0;
+  Micros lag_us = 0;              // the send window, and the most that the ports before can have held a frame up
+  Micros queue_us = kMaxQueueUs;  // the longest stay here that the proof allows for
+  auto operator<=>(const PortDraw&) const = default;
+
+  [[nodiscard]] std::int64_t burst_bytes(Micros slot_us) const;
+  [[nodiscard]] bool shares_with(const PortDraw& other) const;
+  void widen_to(const PortDraw& other);
+};
+
+// Those of one chain's grants and fallbacks. No switch can tell whether a fallback is needed, so they count in full.
+std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants);
+
+// The sums of the draws on every port. The result does not depend on the order of the calls.
+class Queues {
+ public:
+  // A port in the worst case that its draws allow.
+  struct Fill {
+    std::int64_t rate = 0;
+    Micros stay_us = 0;                    // of one frame, until it has left
+    Micros allowed_us = kMaxQueueUs;       // the shortest stay that any of its segments' proofs allows for
+    std::int64_t memory_bytes = 0;         // zero for a sender's own card, which has its host's memory
+    std::int64_t switch_memory_bytes = 0;  // of all the switch's ports
+  };
+  enum class Limit : std::uint8_t { rate, port_memory, switch_memory, stay };
+
+  // The plant must outlive this.
+  explicit Queues(const Plant& plant) : plant_(&plant) {}
+
+  // Adds with a sign of 1, and takes away with -1.
+  void add(const PortDraw& draw, std::int32_t sign);
+  // A copy on which to try these draws. It knows only their ports, and their switches' memory.
+  [[nodiscard]] Queues excerpt(std::span<const PortDraw> draws) const;
+
+  [[nodiscard]] Fill fill(ResourceIndex port) const;
+  // As it would be with `more`, in the place of `less`. That is a booked draw on the same port and input, or empty.
+  [[nodiscard]] Fill fill_with(const PortDraw& more, const PortDraw& less) const;
+  // The first limit that the port would pass, if any.
+  [[nodiscard]] std::optional<Limit> limit_passed(ResourceIndex port, const Fill& fill) const;
+  [[nodiscard]] bool is_overbooked(ResourceIndex port) const {
+    return !ports_.empty() && limit_passed(port, fill(port));
+  }
+  // For a person, such as "130000 bytes can queue there, and its port_buffer_bytes is 128000".
+  [[nodiscard]] std::string describe(ResourceIndex port, const Fill& fill, Limit limit) const;
+
+ private:
+  struct Input {
+    ResourceIndex link = kOwnFrames;
+    std::int64_t rate = 0;
+    std::int64_t burst_bytes = 0;
+    // The cable itself brings at most this burst, and then its line rate.
+    std::int64_t line_rate = 0;
+    std::int64_t line_burst_bytes = 0;
+  };
+  using Inputs = absl::InlinedVector<Input, 4>;
+  struct Port {
+    Inputs inputs;
+    absl::btree_map<Micros, std::int32_t> allowances;  // how many draws have each queue_us
+    Fill fill;                                         // without the switch's memory
+  };
+
+  void add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const;
+  [[nodiscard]] Fill fill_of(ResourceIndex port, const Inputs& inputs) const;
+  [[nodiscard]] static std::int64_t backlog_bytes(const Inputs& inputs, std::int64_t capacity);
+  [[nodiscard]] std::int64_t memory_of(NodeIndex node) const;
+
+  const Plant* plant_;
+  absl::flat_hash_map<ResourceIndex, Port> ports_;
+  absl::flat_hash_map<NodeIndex, std::int64_t> memory_bytes_;
+};
+
+}  // namespace hollowmere

@@ -1,0 +1,193 @@
+#include "planner/port_room.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <tuple>
+
+#include "model/passive.h"
+#include "planner/route.h"
+
+namespace hollowmere::planner {
+namespace {
+
+// What a port may come to carry: a share of its rate, and a frame for each of so many chains. A burst is a frame and
+// the rate times the lag. journal/queue-bound.md has the sweeps.
+struct Forecast {
+  double load;
+  double frames;
+};
+constexpr Forecast kBusyCard{0.5, 40};
+constexpr Forecast kBusyPort{0.8, 100};
+// No port comes after the last one of a segment, so its allowance costs only time.
+constexpr double kLastPortUs = 3'000;
+// Of the memory of a port at the first switch, which must take the bursts of several cards.
+constexpr double kCardShareOfPort = 0.45;
+constexpr double kRecovery = 1.125;
+// The estimates are rough, so a port that seems to have no room is only the last choice.
+constexpr float kFullPortCost = 100;
+
+}  // namespace
+
+PortRoom::PortRoom(const Topology& topology, const Bookings& bookings)
+    : topology_(topology), plant_(topology.plant()), bookings_(bookings), empty_(plant_) {}
+
+void PortRoom::open(const Spec& spec, SearchFilter filter) {
+  spec_ = &spec;
+  is_branch_ = filter.is_branch;
+  queues_ = filter.empty ? &empty_ : &bookings_.occupancy().queues();
+  shared_.clear();
+  if (plant_.has_segments() && !filter.empty) find_shared_pacers(spec, filter);
+}
+
+// A hosted device has one pacer. A fallback takes over the pacers of the segments that it replaces: in a line that is
+// any of its twin's, and in a graph those that pass the failed part.
+void PortRoom::find_shared_pacers(const Spec& spec, SearchFilter filter) {
+  const std::span<const PartIndex> covers =
+      bookings_.borrowing() != nullptr ? bookings_.borrowing()->covers() : std::span<const PartIndex>();
+  const auto is_covered = [&](const Hop& hop) {
+    return std::ranges::count(covers, part_of(hop.resource)) +
+               std::ranges::count(covers, node_part(plant_.to(hop.resource))) >
+           0;
+  };
+  std::vector<const Grant*> own;
+  std::vector<std::pair<NodeIndex, std::uint16_t>> pacers;
+  const Grant* twin = filter.twin;
+  for (const Segment& segment : segments_of(twin != nullptr ? twin->hops : std::span<const Hop>())) {
+    if (!covers.empty() && (!filter.is_branch || std::ranges::any_of(segment.hops, is_covered)))
+      pacers.emplace_back(segment.sender(plant_), segment.hops.front().pacer);
+  }
+  if (pacers.empty() && !plant_.is_hosted(spec.source)) return;
+  for (const GrantPtr& grant : bookings_.booked_for(chain_of(spec))) own.push_back(grant.get());
+  shared_ = port_draws_of(plant_, own);
+  std::erase_if(shared_, [&](const PortDraw& draw) {
+    return !plant_.is_hosted(draw.sender) && std::ranges::count(pacers, std::pair(draw.sender, draw.pacer)) == 0;
+  });
+}
+
+PortDraw PortRoom::first_draw(NodeIndex sender, std::size_t layer) const {
+  PortDraw draw{.sender = sender, .lag_us = send_window_us(plant_, sender)};
+  // A branch numbers its stages in its own way.
+  const Message message = layer == 0 ? sent_by(spec_->source) : made_by(layer - 1);
+  for (const PortDraw& booked : shared_) {
+    if (booked.sender == sender && (is_branch_ || booked.message == message))
+      std::tie(draw.message, draw.pacer) = std::tie(booked.message, booked.pacer);
+  }
+  return draw;
+}
+
+PortDraw PortRoom::shared_with(const PortDraw& draw) const {
+  const auto booked = std::ranges::find_if(shared_, [&](PortDraw one) {
+    if (is_branch_) one.message = draw.message;
+    return one.shares_with(draw);
+  });
+  return booked == shared_.end() ? PortDraw{} : *booked;
+}
+
+Queues::Fill PortRoom::fill_with(const PortDraw& draw) const {
+  const PortDraw booked = shared_with(draw);
+  PortDraw wider = draw;
+  wider.widen_to(booked);
+  return queues_->fill_with(wider, booked);
+}
+
+bool PortRoom::fits_together(const Grant& grant) const {
+  std::vector<PortDraw> draws = port_draws_of(plant_, std::array{&grant});
+  Queues trial = queues_->excerpt(draws);
+  for (PortDraw& draw : draws) {
+    const PortDraw booked = shared_with(draw);
+    draw.widen_to(booked);
+    trial.add(draw, 1);
+    if (booked.rate > 0) trial.add(booked, -1);
+  }
+  return std::ranges::none_of(draws, [&](const PortDraw& draw) { return trial.is_overbooked(draw.port); });
+}
+
+bool PortRoom::leads_to_edges(ResourceIndex link) const {
+  const auto distance_of = [&](NodeIndex node) -> std::int32_t {
+    if (topology_.is_switch(node)) return topology_.distances_to_edges()[topology_.switch_number(node)];
+    return plant_.capacity(node_resource(node)) > 0 ? 0 : INT32_MAX;
+  };
+  return distance_of(plant_.to(link)) <= distance_of(plant_.from(link));
+}
+
+// A long allowance leaves a port room for later chains, but makes larger bursts at the ports after it. The shortest one
+// limits a port, so a chain goes neither below that nor far above. The little that it does go above lets a port recover
+// once the tight chain that set its limit has left.
+Micros PortRoom::wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill) const {
+  const Node& from = plant_.nodes()[plant_.from(draw.port)];
+  const Node& to = plant_.nodes()[plant_.to(draw.port)];
+  const double byte_us = static_cast<double>(plant_.timing().slot_us) / plant_.capacity(draw.port);
+  const auto to_drain = [&](const Node& node) { return static_cast<double>(port_buffer_bytes(node)) * byte_us; };
+  const Forecast& busy = from.passive ? kBusyPort : kBusyCard;
+  double us = busy.load * static_cast<double>(draw.lag_us) + busy.frames * kFullFrame * byte_us;
+  if (!to.passive) us = std::max(us, kLastPortUs);
+  if (!from.passive && to.passive) us = std::min(us, kCardShareOfPort * to_drain(to));
+  if (const auto limit_us = static_cast<double>(fill.allowed_us); fill.allowed_us < kMaxQueueUs)
+    us = std::clamp(us, limit_us, kRecovery * limit_us);
+  if (from.passive) us = std::min(us, to_drain(from));
+  return static_cast<Micros>(std::min<double>(us, kMaxQueueUs));
+}
+
+PortRoom::Underway PortRoom::begin_on(ResourceIndex link, std::size_t layer, std::int64_t bytes) const {
+  const Micros slot_us = plant_.timing().slot_us;
+  const Slots stall = topology_.transits()[topology_.transit_after(link)].spread(spec_->max_miss);
+  Slots time = deadline_slots(plant_, *spec_) - stall;
+  for (const Stage& stage : spec_->stages) time -= ceil_div(stage.wcet_us, slot_us) + stall;
+  Underway way{first_draw(plant_.from(link), layer)};
+  way.draw.frame_bytes = std::min(bytes, kFullFrame);
+  way.draw.rate = ceil_div(bytes, std::max<Slots>(std::min(time * 7 / 8, spec_->period_us / slot_us - stall), 1));
+  return way;
+}
+
+bool PortRoom::is_booked(const Underway& way, ResourceIndex link) const {
+  PortDraw draw = way.draw;
+  draw.port = link;
+  return shared_with(draw).rate > 0;
+}
+
+// The price of the link's rate is the cost model's. This is the like for the memory and the time of its queue.
+float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t bytes) const {
+  PortDraw draw = way.draw;
+  draw.port = link;
+  const Queues::Fill fill = fill_with(draw);
+  if (!fits(link, fill)) return kFullPortCost;
+  const Node& node = plant_.nodes()[plant_.from(link)];
+  const auto share = [](std::int64_t part, std::int64_t whole) {
+    return static_cast<float>(part) / static_cast<float>(std::max<std::int64_t>(whole, 1));
+  };
+  const float used = std::max({share(fill.stay_us, fill.allowed_us), share(fill.memory_bytes, port_buffer_bytes(node)),
+                               share(fill.switch_memory_bytes, node.buffer_bytes)});
+  return used * used * used / (1.05F - used) * static_cast<float>(bytes) / bookings_.typical_bytes(bytes);
+}
+
+// The last frame's own time is part of its stay in the queues.
+float PortRoom::slots_on(ResourceIndex link, std::int64_t bytes) const {
+  return static_cast<float>(std::max<std::int64_t>(bytes - kFullFrame, 0)) / static_cast<float>(plant_.capacity(link));
+}
+
+float PortRoom::least_slots(const Underway& way, ResourceIndex link, std::int64_t bytes) const {
+  return std::max(slots_on(link, bytes) - way.sending, 0.0F) +
+         static_cast<float>(longest_crossing_us(plant_, link)) / static_cast<float>(plant_.timing().slot_us);
+}
+
+PortRoom::Underway PortRoom::passed(Underway way, ResourceIndex link, std::int64_t bytes) const {
+  way.draw.port = link;
+  const Queues::Fill fill = fill_with(way.draw);
+  way.draw.lag_us +=
+      std::clamp(fill.stay_us, wanted_queue_us(way.draw, fill), kMaxQueueUs) + longest_crossing_us(plant_, link);
+  way.draw.input = link;
+  way.sending = std::max(way.sending, slots_on(link, bytes));
+  return way;
+}
+
+std::optional<std::string> PortRoom::cause_at(ResourceIndex port, bool empty) const {
+  const auto found = causes_.find({port, empty});
+  const std::optional<Queues::Limit> limit =
+      found == causes_.end() ? std::nullopt : empty_.limit_passed(port, found->second);
+  if (!limit) return std::nullopt;
+  if (found->second.rate >= INT32_MAX)
+    return fmt::format("the stall of {} leaves no time to send within a period", plant_.nodes()[plant_.from(port)].id);
+  return "with this chain " + empty_.describe(port, found->second, *limit);
+}
+
+}  // namespace hollowmere::planner

@@ -1,0 +1,307 @@
+#include "planner/segment_fitter.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/codec.h"
+#include "model/passive.h"
+
+namespace hollowmere::planner {
+namespace {
+
+constexpr int kBisections = 8;
+constexpr int kMostRounds = 6;
+// Shares of a deadline's slack: for the queues where the rates could use all of it, and for the segments as a whole
+// where a job is likely to wait for its lane.
+constexpr double kShareForQueues = 0.5;
+constexpr double kShareBesideWaits = 0.85;
+// Where time is short, a port's headroom is in proportion to its present queue and this much more. Ports that lead
+// away from the edge nodes mostly carry small results, and get less.
+constexpr Micros kIdlePortUs = 100;
+constexpr double kWayBackWeight = 0.3;
+
+}  // namespace
+
+SegmentFitter::SegmentFitter(const Topology& topology, PortRoom& room, Placer& placer, Effort& effort)
+    : topology_(topology), plant_(topology.plant()), room_(room), placer_(placer), effort_(effort) {}
+
+void SegmentFitter::open(const Spec& spec, Route& route, SearchFilter filter) {
+  drafts_.clear();
+  repeated_.reset();
+  if (!plant_.has_segments()) return;
+  spec_ = &spec;
+  route_ = &route;
+  period_ = spec.period_us / plant_.timing().slot_us;
+  queues_us_.resize(route.size());
+  room_.open(spec, filter);
+  for (std::size_t index = 0, layer = 0; index < route.size(); ++index) {
+    Leg& leg = route[index];
+    leg.is_paced = plant_.is_paced(leg.resource);
+    if (leg.is_paced) leg.service = 0;
+    // The proof has a message arrive at one time, so a further chance after a paced link would gain nothing.
+    if (index > 0 && route[index - 1].is_paced) std::tie(leg.most, leg.crowded) = std::pair(1.0F, true);
+    if (leg.is_paced && !plant_.is_passive(plant_.from(leg.resource))) add_draft(index, layer, filter);
+    layer += leg.is_link() ? 0 : 1;
+  }
+  for (Draft& draft : drafts_) find_fastest(draft);
+  set_services();
+}
+
+void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter filter) {
+  const Route& route = *route_;
+  std::size_t last = first;
+  while (plant_.is_passive(plant_.to(route[last].resource))) ++last;
+  const NodeIndex sender = plant_.from(route[first].resource);
+  const std::int64_t payload = layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes;
+  Draft draft{first, last + 1,
+              PacedMessage(paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached)),
+              room_.first_draw(sender, layer)};
+  draft.draw.frame_bytes = draft.message.largest_frame();
+  draft.spare = topology_.transits()[topology_.transit_after(route[first].resource)].guard(allowed_risk(*spec_));
+  draft.least_sending = draft.spare == 0 ? 1 : 0;
+  if (plant_.is_hosted(sender) && filter.twin != nullptr) {
+    for (const Segment& segment : segments_of(filter.twin->hops)) {
+      if (segment.sender(plant_) == sender && segment.hops.size() == draft.end - first) repeated_ = segment;
+    }
+  }
+  if (first > 0 || !repeated_) drafts_.push_back(draft);
+}
+
+std::int64_t SegmentFitter::rate_for(const Draft& draft, Slots sending) const {
+  return draft.message.least_rate(sending, period_ - std::max(draft.spare, draft.least_sending));
+}
+
+// With a generosity of 0, each allowance is just what the port needs now, so it has room for nobody else. With 1, it is
+// all that the port is thought to need later.
+void SegmentFitter::allow_for_queues(Draft& draft, double generosity) {
+  PortDraw draw = draft.draw;
+  draft.blocked.reset();
+  for (std::size_t leg = draft.first; leg < draft.end; ++leg) {
+    draw.port = (*route_)[leg].resource;
+    const Queues::Fill fill = room_.fill_with(draw);
+    if (!draft.blocked && !room_.fits(draw.port, fill)) draft.blocked = {leg, fill};
+    const Micros needed_us = draft.blocked ? 0 : fill.stay_us;
+    const Micros more_us = std::max<Micros>(room_.wanted_queue_us(draw, fill) - needed_us, 0);
+    const double headroom_us = (room_.leads_to_edges(draw.port) ? 1 : kWayBackWeight) *
+                               static_cast<double>(needed_us + kIdlePortUs) * generosity /
+                               std::max(1 - generosity, 1e-6);
+    queues_us_[leg] = needed_us + std::min(more_us, static_cast<Micros>(headroom_us));
+    draw.lag_us += queues_us_[leg] + longest_crossing_us(plant_, draw.port);
+    draw.input = draw.port;
+  }
+  draft.travel = ceil_div(draw.lag_us - draft.draw.lag_us + plant_.timing().clock_error_us, plant_.timing().slot_us);
+  // After a last segment of one link, the ladder's wait for the stall takes in the odd end of the deadline.
+  if (draft.first + 1 == route_->size() && odd_us(plant_, *spec_) > 0) ++draft.travel;
+  effort_.spend(static_cast<std::int64_t>(60 * (draft.end - draft.first)));
+}
+
+// Leaves the draft blocked if even the lowest rate has no room.
+void SegmentFitter::find_fastest(Draft& draft) {
+  const auto has_room_at = [&](std::int64_t rate) {
+    draft.draw.rate = rate;
+    allow_for_queues(draft, 0);
+    return !draft.blocked;
+  };
+  draft.fastest = rate_for(draft, kForever);
+  if (!has_room_at(draft.fastest)) return;
+  const std::span<const Leg> legs = std::span(*route_).subspan(draft.first, draft.end - draft.first);
+  std::int64_t most = rate_for(draft, draft.message.slots_to_send(std::ranges::min(legs, {}, &Leg::capacity).capacity));
+  if (has_room_at(most)) draft.fastest = most;
+  while (most - draft.fastest > 1 + draft.fastest / 256) {
+    const std::int64_t rate = (draft.fastest + most) / 2;
+    (has_room_at(rate) ? draft.fastest : most) = rate;
+  }
+  hurry({&draft, 1});
+}
+
+// Gives the time that they then take.
+Slots SegmentFitter::hurry(Drafts drafts) {
+  Slots time = 0;
+  for (Draft& draft : drafts) {
+    draft.draw.rate = draft.fastest;
+    allow_for_queues(draft, 0);
+    time += draft.sending() + draft.travel;
+  }
+  return time;
+}
+
+// Each gets the same share of the way from its shortest time to its longest, which is most of a period.
+void SegmentFitter::share_sending_time(Drafts drafts, Slots time) const {
+  Slots range = 0;
+  for (Draft& draft : drafts) {
+    draft.draw.rate = draft.fastest;
+    time -= draft.sending();
+    range += std::max<Slots>(draft.message.slots_to_send(rate_for(draft, kForever)) - draft.sending(), 0);
+  }
+  for (Draft& draft : drafts) {
+    const Slots own = std::max<Slots>(draft.message.slots_to_send(rate_for(draft, kForever)) - draft.sending(), 0);
+    draft.draw.rate =
+        rate_for(draft, draft.sending() + own * std::clamp<Slots>(time, 0, range) / std::max<Slots>(range, 1));
+  }
+}
+
+// A higher rate makes longer queues, which leave less time to send. That settles within a few rounds, or not at all.
+bool SegmentFitter::try_within(Drafts drafts, Slots time, double generosity) {
+  Slots travel = 0;
+  for (int round = 0; round < kMostRounds; ++round) {
+    share_sending_time(drafts, time - travel);
+    const Slots guessed = std::exchange(travel, 0);
+    Slots sending = 0;
+    for (Draft& draft : drafts) {
+      allow_for_queues(draft, generosity);
+      if (draft.blocked) return false;
+      travel += draft.travel;
+      sending += draft.sending();
+    }
+    if (sending + travel <= time) return true;
+    if (travel <= guessed) return false;
+  }
+  return false;
+}
+
+// The queues get all the time that the lowest rates leave, and at least a fixed share of the slack.
+double SegmentFitter::generosity_within(Drafts drafts, Slots time) {
+  const auto travel_with = [&](double generosity) {
+    Slots travel = 0;
+    for (Draft& draft : drafts) {
+      allow_for_queues(draft, generosity);
+      travel += draft.travel;
+    }
+    return travel;
+  };
+  const auto sending_within = [&](Slots most) {
+    share_sending_time(drafts, most);
+    Slots sending = 0;
+    for (const Draft& draft : drafts) sending += draft.sending();
+    return sending;
+  };
+  const Slots shortest = sending_within(0);
+  const Slots longest = sending_within(kForever);
+  const Slots least = travel_with(0);
+  const Slots allowed = std::max(
+      time - longest, least + static_cast<Slots>(kShareForQueues * static_cast<double>(time - least - shortest)));
+  if (travel_with(1) <= allowed) return 1;
+  double enough = 0;
+  double too_much = 1;
+  for (int step = 0; step < kBisections; ++step) {
+    const double generosity = (enough + too_much) / 2;
+    (travel_with(generosity) <= allowed ? enough : too_much) = generosity;
+  }
+  return enough;
+}
+
+// Shorter allowances make smaller bursts further on, so a chain that `squeezes` may fit where it otherwise would not.
+bool SegmentFitter::fit_within(Drafts drafts, Slots time, bool squeezes) {
+  const double generosity = generosity_within(drafts, time);
+  for (const double share : {1.0, 0.7, 0.4, 0.15, 0.0}) {
+    if (try_within(drafts, time, share * generosity)) return true;
+    if (!squeezes) break;
+  }
+  return false;
+}
+
+void SegmentFitter::set_services() {
+  for (const Draft& draft : drafts_)
+    (*route_)[draft.first].service = draft.blocked ? 1 : draft.sending() + draft.travel;
+}
+
+// Blames the first port that had no room, if there is one.
+std::nullopt_t SegmentFitter::note_miss() {
+  miss_.emplace();
+  for (const Draft& draft : drafts_) {
+    if (!draft.blocked) continue;
+    const std::size_t leg = draft.blocked->first;
+    const ResourceIndex port = (*route_)[leg].resource;
+    room_.note_cause(port, draft.blocked->second);
+    const std::int64_t excess = draft.blocked->second.rate - plant_.capacity(port);
+    const std::int64_t available = excess > 0 ? std::max<std::int64_t>(draft.draw.rate - excess, 0) : 0;
+    miss_ = {.leg = leg, .wait = 1, .shortage = {port, draft.draw.rate * period_, available * period_}};
+    break;
+  }
+  return std::nullopt;
+}
+
+std::optional<Grant> SegmentFitter::place(const Ladder& ladder, bool anywhere) {
+  miss_.reset();
+  if (drafts_.empty() && !repeated_) return placer_.place(ladder, anywhere);
+  for (Draft& draft : drafts_) {
+    const Slots spare = ladder.rungs[draft.first + 1].lead;
+    if (std::exchange(draft.spare, spare) != spare || draft.blocked) find_fastest(draft);
+    if (draft.blocked) return note_miss();
+  }
+  const Slots least = hurry(drafts_);
+  set_services();
+  const Micros slot_us = plant_.timing().slot_us;
+  if (repeated_) {
+    const Slots arrival = arrival_slot(plant_, *repeated_) - spec_->release_us.value_or(0) / slot_us;
+    route_->front().service = std::max<Slots>(arrival - ladder.rungs[0].lead - ladder.rungs[1].lead, 1);
+  }
+  Slots slack = deadline_slots(plant_, *spec_) - ladder.span;
+  for (const Leg& leg : *route_) slack -= leg.service;
+
+  // What the segments leave of the slack is for the waits of jobs and of links with slots.
+  const bool may_wait = spec_->release_us || spec_->stages.size() > 1;
+  Slots time = least + (may_wait ? static_cast<Slots>(kShareBesideWaits * static_cast<double>(slack)) : slack);
+  for (int round = 0;; ++round) {
+    const bool fits = slack >= 0 && fit_within(drafts_, time, anywhere);
+    // Another route comes before one whose ports this chain would leave no headroom.
+    if (!fits && slack >= 0 && !anywhere) return round == 0 ? note_miss() : std::nullopt;
+    if (!fits) hurry(drafts_);
+    set_services();
+    if (std::optional<Grant> grant = placer_.place(ladder, anywhere)) {
+      use_waits(*grant, ladder);
+      write_hops(*grant);
+      return grant;
+    }
+    time = 0;
+    for (const Draft& draft : drafts_) time += draft.sending() + draft.travel;
+    if (time <= least || placer_.miss().late >= kForever || effort_.spent()) return std::nullopt;
+    time = std::max(least, time - std::max(placer_.miss().late, ceil_div(time - least, std::max(4 - round, 1))));
+  }
+}
+
+// A message that would wait for the hop after its segment may as well be on its way for longer.
+void SegmentFitter::use_waits(const Grant& grant, const Ladder& ladder) {
+  for (Draft& draft : drafts_) {
+    const auto start_of = [&](std::size_t leg) -> Slots {
+      return leg < grant.hops.size() ? grant.hops[leg].runs.front().first
+                                     : grant.release_us / plant_.timing().slot_us + deadline_slots(plant_, *spec_);
+    };
+    Slots time = start_of(draft.end) - start_of(draft.first);
+    for (std::size_t leg = draft.first; leg < draft.end; ++leg) time -= ladder.rungs[leg + 1].lead;
+    if (time <= draft.sending() + draft.travel) continue;
+    const std::pair before(draft, queues_us_);
+    if (!fit_within({&draft, 1}, time, false)) std::tie(draft, queues_us_) = before;
+  }
+}
+
+void SegmentFitter::write_hops(Grant& grant) const {
+  if (repeated_) std::ranges::copy(repeated_->hops, grant.hops.begin());
+  for (const Draft& draft : drafts_) {
+    const Run run{grant.hops[draft.first].runs.front().first, static_cast<std::int32_t>(draft.sending() + draft.spare),
+                  static_cast<std::int32_t>(draft.draw.rate)};
+    for (std::size_t leg = draft.first; leg < draft.end; ++leg) {
+      grant.hops[leg] = {.resource = grant.hops[leg].resource,
+                         .runs = {run},
+                         .pacing = leg == draft.first ? Pacing::first : Pacing::onward,
+                         .frame_bytes = static_cast<std::uint16_t>(draft.draw.frame_bytes),
+                         .queue_us = static_cast<std::uint16_t>(queues_us_[leg]),
+                         .pacer = draft.draw.pacer};
+    }
+    if (draft.draw.message == Message::none && !plant_.is_hosted(draft.draw.sender))
+      give_own_pacer(grant, segment_at(grant.hops, draft.first), spec_->id);
+  }
+}
+
+// The chain's other grants may be out of sight here, so the number is a hash. The rare clash fails the checks of a
+// plan.
+void give_own_pacer(Grant& grant, const Segment& segment, std::string_view id) {
+  std::string name(id);
+  Encoder encoder(name);
+  encoder.put(grant.release_us);
+  for (const Hop& hop : segment.hops) encoder.put(hop);
+  for (HopIndex hop = segment.first; hop < segment.end(); ++hop)
+    grant.hops[hop].pacer = static_cast<std::uint16_t>(key_of_name(name));
+}
+
+}  // namespace hollowmere::planner

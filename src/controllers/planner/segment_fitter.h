@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "planner/placer.h"
+#include "planner/port_room.h"
+
+namespace hollowmere::planner {
+
+// Gives the segments of a route their rates and their allowances for each queue. A segment holds no slots, so to the
+// placer it is only a time that passes: the `service` of its first leg. The deadline's slack goes into that time, since
+// a lower rate takes less room, and a longer allowance lets more chains into a port later.
+class SegmentFitter {
+ public:
+  // All must outlive this.
+  SegmentFitter(const Topology& topology, PortRoom& room, Placer& placer, Effort& effort);
+
+  // Marks the paced legs, and gives them their least time. The spec and the route must stay until the next call.
+  void open(const Spec& spec, Route& route, SearchFilter filter);
+  // As Placer::place, which is all that it does for a route without segments. The placer must be open for the route.
+  std::optional<Grant> place(const Ladder& ladder, bool anywhere);
+  [[nodiscard]] const Placer::Miss& miss() const { return miss_ ? *miss_ : placer_.miss(); }
+
+ private:
+  struct Draft {
+    std::size_t first;  // of its legs
+    std::size_t end;
+    PacedMessage message;
+    PortDraw draw;             // on its first port
+    Slots least_sending = 0;   // so that its run is not empty
+    Slots spare = 0;           // in its run, for the sender's stall
+    std::int64_t fastest = 0;  // the highest rate that has room and gains time
+    Slots travel = 0;
+    std::optional<std::pair<std::size_t, Queues::Fill>> blocked;  // the first leg without room
+
+    [[nodiscard]] Slots sending() const { return std::max(least_sending, message.slots_to_send(draw.rate)); }
+  };
+  using Drafts = std::span<Draft>;
+
+  void add_draft(std::size_t first, std::size_t layer, SearchFilter filter);
+  [[nodiscard]] std::int64_t rate_for(const Draft& draft, Slots sending) const;
+  void allow_for_queues(Draft& draft, double generosity);
+  void find_fastest(Draft& draft);
+  Slots hurry(Drafts drafts);
+  void share_sending_time(Drafts drafts, Slots time) const;
+  bool try_within(Drafts drafts, Slots time, double generosity);
+  double generosity_within(Drafts drafts, Slots time);
+  bool fit_within(Drafts drafts, Slots time, bool squeezes);
+  void set_services();
+  std::nullopt_t note_miss();
+  void use_waits(const Grant& grant, const Ladder& ladder);
+  void write_hops(Grant& grant) const;
+
+  const Topology& topology_;
+  const Plant& plant_;
+  PortRoom& room_;
+  Placer& placer_;
+  Effort& effort_;
+
+  const Spec* spec_ = nullptr;
+  Route* route_ = nullptr;
+  Slots period_ = 0;
+  std::vector<Draft> drafts_;
+  std::optional<Segment> repeated_;  // a twin's stretch, with which the route begins since a camera sends once
+  std::vector<Micros> queues_us_;    // by leg
+  std::optional<Placer::Miss> miss_;
+};
+
+// Gives a segment a pacer that no other of its chain is likely to have.
+void give_own_pacer(Grant& grant, const Segment& segment, std::string_view id);
+
+}  // namespace hollowmere::planner

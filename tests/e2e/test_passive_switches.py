@@ -1,0 +1,192 @@
+"""Plants with passive switches and hosted devices are planned, checked from outside, and played packet by packet."""
+import copy
+import json
+import sys
+from pathlib import Path
+
+import harness
+from harness import run, run_json
+from passive_plants import plant_and_scenario
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.append(str(ROOT / "tests/faults"))
+from check_ledger import faults_of  # noqa: E402
+
+EXAMPLE = ROOT / "examples/passive"
+
+
+def funnel(cameras=8, **switch):
+    """Cameras that all send to one server through one passive switch."""
+    ends = [{"id": f"cam{index}", "kind": "device", "stall": "host"} for index in range(cameras)]
+    ends += [{"id": "server", "kind": "edge", "lanes": 16}, {"id": "plc", "kind": "device"}]
+    return {"cycle_us": 10_000, "slot_us": 125, "jitter": {"host": {"table": [[0, 0.5], [500, 0]]}},
+            "nodes": [{"id": "sw", "kind": "switch", "passive": True, "buffer_bytes": 1_000_000, **switch}, *ends],
+            "links": [{"id": end["id"], "a": end["id"], "b": "sw", "mbps": 1000} for end in ends]}
+
+
+def camera(index, size=100_000, **fields):
+    return {"id": f"c{index}", "source": f"cam{index}", "sink": "plc", "bytes": size, "deadline_us": 30_000,
+            "release_us": 0, "stages": [{"wcet_us": 500, "out_bytes": 64}], **fields}
+
+
+def segments(status):
+    return [hop for grant in status["grants"] + status.get("fallbacks", []) for hop in grant["hops"] if "links" in hop]
+
+
+class Planned(harness.TestCase):
+    def plan(self, plant, chains):
+        """Schedules them, checks the ledger in both ways, and gives the report."""
+        self.plant, self.files = plant, (self.write("plant.json", plant), self.folder / "ledger.json")
+        report = run_json("schedule", self.files[0], self.write("chains.json", chains), "--ledger", self.files[1])
+        self.ledger = json.loads(self.files[1].read_text())
+        self.assertEqual(run_json("verify", *self.files, expect=None)["faults"], [])
+        self.assertEqual(list(faults_of(plant, self.ledger)), [])
+        return report
+
+    def simulate(self, *options):
+        return run_json("simulate", *self.files, "--cycles", 200, "--threads", 1, *options)
+
+    def late_chains(self, *options):
+        return [chain["id"] for chain in self.simulate(*options)["chains"] if chain["on_time"] < chain["cycles"]]
+
+    def assert_both_checks_fail(self, plant, ledger, words):
+        self.files = self.write("other-plant.json", plant), self.write("other-ledger.json", ledger)
+        self.assertIn(words, " ".join(run_json("verify", *self.files, expect=1)["faults"]))
+        self.assertTrue(list(faults_of(plant, ledger)), words)
+
+
+class Queues(Planned):
+    def test_paced_senders_lose_nothing_where_unpaced_ones_do(self):
+        self.plan(funnel(port_buffer_bytes=64_000), [camera(index) for index in range(8)])
+        packets = self.simulate()["packets"]
+        self.assertEqual((packets["sent"], packets["dropped"], self.late_chains()), (200 * 8 * 68, 0, []))
+        self.assertTrue(0.4 < packets["longest_stay"] <= 1, packets)
+        self.assertGreater(self.simulate("--unpaced")["packets"]["dropped"], packets["sent"] / 2)
+
+    def test_a_sender_that_stalls_or_has_a_wrong_clock_harms_only_its_own_chain(self):
+        self.plan(funnel(port_buffer_bytes=64_000), [camera(index) for index in range(8)])
+        self.plant["jitter"]["frozen"] = {"table": [[0, 0.5], [6_000, 0]]}
+        self.plant["nodes"][1]["stall"] = "frozen"
+        self.write("plant.json", self.plant)
+        self.assertEqual(self.late_chains("--skew", "cam1=-7000"), ["c0", "c1"])
+        self.assertEqual(self.simulate("--skew", "cam1=-7000")["packets"]["dropped"], 0)
+
+    def test_an_overbooked_memory_is_found_and_loses_packets(self):
+        self.plan(funnel(), [camera(index) for index in range(8)])
+        for field in ("port_buffer_bytes", "buffer_bytes"):
+            self.assert_both_checks_fail(funnel(**{field: 16_000}), self.ledger, field)
+            self.assertGreater(self.simulate()["packets"]["dropped"], 0)
+
+    def test_a_spoilt_segment_is_found(self):
+        self.plan(funnel(), [camera(index) for index in range(8)])
+        (first, count, rate), = segments(self.ledger["chains"][0])[0]["runs"]
+        for change, words in (({"runs": [[first, count, 12_000]]}, "are reservable"),
+                              ({"runs": [[first, count - 1, rate]]}, "it may miss"),
+                              ({"runs": [[first, count + 1, rate]]}, "no time to rest"),
+                              ({"queue_us": [30_000, 30_000]}, "it may miss"),
+                              ({"queue_us": [200, 20]}, "allows for only 20")):
+            ledger = copy.deepcopy(self.ledger)
+            segments(ledger["chains"][0])[0].update(change)
+            self.assert_both_checks_fail(self.plant, ledger, words)
+        self.assertGreater(self.simulate()["packets"]["longest_stay"], 1)
+
+    def test_a_refusal_names_what_ran_out(self):
+        for switch, size, words in (({"port_buffer_bytes": 20_000}, 100_000, "the port_buffer_bytes of sw is 20000"),
+                                    ({"buffer_bytes": 24_000}, 100_000, "its buffer_bytes is 24000"),
+                                    ({}, 300_000, "link server from sw to server")):
+            refusal = self.plan(funnel(**switch), [camera(index, size) for index in range(8)])["refusals"][-1]
+            self.assertEqual(refusal["reason"], "no_room")
+            self.assertIn(words, refusal["message"])
+
+    def test_slow_inputs_need_little_memory_in_a_fast_port(self):
+        plant = funnel(port_buffer_bytes=16_000)
+        plant["links"][-2]["mbps"] = 10_000
+        self.assertEqual(self.plan(plant, [camera(index, 1_000_000) for index in range(8)])["chains"], 8)
+        self.assertEqual(self.late_chains(), [])
+
+    def test_random_plants_keep_every_rule_and_every_bound(self):
+        held = 0
+        for seed in range(8):
+            with self.subTest(seed=seed):
+                held += self.plan(*plant_and_scenario(seed))["chains"]
+                played = self.simulate()
+                self.assertLessEqual(played["packets"]["longest_stay"], 1)
+                self.assertEqual(sum(chain["missed"]["lost"] for chain in played["chains"]), 0)
+                self.assertLessEqual(sum(chain["missed"]["jitter"] for chain in played["chains"]), 4)
+        self.assertGreater(held, 100)
+
+
+class HostedCamera(Planned):
+    def plan_example(self, *events, **fields):
+        chain = {"id": "inspect", "source": "cam-1", "sink": "plc-1", "bytes": 5_000_000, "period_us": 100_000,
+                 "deadline_us": 80_000, "stages": [{"program": "model", "wcet_us": 5_000, "out_bytes": 128}], **fields}
+        return self.plan(run_json("validate", EXAMPLE / "plant.yaml"),
+                         [{"at_ms": 0, "op": "put", "chain": chain}, *({"at_ms": 1, **event} for event in events)])
+
+    def test_a_picture_crosses_all_links_at_once(self):
+        self.assertEqual(self.plan_example(deadline_us=60_000)["chains"], 1)
+        self.assertEqual(self.plan_example(deadline_us=45_000)["refused_by_reason"], {"impossible": 1})
+
+    def test_it_sends_once_for_a_standby_and_without_the_agents_headers(self):
+        # Two copies would not fit its cable.
+        self.plan_example(bytes=7_000_000, deadline_us=300_000, standby=True, attached=True)
+        first, standby = (grant["hops"] for grant in self.ledger["chains"][0]["grants"])
+        self.assertEqual(first[0], standby[0])
+        self.assertLess(1.1 * first[0]["runs"][0][2], max(first, standby, key=len)[1]["runs"][0][2])
+        self.assertEqual(self.late_chains(), [])
+
+    def test_a_repair_takes_it_to_its_other_host_or_round_the_ring(self):
+        self.plan_example()
+        links = segments(self.ledger["chains"][0])[0]["links"]
+        for link in links[1:]:
+            self.assertEqual(self.plan_example({"op": "fail", "how": "kill", "links": [link]})["replaced"], 1)
+            self.assertNotIn(link, segments(self.ledger["chains"][0])[0]["links"])
+
+    def test_its_stretch_is_exposed(self):
+        self.plan_example(protection="full", deadline_us=300_000)
+        status = self.ledger["chains"][0]
+        self.assertEqual(set(status["exposed"]["links"]), {*segments(status)[0]["links"], "l2"})
+
+    def test_the_manual_shows_what_the_commands_print(self):
+        ledger, manual = self.folder / "ledger.json", (ROOT / "docs/switches.md").read_text()
+        run("schedule", EXAMPLE / "plant.yaml", EXAMPLE / "chain.yaml", "--ledger", ledger)
+        explained = run("explain", "inspect", "--plant", EXAMPLE / "plant.yaml", "--ledger", ledger).stdout
+        self.assertIn("with a packet delay of", explained)
+        self.assertIn(explained, manual)
+
+
+class Fallbacks(Planned):
+    def test_one_takes_over_the_pacer_and_loses_no_more_than_its_gap(self):
+        plant = funnel(cameras=1)
+        plant["nodes"].append({"id": "spare", "kind": "edge", "lanes": 1})
+        plant["links"].append({"id": "spare", "a": "spare", "b": "sw", "mbps": 1000})
+        # Twice this rate would not fit the camera's cable.
+        put = {"at_ms": 0, "op": "put", "chain": camera(0, 800_000, protection="edge")}
+        self.plan(plant, [put])
+        status = self.ledger["chains"][0]
+        node, = harness.edge_nodes(status)
+        played = self.simulate("--fail", node)
+        self.assertTrue(0 < 200 - played["chains"][0]["on_time"] <= status["gap_us"] / 10_000, played)
+        self.assertLessEqual(played["packets"]["longest_stay"], 1)
+        failure = {"at_ms": 1, "op": "fail", "how": "kill", "nodes": [node]}
+        self.assertEqual(self.plan(plant, [put, failure])["chains"], 1)
+
+
+class Clusters(harness.TestCase):
+    def test_none_starts_on_such_a_plant(self):
+        plant = EXAMPLE / "plant.yaml"
+        for command in (("up", plant, "--dir"), ("init", "--plant", plant, "--data-dir")):
+            self.assertIn("cannot be run yet", run(*command, self.folder / "cluster", expect=2).stderr)
+            self.assertFalse(list(self.folder.glob("cluster/*")))
+
+    def test_a_running_one_refuses_such_a_plant_but_answers_questions_about_it(self):
+        cluster, plant = self.start(controllers=1), harness.plant()
+        cluster.put(harness.chain("c"))
+        for node in plant["nodes"][:3]:
+            node |= {"passive": True, "buffer_bytes": 128_000}
+        path = self.write("passive.json", plant)
+        self.assertEqual(cluster.call("PUT", "/v1/plant", plant, expect=400)["field"], "nodes[0].passive")
+        self.assertEqual(cluster.cli_json("plan", "--plant", path, expect=None)["moved"], ["c"])
+        self.assertGreater(cluster.cli_json("capacity", "c", "--plant", path)["copies"], 20)
+        self.assertEqual(cluster.cli("what-if", "sw-1", "--plant", path).returncode, 0)
+        self.assertIn("revoked", cluster.cli("what-if", "cell", "--plant", path, expect=None).stdout)

@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""Checks a ledger against its plant by the manual's rules, with none of the product's code. Exits 1 on a fault.
+
+Usage: check_ledger.py PLANT.json LEDGER.json
+"""
+import json
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+from checker import specs
+from checker.books import Books, limits_of
+from checker.ports import Ports, overloaded_agents
+from checker.proof import Proof
+from checker.statuses import fallbacks, present, spec_of
+from checker.topology import Paths
+
+
+def _proof_faults(proof, status):
+    for grant in status["grants"] + fallbacks(status):
+        spec = spec_of(status, grant)
+        if fault := proof.fault(spec, grant, 0):
+            yield fault
+        elif (bound := proof.miss_bound(spec, grant)) > min(spec.get("max_miss", 1), 1e-4) * (1 + 1e-6):
+            yield f"may miss {bound:.3g} of its cycles"
+
+
+def _pacer_faults(plant, cabling, status):
+    """A pacer must have rested from one run before the next. A fallback's runs take the place of its twin's."""
+    by_fallback = defaultdict(list)
+    for fallback in fallbacks(status):
+        by_fallback[fallback["id"]].append(fallback)
+    for grants in [present(status), *by_fallback.values()]:
+        busy = defaultdict(set)
+        for grant in grants:
+            spec = spec_of(status, grant)
+            period = spec.get("period_us", plant["cycle_us"]) // plant["slot_us"]
+            for hop, _, message in specs.hops(grant):
+                if "links" in hop:
+                    first, count, rate = hop["runs"][0]
+                    rest = -(-cabling.frames(spec, hop, message)[1] // rate)
+                    busy[hop["from"], message, hop["pacer"], period].add((first % period, count + rest, *hop["links"]))
+        for (sender, *_, period), runs in busy.items():
+            starts = sorted(run[0] for run in runs)
+            if any(sum(run[:2]) > following for run, following in zip(sorted(runs), [*starts[1:], starts[0] + period])):
+                yield f"keeps a pacer of {sender} busy into its next run"
+
+
+def _protection_faults(paths, cabling, status):
+    if not present(status) or status.get("protection_missing") or "protection" not in status["spec"]:
+        return
+    vital, hosts = paths.vital(present(status), fallbacks(status)), {}
+    for hop in present(status)[0]["hops"]:
+        nodes = cabling.stops(hop) if "links" in hop else []
+        for role, device, host in (("source", nodes[0], nodes[-1]), ("sink", nodes[-1], nodes[0])) if nodes else ():
+            if cabling.hosts(device):
+                hosts[device, role] = host
+                vital -= {*nodes, *hop["links"]}
+    if lacking := [part for part in sorted(vital) if paths.must_survive(status["spec"], part, hosts)]:
+        yield f"is exposed to {lacking}, and does not say protection_missing"
+
+
+def faults_of(plant, ledger):
+    proof, paths, books, ports = Proof(plant), Paths(plant), Books(plant), Ports(plant)
+    for status in ledger["chains"]:
+        status["spec"].setdefault("stages", [])
+        for fault in (*_proof_faults(proof, status), *_pacer_faults(plant, proof.cabling, status),
+                      *_protection_faults(paths, proof.cabling, status)):
+            yield f"{status['id']} {fault}"
+        books.enter(status)
+        ports.enter(status)
+    limits = limits_of(plant)
+    for resource, slot in books.places():
+        if (held := books.held((resource, slot))) > limits[resource]:
+            yield f"slot {slot} of {resource} has {held}, and holds {limits[resource]}"
+    yield from ports.faults()
+    yield from overloaded_agents(plant, ledger["chains"])
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    found = list(faults_of(*(json.loads(Path(path).read_text()) for path in sys.argv[1:])))
+    print(*found[:20], f"{len(found)} faults", sep="\n")
+    sys.exit(bool(found))

@@ -1,0 +1,145 @@
+"""The capacity rules of docs/switches.md for segments, and of docs/programs.md for what agents carry.
+
+Rates are in bytes a slot and times in slots, all as exact fractions.
+"""
+from collections import Counter, defaultdict, namedtuple
+from fractions import Fraction
+from math import inf
+
+from checker import specs
+from checker.books import limits_of
+from checker.statuses import fallbacks, spec_of
+
+FULL_FRAME = 1542
+Flow = namedtuple("Flow", "rate frame lag_us queue_us")
+
+
+def frames_of(size):
+    """The number of full frames before the last one, and the last one's bytes on the wire."""
+    full = max(size - 1, 0) // 1500
+    return full, max(size - 1500 * full, 42) + 42
+
+
+class Cabling:
+    def __init__(self, plant):
+        self.nodes = {node["id"]: node for node in plant["nodes"]}
+        self.links = {link["id"]: link for link in plant["links"]}
+        self.profiles = plant.get("jitter", {})
+        self.neighbours = defaultdict(list)
+        for link in plant["links"]:
+            self.neighbours[link["a"]].append(link["b"])
+            self.neighbours[link["b"]].append(link["a"])
+
+    def hosts(self, node):
+        hosts = self.nodes[node].get("host", [])
+        return [hosts] if isinstance(hosts, str) else hosts
+
+    def lacks_agent(self, node):
+        return bool(self.nodes[node].get("passive") or self.hosts(node))
+
+    def agent_of(self, node):
+        if self.lacks_agent(node):
+            return None
+        if self.nodes[node]["kind"] != "device" or any(map(self.lacks_agent, self.neighbours[node])):
+            return node
+        return next((to for kind in ("switch", "edge") for to in self.neighbours[node]
+                     if self.nodes[to]["kind"] == kind), node)
+
+    def stops(self, hop):
+        """The nodes that a segment or a single link passes, with both ends."""
+        nodes = [hop["from"]]
+        for name in specs.links(hop):
+            link = self.links[name]
+            nodes.append({link["a"]: link["b"], link["b"]: link["a"]}[nodes[-1]])
+        return nodes
+
+    def crossing_us(self, name):
+        link = self.links[name]
+        table = self.profiles[link["jitter"]]["table"] if link.get("jitter") else [(0, 0)]
+        return link.get("delay_us", 0) + Fraction(str(min(us for us, tail in table if tail == 0)))
+
+    def frames(self, spec, hop, message):
+        """Agents put 154 bytes into each frame of an attached chain. A hosted device does not."""
+        size, nodes = specs.size(spec, message), self.stops(hop)
+        if spec.get("attached") and not self.hosts(nodes[0]) and not self.hosts(nodes[-1]):
+            size += 154 * max(-(-size // (1500 - 154)), 1)
+        return frames_of(size)
+
+
+class Ports:
+    """A port is a link with the node that sends on it."""
+
+    def __init__(self, plant):
+        self._cabling, self._limits, self._slot_us = Cabling(plant), limits_of(plant), plant["slot_us"]
+        self._flows = defaultdict(dict)  # port -> the link before it and a pacer -> flow
+
+    def enter(self, status):
+        for grant in status["grants"] + fallbacks(status):
+            for hop, _, message in specs.hops(grant):
+                if "links" in hop:
+                    full, last = self._cabling.frames(spec_of(status, grant), hop, message)
+                    self._add((status["id"], hop["from"], message, hop["pacer"]), hop, FULL_FRAME if full else last)
+
+    def _add(self, pacer, hop, frame):
+        lag_us, before = self._cabling.nodes[hop["from"]].get("send_window_us", 250), None
+        for link, at, queue_us in zip(hop["links"], self._cabling.stops(hop), hop["queue_us"]):
+            known = self._flows[link, at].get((before, pacer), Flow(0, 0, 0, inf))
+            self._flows[link, at][before, pacer] = Flow(max(known.rate, hop["runs"][0][2]), max(known.frame, frame),
+                                                        max(known.lag_us, lag_us), min(known.queue_us, queue_us))
+            lag_us, before = lag_us + queue_us + self._cabling.crossing_us(link), link
+
+    def _backlog(self, port):
+        """Each input brings the least of its lines, each a burst and a rate. The worst time is where two cross."""
+        sums = defaultdict(lambda: (0, 0))
+        for (before, _), flow in self._flows[port].items():
+            burst, rate = sums[before]
+            sums[before] = burst + flow.frame + Fraction(flow.rate * flow.lag_us, self._slot_us), rate + flow.rate
+        inputs, times = [], [0]
+        for before, (burst, rate) in sums.items():
+            inputs.append([(burst, rate)])
+            if before is not None:
+                line = Fraction(str(self._cabling.links[before]["mbps"])) * self._slot_us / 8
+                head = FULL_FRAME + line * self._cabling.crossing_us(before) / self._slot_us
+                inputs[-1].append((head, line))
+                if line > rate and burst > head:
+                    times.append((burst - head) / (line - rate))
+        return max(sum(min(burst + rate * time for burst, rate in lines) for lines in inputs)
+                   - self._limits[port] * time for time in times)
+
+    def faults(self):
+        memory = Counter()
+        for (link, at), flows in self._flows.items():
+            capacity, node = self._limits[link, at], self._cabling.nodes[at]
+            if (rate := sum(flow.rate for flow in flows.values())) > capacity:
+                yield f"link {link} from {at} has a rate of {rate}, and holds {capacity}"
+                continue
+            ahead = self._backlog((link, at)) + self._cabling.links[link].get("other_bytes", FULL_FRAME)
+            if ahead * self._slot_us > capacity * min(flow.queue_us for flow in flows.values()):
+                yield f"link {link} from {at} can hold a frame for {float(ahead * self._slot_us / capacity):.1f} us"
+            if node.get("passive"):
+                memory[at] += ahead + FULL_FRAME
+                if ahead + FULL_FRAME > node.get("port_buffer_bytes", inf):
+                    yield f"link {link} from {at} can queue {float(ahead + FULL_FRAME):.0f} bytes"
+        for at, used in memory.items():
+            if used > self._cabling.nodes[at]["buffer_bytes"]:
+                yield f"switch {at} can queue {float(used):.0f} bytes"
+
+
+def overloaded_agents(plant, statuses):
+    cabling, mbps = Cabling(plant), Counter()
+    for status in statuses:
+        sent = Counter()
+        for grant in status["grants"] + fallbacks(status):
+            spec = spec_of(status, grant)
+            for hop, _, message in specs.hops(grant) if spec.get("attached") else []:
+                if "node" not in hop:
+                    period_us, nodes = spec.get("period_us", plant["cycle_us"]), cabling.stops(hop)
+                    for end in (0, -1) if cabling.agent_of(nodes[0]) != cabling.agent_of(nodes[-1]) else ():
+                        key = (cabling.agent_of(nodes[end]), end, specs.links(hop)[end], message, period_us,
+                               grant["release_us"], hop["runs"][0][0], hop.get("pacer"))
+                        sent[key] = max(sent[key], Fraction(8 * (specs.size(spec, message) + 32768), period_us))
+        for (agent, *_), load in sent.items():
+            mbps[agent] += load
+    for agent, load in mbps.items():
+        if agent is not None and load > cabling.nodes[agent].get("carry_mbps", 2500):
+            yield f"the agent of {agent} carries {float(load):.0f} Mbit/s"

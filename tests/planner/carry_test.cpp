@@ -1,0 +1,116 @@
+// What agents can carry of real frames is booked like any other resource.
+
+#include "model/carry.h"
+
+#include <gmock/gmock.h>
+
+#include "planner/desk.h"
+
+namespace hollowmere::workshop {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int32_t kTenGigabit = 125'000;  // bytes in each slot
+
+// Each camera has a switch of its own, with a cable to each server, so only the servers are shared.
+struct Hall {
+  explicit Hall(int server_count) {
+    const NodeIndex hub = sketch.network_switch();
+    sketch.link(plc, hub, kTenGigabit);
+    for (int i = 0; i < server_count; ++i) sketch.link(servers.emplace_back(sketch.edge(64)), hub, kTenGigabit);
+    for (int i = 0; i < 6; ++i) {
+      const NodeIndex own = sketch.network_switch();
+      sketch.link(cameras.emplace_back(sketch.device()), own, kTenGigabit);
+      for (const NodeIndex server : servers) sketch.link(own, server, kTenGigabit);
+    }
+  }
+
+  [[nodiscard]] Spec chain(std::size_t camera, std::int32_t bytes) const {
+    return {.source = cameras[camera],
+            .sink = plc,
+            .deadline_us = 50'000,
+            .bytes = bytes,
+            .period_us = 10'000,
+            .stages = {{.wcet_us = 100, .out_bytes = 16, .program = "ends"}},
+            .attached = true};
+  }
+
+  Sketch sketch{{.cycle_us = 10'000, .slot_us = 100, .hyperperiod_us = 10'000}};
+  NodeIndex plc = sketch.device();
+  std::vector<NodeIndex> servers;
+  std::vector<NodeIndex> cameras;
+};
+
+constexpr std::int32_t kGigabit = 1'250'000;  // bytes in each period
+
+TEST(Carry, AServerTakesNoMoreRealFramesThanItsAgentCanCarry) {
+  Hall hall(2);
+  Desk desk(hall.sketch.plant());
+  for (std::size_t camera = 0; camera < 4; ++camera) desk.admit(hall.chain(camera, kGigabit));
+  const Refusal refusal = desk.refuse(hall.chain(4, kGigabit));
+  EXPECT_EQ(refusal.reason, Reason::no_room);
+  EXPECT_EQ(refusal.field, "carry_mbps");
+  EXPECT_THAT(refusal.message, HasSubstr("its carry_mbps is 2500 by default"));
+
+  Spec simulated = hall.chain(4, kGigabit);
+  simulated.attached = false;
+  desk.admit(simulated);
+}
+
+TEST(Carry, ThePlantMayDeclareMoreAndARetiredChainFreesItsLoad) {
+  Hall hall(1);
+  Layout layout = hall.sketch.plant()->layout();
+  layout.nodes[hall.servers[0]].carry_mbps = 5'300;
+  Desk desk(std::make_shared<const Plant>(layout));
+  GrantPtr last;
+  for (std::size_t camera = 0; camera < 5; ++camera) last = desk.admit(hall.chain(camera, kGigabit)).front();
+  EXPECT_EQ(desk.refuse(hall.chain(5, kGigabit)).part, node_part(hall.servers[0]));
+  desk.release(*last);
+  desk.admit(hall.chain(5, kGigabit));
+}
+
+TEST(Carry, AChainThatNoAgentCouldCarryIsImpossible) {
+  Hall hall(1);
+  const Refusal refusal = Desk(hall.sketch.plant()).refuse(hall.chain(0, 3 * kGigabit));
+  EXPECT_EQ(refusal.reason, Reason::impossible);
+  EXPECT_EQ(refusal.field, "carry_mbps");
+}
+
+TEST(Carry, EachMessageCostsSomethingHoweverSmall) {
+  Hall hall(1);
+  Desk desk(hall.sketch.plant());
+  // Two messages of 32,784 bytes, 100 times a second, are 52.5 Mbit/s.
+  for (std::size_t count = 0; count < 47; ++count) desk.admit(hall.chain(count % 6, 16));
+  EXPECT_EQ(desk.refuse(hall.chain(0, 16)).field, "carry_mbps");
+}
+
+TEST(Carry, AFallbackHasItsLoadBookedOnTheSpare) {
+  Hall hall(2);
+  Desk desk(hall.sketch.plant());
+  Spec spec = hall.chain(0, kGigabit);
+  spec.protection = Protection::edge;
+  desk.admit(spec);
+  spec.source = hall.cameras[1];
+  desk.admit(spec);
+  spec.source = hall.cameras[2];
+  EXPECT_THAT(desk.refuse(spec).message, HasSubstr("carry_mbps"));
+}
+
+TEST(Carry, GrantsStoredBeforeTheLimitAreKeptAndLeaveNoRoomForNewOnes) {
+  Hall hall(1);
+  const PlantPtr plant = hall.sketch.plant();
+  Layout roomy = plant->layout();
+  roomy.nodes[hall.servers[0]].carry_mbps = 100'000;
+  Desk desk(std::make_shared<const Plant>(roomy));
+  Occupancy ledger(plant);
+  for (std::size_t camera = 0; camera < 5; ++camera) {
+    Grant stored = *desk.admit(hall.chain(camera, kGigabit)).front();
+    stored.payloads.clear();
+    EXPECT_TRUE(ledger.book(std::make_shared<const Grant>(stored)));
+  }
+  EXPECT_FALSE(ledger.book(desk.admit(hall.chain(5, 100)).front()));
+}
+
+}  // namespace
+}  // namespace hollowmere::workshop
