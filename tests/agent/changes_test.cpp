@@ -500,6 +500,26 @@ TEST_F(TwoCameras, TheySwitchAtOneInstance) {
   expect_every_frame("c");
 }
 
+class AbortNearTheInstant : public TwoCameras, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(MsBefore, AbortNearTheInstant, testing::Values(120, 90, 40, 18, 12, 3));
+
+TEST_P(AbortNearTheInstant, OfAMoveToAnotherCameraGivesEachCycleOneFrameAndNoneAfterItIsConfirmed) {
+  ASSERT_TRUE(put(spec));
+  run(400 * kMs);
+  spec.source = kPlc;
+  ASSERT_TRUE(put(spec));
+  const ChangeId change = ledger.find("c")->change_id();
+  while (!is_on_trial(*ledger.find("c"))) run(kMs);
+  run(instant_of(*ledger.find("c")) - GetParam() * kMs - rig.plant_time());
+  ASSERT_FALSE(ledger.apply({ledger::Cancel{.change = change}}).refusal);
+  while (ledger.find_change(change)->state != ChangeState::aborted) run(kMs);
+  const std::size_t calls = carriers.calls.size();
+  run(kSecond);
+  for (const Carriers::Called& call : std::span(carriers.calls).subspan(calls)) ASSERT_NE(call.program.node, "plc");
+  expect_every_frame("c");
+  EXPECT_EQ(sent("c").back() / kPeriod - sent("c").front() / kPeriod + 1, std::ssize(sent("c")));
+}
+
 TEST_F(TwoCameras, ANewSpecWaitsForOneThatCannotBeToldToStop) {
   spec.other_sources = {{kPlc, 500}};
   spec.stages[0].min_inputs = 1;
@@ -893,6 +913,7 @@ TEST_F(Changes, RandomOnesOnFullLanesLoseNoFrameAndNeverShareALane) {
       retire(ballast.back());
       while (!ledger.find(ballast.back())->grants.empty()) run(kMs);
       ballast.pop_back();
+      if (is_on_trial(*ledger.find(spec.id))) return false;
     }
     return true;
   };

@@ -736,10 +736,10 @@ class CameraLostInATrial : public Checklists {
   }
 };
 
-TEST_F(CameraLostInATrial, TheChangeOfItsModelIsTakenBackWithinTwoSeconds) {
-  EXPECT_LT(change_and_lose_it(1, "v1"), 2 * kSecond);
-  expect_to_run("v1");
-  EXPECT_EQ(chain().spec->stages[1].program, "v2");
+TEST_F(CameraLostInATrial, ItsNewModelStaysUntestedWhileTheSinkIsServed) {
+  change_and_lose_it(1, "broken");
+  expect_untested("broken");
+  for (const Carriers::Heard& word : std::span(carriers.heard).last(300)) ASSERT_TRUE(word.is_intact);
 }
 
 TEST_F(CameraLostInATrial, TheChangeOfAnotherModelStands) {

@@ -82,28 +82,17 @@ TEST_F(Hearsay, ATimedChangeThatStandsIsMadeWithNoController) {
   EXPECT_THAT(programs_of("c"), testing::ElementsAre("v1", "v2"));
 }
 
-// The old spec's frame rate has put the instant off to the end of a cycle, and the spec in between has none.
 TEST_F(Hearsay, AnInstantThatComesNearerCostsNoFrameOfACameraThatIsOutOfTouch) {
-  spec.rate = Rate::best(90'000, 160, 125);
-  spec.period_us = spec.rate.period() * 125;
-  begin();
-  Spec timed = spec_of("c");
-  timed.source = kPlc;
-  timed.release_us = 0;
-  timed.sink = kCam;
-  attach(kCam, ProgramRole::sink, "c");
-  const Micros at_us = (rig.plant_time() / kSecond + 4) * kSecond + 2 * kPeriod;
-  put_at(timed, at_us);
-  run(200 * kMs);
-  ASSERT_GT(timed_instant(*ledger.find("c")), at_us);
-  rig.fault(kPlc, {Fault::Kind::cut});
-  spec = spec_of("c");
   spec.sink = kCam;
-  ASSERT_TRUE(put(spec));
-  run(at_us - 200 * kMs - rig.plant_time());
-  ASSERT_EQ(timed_instant(*ledger.find("c")), at_us);
-  run(400 * kMs);
-  EXPECT_EQ(std::ranges::count(sent("c"), at_us), 1);
+  begin();
+  spec.source = kPlc;
+  spec.release_us = 0;
+  const Micros at_us = set_timed_upgrade();
+  rig.fault(kPlc, {Fault::Kind::cut});
+  ledger.apply({ledger::Retime{{at_us - 200 * kMs, at_us}}});
+  run(at_us + 200 * kMs - rig.plant_time());
+  EXPECT_EQ(std::ranges::count(sent("c"), at_us - 200 * kMs), 1);
+  expect_every_frame("c");
 }
 
 TEST_F(Hearsay, ATrialThatFailsIsTakenBackAtACameraThatIsOutOfTouch) {

@@ -43,7 +43,7 @@ TEST_F(OpenFrames, TheLostFirstFramesOfANewPhaseAreToldByTheirOwnNames) {
   EXPECT_TRUE(each_frame_is_told());
 }
 
-TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
+TEST_F(OpenFrames, ACameraThatIsOutOfTouchTakesItsGraphsNewPhase) {
   add_camera(1);
   begin();
   drain(edge(), 5'000);
@@ -51,7 +51,7 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchKeepsItsGraphsPhase) {
     if (ledger.find("c")->grants.back().phase == Phase::draining) rig.fault(kPlc, {Fault::Kind::cut});
   };
   run(2 * kSecond);
-  ASSERT_EQ(ledger.find("c")->grants.size(), 1);
+  ASSERT_THAT(ledger.find("c")->unconfirmed, testing::ElementsAre(kPlc));
   ASSERT_EQ(ledger.find("c")->grants[0].grant->release_us, 5'000);
   EXPECT_TRUE(each_frame_is_told());
 }

@@ -20,7 +20,7 @@ class SourceOrder : public testing::Test {
     old.until_us = next.from_us = kInstant;
   }
 
-  void hear_at(Micros now_us) { follow_order_at(now_us, grants_); }
+  void hear_at(Micros now_us) { follow_order_at(now_us, grants); }
   // With no instant of the way back, the candidate gets an empty term.
   void abort(Micros back_us = 0) {
     next.phase = Phase::draining;
@@ -28,14 +28,12 @@ class SourceOrder : public testing::Test {
     old.from_us = back_us;
     old.until_us = 0;
   }
-  [[nodiscard]] Term old_term() const { return grants_[0].kept; }
-  [[nodiscard]] Term new_term() const { return grants_[1].kept; }
+  [[nodiscard]] Term old_term() const { return grants[0].kept; }
+  [[nodiscard]] Term new_term() const { return grants[1].kept; }
 
   protocol::HoldingView old = Way{.attached = true}.install(0).holding;
   protocol::HoldingView next;
-
- private:
-  std::array<OrderedGrant, 2> grants_{{{&old}, {&next, {}, kNoTerm}}};
+  std::array<OrderedGrant, 2> grants{{{&old}, {&next, {}, kNoTerm}}};
 };
 
 TEST_F(SourceOrder, ASourceThatHearsInTimeSwitchesAtTheInstant) {
@@ -68,10 +66,17 @@ TEST_F(SourceOrder, OneThatHearsOfAnAbortJustInTimeNeverSwitches) {
   EXPECT_EQ(old_term(), Term());
 }
 
+TEST_F(SourceOrder, ButItKeepsToBothInstantsIfAnotherAgentHasASourceToo) {
+  grants[1].has_all_sources = false;
+  hear_at(kInstant - kSecond);
+  abort(kInstant + 5 * kPeriod);
+  hear_at(kInstant - 2 * kPeriod);
+  EXPECT_EQ(new_term(), (Term{kInstant, kInstant + 5 * kPeriod}));
+  EXPECT_EQ(grants[0].pause_us, kInstant);
+}
+
 TEST_F(SourceOrder, OneThatHasMissedAWholeTrialGoesOn) {
-  hear_at(0);
   abort(kInstant + kSecond);
-  hear_at(kSecond);
   hear_at(kInstant + kSecond / 2);
   EXPECT_EQ(new_term(), kNoTerm);
   EXPECT_EQ(old_term(), Term());

@@ -130,6 +130,11 @@ class Agent::Parts final : private dataplane::Listener {
   Output poll() {
     grants.end_batch(now_);
     for (protocol::AskConfirm& ask : std::exchange(to_confirm_, {})) {
+      // A change is `aborted` once its sources have confirmed, and no frame must be taken for it after that.
+      if (grants.has_aborted_turns(ask.chain, now_.plant)) {
+        to_confirm_.push_back(std::move(ask));
+        continue;
+      }
       const Micros switched_us = grants.late_start_us(ask.chain, ask.generation);
       session.send(protocol::Confirmed{std::move(ask.chain), ask.order, switched_us});
     }
@@ -323,6 +328,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void take(const protocol::Update& update) {
+    hearsay.on_news(update.at_us);
     if (const GrantTable::Entry* entry = grants.update(update, now_)) follow(*entry);
   }
 

@@ -113,7 +113,10 @@ void ChecklistFacts::note_arrival(const GrantTable::Entry& entry, Watch& watch, 
   if (record == watch.records.end()) return;
   // The sink has something to lose while any grant serves it.
   if (seen.kind == Observation::good) record->busy_local = now_local;
-  if (carrier != &entry && !is_on_fallback) return;
+  if (carrier != &entry && !is_on_fallback) {
+    if (seen.kind != Observation::no_frame) record->is_served_elsewhere = seen.kind == Observation::good;
+    return;
+  }
   has_news_ |= seen.kind == Observation::good;
   record->has_passed |= seen.kind == Observation::good;
   if (seen.kind == Observation::bad) note_bad(*record, seen, now_local);
@@ -142,9 +145,8 @@ bool ChecklistFacts::is_idle(const HoldingView& holding, const Watch& watch, con
   const Micros since_local = now_local - trial_us(*holding.spec);
   if (std::max(record.busy_local, watch.sending_from_local) > since_local) return false;
   if (record.check.kind != Check::arrival || is_without(holding, record.node)) return true;
-  // A line that stops must not be handed to a grant whose programs have failed where another grant's did not.
-  const bool is_worse = record.bad_answers >= kBadAnswersToFail && is_word_in_time(record.first_bad.fate) &&
-                        record.last_bad_local - record.busy_local < trial_us(*holding.spec);
+  // A line that stops must not be handed to a grant whose frames have failed where another grant's did not.
+  const bool is_worse = record.bad_answers >= kBadAnswersToFail && record.is_served_elsewhere;
   return !is_worse && record.has_word && record.silent_since_local > since_local;
 }
 

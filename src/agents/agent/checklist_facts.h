@@ -40,7 +40,8 @@ class ChecklistFacts {
     Micros busy_local = 0;          // it has had no real frame since
     Micros silent_since_local = 0;  // of an arrival: no word has come in time since
     bool has_word = false;
-    Micros repeat_local = -kNever;  // when `told` is to be told again
+    bool is_served_elsewhere = false;  // the last real frame on another grant has arrived
+    Micros repeat_local = -kNever;     // when `told` is to be told again
     Checklist told;
   };
 

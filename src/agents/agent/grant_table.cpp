@@ -142,7 +142,8 @@ std::span<const GrantTable::Entry* const> GrantTable::fallbacks_of(GrantId twin)
 }
 
 const GrantTable::Entry* GrantTable::update(const protocol::Update& update, const Moment& now) {
-  if (update.phase > Phase::draining || !is_instant(update.start_us)) throw DecodeError("a grant is not consistent");
+  if (update.phase > Phase::draining || !is_instant(update.start_us) || !is_instant(update.stop_us))
+    throw DecodeError("a grant is not consistent");
   const auto found = entries_.find(update.grant);
   if (found == entries_.end()) return nullptr;
   Entry& entry = found->second;
@@ -217,11 +218,17 @@ void GrantTable::follow_order(const std::string& chain, const Moment& now) {
   auto entries = found->second;
   entries.erase(std::ranges::remove_if(entries, &Entry::is_withdrawn).begin(), entries.end());
   absl::InlinedVector<OrderedGrant, 4> grants;
-  for (const Entry* entry : entries) grants.push_back({&entry->holding, entry->ordered, entry->term});
+  for (const Entry* entry : entries) {
+    const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.source); };
+    grants.push_back(
+        {&entry->holding, entry->ordered, entry->term, entry->pause_us, std::ranges::all_of(entry->branches, is_here)});
+  }
   follow_order_at(now.plant, grants);
   for (std::size_t index = 0; index < entries.size(); ++index) {
     Entry& entry = *entries[index];
     entry.ordered = grants[index].ordered;
+    if (std::exchange(entry.pause_us, grants[index].pause_us) != grants[index].pause_us)
+      dataplane_.pause(entry.holding.id, entry.pause_us);
     entry.is_undecided |= std::exchange(entry.term, grants[index].kept) != grants[index].kept;
   }
   // The carrier must know where a grant stops before it starts the next.
@@ -239,6 +246,17 @@ Micros GrantTable::late_start_us(const std::string& chain, Revision generation) 
       return entry->term.from_us;
   }
   return 0;
+}
+
+bool GrantTable::has_aborted_turns(const std::string& chain, Micros now_us) const {
+  const auto found = ordered_.find(chain);
+  return found != ordered_.end() && std::ranges::any_of(found->second, [&](const Entry* entry) {
+           const protocol::HoldingView& holding = entry->holding;
+           const bool is_aborted =
+               holding.is_candidate && holding.phase == Phase::draining && entry->ordered.until_us <= holding.stop_us;
+           return is_aborted && holding.spec->attached && entry->may_release() &&
+                  entry->term.until_us - Cycles(*holding.grant).length_us() > now_us;
+         });
 }
 
 // A source whose clock was ahead has taken itself to be late.

@@ -39,6 +39,7 @@ class GrantTable {
     protocol::Branches branches;
     Term term;                  // that a source here keeps to
     Term ordered;               // the holding's, when that was worked out
+    Micros pause_us = kNever;   // see OrderedGrant
     bool is_undecided = false;  // its chain's order has changed in this batch
     bool is_probed = false;     // its sources here have found its path ready
     bool is_withdrawn = false;
@@ -69,6 +70,8 @@ class GrantTable {
   [[nodiscard]] const Entry* find(GrantId grant) const;
   // Where the sources here begin that generation of the chain, if that is later than they were told. Otherwise 0.
   [[nodiscard]] Micros late_start_us(const std::string& chain, Revision generation) const;
+  // Whether a source here has yet to get a turn for a version of the chain that was aborted.
+  [[nodiscard]] bool has_aborted_turns(const std::string& chain, Micros now_us) const;
   // Whether any of its sources is here.
   [[nodiscard]] bool is_source(const Entry& entry) const;
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }

@@ -35,6 +35,16 @@ Term term_in_order(const OrderedGrant& grant, std::span<const OrderedGrant> all)
   return term;
 }
 
+bool is_aborted(const OrderedGrant& grant) { return drains(grant) && grant.holding->until_us != 0; }
+
+// An abort near the instant leaves the candidate a short term, since some source may have switched. If this agent has
+// all sources of both versions, and has not, then the old version simply goes on.
+bool can_leave_out(const OrderedGrant& candidate, const OrderedGrant& old, Micros now_us) {
+  return is_aborted(candidate) && !has_begun(candidate, now_us) &&
+         candidate.holding->until_us == old.holding->from_us && candidate.has_all_sources && old.has_all_sources &&
+         old.kept.contains(fixed_until(old, now_us));
+}
+
 // Of a grant that has begun.
 void move_end(OrderedGrant& grant, const Term& term, Micros now_us) {
   const Micros fixed_us = fixed_until(grant, now_us);
@@ -110,15 +120,23 @@ void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
     if (!has_begun(grant, now_us)) {
       grant.kept = kNoTerm;
     } else if (term.until_us != grant.ordered.until_us) {
+      const auto is_left_out = [&](const OrderedGrant& other) { return can_leave_out(other, grant, now_us); };
+      if (term.from_us != grant.ordered.from_us)
+        grant.pause_us = std::ranges::any_of(grants, is_left_out) ? kNever : grant.kept.until_us;
       move_end(grant, term, now_us);
+    } else if (term.from_us != grant.ordered.from_us) {
+      grant.pause_us = kNever;  // it has missed the whole change, and never stopped
     }
     grant.ordered = term;
   }
   for (OrderedGrant& grant : grants) {
-    // A version that was aborted before this source began it is never begun, if the one before it goes on here.
-    const auto goes_on = [](const OrderedGrant& other) { return !drains(other) && other.kept.until_us == kNever; };
-    const bool is_aborted = drains(grant) && grant.holding->until_us != 0 && std::ranges::any_of(grants, goes_on);
-    if (grant.kept != kNoTerm || grant.ordered.is_empty() || is_aborted) continue;
+    const auto goes_on_instead = [&](const OrderedGrant& old) {
+      return is_aborted(grant) && old.holding->generation != grant.holding->generation && !drains(old) &&
+             old.pause_us == kNever && old.kept.contains(fixed_until(old, now_us)) &&
+             old.kept.until_us > grant.ordered.from_us;
+    };
+    if (grant.kept != kNoTerm || grant.ordered.is_empty() || std::ranges::any_of(grants, goes_on_instead)) continue;
+    grant.pause_us = kNever;
     const Term term{find_start(grant, grants, now_us), grant.ordered.until_us};
     if (!term.is_empty()) grant.kept = term;
   }

@@ -29,6 +29,9 @@ struct OrderedGrant {
   const protocol::HoldingView* holding = nullptr;
   Term ordered;  // by the ledger, as of the last call
   Term kept;     // by the source; kNoTerm for a new grant that has an instant
+  // After an abort near the instant, it releases nothing from then until its new `from_us`.
+  Micros pause_us = kNever;
+  bool has_all_sources = true;  // in this agent
 };
 
 // Brings the terms up to date with the holdings. The grants are those of one chain with a source in this agent.

@@ -21,10 +21,11 @@ constexpr Micros kMostInjected = 10 * kSecond;
 // A spec with a longer period gets its first turn only after the last turn of the one before it.
 Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
   Micros turn_us = -kNever;
-  if (flow.has_released) return turn_us;
+  if (flow.has_released && (flow.next_release_us < flow.pause_us || flow.released_us >= flow.pause_us)) return turn_us;
   for (const Flow* other : flows.all()) {
-    if (other->grant().chain == flow.grant().chain && other->stop_us <= flow.next_release_us)
-      turn_us = std::max(turn_us, other->stop_us - Cycles(*other).length_us());
+    const Micros stop_us = other->stop_us <= flow.next_release_us ? other->stop_us : other->pause_us;
+    if (other->grant().chain == flow.grant().chain && stop_us <= flow.next_release_us)
+      turn_us = std::max(turn_us, stop_us - Cycles(*other).length_us());
   }
   return turn_us;
 }

@@ -97,6 +97,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const protocol::Install& install);
   void take(const Start& start);
   void take(Stop stop);
+  void take(const Pause& pause) { flows_.pause(pause.grant, pause.pause_us); }
   void take(const SwitchOver& order);
   void take(const SendTest& order);
   void take(const protocol::Remove& remove);

@@ -41,6 +41,11 @@ void MixedDataplane::stop(GrantId grant, Micros stop_us) {
   orders_.emplace_back(Stop{grant, stop_us});
 }
 
+void MixedDataplane::pause(GrantId grant, Micros pause_us) {
+  if (!grants_.contains(grant)) return SimulatedDataplane::pause(grant, pause_us);
+  orders_.emplace_back(Pause{grant, pause_us});
+}
+
 void MixedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
                                  const Moment& now) {
   if (!grants_.contains(fallback)) return SimulatedDataplane::switch_over(fallback, defect, avoids_far_node, now);

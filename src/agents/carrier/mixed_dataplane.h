@@ -24,6 +24,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;
   void stop(GrantId grant, Micros stop_us) override;
+  void pause(GrantId grant, Micros pause_us) override;
   void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) override;
   void remove(GrantId grant, Micros at_us, const Moment& now) override;
 

@@ -22,7 +22,7 @@ struct SetClock {
   bool operator==(const SetClock&) const = default;
 };
 
-// These three are Dataplane's calls of the same names.
+// These four are Dataplane's calls of the same names.
 struct Start {
   GrantId grant = 0;
   Micros first_release_us = 0;
@@ -31,6 +31,11 @@ struct Start {
 struct Stop {
   GrantId grant = 0;
   Micros stop_us = 0;
+};
+
+struct Pause {
+  GrantId grant = 0;
+  Micros pause_us = 0;
 };
 
 struct SwitchOver {
@@ -44,8 +49,8 @@ struct SendTest {
   ResourceIndex link = 0;
 };
 
-using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, SwitchOver,
-                           protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
+using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
+                           SwitchOver, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {

@@ -94,6 +94,8 @@ class Dataplane {
   // The source releases from the first instant on, unless it does already, and nothing from the second on.
   virtual void start(GrantId grant, Micros first_release_us) = 0;
   virtual void stop(GrantId grant, Micros stop_us) = 0;
+  // It releases nothing from that instant until the `from_us` of its holding.
+  virtual void pause(GrantId grant, Micros pause_us) = 0;
   // A fallback has no source: the node before its first own hop keeps its twin's frames. This sends on those whose
   // turn on the fallback lies within the defect. If that has ended, it also sends those that came before its end.
   virtual void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,

@@ -65,7 +65,7 @@ void Flow::restart(Micros now_plant) {
 
 Micros Flow::upcoming_release(Micros now_plant) {
   // A timed change may have been put off to the end of a cycle.
-  if (!has_released && next_release_us < holding.from_us)
+  if ((!has_released || next_release_us >= pause_us) && next_release_us < holding.from_us)
     next_release_us = protocol::first_release(grant(), holding.from_us);
   if (next_release_us < now_plant - kMaxCatchUp)
     next_release_us = protocol::first_release(grant(), now_plant - kMaxCatchUp);
@@ -237,6 +237,10 @@ Flow* Flows::start(GrantId grant, Micros first_release_us) {
 
 void Flows::stop(GrantId grant, Micros stop_us) {
   if (Flow* flow = find(grant)) flow->stop_us = stop_us;
+}
+
+void Flows::pause(GrantId grant, Micros pause_us) {
+  if (Flow* flow = find(grant)) flow->pause_us = pause_us;
 }
 
 void Flows::remove(GrantId grant, Micros at_us, const Moment& now) {

@@ -99,6 +99,7 @@ struct Flow {
   Micros next_release_us = kNever;
   Micros released_us = -kNever;  // the last
   Micros stop_us = kNever;       // nothing is released from then on
+  Micros pause_us = kNever;      // nor from then until the `from_us` of its holding
   Micros until_us = kNever;      // the budget is the grant's own until then
   Micros loaded_local = 0;
   Micros parcel_local = -kNever;       // when a neighbour last sent a parcel on it
@@ -152,6 +153,7 @@ class Flows {
   // As Dataplane's calls of the same names. The first returns the flow, if it has started only now.
   Flow* start(GrantId grant, Micros first_release_us);
   void stop(GrantId grant, Micros stop_us);
+  void pause(GrantId grant, Micros pause_us);
   void remove(GrantId grant, Micros at_us, const Moment& now);
   // Call it whenever the fabric has been configured.
   void resolve(const Moment& now);

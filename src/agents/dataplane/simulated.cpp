@@ -120,6 +120,8 @@ void SimulatedDataplane::start(GrantId grant, Micros first_release_us) { flows_.
 
 void SimulatedDataplane::stop(GrantId grant, Micros stop_us) { flows_.stop(grant, stop_us); }
 
+void SimulatedDataplane::pause(GrantId grant, Micros pause_us) { flows_.pause(grant, pause_us); }
+
 void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
                                      const Moment& now) {
   driver_.forwarder().switch_over(fallback, defect, avoids_far_node, now);

@@ -198,8 +198,9 @@ struct Update {
   bool is_reported = false;
   bool is_unconfirmed = false;
   Checklist checklist;
+  Micros at_us = 0;  // the ledger's time
   bool operator==(const Update&) const = default;
-  TAGS(grant = 1, phase = 2, start_us = 3, stop_us = 4, is_reported = 5, is_unconfirmed = 6, checklist = 7);
+  TAGS(grant = 1, phase = 2, start_us = 3, stop_us = 4, is_reported = 5, is_unconfirmed = 6, checklist = 7, at_us = 8);
 
   void apply_to(HoldingView& holding) const {
     holding.phase = phase;

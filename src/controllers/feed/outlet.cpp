@@ -131,8 +131,10 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
       return std::tie(one.spec, one.from_us, one.until_us, one.is_held, one.is_candidate, one.yields_turn);
     };
     if (terms(*was) != terms(holding)) install(holding);
-    const auto update = [&] { return update_for(after, holding); };
-    if (update() == update_for(*before, *was)) continue;
+    protocol::Update news = update_for(after, holding);
+    if (news == update_for(*before, *was)) continue;
+    news.at_us = after.changed_us;
+    const auto update = [&] { return news; };
     holding.spec->attached ? tell_hosts(audience_of(*plant_, holding), update, hold, now)
                            : tell_hosts(followers_of(*plant_, holding), update, hold, now);
   }
