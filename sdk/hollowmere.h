@@ -4,7 +4,9 @@
  *   struct hm_program stage;
  *   struct hm_turn turn;
  *   hm_open(&stage, HM_STAGE, "edge-1", "surface", NULL);
- *   while (hm_next(&stage, &turn, -1)) hm_done(&stage, inspect(turn.input, turn.input_length, turn.output));
+ *   for (;;) {
+ *     if (hm_next(&stage, &turn, -1)) hm_done(&stage, inspect(turn.input, turn.input_length, turn.output));
+ *   }
  *
  * Use each hm_program from one thread at a time. Times are microseconds on CLOCK_MONOTONIC, as hm_now_us() gives them.
  */
@@ -47,7 +49,7 @@ struct hm_turn {
   size_t output_capacity;
   enum hm_cause cause;
   int stage;           /* 0 is the source and 1 the first stage. For a sink: the one at fault, or -1 */
-  uint32_t skipped;    /* results just before this one that were dropped because the sink was too far behind */
+  uint32_t skipped;    /* results just before this one that were left out because the sink was too slow for them */
   const char* program; /* for a sink: the stage that made the payload or is at fault, and its node; or empty */
   const char* node;
   size_t origin_count; /* see hm_origin_at() */
@@ -81,6 +83,11 @@ enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
 /* As `details`: it maps both files whole, whatever their size. Others are given only the first HM_MEMORY_BYTES, and get
  * a batch that needs more in several parts. */
 enum { HM_MAPS_ALL = 2 };
+/* A node's socket is programs/ID.sock, with %2F for each slash. A file's name has at most 255 bytes, so ".more/"
+ * follows each HM_LONGEST_NAME_PART bytes of a longer one. */
+enum { HM_LONGEST_NAME_PART = 250, HM_SOCKET_NAME_BYTES = 4 * HM_TEXT_BYTES };
+/* A sink that takes longer than a period twice in so many results is too slow. */
+enum { HM_SLOW_AGAIN_WITHIN = 128 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
@@ -121,6 +128,8 @@ struct hm_program {
   struct hm_agent_record records[HM_MOST_FRAMES];
   int taken, ended; /* of those */
   int took_late;
+  int64_t back_by_us; /* a sink that keeps up asks for its next result by then; or 0 */
+  int slow_for;       /* so many more results, it counts that the sink has taken longer than a period */
   pid_t attached_by;
   int64_t retry_at_us;
   void* memory[2];
@@ -139,13 +148,25 @@ static inline const char* hm_cause_name(enum hm_cause cause) {
   return (size_t)cause < sizeof names / sizeof *names ? names[cause] : "unknown";
 }
 
+/* `node` is shorter than HM_TEXT_BYTES, and `name` has room for HM_SOCKET_NAME_BYTES. */
+static inline void hm_socket_name_(const char* node, char* name) {
+  for (size_t length = 0; *node; ++node) {
+    const char letter[2] = {*node, 0};
+    for (const char* next = *node == '/' ? "%2F" : letter; *next; ++next, ++length) {
+      if (length > 0 && length % HM_LONGEST_NAME_PART == 0) name = stpcpy(name, ".more/");
+      *name++ = *next;
+    }
+  }
+  strcpy(name, ".sock");
+}
+
 /* `name` is a stage's `program`, or for a source or a sink the chain's id. `directory` is the cluster's. If it is NULL,
  * $HOLLOWMERE_SOCKET or $HOLLOWMERE_DIR is used, or else the packaged agent's socket. Returns 0 if a name is too long.
  * Nothing is sent yet: the first hm_next() says that the program is ready, so load and warm up before it. */
 static inline int hm_open(struct hm_program* self, enum hm_role role, const char* node, const char* name,
                           const char* directory) {
   const char* given = directory ? NULL : getenv("HOLLOWMERE_SOCKET");
-  char link[3 * HM_TEXT_BYTES] = "";
+  char link[HM_SOCKET_NAME_BYTES];
   memset(self, 0, sizeof *self);
   self->socket = -1;
   if (strlen(node) >= HM_TEXT_BYTES || strlen(name) >= HM_TEXT_BYTES) return 0;
@@ -158,11 +179,8 @@ static inline int hm_open(struct hm_program* self, enum hm_role role, const char
   if (given && *given) return snprintf(self->path, sizeof self->path, "%s", given) < (int)sizeof self->path;
   if (!directory) directory = getenv("HOLLOWMERE_DIR");
   if (!directory || !*directory) directory = "/run/hollowmere-agent";
-  for (; *node; ++node) {
-    const char letter[2] = {*node, 0};
-    strcat(link, *node == '/' ? "%2F" : letter);
-  }
-  return snprintf(self->path, sizeof self->path, "%s/programs/%s.sock", directory, link) < (int)sizeof self->path;
+  hm_socket_name_(node, link);
+  return snprintf(self->path, sizeof self->path, "%s/programs/%s", directory, link) < (int)sizeof self->path;
 }
 
 /* Leaves the agent. A later hm_next() attaches again. */
@@ -256,6 +274,8 @@ static inline void* hm_map_sparse_(int file, size_t bytes, int protection) {
   munlock(page, 1);
   const long grown = syscall(SYS_mremap, page, 1L, (long)bytes, may_move);
   if (grown == -1) munmap(page, 1);
+  /* For a core dump, Linux would fill gigabytes of it that were never used. */
+  if (grown != -1) madvise((void*)grown, bytes, MADV_DONTDUMP);
   return grown == -1 ? NULL : (void*)grown;
 }
 
@@ -309,6 +329,7 @@ static inline void hm_receive_(struct hm_program* self) {
 static inline void hm_read_(struct hm_program* self, const struct hm_agent_record* record, struct hm_turn* turn) {
   const int is_good = record->cause == HM_OK || record->cause == HM_NOTHING;
   self->took_late = record->kind == HM_RESULT && is_good && hm_now_us() > record->finish_by_us;
+  if (record->kind == HM_RESULT) self->back_by_us = hm_now_us() + record->period_us;
   turn->chain = record->text;
   turn->instance = record->instance;
   turn->release_us = record->release_us;
@@ -330,14 +351,47 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->node = hm_origin_at(turn, turn->origin_count - 1).node;
 }
 
+/* Whether a sink has taken longer than a period again. After a single pause it catches up by itself. */
+static inline int hm_is_too_slow_(struct hm_program* self) {
+  const int64_t back_by_us = self->back_by_us;
+  const int was_slow = self->slow_for > 0;
+  self->back_by_us = 0;
+  if (back_by_us == 0) return 0;
+  const int is_slow = hm_now_us() > back_by_us;
+  self->slow_for = is_slow ? (int)HM_SLOW_AGAIN_WITHIN : self->slow_for - was_slow;
+  return is_slow && was_slow;
+}
+
+/* Goes on to the first result that is still in time, or else the last that has come by `end_us`. */
+static inline void hm_skip_overdue_(struct hm_program* self, int64_t end_us) {
+  const int64_t began_us = hm_now_us();
+  struct hm_agent_record* result = &self->records[0];
+  while (self->taken == 1 && result->finish_by_us < hm_now_us()) {
+    /* The agent may hold more results than the socket does, or may have dropped the newest for lack of room. */
+    const int is_late = result->cause == HM_OK || result->cause == HM_NOTHING || result->cause == HM_LATE;
+    const int64_t left_us = end_us - hm_now_us();
+    int64_t wait_us = is_late && result->finish_by_us < began_us ? result->period_us + 10000 : 0;
+    if (wait_us > left_us) wait_us = left_us > 0 ? left_us : 0;
+    struct pollfd watched = {self->socket, POLLIN, 0};
+    if (poll(&watched, 1, (int)(wait_us / 1000)) <= 0) return;
+    const uint32_t skipped = result->skipped + 1;
+    const struct hm_answer_record answer = {HM_DONE, HM_TOOK_LATE, result->number, 0};
+    hm_send_(self, answer);
+    self->taken = 0;
+    hm_receive_(self);
+    result->skipped += skipped;
+  }
+}
+
 /* Waits for the next batch, and attaches whenever it has to. Frames that are still open fail. Returns how many of
  * `turns` it has filled; if that is `room`, the rest of the batch comes with the next call. Returns 0 if a signal came,
- * or if `timeout_ms` has passed; -1 waits for ever. */
+ * or if `timeout_ms` has passed; -1 waits for ever. Any library's handler counts as a signal, so call it again then. */
 static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, int room, int timeout_ms) {
   const int64_t end_us = hm_now_us() + (int64_t)timeout_ms * 1000;
   if (self->attached_by != getpid()) hm_close(self); /* a forked child attaches for itself */
   while (self->ended < self->taken) hm_fail(self);
   self->taken = self->ended = 0;
+  const int is_too_slow = hm_is_too_slow_(self);
   while (self->taken == 0 ||
          (self->records[self->taken - 1].frames_after > 0 && self->taken < room && self->taken < HM_MOST_FRAMES)) {
     if (self->socket < 0 && hm_now_us() >= self->retry_at_us) hm_connect_(self);
@@ -347,6 +401,7 @@ static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, 
     struct pollfd watched = {self->socket, POLLIN, 0};
     const int readable = poll(&watched, 1, wait_ms);
     if (readable > 0) hm_receive_(self);
+    if (is_too_slow) hm_skip_overdue_(self, timeout_ms < 0 ? INT64_MAX : end_us);
     if (readable < 0 || (readable == 0 && (self->taken > 0 || (timeout_ms >= 0 && hm_now_us() >= end_us)))) break;
   }
   for (int i = 0; i < self->taken; ++i) hm_read_(self, &self->records[i], &turns[i]);

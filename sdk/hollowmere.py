@@ -1,4 +1,4 @@
-"""Attaches a Python program to a Hollowmere chain. docs/programs.md is the guide.
+"""Attaches a Python program to a Hollowmere chain. docs/programs.md is the guide. It needs Python 3.8 or later.
 
     for turn in hollowmere.stage("edge-1", "surface"):
         turn.send(inspect(turn.input))
@@ -7,6 +7,7 @@ Times are microseconds on the monotonic clock, as now_us() gives them. hollowmer
 """
 from __future__ import annotations
 
+import array
 import fcntl
 import logging
 import mmap
@@ -15,6 +16,7 @@ import select
 import socket
 import struct
 import time
+import traceback
 import weakref
 from typing import Any, Callable, Generic, Iterator, NamedTuple, TypeVar
 
@@ -26,9 +28,11 @@ _CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no
 _MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
 _DETAILS = 2 if struct.calcsize("P") >= 8 else 1  # 2 asks for more memory than a 32-bit process can map
-_ADD_SEALS, _SEAL_FUTURE_WRITE = 1033, 16  # not every build of Python names them
+_ADD_SEALS, _SEAL_FUTURE_WRITE, _DONT_DUMP = 1033, 16, 16  # not every build of Python names them
 _RETRY_S = 0.05
 _REST_OF_BATCH_MS = 10
+_SLOW_AGAIN_WITHIN = 128  # results; a sink that takes longer than a period twice in so many is too slow
+_LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_RECORD = struct.Struct("=IIQQ")
 _AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQII")
@@ -84,11 +88,12 @@ class _Connection:
 
     def receive(self) -> _Record | None:
         """A turn or a result, or None for the agent's welcome."""
-        files: list[int] = []
+        files = array.array("i")
         if self.memory:
             data = self.socket.recv(_AGENT_RECORD.size)
         else:
-            data, files, _, _ = socket.recv_fds(self.socket, _AGENT_RECORD.size, 2)
+            data, rights, _, _ = self.socket.recvmsg(_AGENT_RECORD.size, socket.CMSG_LEN(2 * files.itemsize))
+            files.frombytes(b"".join(numbers for _, _, numbers in rights))
         try:
             if len(data) < _AGENT_RECORD.size - _DETAILS_BYTES:
                 raise ConnectionError("the agent has gone")
@@ -98,7 +103,7 @@ class _Connection:
             if self.memory:
                 self.owed[record.number] = _GAVE_UP
                 return record
-            self.memory = [memoryview(mmap.mmap(files[0], 0, prot=mmap.PROT_READ)), memoryview(mmap.mmap(files[1], 0))]
+            self.memory = [_map(files[0], mmap.PROT_READ), _map(files[1], mmap.PROT_READ | mmap.PROT_WRITE)]
             fcntl.fcntl(files[1], _ADD_SEALS, _SEAL_FUTURE_WRITE)
             self.socket.send(_ANSWER_RECORD.pack(_READY, 0, 0, 0), socket.MSG_NOSIGNAL)
             return None
@@ -119,8 +124,29 @@ class _Connection:
             return
         try:
             self.socket.send(record, socket.MSG_NOSIGNAL)
-        except OSError:
-            pass  # the next read finds out that the agent has gone
+        except OSError as error:  # if the agent has gone, the next read finds out
+            if _is_from_signal_handler(error):
+                raise
+
+
+def _map(file: int, protection: int) -> memoryview:
+    """Leaves the memory out of core dumps, for which Linux would fill gigabytes of it that were never used."""
+    memory = mmap.mmap(file, 0, prot=protection)
+    memory.madvise(_DONT_DUMP)
+    return memoryview(memory)
+
+
+def _is_from_signal_handler(error: OSError) -> bool:
+    """The program's handlers run in the middle of this module's calls, and may raise any error, such as TimeoutError."""
+    modules = {frame.f_globals.get("__name__") for frame, _ in traceback.walk_tb(error.__traceback__)}
+    return not modules <= {__name__, "socket"}
+
+
+def _socket_name(node: str) -> str:
+    """An id that is too long for a file's name is cut into folders."""
+    name = node.replace("/", "%2F").encode()
+    parts = [name[start:start + _LONGEST_NAME_PART] for start in range(0, len(name), _LONGEST_NAME_PART)]
+    return os.fsdecode(b".more/".join(parts) + b".sock")
 
 
 def _text(field: bytes) -> str:
@@ -190,7 +216,7 @@ class Result(_Instance):
     payload: memoryview  # read-only; empty if there is a cause
     cause: str | None  # why there is no payload
     stage: int | None  # the one at fault: 0 is the source and 1 the first stage
-    skipped: int  # results just before this one that were dropped because the sink was too far behind
+    skipped: int  # results just before this one that were left out because the sink was too slow for them
     made_by: list[tuple[str, str]]  # the program and the node of each stage that it has passed
     program: str | None  # the last of those, which made the payload or is at fault
     node: str | None
@@ -206,6 +232,22 @@ class Result(_Instance):
         self.program, self.node = self.made_by[-1] if self.made_by else (None, None)
 
 
+def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result:
+    """Gives the first result that is still in time, or else the last that has come by `end`."""
+    began_us = now_us()
+    while result.deadline_us < now_us():
+        # The agent may hold more results than the socket does, or may have dropped the newest for lack of room.
+        expects_more = result.cause == "late" and result.deadline_us < began_us
+        wait_ms = min(result.period_us / 1000 + _REST_OF_BATCH_MS, (end - time.monotonic()) * 1000)
+        if not connection.poller.poll(max(0, wait_ms) if expects_more else 0):
+            break
+        for number in list(connection.owed):
+            connection.answer(number, _TOOK_LATE)
+        if record := connection.receive():
+            result = Result(connection, record._replace(skipped=record.skipped + result.skipped + 1))
+    return result
+
+
 _Item = TypeVar("_Item", Turn, Result)
 
 
@@ -218,12 +260,14 @@ class Program(Generic[_Item]):
             raise ValueError("a name is longer than 255 bytes")
         folder = directory or os.environ.get("HOLLOWMERE_DIR") or "/run/hollowmere-agent"
         given = None if directory else os.environ.get("HOLLOWMERE_SOCKET")
-        self.path = given or os.path.join(folder, "programs", node.replace("/", "%2F") + ".sock")
+        self.path = given or os.path.join(folder, "programs", _socket_name(node))
         self.problem: str | None = None  # why it is not attached
         self._item: Callable[[_Connection, _Record], _Item] = item
         self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, _DETAILS, node.encode(), name.encode())
         self._connection: _Connection | None = None
         self._retry_at = 0.0
+        self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
+        self._results_since_slow = _SLOW_AGAIN_WITHIN
         _programs.add(self)
 
     def __iter__(self) -> Iterator[_Item]:
@@ -250,6 +294,7 @@ class Program(Generic[_Item]):
         if self._connection:
             for number, outcome in list(self._connection.owed.items()):
                 self._connection.answer(number, outcome)
+        is_too_slow = self._is_too_slow()
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
@@ -258,14 +303,31 @@ class Program(Generic[_Item]):
                     time.sleep(max(0, min(self._retry_at, end) - time.monotonic()))
                 elif self._connection.poller.poll(max(0, end - time.monotonic()) * 1000):
                     if items := self._receive(self._connection, whole_batch):
+                        if isinstance(items[0], Result):
+                            if is_too_slow:
+                                items[0] = _skip_overdue(self._connection, items[0], end)
+                            self._back_by_us = now_us() + items[0].period_us
                         return items
                     self.problem = None
             except OSError as error:
+                if _is_from_signal_handler(error):
+                    raise
                 self._give_up(error.strerror or str(error))
             if timeout is None:
                 end = time.monotonic() + 1e6
             elif time.monotonic() >= end:
                 return []
+
+    def _is_too_slow(self) -> bool:
+        """Whether a sink has taken longer than a period again. After a single pause it catches up by itself."""
+        back_by_us, self._back_by_us = self._back_by_us, None
+        if back_by_us is None:
+            return False
+        self._results_since_slow += 1
+        if now_us() <= back_by_us:
+            return False
+        results, self._results_since_slow = self._results_since_slow, 0
+        return results <= _SLOW_AGAIN_WITHIN
 
     def _receive(self, connection: _Connection, whole_batch: bool) -> list[_Item]:
         items = []

@@ -5,7 +5,8 @@ int main(int argc, char** argv) {
   struct hm_program stage;
   struct hm_turn turn;
   if (argc != 2 || !hm_open(&stage, HM_STAGE, argv[1], "count-spots", NULL)) return 2;
-  while (hm_next(&stage, &turn, -1)) {
+  for (;;) {
+    if (!hm_next(&stage, &turn, -1)) continue; /* a signal was handled, perhaps by a library */
     const uint8_t* pixels = turn.input;
     uint32_t spots = 0;
     for (size_t i = 0; i < turn.input_length; ++i) spots += pixels[i] == 0;

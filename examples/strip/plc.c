@@ -48,6 +48,15 @@ static void* serve(void* unused) {
   return unused;
 }
 
+/* Returns 0 after SILENT_AFTER_MS. hm_next() also does so when a signal was handled, which is no silence. */
+static int await_result(struct hm_program* sink, struct hm_turn* result) {
+  const int64_t end_ms = hm_now_us() / 1000 + SILENT_AFTER_MS;
+  for (int64_t left_ms = SILENT_AFTER_MS; left_ms > 0; left_ms = end_ms - hm_now_us() / 1000) {
+    if (hm_next(sink, result, (int)left_ms)) return 1;
+  }
+  return 0;
+}
+
 int main(void) {
   struct sockaddr_in address;
   socklen_t size = sizeof address;
@@ -63,7 +72,7 @@ int main(void) {
   hm_open(&sink, HM_SINK, "plc", "strip", NULL);
   for (;;) {
     /* A sink hears nothing while its own agent is down, and the last verdict must not stand for that time. */
-    if (!hm_next(&sink, &result, SILENT_AFTER_MS)) {
+    if (!await_result(&sink, &result)) {
       pthread_mutex_lock(&lock);
       newest[CAUSE] = HM_LOST;
       newest[DEFECTS] = 0;

@@ -6,6 +6,8 @@ import os
 import pwd
 import resource
 import shutil
+import signal
+import socket
 import subprocess
 import sys
 import time
@@ -15,7 +17,7 @@ from unittest import mock
 
 import harness
 from harness import wait_for
-from test_real_frames import plant
+from test_real_frames import PERIOD_US, plant
 
 SDK = Path(__file__).parents[2] / "sdk"
 sys.path.insert(0, str(SDK))
@@ -30,6 +32,27 @@ int main(void) {
   for (;;) hm_next(&stage, &turn, -1);
 }
 """
+
+# Both print a line for each result: its cause, its instance, and how many were skipped before it.
+SLOW_C_SINK = r"""
+#include <hollowmere.h>
+int main(void) {
+  struct hm_program sink;
+  struct hm_turn result;
+  hm_open(&sink, HM_SINK, "plc-1", "c", NULL);
+  for (int left = 20; left > 0 && hm_next(&sink, &result, -1); --left) {
+    printf("%s %ld %u\n", hm_cause_name(result.cause), (long)result.instance, result.skipped);
+    usleep(2 * result.period_us);
+  }
+}
+"""
+SLOW_PYTHON_SINK = """
+import hollowmere, itertools, time
+for result in itertools.islice(hollowmere.sink("plc-1", "c"), 20):
+    print(result.cause or "ok", result.instance, result.skipped)
+    time.sleep(2 * result.period_us / 1e6)
+"""
+SOURCE = "import hollowmere\nfor turn in hollowmere.source('cam-1', 'c'): turn.send(b'x')"
 
 
 class SdkTest(harness.TestCase):
@@ -46,6 +69,88 @@ class SdkTest(harness.TestCase):
         before = self.processes(name)
         wait_for(lambda: program.next(0.05) is None and self.processes(name) > before, f"{name} to attach")
         return program
+
+    def compile(self, code):
+        program = self.folder / "program"
+        subprocess.run(["cc", "-Wall", "-Wextra", "-Werror", f"-I{SDK}", "-o", program, "-x", "c", "-"], input=code,
+                       text=True, check=True)
+        return program
+
+    def spawn(self, *argv, **options):
+        child = subprocess.Popen(argv, env={"HOLLOWMERE_DIR": self.cluster.dir, "PYTHONPATH": SDK}, **options)
+        self.enterContext(child)
+        self.addCleanup(child.kill)
+        return child
+
+    def start_example(self, node="edge-1", more_code=""):
+        child = self.spawn(self.compile((SDK.parent / "examples/programs/model.c").read_text() + more_code), node)
+        wait_for(lambda: self.processes("count-spots") == 1, "it to attach", timeout=20)
+        return child
+
+    def test_the_shared_memory_is_left_out_of_core_dumps(self):
+        self.attach("stage", "edge-1", "model")
+        for pid in (os.getpid(), self.start_example().pid):
+            mappings = Path(f"/proc/{pid}/smaps").read_text().split("hollowmere-frames")[1:]
+            flags = [mapping.split("VmFlags:")[1].splitlines()[0].split() for mapping in mappings]
+            with self.subTest(is_python=pid == os.getpid()):
+                self.assertEqual({"dd" in one for one in flags}, {True})
+
+    def test_an_error_that_a_signal_handler_raises_reaches_the_program(self):
+        def bark(*_):
+            raise TimeoutError(110, "the watchdog")
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, bark))
+        for sink in (self.attach("sink", "plc-1", "c"), hollowmere.sink("nowhere", "c", self.cluster.dir)):
+            with self.assertRaisesRegex(TimeoutError, "the watchdog"):
+                signal.setitimer(signal.ITIMER_REAL, 0.12)
+                sink.next(2)
+        self.assertEqual(self.processes("c"), 1)
+
+    def test_the_example_in_c_outlives_a_handled_signal(self):
+        child = self.start_example(more_code="""
+            #include <signal.h>
+            static void ignore(int number) { (void)number; }
+            __attribute__((constructor)) static void library(void) { signal(SIGCHLD, ignore); }""")
+        child.send_signal(signal.SIGCHLD)
+        self.assertRaises(subprocess.TimeoutExpired, child.wait, 0.3)
+
+    def test_the_module_attaches_without_what_python_3_9_added(self):
+        with mock.patch.dict(vars(socket)):
+            del vars(socket)["recv_fds"]
+            self.attach("sink", "plc-1", "c")
+
+    def test_a_limit_on_file_size_does_not_kill_the_agent(self):
+        agent = self.cluster.agent("edge-1")["pid"]
+        resource.prlimit(agent, resource.RLIMIT_FSIZE, (100 << 20, 1 << 30))
+        refused = hollowmere.stage("edge-1", "model", self.cluster.dir)
+        wait_for(lambda: refused.next(0.05) or refused.problem, "the refusal")
+        refused.close()
+        self.assertIn("limit on file size", refused.problem)
+        resource.prlimit(agent, resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+        self.attach("stage", "edge-1", "model")
+
+    def test_programs_attach_at_nodes_with_the_longest_ids(self):
+        names = ["e" * 253, "e" + "\u00e9" * 126, "e/" * 126 + "e"]
+        layout = plant()
+        layout["nodes"] += [{"id": name, "kind": "edge", "lanes": 1} for name in names]
+        layout["links"] += [{**layout["links"][0], "id": f"long-{number}", "a": "cell", "b": name}
+                            for number, name in enumerate(names)]
+        self.cluster = self.enterContext(harness.Cluster(self.folder / "long", layout, controllers=1, agents=1))
+        for name in names:
+            child = self.start_example(name)
+            self.attach("stage", name, "model")
+            child.kill()
+            wait_for(lambda: self.processes("count-spots") == 0, "it to go")
+
+    def test_a_sink_that_is_too_slow_gets_results_in_time_and_a_count_of_the_others(self):
+        self.spawn(sys.executable, "-B", "-c", SOURCE)
+        self.cluster.put(harness.chain("c", attached=True, stages=[], deadline_us=200_000))
+        for argv in ([sys.executable, "-B", "-c", SLOW_PYTHON_SINK], [self.compile(SLOW_C_SINK)]):
+            output, _ = self.spawn(*argv, stdout=subprocess.PIPE, text=True).communicate(timeout=harness.PATIENCE_S)
+            causes, instances, skipped = zip(*map(str.split, output.splitlines()))
+            with self.subTest(argv[0]):
+                self.assertGreaterEqual(causes[10:].count("ok"), 6, causes)
+                periods = (int(instances[-1]) - int(instances[9])) // PERIOD_US
+                self.assertEqual(10 + sum(map(int, skipped[10:])), periods)
 
     def test_any_array_can_be_sent_by_a_python_that_names_no_seals(self):
         with mock.patch.dict(vars(fcntl)):
@@ -83,9 +188,7 @@ class SdkTest(harness.TestCase):
         wait_for(lambda: self.processes("c") == 0, "the sink to be missed")
 
     def test_a_program_that_locks_its_memory_attaches_and_stays_small(self):
-        program = self.folder / "locked"
-        subprocess.run(["cc", "-Wall", "-Wextra", "-Werror", f"-I{SDK}", "-o", program, "-x", "c", "-"], input=LOCKED,
-                       text=True, check=True)
+        program = self.compile(LOCKED)
         limit = min(8 << 20, resource.getrlimit(resource.RLIMIT_MEMLOCK)[1] % (1 << 63))
         child = subprocess.Popen([program], env={"HOLLOWMERE_DIR": self.cluster.dir},
                                  preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_MEMLOCK, (limit, limit)))

@@ -1,6 +1,5 @@
 #include "attachment/listener.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <grp.h>
 #include <linux/posix_acl.h>
@@ -14,6 +13,7 @@
 #include <array>
 #include <system_error>
 
+#include "attachment/records.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -100,11 +100,15 @@ void Listener::set_nodes(const std::vector<std::string>& nodes) {
 }
 
 void Listener::link(const std::string& node) const {
-  const fs::path name = path_.parent_path() / (absl::StrReplaceAll(node, {{"/", "%2F"}}) + ".sock");
+  std::array<char, HM_SOCKET_NAME_BYTES> relative{};
+  hm_socket_name_(node.substr(0, HM_TEXT_BYTES - 1).c_str(), relative.data());
+  const fs::path name = path_.parent_path() / relative.data();
+  const fs::path target = path_.lexically_relative(name.parent_path());
   std::error_code error;
-  if (name == path_ || fs::read_symlink(name, error) == path_.filename()) return;
+  if (name == path_ || fs::read_symlink(name, error) == target) return;
   if (fs::is_symlink(name, error)) fs::remove(name, error);
-  fs::create_symlink(path_.filename(), name, error);
+  if (target.has_parent_path()) fs::create_directories(name.parent_path(), error);
+  fs::create_symlink(target, name, error);
   if (error) log(Level::warning, "no_link_to_socket", {{"node", node}, {"cause", error.message()}});
 }
 

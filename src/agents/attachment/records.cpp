@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <array>
+#include <bit>
 #include <cstring>
 
 #include "base/check.h"
@@ -33,6 +35,19 @@ std::string name_in(std::span<const char> field) {
   return name;
 }
 
+// A limit on the size of files holds for shared memory too, and Linux kills a process that goes past it. A stage can do
+// with less than it asks for, and then gets a large batch in several parts.
+std::size_t within_file_size_limit(std::size_t reach) {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_FSIZE, &limit) == 0);
+  if (limit.rlim_cur < HM_MEMORY_BYTES) {
+    throw InputError(fmt::format(
+        "the agent's limit on file size (ulimit -f, or LimitFSIZE=) is below the {} MiB that shared memory needs",
+        HM_MEMORY_BYTES >> 20));
+  }
+  return std::min<std::size_t>(reach, std::bit_floor(limit.rlim_cur));
+}
+
 Attach read_attach(const hm_attach_record& record) {
   if (record.version != HM_VERSION) {
     throw InputError(fmt::format("this agent speaks version {} of the records", static_cast<int>(HM_VERSION)));
@@ -43,7 +58,8 @@ Attach read_attach(const hm_attach_record& record) {
   if (const char* fault = format::name_fault(program.name)) throw InputError(fmt::format("the name {}", fault));
   // Only a stage has many frames at once.
   const bool is_wide = record.details == HM_MAPS_ALL && record.role == HM_STAGE;
-  return {std::move(program), record.details != 0, is_wide ? kWideReach : std::size_t{HM_MEMORY_BYTES}};
+  return {std::move(program), record.details != 0,
+          within_file_size_limit(is_wide ? kWideReach : std::size_t{HM_MEMORY_BYTES})};
 }
 
 Answer read_answer(const hm_answer_record& record) {
