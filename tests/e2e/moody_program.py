@@ -3,6 +3,7 @@
     moody_program.py FOLDER source|stage|sink NODE NAME
 
 A stage gives up on frames that begin with "bad", and one named "broken" on all.
+It crashes on the frame "kills", and hangs on "jams".
 The sink prints a JSON line for each period.
 """
 import json
@@ -24,15 +25,20 @@ def mood():
 
 
 for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
-    while mood() == "hangs":
+    while mood() == "hangs" or (role == "stage" and item.input == b"jams"):
         time.sleep(0.05)
     if role == "sink":
         print(json.dumps({"instance": item.instance, "cause": item.cause, "program": item.program, "node": item.node}),
               flush=True)
     elif mood() in ("fails", f"fails {item.chain}") or name == "broken" or bytes(item.input).startswith(b"bad"):
         item.fail()
-    elif mood() == "crashes":
+    elif mood() == "crashes" or item.input == b"kills":
         sys.exit(1)
+    elif mood() == "quits":
+        item.fail()
+        sys.exit(1)
+    elif mood() in (f"kills {item.chain}", f"jams {item.chain}"):
+        item.send(mood().partition(" ")[0].encode())
     elif mood() == "skips":
         item.skip()
     else:

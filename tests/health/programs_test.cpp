@@ -2,7 +2,6 @@
 
 #include "agent/program_watch.h"
 #include "health/judge_programs.h"
-#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::health {
@@ -143,7 +142,7 @@ class SickPrograms : public ::testing::Test {
             {{attachment::Role::stage, id_of(node), "find"}, chain_key(chain), now, kPeriod, kind, stage, is_on_trial},
             now);
       evidence.hear(*plant, 1, {now, now, {nodes, {}, watch.reports({now, now})}}, plant_time(now));
-      for (const AttachedProgram& verdict : judge_programs(*plant, evidence, present, plant_time(now))) {
+      for (const AttachedProgram& verdict : judge_programs(*plant, evidence, present, plant_time(now), is_starting)) {
         present.set(verdict);
         ++count;
       }
@@ -163,6 +162,7 @@ class SickPrograms : public ::testing::Test {
 
   PlantPtr plant = small_plant();
   std::vector<NodeIndex> nodes{kCamera, kEdgeA, kEdgeB};
+  IsStarting is_starting;
   agent::ProgramWatch watch;
   Evidence evidence;
   AttachedPrograms present;
@@ -289,7 +289,7 @@ TEST_F(SickPrograms, AThirdNodeIsTriedForAMomentBeforeTheFramesAreBlamed) {
   EXPECT_EQ(word_on(kCamera), kSpoils);
 }
 
-// The third node's program is sound, but takes 3 s to start. A chain whose camera is blamed stays where it is for 30 s.
+// The third node's program is sound, but takes 3 s to start.
 TEST_F(SickPrograms, OneThatIsSlowToStartIsWaitedFor) {
   nodes.push_back(kEdgeC);
   set_nodes();
@@ -297,8 +297,52 @@ TEST_F(SickPrograms, OneThatIsSlowToStartIsWaitedFor) {
   run(6, {{kEdgeA, Kind::bad}});
   run(6, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
   ASSERT_EQ(word_on(kEdgeA), kOnTrial);
+  is_starting = [](ChainKey, ProgramKey, NodeIndex node) { return node == kEdgeC; };
   run(30, {{kEdgeA, Kind::bad}});
-  expected_failure("K19", word_on(kCamera) == kWell && word_on(kEdgeA) != kWell);
+  EXPECT_EQ(word_on(kCamera), kWell);
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
+  run(6, {{kEdgeA, Kind::bad}, {kEdgeC, Kind::bad}});
+  EXPECT_EQ(word_on(kCamera), kSpoils);
+}
+
+TEST_F(SickPrograms, OnlyAResultEndsAChainsFailing) {
+  const auto is_failing = [&] { return !present.on(kEdgeA).front().failing.empty(); };
+  run(5, {{kEdgeA, Kind::bad}});
+  EXPECT_TRUE(is_failing());
+  set(kEdgeA, 0);
+  set(kEdgeA, 1);
+  run(400, {{kEdgeA, Kind::spared}});
+  EXPECT_TRUE(is_failing());
+  run(1, {{kEdgeA, Kind::good}});
+  EXPECT_FALSE(is_failing());
+}
+
+TEST_F(SickPrograms, RestartsThatDoNotHelpClearNothing) {
+  for (int round = 0; round < 7; ++round) {
+    run(1, {{kEdgeA, Kind::bad}});
+    set(kEdgeA, 0);
+    set(kEdgeA, 1);
+  }
+  run(1, {});
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
+  run(20, {});
+  set(kEdgeA, 0);
+  set(kEdgeA, 1);
+  run(60, {});
+  EXPECT_EQ(word_on(kEdgeA), kWell);
+}
+
+TEST_F(SickPrograms, OneThatDiesAsSoonAsItAttachesGetsNoChainsUntilItStaysUp) {
+  for (int round = 0; round < 6; ++round) {
+    set(kEdgeA, 0);
+    run(1, {{kEdgeA, Kind::absent}});
+    set(kEdgeA, 1);
+    run(1, {});
+  }
+  EXPECT_EQ(word_on(kEdgeA), kOnTrial);
+  EXPECT_THAT(present.on(kEdgeA).front().failing, ::testing::SizeIs(1));
+  run(51, {});
+  EXPECT_EQ(word_on(kEdgeA), kWell);
 }
 
 TEST_F(SickPrograms, AnotherStageOfTheSameChainProvesNothing) {

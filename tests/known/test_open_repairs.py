@@ -44,12 +44,6 @@ class RealPrograms(test_sick_programs.Programs):
         time.sleep(2)
         demand(any(one["cause"] is None for one in self.heard()[before:]), "no result comes")
 
-    @expected_failure("K33", by_chance=True)
-    def test_a_chain_whose_only_stage_fails_every_frame_does_not_say_that_it_runs(self):
-        self.set_mood(self.begin(edges=("edge-1",)), "fails")
-        self.hear("failed", count=60)
-        demand(self.cluster.status("c")["state"] != "running", "it is running, with no result for three seconds")
-
     @expected_failure("K50", by_chance=True)
     def test_a_stage_that_begins_to_fail_just_before_a_trial_is_left_in_two_seconds(self):
         old = self.begin()

@@ -100,6 +100,10 @@ class Agent::Parts final : private dataplane::Listener {
       programs_.note(turn, now_.local);
       if (turn.kind == carrier::TurnEnd::bad) next_defect_ = now_.local;
     }
+    for (const carrier::Casualty& casualty : report.casualties) {
+      programs_.note_casualty(casualty, now_);
+      session.note_news();
+    }
     for (const auto& [program, processes, hangs] : report.presence) {
       const auto role = static_cast<ProgramRole>(program.role);
       on_program(role, program.node, program.name, static_cast<std::int32_t>(processes));

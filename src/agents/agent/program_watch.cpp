@@ -1,5 +1,8 @@
 #include "agent/program_watch.h"
 
+#include <cstdlib>
+#include <utility>
+
 #include "model/timers.h"
 
 namespace hollowmere::agent {
@@ -23,8 +26,12 @@ bool ProgramWatch::is_ready(NodeIndex node, const std::string& program) const {
 void ProgramWatch::set(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,
                        Micros local_us) {
   State& state = programs_[{node, role, name}];
+  const Micros lasted_us = local_us - state.since_local_us;
+  if (processes > state.processes) state.streaks.restart(local_us, state.processes == 0 ? lasted_us : 0);
+  if (processes == 0 && state.processes > 0 && !std::exchange(state.has_died_on_a_frame, false) &&
+      lasted_us < micros(timers::kFailAfter))
+    ++state.short_lives;
   if ((state.processes > 0) != (processes > 0)) state.since_local_us = local_us;
-  if (processes > state.processes) state.streaks.restart();
   state.processes = processes;
   state.hung_since_us.reset();
 }
@@ -39,7 +46,31 @@ void ProgramWatch::set_hung(ProgramRole role, const std::string& node, const std
 void ProgramWatch::note(const carrier::TurnEnd& turn, Micros local_us) {
   const auto found =
       programs_.find({turn.program.node, static_cast<ProgramRole>(turn.program.role), turn.program.name});
-  if (found != programs_.end()) found->second.streaks.add(turn, local_us);
+  if (found == programs_.end()) return;
+  State& state = found->second;
+  state.streaks.add(turn, local_us);
+  // The ledger hears of a program that has gone. One that keeps coming back looks ready to it.
+  if (turn.kind != carrier::TurnEnd::absent || state.keeps_dying()) state.droughts.add(turn, local_us);
+}
+
+void ProgramWatch::note_casualty(const carrier::Casualty& casualty, const dataplane::Moment& now) {
+  const auto found = programs_.find({casualty.program.node, ProgramRole::stage, casualty.program.name});
+  const auto hosted = nodes_.find(casualty.program.node);
+  if (found == programs_.end() || hosted == nodes_.end()) return;
+  State& state = found->second;
+  const bool is_dead = casualty.kind == carrier::Casualty::dead;
+  std::erase_if(state.deaths,
+                [&](const Death& old) { return old.chain == casualty.chain && (is_dead || old.is_only_feared); });
+  if (casualty.kind == carrier::Casualty::answered) return;
+  state.deaths.push_back({.chain = casualty.chain,
+                          .node = hosted->second,
+                          .at_us = now.plant,
+                          .is_alone = casualty.is_alone,
+                          .is_repeated = casualty.is_repeated,
+                          .had_answered = state.streaks.has_done_well(casualty.chain, casualty.stage),
+                          .is_only_feared = !is_dead});
+  state.has_died_on_a_frame |= is_dead;
+  if (casualty.is_repeated) state.streaks.mark_deadly(casualty.chain, casualty.stage);
 }
 
 bool ProgramWatch::has_just_failed(NodeIndex node, const std::string& program, ChainKey chain) const {
@@ -50,11 +81,16 @@ bool ProgramWatch::has_just_failed(NodeIndex node, const std::string& program, C
 std::vector<AttachedProgram> ProgramWatch::reports(const dataplane::Moment& now) {
   absl::erase_if(programs_, [&](const auto& entry) {
     const State& state = entry.second;
-    return state.processes == 0 && !state.hung_since_us && now.local - state.since_local_us > micros(timers::kPromise);
+    return state.processes == 0 && !state.hung_since_us && state.deaths.empty() &&
+           now.local - state.since_local_us > micros(timers::kPromise);
   });
   std::vector<AttachedProgram> reports;
   for (auto& [key, state] : programs_) {
     const auto& [node, role, name] = key;
+    std::erase_if(state.deaths, [&](const Death& death) {
+      return std::abs(now.plant - death.at_us) > micros(timers::kFailuresCountFor);
+    });
+    if (state.processes > 0 && now.local - state.since_local_us > micros(timers::kHoldFor)) state.short_lives = 0;
     const auto hosted = nodes_.find(node);
     if (hosted == nodes_.end()) continue;
     AttachedProgram& report = reports.emplace_back(
@@ -62,6 +98,9 @@ std::vector<AttachedProgram> ProgramWatch::reports(const dataplane::Moment& now)
     if (const auto since_us = state.streaks.failing_since()) report.set_ailment(Ailment::fails, *since_us);
     if (state.hung_since_us) report.set_ailment(Ailment::hangs, *state.hung_since_us);
     if (role == ProgramRole::stage) report.streaks = state.streaks.reports(now.local);
+    report.failing = state.droughts.report(now.local);
+    report.deaths = state.deaths;
+    report.keeps_dying = state.keeps_dying();
   }
   return reports;
 }

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "agent/droughts.h"
 #include "agent/streaks.h"
 #include "dataplane/dataplane.h"
 #include "model/attached.h"
@@ -22,6 +23,8 @@ class ProgramWatch {
   // It has no process that is ready, but one that is overdue.
   void set_hung(ProgramRole role, const std::string& node, const std::string& name, const dataplane::Moment& now);
   void note(const carrier::TurnEnd& turn, Micros local_us);
+  // Call this after `note` has had the turn, and before `set` hears that the process has gone.
+  void note_casualty(const carrier::Casualty& casualty, const dataplane::Moment& now);
 
   [[nodiscard]] const std::vector<NodeIndex>& edge_nodes() const { return edge_nodes_; }
   [[nodiscard]] bool is_ready(NodeIndex node, const std::string& program) const;
@@ -37,6 +40,13 @@ class ProgramWatch {
     Micros since_local_us = 0;
     std::optional<Micros> hung_since_us;  // plant time
     Streaks streaks;
+    Droughts droughts;
+    std::vector<Death> deaths;  // of each chain, the latest and one that is feared
+    // How often in a row it has gone right after it attached, with no frame in hand that could be blamed.
+    std::int32_t short_lives = 0;
+    bool has_died_on_a_frame = false;  // since it attached
+
+    [[nodiscard]] bool keeps_dying() const { return short_lives >= 2; }
   };
 
   absl::flat_hash_map<std::string, NodeIndex> nodes_;

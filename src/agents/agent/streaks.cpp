@@ -8,12 +8,12 @@ namespace hollowmere::agent {
 namespace {
 
 constexpr Micros kFailingAfter = micros(timers::kFailingAfter);
-constexpr std::uint64_t kFewestFailures = 3;
 
 }  // namespace
 
 bool Streaks::Record::is_long_failure() const {
-  return !streak.is_good && frames >= kFewestFailures && streak.length_us() >= kFailingAfter;
+  return streak.is_deadly ||
+         (!streak.is_good && frames >= kFewestFailuresInARow && streak.length_us() >= kFailingAfter);
 }
 
 // A frame or two may be lost on the way here.
@@ -31,7 +31,7 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
   const bool is_good = turn.kind == carrier::TurnEnd::good;
   // A failure on trial turns its chain to a fallback, but is put down to the new spec, so such failures begin no
   // streak.
-  const bool is_excused = turn.is_on_trial && !is_good && record.frames < kFewestFailures;
+  const bool is_excused = turn.is_on_trial && !is_good && record.frames < kFewestFailuresInARow;
   if (!goes_on || record.streak.is_good != is_good || is_excused) {
     keep_if_long(record);
     const Streak last = record.streak;
@@ -40,9 +40,13 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
   }
   record.streak.until_us = std::max(record.streak.until_us, turn.release_us);
   ++record.frames;
+  record.is_excused = is_excused;
   record.period_us = turn.period_us;
   record.last_local_us = now;
-  if (is_good) return failing_since_.reset();
+  if (is_good) {
+    forgiven_.erase({turn.chain, turn.stage});
+    return failing_since_.reset();
+  }
   const auto does_well = [&](const auto& other) { return other.second.streak.is_good && other.second.goes_on(now); };
   if (!failing_since_ && record.is_long_failure() && record.streak.length_us() >= micros(timers::kDoubtAfter) &&
       std::ranges::none_of(latest_, does_well))
@@ -54,9 +58,33 @@ void Streaks::keep_if_long(const Record& record) {
   if (ended_.size() > kMostStreaks / 2) ended_.pop_front();
 }
 
-void Streaks::restart() {
-  for (const auto& [chain, record] : std::exchange(latest_, {})) keep_if_long(record);
+void Streaks::mark_deadly(ChainKey chain, std::uint8_t stage) {
+  const auto found = latest_.find({chain, stage});
+  if (found == latest_.end()) return;
+  Record& record = found->second;
+  record.streak.is_deadly |= record.frames > 0 && !record.streak.is_good && !record.is_excused;
+}
+
+void Streaks::restart(Micros now, Micros away_us) {
+  const bool is_crash_loop = std::ranges::any_of(latest_, [&](const auto& one) {
+    return forgiven_.contains(one.first) && one.second.frames > 0 && one.second.goes_on(now - away_us);
+  });
+  if (is_crash_loop) {
+    // No frame could be tried while the program was away, so that time breaks no streak.
+    for (auto& [key, record] : latest_) record.last_local_us = std::min(now, record.last_local_us + away_us);
+    return;
+  }
+  forgiven_.clear();
+  for (const auto& [key, record] : std::exchange(latest_, {})) {
+    keep_if_long(record);
+    if (record.frames > 0 && !record.streak.is_good && !record.is_excused) forgiven_.insert(key);
+  }
   failing_since_.reset();
+}
+
+bool Streaks::has_done_well(ChainKey chain, std::uint8_t stage) const {
+  const auto found = latest_.find({chain, stage});
+  return found != latest_.end() && (found->second.streak.is_good || found->second.streak.good_until_us != 0);
 }
 
 bool Streaks::has_just_failed(ChainKey chain) const {

@@ -260,7 +260,8 @@ Chain read_status(const Field& field, const Plant& plant) {
   if (const auto gap = fields.find("gap_us")) chain.gap_us = gap->integer(0, INT64_MAX);
   chain.protection_missing = fields.flag("protection_missing");
   if (const auto reason = fields.find("reason"); reason && !reason->value().is_null() && !reason->text().empty()) {
-    chain.trouble = read_trouble(fields, *reason);
+    chain.is_failing = reason->text() == kFailingReason;
+    if (!chain.is_failing) chain.trouble = read_trouble(fields, *reason);
   }
   chain.standby_missing = fields.flag("standby_missing");
   if (const auto link = fields.find("degraded")) chain.degraded = read_link(*link, plant);

@@ -219,6 +219,10 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant, Chan
     put(out, R"(,"reason":)", name_of((*chain.trouble)->reason));
     put_details(out, **chain.trouble, plant);
   }
+  if (chain.is_failing) {
+    put(out, R"(,"reason":)", kFailingReason);
+    put(out, R"(,"message":)", kFailingMessage);
+  }
   if (chain.failed_change) {
     const Refusal& why = *(*chain.failed_change)->why;
     put(out, R"(,"failed_change":{"reason":)", name_of(why.reason));

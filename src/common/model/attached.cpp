@@ -42,6 +42,16 @@ bool AttachedPrograms::is_in_doubt(NodeIndex node, ProgramKey program, ChainKey 
   return found != nullptr && std::ranges::count(found->streaks, chain, &Streak::chain) > 0;
 }
 
+const Suspect* AttachedPrograms::suspect(ProgramKey program, ChainKey chain) const {
+  const auto found = std::ranges::equal_range(suspects, std::pair(program, chain), {}, &Suspect::key);
+  return found.empty() ? nullptr : &found.front();
+}
+
+bool AttachedPrograms::is_barred(NodeIndex node, ProgramKey program, ChainKey chain) const {
+  const Suspect* found = suspect(program, chain);
+  return found != nullptr && std::ranges::binary_search(found->barred, node);
+}
+
 bool AttachedPrograms::can_run(const Grant& grant) const {
   return !grant.attached || std::ranges::all_of(grant.programs, [&](const ProgramUse& use) {
     return serves(use.node, use.program, grant.chain);
@@ -78,6 +88,12 @@ void AttachedPrograms::set(const AttachedProgram& program) {
   } else {
     all.insert(place, program);
   }
+}
+
+void AttachedPrograms::set_suspect(const Suspect& suspect) {
+  const auto known = std::ranges::equal_range(suspects, suspect.key(), {}, &Suspect::key);
+  const auto place = suspects.erase(known.begin(), known.end());
+  if (!suspect.is_cleared) suspects.insert(place, suspect);
 }
 
 std::vector<std::int32_t> calls_of(const Grant& grant, const Timing& timing, NodeIndex node, ProgramKey program) {

@@ -168,14 +168,18 @@ struct Version {
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.
   bool source_missing = false;
   bool sink_missing = false;
+  bool is_failing = false;  // it would be running, but its sinks hear only failures, so it is admitted
 
   [[nodiscard]] const std::string& id() const { return spec->id; }
+  // Its grants carry frames, whether or not its programs make results of them.
+  [[nodiscard]] bool is_releasing() const { return state == State::running || is_failing; }
   [[nodiscard]] bool over() const { return state == State::revoked || state == State::retired; }
 
   TAGS(spec = 1, state = 2, generation = 4, grants = 6, trouble = 8, standby_missing = 9, spec_revision = 10,
        displacement = 11, degraded = 12, unheard = 13, exposed = 14, gap_us = 15, protection_missing = 16,
        source_missing = 25, sink_missing = 26, former_grants = 40, home = 41, without = 60, from_us = 90, until_us = 91,
-       is_held = 92, is_candidate = 93, has_frames = 94, has_run = 95, has_no_place = 96, unrestored = 97);
+       is_held = 92, is_candidate = 93, has_frames = 94, has_run = 95, has_no_place = 96, unrestored = 97,
+       is_failing = 150);
 };
 
 // A change is named by the first revision that it made.
@@ -301,6 +305,11 @@ struct Chain : Version, ChainRecord, OpenChanges {
 
   TAGS_OF_BASES(Version, ChainRecord, OpenChanges);
 };
+
+// What the status of a chain that `is_failing` says.
+inline constexpr std::string_view kFailingReason = "failing";
+inline constexpr std::string_view kFailingMessage =
+    "its source or a stage fails frame after frame, so no sink gets a result";
 
 using ChainPtr = std::shared_ptr<const Chain>;
 

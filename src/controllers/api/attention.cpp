@@ -191,6 +191,7 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
       {"without_source", true, "without a program as the source",
        [](const Chain& chain) { return chain.source_missing; }},
       {"without_sink", true, "without a program as the sink", [](const Chain& chain) { return chain.sink_missing; }},
+      {"without_results", true, "whose sinks hear only failures", [](const Chain& chain) { return chain.is_failing; }},
       {"without_some_ends", true, "without some sources or sinks",
        [](const Chain& chain) { return !chain.without.empty(); }},
       {"failing_frames", true, "whose frames keep failing in a stage that is not to blame", has_failing_frames(tables)},

@@ -1,6 +1,7 @@
 #include "health/judge_programs.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <concepts>
 #include <optional>
@@ -31,7 +32,8 @@ bool fails_alike(const Streak& own, const Streak& other) {
 // Tells a stage that fails from frames that make it fail, by how its other nodes do on the same chain.
 class Inquiry {
  public:
-  explicit Inquiry(const AttachedPrograms& present) {
+  Inquiry(const AttachedPrograms& present, const IsStarting& is_starting)
+      : present_(present), is_starting_(is_starting) {
     for (const AttachedProgram& known : present.all) {
       if (known.ailment == Ailment::spoils) was_spoiled_[chain_key(known.name)] = known.ailing_since_us;
     }
@@ -40,13 +42,15 @@ class Inquiry {
   void hear(const AttachedProgram& told) {
     if (told.role != ProgramRole::stage) return;
     const ProgramKey program = key_of_name(told.name);
-    if (told.processes > 0 && told.ailment == Ailment::none) sound_copies_[program].push_back(told.node);
+    if (told.processes > 0 && told.ailment == Ailment::none && !told.keeps_dying)
+      sound_copies_[program].push_back(told.node);
     for (const Streak& streak : told.streaks) streaks_[{program, streak.chain}].push_back({told.node, streak});
   }
 
   // For a stage that has processes. `known` is the ledger's word on it.
   AttachedProgram judge_stage(const AttachedProgram& told, const AttachedProgram* known, Micros now_us) {
-    const bool has_way_out = sound_copies_[key_of_name(told.name)].size() > (told.ailment == Ailment::none ? 1U : 0U);
+    const bool has_way_out =
+        std::ranges::any_of(sound_copies_[key_of_name(told.name)], [&](NodeIndex node) { return node != told.node; });
     AttachedProgram verdict = told;
     verdict.streaks.clear();
     bool has_failures = false;
@@ -60,7 +64,7 @@ class Inquiry {
       if (is_of_illness && !is_excused) {
         is_blamed = true;
         is_proven |= streak.length_us() >= micros(timers::kFailAfter) && has_witness(told, streak, does_better);
-      } else if (streak.goes_on && streak.length_us() >= micros(timers::kDoubtAfter)) {
+      } else if (streak.goes_on && (streak.is_deadly || streak.length_us() >= micros(timers::kDoubtAfter))) {
         const bool tries_elsewhere = has_way_out && !is_excused;
         if (tries_elsewhere) verdict.streaks.push_back(streak);
         if (!tries_elsewhere || streak.length_us() >= micros(timers::kPromise)) note_spoiled(told, streak);
@@ -70,10 +74,13 @@ class Inquiry {
     // Once its failures are too old to count, it may have chains again. It needs attention until it has done well.
     if (!is_blamed && (has_failures || !was_blamed)) verdict.set_ailment(Ailment::none, 0);
     is_proven |= is_blamed && was_blamed && known->condition == Condition::failed;
-    if (is_proven || (is_blamed && has_way_out)) {
+    if (is_proven || ((is_blamed || told.keeps_dying) && has_way_out)) {
       verdict.processes = 0;
       verdict.streaks.clear();
-      verdict.since_us = was_blamed && known->processes == 0 ? known->since_us : std::min(told.ailing_since_us, now_us);
+      if (!is_blamed) verdict.set_ailment(Ailment::fails, told.since_us);
+      if (is_blamed)
+        verdict.since_us =
+            was_blamed && known->processes == 0 ? known->since_us : std::min(told.ailing_since_us, now_us);
       verdict.condition = is_proven ? Condition::failed : Condition::degraded;
     }
     return verdict;
@@ -102,7 +109,8 @@ class Inquiry {
     });
   }
 
-  // Two nodes can be sick at once. So a third gets a moment to show it, if the program has one that is sound.
+  // Two nodes can be sick at once. So a third gets a moment to show it, if the program has one that is sound, and
+  // then as long as the stage takes to start there.
   [[nodiscard]] bool awaits_third_node(const AttachedProgram& told, const Streak& own, Micros now_us) const {
     const ProgramKey program = key_of_name(told.name);
     std::optional<NodeIndex> second;
@@ -112,9 +120,11 @@ class Inquiry {
       if (std::exchange(second, node).value_or(node) != node) return false;
       latest_us = std::max(latest_us, other.from_us);
     }
-    return now_us - latest_us < micros(timers::kPromise) &&
-           std::ranges::any_of(sound_copies_.at(program),
-                               [&](NodeIndex node) { return node != told.node && node != second; });
+    return std::ranges::any_of(sound_copies_.at(program), [&](NodeIndex node) {
+      return node != told.node && node != second && !present_.is_barred(node, program, own.chain) &&
+             (now_us - latest_us < micros(timers::kPromise) ||
+              (is_starting_ && is_starting_(own.chain, program, node)));
+    });
   }
 
   // A graph that can spare the stage does move to the other node. There it stays, also once the first has forgotten.
@@ -134,6 +144,8 @@ class Inquiry {
     }
   }
 
+  const AttachedPrograms& present_;
+  const IsStarting& is_starting_;
   absl::flat_hash_map<std::pair<ProgramKey, ChainKey>, std::vector<Witness>> streaks_;
   absl::flat_hash_map<ProgramKey, std::vector<NodeIndex>> sound_copies_;
   // Since when their frames fail on a stage that is not to blame, by the ledger and by now.
@@ -166,18 +178,37 @@ AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
 
 bool is_news(const AttachedProgram& verdict, const AttachedProgram* known) {
   return known == nullptr || verdict.processes != known->processes || verdict.condition != known->condition ||
-         verdict.ailment != known->ailment ||
+         verdict.ailment != known->ailment || verdict.failing != known->failing ||
          !std::ranges::equal(verdict.streaks, known->streaks, {}, &Streak::chain, &Streak::chain);
 }
 
 }  // namespace
 
+IsStarting starting_grants(const ledger::Tables& tables) {
+  using Starts = absl::flat_hash_set<std::tuple<ChainKey, ProgramKey, NodeIndex>>;
+  // It is seldom asked, so the chains are read only then, and once.
+  return [&tables, starts = std::optional<Starts>()](ChainKey key, ProgramKey program, NodeIndex node) mutable {
+    if (!starts) {
+      tables.chains.for_each([&found = starts.emplace()](const ChainPtr& chain) {
+        if (!chain || !chain->spec->attached) return;
+        for (const Holding& holding : chain->grants) {
+          if (holding.phase != Phase::installing) continue;
+          for (const ProgramUse& use : holding.grant->programs)
+            found.emplace(holding.grant->chain, use.program, use.node);
+        }
+      });
+    }
+    return starts->contains({key, program, node});
+  };
+}
+
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
-                                            const AttachedPrograms& present, PlantTime now) {
+                                            const AttachedPrograms& present, PlantTime now,
+                                            const IsStarting& is_starting) {
   const auto is_current = [&](const Testimony& last) {
     return last.exists() && now - last.sent() < timers::kOverdueAfter && plant.has_part(node_part(last.node));
   };
-  Inquiry inquiry(present);
+  Inquiry inquiry(present, is_starting);
   std::vector<const AttachedProgram*> attached;
   for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
     const Testimony& last = evidence.of(node);
@@ -195,6 +226,8 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
     const AttachedProgram* known = present.find(told->node, told->role, key_of_name(told->name));
     AttachedProgram verdict =
         told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now)) : inquiry.judge_end(*told);
+    verdict.deaths.clear();
+    verdict.keeps_dying = false;
     if (is_news(verdict, known)) verdicts.push_back(std::move(verdict));
   }
   for (const AttachedProgram& known : present.all) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "health/judge.h"
+#include "health/judge_deaths.h"
 #include "health/judge_programs.h"
 #include "model/timers.h"
 
@@ -230,8 +231,9 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   ledger::SetHealth set = judge(plant, evidence_, at.tables->health, now);
   const std::optional<PlantTime> due = alarm_delay_.hold_back(set, at.tables->health, now);
   held_until_ = due ? at.now + (*due - now) : host_time(kNever);
-  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now);
-  if (set.verdicts.empty() && set.programs.empty()) return;
+  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now, starting_grants(*at.tables));
+  set.suspects = judge_deaths(*at.tables, evidence_, set.programs, now);
+  if (set.verdicts.empty() && set.programs.empty() && set.suspects.empty()) return;
   std::vector<VerdictRecord> records;
   records.reserve(set.verdicts.size());
   for (const auto& verdict : set.verdicts) records.push_back(record_of(verdict, plant, evidence_, now));

@@ -154,8 +154,8 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
   const Spec& spec = candidate.version ? *candidate.version->spec : *old.spec;
   if (old.over()) return next_instant(tables, spec, spec);
   // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
-  const bool hear_together = candidate.version && old.state == State::running &&
-                             (!spec.other_sources.empty() || !old.spec->other_sources.empty());
+  const bool hear_together =
+      candidate.version && old.is_releasing() && (!spec.other_sources.empty() || !old.spec->other_sources.empty());
   const Micros more_us = hear_together                          ? kLeastNotice - kTimeToHear
                          : has_only_new_sources(old, candidate) ? kTimeToHear
                                                                 : 0;

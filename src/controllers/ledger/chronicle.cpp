@@ -74,8 +74,8 @@ std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& a
 }
 
 std::optional<HistoryEntry::Kind> upset_in(const Tables& tables, const Chain& before, const Chain& after) {
-  if (before.state == after.state) {
-    if (after.state != State::running) return std::nullopt;
+  if (before.state == after.state || (before.is_releasing() && after.is_releasing())) {
+    if (!before.is_releasing() || !after.is_releasing()) return std::nullopt;
     // Taking a grant on the nodes where its fallback runs is no further move.
     const Holding* stood_in = former_stand_in_of(tables, before);
     const bool has_moved = carrier_of(before)->id != carrier_of(after)->id

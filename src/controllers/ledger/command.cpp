@@ -21,6 +21,9 @@ std::vector<PartIndex> parts_changed_by(const Command& command, const Plant& pla
   if (const auto* set = std::get_if<SetHealth>(&command.action)) {
     for (const SetHealth::Verdict& verdict : set->verdicts) parts.push_back(verdict.part);
     for (const AttachedProgram& program : set->programs) parts.push_back(node_part(program.node));
+    for (const Suspect& suspect : set->suspects) {
+      for (const Death& death : suspect.deaths) parts.push_back(node_part(death.node));
+    }
   } else if (const auto* modes = std::get_if<SetMode>(&command.action)) {
     parts = modes->parts;
   }

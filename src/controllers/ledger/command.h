@@ -144,7 +144,8 @@ struct SetHealth {
   };
   std::vector<Verdict> verdicts;
   std::vector<AttachedProgram> programs;
-  TAGS(verdicts = 1, programs = 2);
+  std::vector<Suspect> suspects;
+  TAGS(verdicts = 1, programs = 2, suspects = 3);
 };
 
 struct SetMode {

@@ -73,9 +73,10 @@ void tell_of_committed(const Tables& tables, const Version& committed, Chain& ch
   std::tie(chain.trouble, chain.displacement) = std::tie(committed.trouble, committed.displacement);
   std::tie(chain.degraded, chain.unheard) = std::tie(committed.degraded, committed.unheard);
   chain.without = committed.without;
+  chain.is_failing = committed.is_failing;
   // The status promises only what the grants of both keep.
   const Roster roster(tables, committed);
-  if (is_protected(chain) && committed.state == State::running && roster.delivers())
+  if (is_protected(chain) && committed.is_releasing() && roster.delivers())
     add_exposure(tables, committed, roster, true, chain);
 }
 

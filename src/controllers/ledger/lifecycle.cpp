@@ -6,6 +6,7 @@
 #include "base/sorted.h"
 #include "ledger/checks.h"
 #include "ledger/exposure.h"
+#include "ledger/failing.h"
 #include "ledger/need.h"
 #include "ledger/roster.h"
 #include "ledger/turns.h"
@@ -350,6 +351,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
   version.without.clear();
   const bool was_protected = !std::exchange(version.protection_missing, false);
   version.unheard = false;
+  if (std::exchange(version.is_failing, false) && version.state == State::admitted) version.state = State::running;
   version.source_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::source);
   version.sink_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::sink);
   version.exposed.clear();
@@ -365,6 +367,8 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     version.has_no_place &= !roster.works();
     version.unrestored = unrestored_nodes(tables, roster);
     version.state = state_of(version, roster);
+    version.is_failing = version.state == State::running && gives_no_results(tables, version);
+    if (version.is_failing) version.state = State::admitted;
     note_health(tables, roster, version);
     if (version.state == State::displaced) {
       explain_displacement(tables, roster, version);
@@ -465,7 +469,7 @@ bool same_version(const Version& a, const Version& b) {
     return std::tie(one.state, one.generation, one.spec_revision, one.from_us, one.until_us, one.is_held,
                     one.is_candidate, one.has_frames, one.has_run, one.has_no_place, one.trouble, one.displacement,
                     one.degraded, one.unheard, one.unrestored, one.without, one.standby_missing, one.exposed,
-                    one.gap_us, one.protection_missing, one.source_missing, one.sink_missing);
+                    one.gap_us, one.protection_missing, one.source_missing, one.sink_missing, one.is_failing);
   };
   return look(a) == look(b) && std::ranges::equal(a.grants, b.grants, {}, of_holding, of_holding);
 }

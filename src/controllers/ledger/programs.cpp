@@ -58,9 +58,11 @@ std::function<bool(const AttachedProgram&)> is_wanted(const Tables& tables) {
   };
 }
 
-AttachedProgramsPtr with_programs(const Tables& tables, std::span<const AttachedProgram> verdicts) {
+AttachedProgramsPtr with_programs(const Tables& tables, std::span<const AttachedProgram> verdicts,
+                                  std::span<const Suspect> suspects) {
   AttachedPrograms programs = *tables.programs;
   for (const AttachedProgram& program : verdicts) programs.set(program);
+  for (const Suspect& suspect : suspects) programs.set_suspect(suspect);
   // Looking at every chain is worth it only when one more has gone.
   const bool has_loss = std::ranges::any_of(verdicts, &AttachedProgram::is_dead);
   const auto wanted = has_loss ? is_wanted(tables) : nullptr;

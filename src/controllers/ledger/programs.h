@@ -14,7 +14,8 @@ namespace hollowmere::ledger {
 std::function<bool(const AttachedProgram&)> is_wanted(const Tables& tables);
 
 // The table after the verdicts, without the programs that have gone for good.
-AttachedProgramsPtr with_programs(const Tables& tables, std::span<const AttachedProgram> verdicts);
+AttachedProgramsPtr with_programs(const Tables& tables, std::span<const AttachedProgram> verdicts,
+                                  std::span<const Suspect> suspects = {});
 
 // For the history, before the verdict takes effect: an entry for each of these chains whose results it stops or lets
 // flow again. The death of a stage has none, since its chains tell of their displacement.

@@ -111,7 +111,7 @@ bool has_not_begun(const Chain& chain, const Holding& holding) {
   if (holding.phase == Phase::draining) return false;
   if (holding.generation != committed.generation)
     return holding.is_held || (holding.phase == Phase::installing && !holding.spec->attached);
-  return !is_worth_keeping(committed) || (holding.phase == Phase::installing && committed.state == State::running);
+  return !is_worth_keeping(committed) || (holding.phase == Phase::installing && committed.is_releasing());
 }
 
 bool can_fail_later(const Decide& decide, const Wishes& wishes) {

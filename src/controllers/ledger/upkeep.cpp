@@ -51,7 +51,9 @@ Outcome Ledger::run(const SetHealth& set) {
     for (HistoryEntry& entry : story_of(tables_, program, [&] { return chains_on({changed.back()}); }))
       chronicle().record(std::move(entry));
   }
-  if (!set.programs.empty()) tables_.programs = with_programs(tables_, set.programs);
+  if (!set.suspects.empty()) count_opening();  // a chain may have a node again that was barred to it
+  if (!set.programs.empty() || !set.suspects.empty())
+    tables_.programs = with_programs(tables_, set.programs, set.suspects);
   resettle(changed);
   weigh_stakes(changed, changes_a_witness);
   return {};

@@ -94,7 +94,9 @@ void CostModel::open_layer(std::size_t layer) {
   distance_cost_ = hop_cost_ / topology_.link_distance();
 
   stage_ = layer < spec_->stages.size() ? &spec_->stages[layer] : nullptr;
-  takes_seat_ = filter_.takes_seats && stage_ != nullptr && stage_->can_be_batched();
+  takes_seat_ =
+      filter_.takes_seats && stage_ != nullptr && stage_->can_be_batched() &&
+      (!spec_->attached || bookings_.attached().suspect(program_key(*spec_, layer), chain_key(spec_->id)) == nullptr);
   likely_job_cost_ = kBargain * job_pressure * slot_share_ * (takes_seat_ ? least_for_a_frame() : least_job_);
   if (stage_ != nullptr) {
     kinds_.open(*stage_);

@@ -27,7 +27,9 @@ Hosts hosts_of(const Plant& plant, const AttachedPrograms& programs, const Spec&
     const std::string& id = plant.nodes()[node].id;
     const std::int32_t processes = programs.processes(node, ProgramRole::stage, program_key(spec, index));
     const AttachedProgram* known = programs.find(node, ProgramRole::stage, program_key(spec, index));
-    if (!programs.serves(node, program_key(spec, index), chain_key(spec.id))) {
+    if (programs.is_barred(node, program_key(spec, index), chain_key(spec.id))) {
+      hosts.unready.push_back(id + " (kept for other chains, since the program has died on this chain's frames)");
+    } else if (!programs.serves(node, program_key(spec, index), chain_key(spec.id))) {
       const bool fails = processes > 0 || (known != nullptr && known->ailment == Ailment::fails);
       hosts.unready.push_back(fails ? id + " (where it fails)" : id);
     } else {

@@ -1,0 +1,184 @@
+#include "health/judge_deaths.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <algorithm>
+#include <utility>
+
+#include "model/timers.h"
+
+namespace hollowmere::health {
+namespace {
+
+// As many as a chain tries whose frames only fail (judge_programs.h).
+constexpr std::size_t kMostKilledCopies = 3;
+
+using Suspects = absl::btree_map<std::pair<ProgramKey, ChainKey>, Suspect>;
+
+// A suspect keeps only the latest death on each node.
+void add(Suspects& suspects, ProgramKey program, Death death) {
+  std::vector<Death>& deaths =
+      suspects.try_emplace({program, death.chain}, Suspect{program, death.chain}).first->second.deaths;
+  const auto place = std::ranges::lower_bound(deaths, death.node, {}, &Death::node);
+  if (place == deaths.end() || place->node != death.node) {
+    deaths.insert(place, death);
+  } else if (death.at_us > place->at_us && !death.is_only_feared) {
+    *place = death;
+    place->is_repeated = true;
+  }
+}
+
+// The ledger remembers deaths for longer than agents do. One that is only feared stands while its agent says so.
+Suspects gather(const ledger::Tables& tables, const Evidence& evidence, PlantTime now) {
+  Suspects suspects;
+  for (const Suspect& known : tables.programs->suspects) {
+    for (const Death& death : known.deaths) {
+      if (!death.is_only_feared && tables.plant->has_part(node_part(death.node))) add(suspects, known.program, death);
+    }
+  }
+  for (NodeIndex node = 0; node < tables.plant->nodes().size(); ++node) {
+    const Testimony& last = evidence.of(node);
+    for (const AttachedProgram& told : last.programs.all) {
+      for (const Death& death : told.deaths) {
+        if (death.node == node && is_instant(death.at_us) && now - last.sent() < timers::kLease &&
+            tables.plant->has_part(node_part(node)))
+          add(suspects, key_of_name(told.name), death);
+      }
+    }
+  }
+  return suspects;
+}
+
+// Once one chain of a batch has killed the program by itself, that batch's death no longer counts against the others.
+void clear_batch_mates(Suspects& suspects) {
+  absl::flat_hash_set<std::pair<NodeIndex, Micros>> explained;
+  const auto has_killed_alone = [](const Suspect& one) { return std::ranges::any_of(one.deaths, &Death::is_alone); };
+  for (const auto& [key, suspect] : suspects) {
+    if (!has_killed_alone(suspect)) continue;
+    for (const Death& death : suspect.deaths) explained.emplace(death.node, death.at_us);
+  }
+  for (auto& [key, suspect] : suspects) {
+    if (has_killed_alone(suspect)) continue;
+    std::erase_if(suspect.deaths, [&](const Death& death) { return explained.contains({death.node, death.at_us}); });
+  }
+}
+
+// What the ledger says of the suspects and of their programs' users. It takes one pass over all chains.
+class Usage {
+ public:
+  Usage(const ledger::Tables& tables, const Suspects& suspects) {
+    for (const auto& [key, suspect] : suspects) {
+      chains_[suspect.chain] = nullptr;
+      users_[suspect.program];
+    }
+    tables.chains.for_each([&](const ChainPtr& chain) {
+      if (chain && chain->spec->attached && chain->state != State::retired) note(*chain);
+    });
+  }
+
+  // Null if it has been retired.
+  [[nodiscard]] const Chain* chain_of(const Suspect& suspect) const { return chains_.at(suspect.chain); }
+
+  // The nodes on which the suspect's chain runs its program, or on which any other chain has a grant for it.
+  [[nodiscard]] absl::flat_hash_set<NodeIndex> nodes_of(const Suspect& suspect, bool own) const {
+    absl::flat_hash_set<NodeIndex> nodes;
+    for (const User& user : users_.at(suspect.program)) {
+      if ((user.chain == suspect.chain) == own) nodes.insert(user.node);
+    }
+    return nodes;
+  }
+
+ private:
+  struct User {
+    ChainKey chain;
+    NodeIndex node;
+  };
+
+  void note(const Chain& chain) {
+    const ChainKey key = chain_key(chain.id());
+    if (const auto wanted = chains_.find(key); wanted != chains_.end()) wanted->second = &chain;
+    for (const Holding& holding : chain.grants) {
+      for (const ProgramUse& use : holding.grant->programs) {
+        const auto wanted = users_.find(use.program);
+        if (wanted != users_.end() && holding.phase != Phase::draining) wanted->second.push_back({key, use.node});
+      }
+    }
+  }
+
+  absl::flat_hash_map<ChainKey, const Chain*> chains_;
+  absl::flat_hash_map<ProgramKey, std::vector<User>> users_;
+};
+
+// A chain that has no results is placed again by itself, so its frames would kill the next copies as soon as the last
+// deaths were forgotten.
+bool is_still_trying(const Chain& chain) {
+  return chain.is_failing || chain.state == State::displaced || (chain.state == State::revoked && chain.spec->readmit);
+}
+
+std::vector<NodeIndex> ready_copies(const AttachedPrograms& present, std::span<const AttachedProgram> verdicts,
+                                    ProgramKey program) {
+  absl::btree_map<NodeIndex, bool> is_ready;
+  for (const std::span<const AttachedProgram> words : {std::span(present.all), verdicts}) {
+    for (const AttachedProgram& one : words) {
+      // One that is `degraded` has processes, and takes chains again when no other is left.
+      if (one.role == ProgramRole::stage && key_of_name(one.name) == program)
+        is_ready[one.node] = one.processes > 0 || one.condition == Condition::degraded;
+    }
+  }
+  std::vector<NodeIndex> nodes;
+  for (const auto& [node, ready] : is_ready) {
+    if (ready) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeIndex> copies, const Usage& usage) {
+  const std::vector<Death>& deaths = suspect.deaths;
+  const bool has_had_all_tries = deaths.size() >= kMostKilledCopies;
+  const bool is_blamed =
+      has_had_all_tries || (deaths.size() > 1 && !std::ranges::max(deaths, {}, &Death::at_us).had_answered);
+  const bool is_last = copies.size() == 1;
+  const auto of_others = usage.nodes_of(suspect, false);
+  const auto own = usage.nodes_of(suspect, true);
+  const auto is_open = [&](NodeIndex node) {
+    const auto death = std::ranges::find(deaths, node, &Death::node);
+    if (has_had_all_tries && death == deaths.end()) return false;
+    // The chains of a copy that it has killed are going to need the last one.
+    if (is_blamed) return is_last ? of_others.empty() : !of_others.contains(node);
+    // It keeps the copies that it has, and may go back to one that has been restarted after a single death.
+    return !is_last || !of_others.contains(node) || own.contains(node) ||
+           (death != deaths.end() && !death->is_repeated);
+  };
+  std::erase_if(copies, is_open);
+  return copies;
+}
+
+}  // namespace
+
+std::vector<Suspect> judge_deaths(const ledger::Tables& tables, const Evidence& evidence,
+                                  std::span<const AttachedProgram> verdicts, PlantTime now) {
+  Suspects suspects = gather(tables, evidence, now);
+  if (suspects.empty() && tables.programs->suspects.empty()) return {};
+  clear_batch_mates(suspects);
+  const Usage usage(tables, suspects);
+  std::vector<Suspect> judged;
+  for (auto& [key, suspect] : suspects) {
+    const Chain* chain = usage.chain_of(suspect);
+    if (chain == nullptr || !is_still_trying(*chain)) {
+      std::erase_if(suspect.deaths,
+                    [&](const Death& death) { return now - plant_time(death.at_us) > timers::kFailuresCountFor; });
+    }
+    if (suspect.deaths.empty()) continue;
+    suspect.barred = copies_to_bar(suspect, ready_copies(*tables.programs, verdicts, suspect.program), usage);
+    const Suspect* known = tables.programs->suspect(suspect.program, suspect.chain);
+    if (known == nullptr || *known != suspect) judged.push_back(suspect);
+  }
+  for (const Suspect& known : tables.programs->suspects) {
+    const auto found = suspects.find(known.key());
+    if (found == suspects.end() || found->second.deaths.empty()) judged.emplace_back(known).is_cleared = true;
+  }
+  return judged;
+}
+
+}  // namespace hollowmere::health

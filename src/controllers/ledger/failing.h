@@ -1,0 +1,11 @@
+#pragma once
+
+#include "ledger/tables.h"
+
+namespace hollowmere::ledger {
+
+// Whether the chain's sinks hear only failures: on each grant that carries its frames, every way to a sink passes a
+// source or a stage that fails frame after frame.
+bool gives_no_results(const Tables& tables, const Version& version);
+
+}  // namespace hollowmere::ledger
