@@ -137,7 +137,7 @@ def _map(file: int, protection: int) -> memoryview:
 
 
 def _is_from_signal_handler(error: OSError) -> bool:
-    """The program's handlers run in the middle of this module's calls, and may raise any error, such as TimeoutError."""
+    """The program's handlers run within this module's calls, and may raise any error, such as TimeoutError."""
     modules = {frame.f_globals.get("__name__") for frame, _ in traceback.walk_tb(error.__traceback__)}
     return not modules <= {__name__, "socket"}
 
