@@ -138,6 +138,10 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
   const bool has_had_all_tries = deaths.size() >= kMostKilledCopies;
   const bool is_blamed =
       has_had_all_tries || (deaths.size() > 1 && !std::ranges::max(deaths, {}, &Death::at_us).had_answered);
+  // A copy that seems to hang is still listed as ready, but the others cannot count on it.
+  for (const Death& death : deaths) {
+    if (death.is_only_feared) std::erase(copies, death.node);
+  }
   const bool is_last = copies.size() == 1;
   const auto of_others = usage.nodes_of(suspect, false);
   const auto own = usage.nodes_of(suspect, true);
