@@ -63,7 +63,7 @@ class Attached : public testing::Test, public Rig {
   // The sink's own clock is the real one, so its results are either far ahead of that or far behind.
   void deliver(std::uint64_t tag, Duration time = 1ms) {
     agent->deliver(kSink,
-                   {.instance = {"c1", plant_time(static_cast<Micros>(tag))},
+                   {.instance = {"c1", plant_time(static_cast<Micros>(tag)), now, 1s},
                     .deadline = now + time,
                     .payload = filled(Buffer(2), "ok"),
                     .origins = {{"surface", "edge-1", 1}, {"track", "edge-2", 2}},

@@ -220,8 +220,8 @@ TEST_F(SickPrograms, FramesThatFailOnTwoNodesAreAtFaultAlsoAfterTheyMend) {
   run(6, {{kEdgeA, Kind::bad}, {kEdgeB, Kind::bad}});
   EXPECT_EQ(run(200, {{kEdgeA, Kind::bad}}), 0);
   EXPECT_EQ(word_on(kCamera), kSpoils);
-  EXPECT_EQ(run(1, {{kEdgeA, Kind::good}}), 1);
-  EXPECT_EQ(run(700, {{kEdgeA, Kind::good}}), 0);
+  EXPECT_EQ(run(1, {{kEdgeA, Kind::good}}), 2);    // the camera is well, and edge-a makes results again
+  EXPECT_EQ(run(700, {{kEdgeA, Kind::good}}), 1);  // edge-b forgets that it made none
   for (const NodeIndex node : nodes) EXPECT_EQ(word_on(node), kWell);
 }
 
@@ -242,7 +242,8 @@ TEST_F(SickPrograms, OneThatServesAnotherChainWellKeepsThatAndOnlyTheOtherTriesE
 TEST_F(SickPrograms, AChainThatHasMovedAndFailsAgainStays) {
   run(6, {{kEdgeA, Kind::bad}});
   run(6, {{kEdgeB, Kind::bad}});
-  EXPECT_EQ(run(1'000, {{kEdgeB, Kind::bad}}), 0);
+  EXPECT_EQ(run(1'000, {{kEdgeB, Kind::bad}}), 1);
+  EXPECT_THAT(present.on(kEdgeA).front().failing, IsEmpty());  // which was that one verdict
   EXPECT_EQ(word_on(kEdgeB), kWell);
 }
 
