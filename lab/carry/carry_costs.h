@@ -1,0 +1,19 @@
+#pragma once
+
+// Measures the processor time that real frames cost an agent on this machine.
+
+#include "cluster/local.h"
+
+namespace hollowmere::lab {
+
+struct CarryCosts {
+  double ns_for_a_byte_in = 0;
+  double ns_for_a_byte_out = 0;
+  double us_for_a_message = 0;  // in either direction, apart from its bytes
+};
+
+// Runs a cluster of two agents on loopback, and passes sealed frames through a stage on one of them: small ones, large
+// ones in, and large ones out, each for `each_load_us`. Throws std::runtime_error if too few frames come through.
+CarryCosts measure_carry_costs(Micros each_load_us, const cluster::Progress& progress);
+
+}  // namespace hollowmere::lab
