@@ -30,7 +30,13 @@ Three details keep innocent chains out of it.
 - Once one chain has killed the program by itself, its former batch mates are cleared.
 
 A hang is the same fault in slow motion. A chain tries another node after 0.4 s, but a process counts as hung only after 1 s. So a frame that is 0.2 s overdue is a
-feared death, which is taken back if the answer comes.
+feared death, which is taken back if the answer comes. My first version still counted that copy among those that are left, and a hang took both of two copies.
+
+| One run each, on a busy host | Before | After |
+|---|---|---|
+| Five nodes, no supervisor: processes that died, and other chains revoked | 5 and 4 | 2 and 0 |
+| Five nodes, restarts after 0.1 s: results of the four other chains in 20 s | not run | 799 of 800 |
+| A crash loop beside an idle node, at a period of 250 ms: results | 0 of 40 | 38 of 40 |
 
 **The price.** If a program runs on exactly two nodes, both in use, and one process is killed with frames in hand, those unprotected chains are revoked unless the
 process is back within 0.9 s. Nothing tells that case from the one in which a repair would stop every line. A protected chain keeps its fallback, so its bad frames
@@ -50,7 +56,7 @@ It is a flag and not the chain's `trouble`, since a displacement reads that fiel
 ## A sink that is too slow
 
 A sink that took 1.1 periods for each result got 0 of 270 payloads, since it was always handed the oldest. The fix is in the header and the module, which pass over
-overdue results once the sink has twice taken longer than a period.
+overdue results once the sink has twice taken longer than a period. In one run, the same sink then got 271 of 271.
 
 | Option | Why not |
 |---|---|

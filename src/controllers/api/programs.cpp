@@ -84,7 +84,13 @@ std::function<bool(const Chain&)> has_failing_frames(const ledger::Tables& table
   for (const AttachedProgram& program : tables.programs->all) {
     if (program.ailment == Ailment::spoils) ids.insert(program.name);
   }
-  return [ids](const Chain& chain) { return chain.spec->attached && ids.contains(chain.id()); };
+  std::set<ChainKey> killers;
+  for (const Suspect& suspect : tables.programs->suspects) {
+    if (suspect.deaths.size() > 1 && !suspect.barred.empty()) killers.insert(suspect.chain);
+  }
+  return [ids, killers](const Chain& chain) {
+    return chain.spec->attached && (ids.contains(chain.id()) || killers.contains(chain_key(chain.id())));
+  };
 }
 
 }  // namespace hollowmere::api
