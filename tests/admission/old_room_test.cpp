@@ -1,9 +1,7 @@
 // The room that is kept during a changeover's trial, in case that is taken back.
 
-#include "admission/undoer.h"
 #include "bench.h"
-#include "ledger/handover.h"
-#include "support/known.h"
+#include "support/obedient_agents.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -43,31 +41,38 @@ class KeptRoom : public ::testing::Test, protected Bench {
   void attach(NodeIndex node, ProgramRole role, const std::string& name) {
     leader.apply({ledger::SetHealth{.programs = {{node, role, name, 1}}}});
   }
+  void settle_without_frames() {
+    for (int round = 0; round < 3; ++round) {
+      start_all();
+      for (const ChainPtr& chain : ledger.unconfirmed_chains())
+        leader.apply({ledger::Confirm{chain->id(), chain->order, chain->unconfirmed}});
+      leader.pass(200 * kMillisecond);
+    }
+  }
   bool admits(ledger::Decide asked) {
-    Request request{.decide = std::move(asked), .weighs_old_room = true};
+    Request request{.decide = std::move(asked)};
     read_ledger(ledger, request);
     planner::Planner planner = job_pool::planner_for(ledger.tables());
-    for (const GrantPtr& kept : ledger::grants_of(ledger.tables().nominations)) planner.book(kept);  // as NominatedRoom
     job_pool::Progress progress;
     plan_request(planner, request, progress);
     const ledger::Outcome outcome = leader.apply({std::move(request.decide)});
     EXPECT_FALSE(outcome.again);
-    leader.pass(100 * kMillisecond);
-    start_all();
+    settle_without_frames();
     return !outcome.refusal;
   }
   void run_attached(const std::string& id) {
     attach(kCamera, ProgramRole::source, id);
     attach(kPlc, ProgramRole::sink, id);
     ASSERT_TRUE(admits({{attached(id, "v1")}}));
-    const ChainPtr chain = ledger.find(id);
-    leader.apply({ledger::Started{id, chain->grants.front().id, ledger.tables().time_us, chain->handover_us}});
+    obey(
+        ledger, id, 0, [&](const ledger::Command& command) { leader.apply(command); },
+        [&](Micros us) { leader.pass(us); });
     ASSERT_EQ(ledger.find(id)->state, State::running);
   }
   void begin_trial(const std::string& id, std::vector<ledger::Step> steps) {
     steps.emplace_back(attached(id, "v2"));
     ASSERT_TRUE(admits({.steps = std::move(steps), .changeover = true}));
-    ASSERT_TRUE(ledger::is_on_trial(*ledger.find(id)));
+    ASSERT_EQ(ledger.find_change(ledger.find(id)->last_change)->state, ChangeState::trial);
   }
 
   // Two programs of 3,000 MB are replaced. However the trials end, 2,000 MB are free.
@@ -81,7 +86,6 @@ class KeptRoom : public ::testing::Test, protected Bench {
       steps.insert(steps.end(), {Retire{"former-" + id}, simulated("next-" + id, 1'000, {kEdgeA}, 3'000)});
       if (!in_one_changeover || id == "b") begin_trial(id, std::exchange(steps, {}));
     }
-    EXPECT_EQ(ledger.tables().nominations.size(), in_one_changeover ? 1U : 2U);
     return admits({{simulated("small", 1'000, {kEdgeA}, 100)}});
   }
 
@@ -95,21 +99,20 @@ class KeptRoom : public ::testing::Test, protected Bench {
     leader.mend();
     start_all();
     const ChainPtr tried = ledger.find("c");
-    leader.apply({ledger::FailTrial{"c", std::ranges::max(tried->grants, {}, &Holding::id).id, "v2 failed"}});
-    const auto undos = Undoer().tend(ledger, 0);
-    EXPECT_EQ(undos.size(), 1U);
-    for (const auto& [id, write] : undos) admits(std::get<ledger::Decide>(write.command.action));
+    const GrantId grant = std::ranges::max(tried->grants, {}, &Holding::id).id;
+    leader.apply({ledger::Checked{"c", grant, {Check::stage, 0}, Finding::failed, "v2 failed"}});
+    settle_without_frames();
     return ledger.find("old")->state == State::running;
   }
 };
 
 TEST_F(KeptRoom, LetsARetiredChainComeBack) { EXPECT_TRUE(is_taken_back(false)); }
 
-TEST_F(KeptRoom, AlsoAfterADrain) { expected_failure("N319", is_taken_back(true)); }
+TEST_F(KeptRoom, AlsoAfterADrain) { EXPECT_TRUE(is_taken_back(true)); }
 
 TEST_F(KeptRoom, CountsOnceIfItsChangeoverHasReusedIt) { EXPECT_TRUE(has_spare_memory(true)); }
 
-TEST_F(KeptRoom, AlsoIfTwoChangeoversHave) { expected_failure("N318", has_spare_memory(false)); }
+TEST_F(KeptRoom, AlsoIfTwoChangeoversHave) { EXPECT_TRUE(has_spare_memory(false)); }
 
 }  // namespace
 }  // namespace hollowmere::admission

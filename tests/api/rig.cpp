@@ -28,7 +28,8 @@ PlantPtr small_plant(const std::string& second_device) {
 ChainPtr make_status(const std::string& id, Revision revision, State state, Micros at_us) {
   auto spec =
       std::make_shared<const Spec>(Spec{.id = id, .sink = 1, .deadline_us = 1000, .bytes = 1, .period_us = 1000});
-  return std::make_shared<const Chain>(Chain{.spec = spec, .state = state, .revision = revision, .changed_us = at_us});
+  return std::make_shared<const Chain>(
+      Chain{{.spec = spec, .state = state}, {.revision = revision, .changed_us = at_us}});
 }
 
 std::string spec_text(const std::string& id, const std::string& sink) {

@@ -272,7 +272,7 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
   EXPECT_FALSE(installs.back().in_flood);
 }
 
-TEST_F(Controllers, ACancelWaitsUntilItsSourcesHaveBeenHeardSinceItCame) {
+TEST_F(Controllers, ACancelDecidesAtOnceAndIsDoneWhenItsSourceHasConfirmed) {
   const auto say = [&](const protocol::ToController& message) { members[0]->on_agent(1, encode(message), now); };
   say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
   put(0, "c");
@@ -286,10 +286,12 @@ TEST_F(Controllers, ACancelWaitsUntilItsSourcesHaveBeenHeardSinceItCame) {
 
   const RequestId cancel = ask(0, Write{{ledger::Cancel{at.wall_us}}});
   pass(100 * kMillisecond);
-  EXPECT_FALSE(replies.contains(cancel));
-  say(protocol::Heartbeat{.local_us = now, .plant_us = 1000 * kSecond, .links = {{kSwitch, kCamera, kPlc}}});
-  pass(100 * kMillisecond);
   EXPECT_EQ(refusal(cancel), std::nullopt);
+  const ChangeId change = replies.at(cancel).changes.at(0);
+  EXPECT_EQ(ledger().find_change(change)->state, ChangeState::aborting);
+  ask(0, Write{{ledger::Confirm{"c", ledger().find("c")->order, {kCamera}}}});
+  pass(100 * kMillisecond);
+  EXPECT_EQ(ledger().find_change(change)->state, ChangeState::aborted);
 }
 
 TEST_F(Controllers, ActOnAShortSilenceUnlessTheyHaveJustBeenAway) {

@@ -57,7 +57,7 @@ TEST(GraphFile, WithMillionsOfPathsIsRefused) {
 
 TEST(GraphFile, AStatusReadsBackWithItsWiring) {
   const auto plant = std::make_shared<const Plant>(read_layout(parse_json(kPlant)));
-  Chain chain{.spec = std::make_shared<const Spec>(read_spec(parse_json(kGraph), *plant))};
+  Chain chain{{.spec = std::make_shared<const Spec>(read_spec(parse_json(kGraph), *plant))}};
   const GrantPtr grant = std::get<0>(planner::Planner(plant).plan(*chain.spec)).front();
   chain.grants = {{.spec = chain.spec, .grant = grant}};
   std::string text;

@@ -51,21 +51,42 @@ TEST(Writing, EveryKindOfEventReadsBackTheSame) {
   }
 }
 
+std::string status_text(const Chain& chain) {
+  std::string out;
+  write_status(out, chain, sample_plant());
+  return out;
+}
+
+TEST(Writing, ARevokedStatusListsWhatItStillHoldsApartFromGrants) {
+  const SpecPtr spec = spec_of(edited(kSpec, "/bytes", "7"));
+  const auto grant = std::make_shared<Grant>(Grant{250, 10'000, {{node_resource(1), {{84, 12, 1}}}}});
+  const Chain chain{{.spec = spec,
+                     .state = State::revoked,
+                     .generation = 5,
+                     .grants = {{7, 5, spec, grant, Phase::draining}},
+                     .trouble = make_refusal(Reason::path_failed, "edge has failed")},
+                    {.revision = 9}};
+  const boost::json::value status = parse_json(status_text(chain));
+  EXPECT_EQ(status.at("grants"), parse_json("[]"));
+  EXPECT_EQ(status.at_pointer("/reserved/0/id"), 7);
+  EXPECT_EQ(status_text(read_status(status, sample_plant())), status_text(chain));
+}
+
 TEST(Writing, AStatusMarksItsStandbyAndItsOlderGrants) {
   const SpecPtr spec = spec_of(edited(kSpec, "/standby", "true"));
   const SpecPtr older = spec_of(edited(kSpec, "/bytes", "7"));
   const auto grant = std::make_shared<Grant>(
       Grant{250, 10'000, {{link_resource(1, false), {{2, 2, 8231}}}, {node_resource(1), {{84, 12, 1}}}}});
-  const Chain chain{.spec = spec,
-                    .state = State::displaced,
-                    .revision = 9,
-                    .generation = 5,
-                    .grants = {{7, 5, spec, grant, Phase::active},
-                               {6, 5, spec, grant, Phase::draining},
-                               {8, 5, spec, grant, Phase::installing},
-                               {1, 2, older, grant, Phase::draining}},
-                    .trouble = std::make_shared<Refusal>(Refusal{Reason::path_suspect, "edge is silent"})};
-  const std::string text = written(write_status, chain);
+  const Chain chain{{.spec = spec,
+                     .state = State::displaced,
+                     .generation = 5,
+                     .grants = {{7, 5, spec, grant, Phase::active},
+                                {6, 5, spec, grant, Phase::draining},
+                                {8, 5, spec, grant, Phase::installing},
+                                {1, 2, older, grant, Phase::draining}},
+                     .trouble = std::make_shared<Refusal>(Refusal{Reason::path_suspect, "edge is silent"})},
+                    {.revision = 9}};
+  const std::string text = status_text(chain);
   const boost::json::value status = parse_json(text);
   EXPECT_EQ(status.at_pointer("/grants/0"), parse_json(R"({"release_us": 250, "id": 7, "phase": "active", "hops": [
       {"link": "l2", "from": "caméra", "runs": [[2, 2, 8231]]}, {"node": "edge", "runs": [[84, 12, 1]]}]})"));
@@ -73,7 +94,7 @@ TEST(Writing, AStatusMarksItsStandbyAndItsOlderGrants) {
   EXPECT_EQ(status.at_pointer("/grants/2/standby"), true);
   EXPECT_EQ(status.at_pointer("/grants/3/spec/bytes"), 7);
   EXPECT_EQ(status.at("reason"), "path_suspect");
-  EXPECT_EQ(written(write_status, read_status(status, sample_plant())), text);
+  EXPECT_EQ(status_text(read_status(status, sample_plant())), text);
 }
 
 TEST(Writing, ARefusalNamesTheResourceAndItsNumbers) {

@@ -114,6 +114,7 @@ int cancel(const Arguments& arguments) {
   for (const Request& request :
        requests_for(arguments, list_of(client::get(client, "/v1/changeovers"), "changeovers"))) {
     const json::value answer = client::body_of(client.call({"DELETE", request.target}));
+    if (field_of(answer, "state").is_string()) changes.push_back(answer);
     std::ranges::copy(list_of(answer, "changes"), std::back_inserter(changes));
     cancelled.push_back(request.subject);
   }
