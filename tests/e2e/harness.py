@@ -90,6 +90,11 @@ def edge_nodes(status: Json) -> list[str]:
     return [hop["node"] for grant in status["grants"] for hop in grant["hops"] if "node" in hop]
 
 
+def as_read(answer: Json) -> Json:
+    """The status in the answer to a put, as a read gives it once that change has ended."""
+    return {name: value for name, value in answer.items() if name != "change_id"}
+
+
 class Reply(NamedTuple):
     status: int
     body: Any  # parsed if it is JSON, otherwise bytes

@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 import urllib.parse
 from pathlib import Path
@@ -52,7 +53,8 @@ class ApiTest(unittest.TestCase):
         return reply.body
 
     def run_chain(self, name, **fields):
-        return self.send("PUT", f"/v1/chains/{urllib.parse.quote(name, safe='')}?wait=running", chain(name, **fields))
+        path = f"/v1/chains/{urllib.parse.quote(name, safe='')}?wait=running"
+        return harness.as_read(self.send("PUT", path, chain(name, **fields)))
 
     def change(self, changes, query="", atomic=False, **options):
         return self.send("POST", "/v1/changeovers" + query, {"changes": changes, "atomic": atomic}, **options)
@@ -165,7 +167,9 @@ class ApiTest(unittest.TestCase):
         stale = self.change([put("a"), {**put("old"), "if_match": 0}], atomic=True, expect=412)
         self.assertEqual(stale["id"], "old")
         self.assertNotIn("change", self.change([put("a")], atomic=True, expect=412, If_Match=0))
-        gap = self.change([put("a"), {**put("old", bytes=1), "interrupt": True}], atomic=True, expect=400)
+        at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
+        timed = {"at": at, "changes": [put("a"), {**put("old", bytes=1), "interrupt": True}]}
+        gap = self.send("POST", "/v1/changeovers", timed, expect=400)
         self.assertEqual(gap["field"], "changes[1].interrupt")
         self.assertEqual(self.send("GET", "/v1/ledger")["chains"], [old])
         results = self.change([put("a"), retire("old"), put("b")], atomic=True)["results"]
@@ -213,6 +217,25 @@ class ApiTest(unittest.TestCase):
         hops = sum(hop[part] for hop in grant["hops"] for part in ("wait_us", "service_us", "delay_us", "jitter_us"))
         self.assertEqual(grant["source_jitter_us"] + hops + grant["slack_us"], 20_000)
         self.assertIn("told", [row["id"] for row in self.send("GET", "/v1/delivery")["chains"]])
+
+    def test_changes_are_listed_cancelled_and_committed_as_described(self):
+        made = self.send("PUT", "/v1/chains/a?wait=running", chain("a"))["change_id"]
+        self.assertEqual(self.send("POST", f"/v1/changes/{made}/commit")["state"], "committed")
+        self.assertEqual(self.send("DELETE", f"/v1/changes/{made}", expect=409)["reason"], "out_of_step")
+        slow = put("a", stages=[{"wcet_us": 1000, "out_bytes": 1, "program": "slow", "startup_us": 50_000_000}])
+        number = self.change([slow, put("b")], atomic=True)["change_id"]
+        self.assertEqual(self.send("GET", "/v1/chains/a", controller=1)["change_id"], number)
+        self.assertIn("to load", self.send("GET", "/v1/chains/a/explain")["waits_for"])
+        [listed] = self.send("GET", "/v1/changes?limit=0", controller=2)["changes"]
+        self.assertEqual((listed["id"], listed["state"], listed["chains"]), (number, "preparing", ["a", "b"]))
+        self.assertEqual(self.send("GET", "/v1/cluster")["changes_count"], 1)
+        self.assertEqual(self.send("PUT", "/v1/chains/a?dry_run=true", chain("a", bytes=1), 409)["reason"], "change_open")
+        self.send("POST", f"/v1/changes/{number}/commit", expect=409)
+        self.assertEqual(self.send("DELETE", f"/v1/changes/{number}", controller=1)["reason"], "cancelled")
+        self.assertEqual(self.send("GET", f"/v1/changes/{number}")["state"], "aborted")
+        self.assertEqual(self.send("GET", "/v1/history")["entries"][-1]["change_state"], "aborted")
+        self.send("GET", f"/v1/changes/{10**9}", expect=404)
+        self.send("GET", "/v1/changes/last", expect=400)
 
     def test_a_drain_moves_what_it_can_and_names_what_is_stuck(self):
         self.send("POST", "/v1/maintenance", {"action": "cordon", "nodes": ["edge-2", "edge-3"]})

@@ -272,7 +272,9 @@ class Undo(Commands):
         before = self.wishes()
         child = self.begin_apply([loading("v2", 50_000_000), chain("gate", priority=1)], "--atomic", *self.undo)
         wait_for(lambda: self.wishes() != before, "the put")
-        self.cluster.put(loading("v2", 50_000_000, priority=7))
+        edited = loading("v2", 50_000_000, priority=7)
+        self.assertEqual(self.cluster.put(edited, expect=409)["reason"], "change_open")
+        self.apply([edited, chain("gate", priority=1)], "--atomic", "--no-wait")
         child.communicate()
         self.assertIn("stale", self.put_back(expect=3).stderr)
 

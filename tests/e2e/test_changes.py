@@ -91,7 +91,7 @@ class Trials(Changes):
 
     def stop_line_two(self):
         self.mood("cam-2", "skips")
-        self.hear("two", "skipped")
+        self.hear("two", "nothing")
 
     def begin_trial_of_both(self, model, *more):
         self.stop_line_two()
@@ -133,7 +133,7 @@ class Trials(Changes):
         number = self.begin_trial_of_both("v2")
         self.mood("cam-2", "hangs")
         before = len(self.heard("two"))
-        wait_for(lambda: sum(word != "skipped" for word in self.heard("two")[before:]) >= 3, "three missed periods")
+        wait_for(lambda: sum(word != "nothing" for word in self.heard("two")[before:]) >= 3, "three missed periods")
         self.mood("cam-2", "")
         self.await_change(number, "committed")
 

@@ -222,7 +222,7 @@ class Spreadsheets(harness.TestCase):
         self.write("nodes.csv", nodes.replace("A2", "B7"))
         self.assertEqual(cluster.cli_json("plant", "-f", file)["nodes"]["changed"], ["e"])
         self.assertIn("Asset: B7", cluster.cli("plant", "--zone", "").stdout)
-        self.assertEqual(cluster.status("c1"), running)
+        self.assertEqual(cluster.status("c1"), harness.as_read(running))
         self.assertIn("nodes: nodes.csv", harness.run("validate", self.folder / "nodes.csv", expect=2).stderr)
 
 

@@ -101,7 +101,7 @@ class Retries(harness.TestCase):
         before = cluster.put(chain("a"))
         self.assertEqual(edge_nodes(before), ["edge-3"])
         self.assertTrue(self.send(*remove)[1]["repeated"])
-        self.assertEqual(cluster.status("a"), before)
+        self.assertEqual(cluster.status("a"), harness.as_read(before))
 
     def test_a_retry_that_waits_is_told_that_its_spec_ran(self):
         cluster = self.start_alone()

@@ -185,10 +185,14 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
 
 void Changeover::send(std::span<Item* const> items, bool atomic) {
   client::Changes changes = changes_for(items, atomic);
-  changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
   // The assumed retires have drained, which a dry run allows for attached chains only if some put may interrupt.
+  const auto has_drained = [&](const Item& item) {
+    return is_attached(item.before) && effect_of(item) == Effect::retired;
+  };
   const auto first_put = std::ranges::find_if(changes.list, [](const auto& change) { return change.spec != nullptr; });
-  if (!assumed_.empty() && first_put != changes.list.end()) first_put->interrupt = true;
+  if (!assumed_.empty() && first_put != changes.list.end() && std::ranges::any_of(items_, has_drained))
+    first_put->interrupt = true;
+  changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
   const json::value body =
       client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
                                     client::write_changeover(changes, *plant_)}));

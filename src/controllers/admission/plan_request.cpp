@@ -10,6 +10,7 @@
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "ledger/drained_hosts.h"
+#include "model/graph.h"
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "planner/grant_search.h"
@@ -31,7 +32,11 @@ class Attempt {
 
   // False if the put still needs a place.
   bool edit(ledger::Put& put, const ChainPtr& present) {
-    return present && plan_edit(planner_, *request_.plant, *present, put) && book(put.grants);
+    if (!present || !plan_edit(planner_, *request_.plant, *present, put) || !book(put.grants)) return false;
+    if (put.interrupt) {
+      for (const Holding& holding : present->grants) kept_.insert(holding.grant);
+    }
+    return true;
   }
 
   bool place(ledger::Put& put) {
@@ -91,7 +96,7 @@ class Attempt {
     const auto is_overbooked = [&](const Hop& hop) { return planner_.search().bookings().is_overbooked(hop.resource); };
     absl::flat_hash_set<GrantPtr> grants;
     for (const GrantPtr& grant : request_.reusable) {
-      if (std::ranges::any_of(grant->hops, is_overbooked)) grants.insert(grant);
+      if (!kept_.contains(grant) && std::ranges::any_of(grant->hops, is_overbooked)) grants.insert(grant);
     }
     return grants;
   }
@@ -119,7 +124,9 @@ class Attempt {
   // Reusing a grant stops its chain without draining, so that is tried last. False if it would free nothing more.
   bool reuse() {
     if (!can_reuse()) return false;
-    reused_.emplace(planner_, request_.reusable);
+    Grants grants = request_.reusable;
+    std::erase_if(grants, [&](const GrantPtr& grant) { return kept_.contains(grant); });
+    reused_.emplace(planner_, grants);
     return true;
   }
 
@@ -128,6 +135,7 @@ class Attempt {
   job_pool::Progress& progress_;
   Unbooked own_nominations_;
   std::optional<Unbooked> reused_;
+  absl::flat_hash_set<GrantPtr> kept_;  // by edits, and so not reusable after all
   Grants booked_;
 };
 
@@ -202,6 +210,56 @@ void read_nominations(const ledger::Ledger& ledger, Request& request) {
   }
 }
 
+// An edit keeps all of its chain's room, however little of that the new spec needs.
+bool could_free_room(const ledger::Put& put, const ChainPtr& present) {
+  return put.interrupt && present &&
+         (put.spec->stages != present->spec->stages || sources_of(*put.spec) != sources_of(*present->spec));
+}
+
+// With `shrinks`, a put that could free room gets new grants, though its present ones would do.
+Grants plan_steps(planner::Planner& planner, Request& request, job_pool::Progress& progress, bool shrinks) {
+  std::vector<ledger::Step>& steps = request.decide.steps;
+  progress.total = steps.size();
+  Attempt attempt(planner, request, progress);
+  std::vector<ledger::Put*> puts;
+  std::optional<planner::Planner> empty;
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
+    if (put == nullptr) continue;
+    if (request.unchanged[index]) put->grants.clear();
+    const ChainPtr& present = request.present[index];
+    const bool may_edit = !request.decide.at && !(shrinks && could_free_room(*put, present));
+    if (request.unchanged[index] || (may_edit && attempt.edit(*put, present))) continue;
+    if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
+    const Grants suggested = std::exchange(put->suggested.value, {});
+    const auto take = [&](Grants copies) {
+      if (needs_a_new_pair(*request.plant, *put->spec, present.get(), copies) &&
+          repair::can_be_apart(empty ? *empty : empty.emplace(request.plant), *request.plant, *put->spec)) {
+        if (present && !present->over()) return;
+        // A saved list must fit as it was, so the two move apart later.
+        copies[1] = marked_too_close(*copies[1]);
+      }
+      put->grants = std::move(copies);
+    };
+    if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));
+    if (put->grants.empty() && present &&
+        (request.decide.at || present->versions || loads_anew(*present->spec, *put->spec) ||
+         changes_real_work(*present->spec, *put->spec)))
+      take(analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed));
+    puts.push_back(put);
+  }
+  const bool placed =
+      puts.size() == 1 && !request.reuses_apart() ? attempt.place(*puts.front()) : attempt.place_together(puts);
+  for (std::size_t index = 0; !placed && index < steps.size(); ++index) {
+    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
+    if (put == nullptr || !put->refusal || !request.present[index]) continue;
+    if (RefusalPtr advised = with_way_to_swap(**put->refusal, *request.present[index])) put->refusal = advised;
+  }
+  progress.done = steps.size();
+  if (request.dry_run) request.reused = attempt.grants_in_the_way();
+  return attempt.finish(placed && !request.dry_run && !progress.abandoned);
+}
+
 }  // namespace
 
 absl::flat_hash_map<std::string_view, Grants> reusable_by_chain(const Request& request) {
@@ -259,44 +317,19 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
 
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
   std::vector<ledger::Step>& steps = request.decide.steps;
-  progress.total = steps.size();
-  Attempt attempt(planner, request, progress);
-  std::vector<ledger::Put*> puts;
-  std::optional<planner::Planner> empty;
-  for (std::size_t index = 0; index < steps.size(); ++index) {
-    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
-    if (put == nullptr) continue;
-    if (request.unchanged[index]) put->grants.clear();
-    const ChainPtr& present = request.present[index];
-    if (request.unchanged[index] || (!request.decide.at && attempt.edit(*put, present))) continue;
-    if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
-    const Grants suggested = std::exchange(put->suggested.value, {});
-    const auto take = [&](Grants copies) {
-      if (needs_a_new_pair(*request.plant, *put->spec, present.get(), copies) &&
-          repair::can_be_apart(empty ? *empty : empty.emplace(request.plant), *request.plant, *put->spec)) {
-        if (present && !present->over()) return;
-        // A saved list must fit as it was, so the two move apart later.
-        copies[1] = marked_too_close(*copies[1]);
-      }
-      put->grants = std::move(copies);
-    };
-    if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));
-    if (put->grants.empty() && present &&
-        (request.decide.at || present->versions || loads_anew(*present->spec, *put->spec) ||
-         changes_real_work(*present->spec, *put->spec)))
-      take(analysis::copy_own_grants(*request.plant, *put->spec, *present, request.closed));
-    puts.push_back(put);
-  }
-  const bool placed =
-      puts.size() == 1 && !request.reuses_apart() ? attempt.place(*puts.front()) : attempt.place_together(puts);
-  for (std::size_t index = 0; !placed && index < steps.size(); ++index) {
-    ledger::Put* put = std::get_if<ledger::Put>(&steps[index]);
-    if (put == nullptr || !put->refusal || !request.present[index]) continue;
-    if (RefusalPtr advised = with_way_to_swap(**put->refusal, *request.present[index])) put->refusal = advised;
-  }
-  progress.done = steps.size();
-  if (request.dry_run) request.reused = attempt.grants_in_the_way();
-  return attempt.finish(placed && !request.dry_run && !progress.abandoned);
+  const auto any_could_free_room = [&](bool as_edit) {
+    return request.decide.changeover && std::ranges::any_of(steps, [&](const ledger::Step& step) {
+             const auto* put = std::get_if<ledger::Put>(&step);
+             return put != nullptr && could_free_room(*put, request.present[&step - steps.data()]) &&
+                    (!as_edit || !put->keeps.empty());
+           });
+  };
+  if (!any_could_free_room(false)) return plan_steps(planner, request, progress, false);
+  const std::vector<ledger::Step> as_given = steps;
+  Grants booked = plan_steps(planner, request, progress, false);
+  if (ledger::first_refused(request.decide) == nullptr || !any_could_free_room(true)) return booked;
+  steps = as_given;
+  return plan_steps(planner, request, progress, true);
 }
 
 void note_draining(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
