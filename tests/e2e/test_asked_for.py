@@ -278,6 +278,15 @@ class Undo(Commands):
         child.communicate()
         self.assertIn("stale", self.put_back(expect=3).stderr)
 
+    def test_a_chain_that_waited_to_be_readmitted_waits_again(self):
+        self.cluster = self.start(controllers=1, agents=6, traffic=0)
+        self.apply(chain("c", on=["edge-3"], readmit=True))
+        self.cluster.kill(self.cluster.agent("edge-3"))
+        self.cluster.wait_state("c", "revoked")
+        self.apply({"op": "retire", "id": "c"}, *self.undo)
+        self.put_back()
+        self.assertEqual(self.cluster.status("c")["state"], "revoked")
+
     def test_an_undo_interrupts_no_chain_that_keeps_its_grant(self):
         def filling(name, wcet_us, node, **fields):
             return on_line(name, wcet_us, on=[node], deadline_us=100_000, **fields)

@@ -204,6 +204,16 @@ class Trials(Changes):
         self.mood("cam-2", "")
         wait_for(lambda: "untested" not in self.cluster.status("two"), "a frame to try it")
 
+    def test_a_change_of_the_plant_moves_a_chain_whose_cameras_program_is_off(self):
+        self.attach(("stage", "edge-3", "v1"))
+        self.programs["source", "cam-2", "two"].kill()
+        wait_for(lambda: self.cluster.status("two").get("source_missing"), "the camera to be missed")
+        layout = plant()
+        for parts in "nodes", "links":
+            layout[parts] = [part for part in layout[parts] if "edge-1" not in part["id"]]
+        done = self.cluster.cli_json("plant", "-f", self.write("plant.json", layout), "--make-room")
+        self.assertEqual(done["moved"], ["one", "two"])
+
 
 class Confirmations(Changes):
     def setUp(self):

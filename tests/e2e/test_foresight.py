@@ -131,8 +131,10 @@ class Undos(harness.TestCase):
         cluster.cli("apply", "-f", self.write("new.json", specs), "--prune", "-l", "line=4", "--undo", back)
         results = cluster.cli_json("apply", "-f", back, expect=3)["results"]
         self.assertEqual({result["id"]: result["change"] for result in results},
-                         {"pruned": "refused", "moved": "refused", "edited": "moved"})
+                         {"pruned": "added", "moved": "refused", "edited": "moved"})
+        self.assertEqual(cluster.status("pruned")["state"], "revoked")
         cluster.restart(agent)
+        cluster.wait_state("pruned", "running")
         harness.wait_for(lambda: cluster.cli("apply", "-f", back, expect=None).returncode == 0, "the node's return")
         self.assertEqual({name: cluster.status(name)["spec"] for name in before}, before)
 

@@ -103,6 +103,17 @@ class Timed(harness.TestCase):
         cluster.cli("apply", "-f", self.changes(chain("old", 7000, **{**camera, "bytes": 600_000})), "--at", "+1h")
         cluster.verify()
 
+    def test_a_change_of_the_plant_moves_what_is_set_for_a_time(self):
+        cluster = self.start(controllers=1, agents=1)
+        cluster.cli("cordon", "edge-1", "edge-2")
+        cluster.put(chain("a"), wait="running")
+        cluster.cli("apply", "-f", self.changes(chain("a", 2000), chain("new")), "--at", "+1h")
+        cluster.cli("uncordon", "edge-1", "edge-2")
+        done = cluster.cli_json("plant", "-f", self.write("plant.json", harness.plant(edges=2)), "--make-room")
+        self.assertEqual(done["moved"], ["a", "new"])
+        self.assertEqual([(one["state"], one["next"]["ready"]) for one in cluster.verify()["chains"]],
+                         [("running", True), ("admitted", True)])
+
 
 class Readmission(harness.TestCase):
     def test_the_higher_priority_comes_back_with_its_node(self):

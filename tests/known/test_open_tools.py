@@ -44,16 +44,3 @@ class Restore(harness.TestCase):
         status = cluster.status("a")
         demand(status["state"] != "running" or cluster.delivery()["a"]["on_time"] > before,
                f"it is running on {harness.edge_nodes(status)}, and no frame comes")
-
-
-class PlantChange(harness.TestCase):
-    @expected_failure("N266")
-    def test_a_chain_with_a_timed_change_is_moved_to_make_room(self):
-        cluster = self.start(controllers=1, agents=1, traffic=0)
-        cluster.cli("cordon", "edge-1", "edge-2")
-        cluster.put(chain("a"), wait="running")
-        cluster.cli("apply", "-f", self.write("later.json", chain("a", 2000)), "--at", "+1h")
-        cluster.cli("uncordon", "edge-1", "edge-2")
-        done = cluster.cli("plant", "-f", self.write("plant.json", harness.plant(edges=2)), "--make-room", expect=None)
-        self.assertTrue(done.returncode == 0 or "breaks_grants" in done.stderr, done)
-        demand(done.returncode == 0, done.stderr)

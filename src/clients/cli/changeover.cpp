@@ -178,6 +178,7 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
     change.next.reset();
     change.pruned = change.is_apart = false;
     change.interrupt &= !item->is_later;
+    change.may_wait &= !atomic;
     changes.list.push_back(std::move(change));
   }
   return changes;

@@ -15,12 +15,12 @@ namespace {
 
 bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? *a == *b : a == b; }
 
-// No request can revoke a chain. So one that was waiting to be readmitted is put, which may well be refused for now.
+// A chain that was waiting to be readmitted may well have no place yet, and must not keep the others from going back.
 client::Change back_to_waiting(const std::string& id, const boost::json::value& before, const Plant& plant) {
   client::Change present;
   if (client::text_of(before, "state") == "revoked") pin(present, before, plant);
   if (!present.if_spec || !present.if_spec->readmit) return {id};
-  return {.id = id, .spec = present.if_spec, .is_apart = true};
+  return {.id = id, .spec = present.if_spec, .is_apart = true, .may_wait = true};
 }
 
 // A change that has been made already is then no change, and not stale.

@@ -63,7 +63,8 @@ bool Changeover::is_unfinished(const Item& item) const {
 
 std::size_t Changeover::not_running() const {
   return std::ranges::count_if(items_, [&](const Item& item) {
-    return item.last && item.change.spec && !item.undone && !is_refused(item) &&
+    const bool waits_again = item.change.may_wait && text_of(item.result, "state") == "revoked";
+    return item.last && item.change.spec && !waits_again && !item.undone && !is_refused(item) &&
            (is_timed() ? is_getting_ready(item.result) : text_of(item.result, "state") != "running");
   });
 }

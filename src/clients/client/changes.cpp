@@ -94,12 +94,14 @@ Change put_of(const Fields& status, const Plant& plant) {
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
   const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks",
-                                              "at_ms", "next", "apart"})
+                                              "at_ms", "next", "apart", "may_wait"})
                              : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms", "next", "pruned"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
-  Change change{
-      .interrupt = fields.flag("interrupt"), .pruned = fields.flag("pruned"), .is_apart = fields.flag("apart")};
+  Change change{.interrupt = fields.flag("interrupt"),
+                .pruned = fields.flag("pruned"),
+                .is_apart = fields.flag("apart"),
+                .may_wait = fields.flag("may_wait")};
   if (const auto revision = fields.find("if_match")) change.if_match = revision->integer<Revision>(0, INT64_MAX);
   if (puts) {
     set_spec(change, fields.get("chain"), plant);
@@ -414,6 +416,7 @@ std::string write_changeover(const Changes& changes, const Plant& plant) {
       if (change.interrupt) text += R"(,"interrupt":true)";
       if (change.is_successor) text += R"(,"successor":true)";
       if (change.is_apart) text += R"(,"apart":true)";
+      if (change.may_wait) text += R"(,"may_wait":true)";
       text += change.grants;
     } else {
       text += "\n{\"op\":\"retire\",\"id\":";

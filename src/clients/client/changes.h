@@ -33,6 +33,7 @@ struct Change {
   std::optional<Next> next;   // it is to have this afterwards
   bool is_successor = false;  // chains are to be pruned once it runs
   bool is_apart = false;      // in an atomic changeover: it comes after the others, which stand if it is refused
+  bool may_wait = false;      // as in the API: without a place, its chain waits to be readmitted
   bool is_timed = false;      // its own file has named the time
 
   // Nothing is put before its time.

@@ -84,7 +84,7 @@ std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, 
 }
 
 // Of its present spec or its timed change.
-std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Chain& chain) {
+std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Version& chain) {
   for (const Holding& first : chain.grants) {
     if (!first.spec->survival_us || first.phase == Phase::draining) continue;
     std::vector<const Grant*> grants;
@@ -219,18 +219,25 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
     return std::nullopt;
   std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
   const Occupancy nothing(tables.plant);
+  const auto breaks = [&](const Holding& holding) {
+    return touches(present, holding, altered) && break_of(present, *next, nothing, holding);
+  };
+  std::vector<std::pair<ChainPtr, const Version*>> leaving;
   std::erase_if(chains, [&](const ChainPtr& chain) {
-    const auto breaks = [&](const Holding& holding) {
-      return touches(present, holding, altered) && break_of(present, *next, nothing, holding);
-    };
-    return std::ranges::none_of(chain->grants, breaks) && !slowdown_of(present, *next, *chain) &&
-           book_all(then, grants_of(*chain));
+    for (const Version* version : chain->all_versions()) {
+      if (std::ranges::any_of(version->grants, breaks) || slowdown_of(present, *next, *version) ||
+          !book_all(then, grants_of(*version)))
+        leaving.emplace_back(chain, version);
+    }
+    return leaving.empty() || leaving.back().first != chain;
   });
 
   // A new grant must hold in both plants, and in the present one beside the old grants.
   std::vector<ledger::Move> moves;
-  for (const ChainPtr& chain : chains) {
-    const Spec& spec = *chain->spec;
+  for (const auto& [chain, version] : leaving) {
+    const Spec& spec = *version->spec;
+    ledger::Move& move = moves.emplace_back(
+        ledger::Move{.id = spec.id, .revision = chain->revision, .is_upcoming = version != &chain->committed()});
     const auto take = [&](const Grants& grants) {
       const auto holds = [&](const GrantPtr& grant) {
         return tables.takes_grant(*grant) && !analysis::grant_fault(present, spec, *grant) &&
@@ -242,7 +249,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
       if (slowdown_of(present, *next, spec, all) || slowdown_of(*next, present, spec, all) || !book_all(now, grants))
         return false;
       const bool fits = book_all(then, grants);
-      fits ? moves.push_back({spec.id, chain->revision, grants}) : release_all(now, grants);
+      fits ? void(move.grants = grants) : release_all(now, grants);
       return fits;
     };
     if (!can_make_way(tables, *chain)) return std::nullopt;

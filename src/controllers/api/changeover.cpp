@@ -43,11 +43,14 @@ ledger::Step read_step(const Field& field, const Plant& plant) {
     const std::string_view id = retire.get("id").name();
     return ledger::Retire{std::string(id), read_if_match(retire), read_if_spec(retire, plant, id)};
   }
-  const Fields put(field, {"op", "chain", "if_match", "if_spec", "interrupt", "successor", "grants", "fallbacks"});
+  const Fields put(field,
+                   {"op", "chain", "if_match", "if_spec", "interrupt", "successor", "may_wait", "grants", "fallbacks"});
   auto spec = std::make_shared<const Spec>(format::read_spec(put.get("chain"), plant));
   require_reachable(spec->id, "chain.id");
   ledger::Put step{std::move(spec), read_if_match(put), put.flag("interrupt")};
   step.is_successor = put.flag("successor");
+  step.may_wait = put.flag("may_wait");
+  if (step.may_wait && !step.spec->readmit) put.get("may_wait").fail("needs a chain with readmit");
   step.if_spec = read_if_spec(put, plant, step.spec->id);
   step.suggested.value = format::read_grants(put, plant, step.spec);
   return step;
@@ -86,7 +89,11 @@ Changeover read_changeover(const boost::json::value& value, const Plant& plant, 
   const format::Items changes =
       body.get("changes").items(changeover.atomic ? controller::kMaxAtomicSteps : kMaxChanges);
   changeover.steps.reserve(changes.size());
-  for (const Field change : changes) changeover.steps.push_back(read_step(change, plant));
+  for (const Field change : changes) {
+    const auto* put = std::get_if<ledger::Put>(&changeover.steps.emplace_back(read_step(change, plant)));
+    if (put != nullptr && put->may_wait && changeover.atomic)
+      Fields(change).get("may_wait").fail("cannot go in an atomic changeover");
+  }
   if (changeover.atomic || dry_run) check_ids(changeover.steps, changes, changeover.at.has_value());
   return changeover;
 }

@@ -103,7 +103,7 @@ std::string describe(const ledger::Step& step, const Plant* plant) {
     return text + fmt::format("{}retire {}\n", describe(retire->if_match), retire->id);
   }
   const auto& put = std::get<ledger::Put>(step);
-  text += describe(put.if_match) + (put.interrupt ? "interrupt " : "put ");
+  text += describe(put.if_match) + (put.may_wait ? "may wait " : "") + (put.interrupt ? "interrupt " : "put ");
   format::write_spec(text, *put.spec, *plant);
   return text += '\n';
 }

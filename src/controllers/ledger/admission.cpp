@@ -54,6 +54,13 @@ RefusalPtr conflict(const Decide& decide, const Wish& wish) {
                   wish.chain->id(), id, name_of(wish.candidate->state)));
 }
 
+// Only the lack of a place keeps it out, and its chain has nothing to lose.
+bool can_wait(const Wish& wish, const Outcome& objection) {
+  return wish.put != nullptr && wish.put->may_wait && objection.refusal && objection.refusal == wish.put->refusal &&
+         (*objection.refusal)->reason != Reason::impossible &&
+         (!wish.chain || (wish.chain->over() && !wish.chain->versions));
+}
+
 }  // namespace
 
 std::vector<GrantId> present_grants(const Chain& chain) {
@@ -192,12 +199,26 @@ std::optional<Ledger::Grants> Ledger::make_room(const Decide& decide, const Wish
   return std::nullopt;
 }
 
+ChainPtr Ledger::begin_waiting(const Put& put, const ChainPtr& before) {
+  Draft chain = before ? Draft(*before) : Draft(put.spec);
+  chain.failed_change.reset();
+  chain.committed = {.spec = put.spec,
+                     .state = State::revoked,
+                     .generation = tables_.revision + 1,
+                     .spec_revision = tables_.revision + 1,
+                     .grants = std::move(chain.committed.grants),
+                     .trouble = put.refusal};
+  return publish(before, std::move(chain));
+}
+
 Outcome Ledger::run(const Decide& decide) {
   const Wishes wishes = wishes_of(*this, decide);
   std::vector<bool> same;
   for (const Wish& wish : wishes) same.push_back(needs_no_plan(decide, wish));
   if (std::optional<Outcome> outcome = objection(decide, wishes, same)) {
     if (!outcome->again && first_refused(decide) != nullptr) end_nominations_of(decide);
+    if (wishes.size() == 1 && can_wait(wishes[0], *outcome))
+      return {.statuses = {begin_waiting(*wishes[0].put, wishes[0].chain)}};
     return std::move(*outcome);
   }
   if (!decide.moves.empty()) return decide.steps.empty() ? move_each(decide) : nominate(decide, same);

@@ -32,9 +32,11 @@ struct Put {
   std::optional<SpecPtr> if_spec;  // the spec that the chain must have, whatever has become of its grants
   bool is_successor = false;       // see ChainRecord::is_successor
   Revision seen_generation = 0;    // of the chain's status when it was planned
+  // If it finds no place and its chain is not in force, the chain is left `revoked`, and so waits to be readmitted.
+  bool may_wait = false;
 
   TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, seen_generation = 9,
-       is_successor = 111);
+       may_wait = 10, is_successor = 111);
 };
 
 struct Retire {
@@ -55,7 +57,8 @@ struct Move {
   std::vector<GrantPtr> grants;
   std::uint32_t wave = 0;                // it needs the room that the earlier waves leave, and only wave 0 begins
   Purpose purpose = Purpose::rebalance;  // unless it makes room for the steps of its Decide
-  TAGS(id = 1, revision = 2, grants = 3, wave = 4, purpose = 5);
+  bool is_upcoming = false;              // it is for the spec of the chain's timed change, and not for the present one
+  TAGS(id = 1, revision = 2, grants = 3, wave = 4, purpose = 5, is_upcoming = 6);
 };
 
 // A client's request: one step, or an atomic changeover. All of it takes effect, or none.

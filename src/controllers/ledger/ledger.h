@@ -139,6 +139,7 @@ class Ledger {
   void advance_changes();
   void advance_alone(const Chain* before, Draft& chain);
   ChainPtr readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked);
+  ChainPtr begin_waiting(const Put& put, const ChainPtr& before);
   Outcome move_each(const Decide& decide);
   Outcome nominate(const Decide& decide, const std::vector<bool>& same);
   [[nodiscard]] bool book_move(const Move& move, const Decide& decide);

@@ -16,8 +16,8 @@ bool is_at_rest(const Tables& tables, const Chain& chain) {
   return !chain.versions && !is_changing(chain) && std::ranges::all_of(chain.grants, is_open);
 }
 
-bool runs_well(const Chain& chain, const std::optional<Need>& need) {
-  return chain.state == State::running && (!need || need->kind == Need::protection || need->kind == Need::regrowth);
+bool can_stay(const std::optional<Need>& need) {
+  return !need || need->kind == Need::protection || need->kind == Need::regrowth;
 }
 
 bool heals(Purpose purpose) { return purpose == Purpose::heal || purpose == Purpose::yield; }
@@ -43,15 +43,17 @@ bool can_make_way(const Tables& tables, const Chain& chain) {
   const auto is_well = [&](const Holding& holding) {
     return tables.programs->can_run(*holding.grant) && !any_part(*tables.plant, *holding.grant, is_unwell);
   };
-  return !chain.versions && !is_changing(chain) && std::ranges::all_of(chain.grants, is_well) &&
-         runs_well(chain, need_of(tables, chain));
+  const bool is_idle =
+      chain.state == State::admitted && (chain.is_waiting() || chain.source_missing || chain.sink_missing);
+  return chain.immediate() == nullptr && !is_changing(chain) && std::ranges::all_of(chain.grants, is_well) &&
+         (chain.state == State::running || is_idle) && can_stay(need_of(tables, chain));
 }
 
 bool can_be_healed(const Tables& tables, const Chain& chain) {
   if (!is_at_rest(tables, chain)) return false;
   const std::optional<Need> need = need_of(tables, chain);
   if (need && need->kind == Need::readmission) return !drained_host_of(tables, *chain.spec);
-  return runs_well(chain, need);
+  return chain.state == State::running && can_stay(need);
 }
 
 // A new grant is installed as quickly as a repair. It then starts within a period or two, and overlaps the old one by
@@ -137,6 +139,7 @@ void Ledger::end_nominations_of(const Decide& decide) {
 bool Ledger::book_move(const Move& move, const Decide& decide) {
   const ChainPtr chain = find(move.id);
   if (!chain || chain->revision != move.revision || move.grants.empty()) return false;
+  if (move.is_upcoming ? !chain->timed || !chain->next().spec : chain->is_waiting()) return false;
   if (!(heals(move.purpose) ? can_be_healed : can_make_way)(tables_, *chain)) return false;
   if (!std::ranges::all_of(move.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }))
     return false;
@@ -149,10 +152,11 @@ ChainPtr Ledger::begin_move(const Move& move, Purpose purpose) {
   const ChainPtr before = find(move.id);
   if (before->over()) return readmit(before, move.grants);
   Draft draft(*before);
-  Version& chain = draft.committed;
+  Version& chain = move.is_upcoming ? *draft.timed->version : draft.committed;
+  const std::size_t first_new = chain.grants.size();
   for (Holding& holding : chain.grants) holding.superseded = true;
   add_grants(draft, chain, move.grants);
-  chain.grants[before->grants.size()].purpose = purpose;
+  chain.grants[first_new].purpose = purpose;
   // Healing does not undo what was moved on purpose, and owes a chain that yields its place as good a one.
   if (!heals(purpose)) chain.home.clear();
   if (purpose == Purpose::yield && chain.home.empty()) chain.home = place_of(*before);
@@ -162,8 +166,14 @@ ChainPtr Ledger::begin_move(const Move& move, Purpose purpose) {
 Outcome Ledger::move_each(const Decide& decide) {
   Outcome outcome;
   if (decide.plant_version != tables_.plant_version) return outcome;
-  for (const Move& move : decide.moves) {
-    if (book_move(move, decide)) outcome.statuses.push_back(begin_move(move, move.purpose));
+  for (auto move = decide.moves.begin(); move != decide.moves.end(); ++move) {
+    if (!book_move(*move, decide)) continue;
+    // A chain's timed change may move with it. That was planned for the same status, so it is booked first.
+    const auto next = std::next(move);
+    const bool has_second = next != decide.moves.end() && next->id == move->id && next->is_upcoming &&
+                            !move->is_upcoming && book_move(*next, decide);
+    outcome.statuses.push_back(begin_move(*move, move->purpose));
+    if (has_second) outcome.statuses.back() = begin_move(*++move, next->purpose);
   }
   return outcome;
 }

@@ -143,6 +143,8 @@ std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bo
   if (decide.at) return grants;
   const bool may_interrupt_any = std::ranges::any_of(
       wishes, [](const Wish& wish) { return wish.is_paired || (wish.put != nullptr && wish.put->interrupt); });
+  // A retire ends its chain's timed change only once it cannot be taken back.
+  const bool is_final = decide.changeover && !can_fail_later(decide, wishes);
   for (const Wish& wish : wishes) {
     if (!wish.chain || wish.is_met ||
         (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
@@ -151,7 +153,8 @@ std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bo
     for (const Holding& holding : wish.chain->grants) {
       const bool is_unmissed = wish.put != nullptr ? !decide.changeover && has_not_begun(*wish.chain, holding)
                                                    : !holding.spec->attached || has_not_begun(*wish.chain, holding);
-      if ((is_interrupted || is_unmissed) && !wish.chain->is_upcoming(holding)) grants.push_back(holding.grant);
+      const bool stays = wish.chain->is_upcoming(holding) && (wish.put != nullptr || wish.is_paired || !is_final);
+      if ((is_interrupted || is_unmissed) && !stays) grants.push_back(holding.grant);
     }
   }
   return grants;
