@@ -186,7 +186,7 @@ class Trials(Changes):
         self.attach(("stage", "edge-1", "broken"))
         self.apply([retire("one"), large("v1")])
         self.stop_line_two()
-        self.assertIn("--interrupt", self.apply(large("broken"), "--atomic", expect=3).stderr)
+        self.assertIn("fit with interrupt", self.apply(large("broken"), "--atomic", expect=3).stderr)
         command = self.begin("apply", "-f", self.write("swap.json", large("broken")), "--atomic", "--interrupt")
         [number] = wait_for(lambda: self.attention().get("untested"), "the trial to wait")["names"]
         self.assertEqual(self.cluster.call("DELETE", f"/v1/changes/{number}", expect=409)["reason"], "out_of_step")

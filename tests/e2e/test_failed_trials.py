@@ -54,11 +54,13 @@ class Line(harness.TestCase):
 class FailedTrials(Line):
     def test_nothing_is_pruned_before_the_trial_has_passed(self):
         grants = [grant["id"] for grant in self.cluster.status("old")["grants"]]
-        for options in ([], ["--no-wait"], ["--atomic"], ["--atomic", "--no-wait"]):
+        for options, fate in ([], "kept"), (["--no-wait"], "kept"), (["--atomic"], "undone"):
             self.assertEqual(self.apply([weld("bad"), simulated("edited")], *PRUNE, *options),
-                             {"weld": "refused", "edited": "unchanged", "old": "kept"})
-            self.assertEqual([grant["id"] for grant in self.cluster.status("old")["grants"]], grants)
+                             {"weld": "refused", "edited": "unchanged", "old": fate})
+            self.assertEqual([grant["id"] for grant in self.cluster.wait_state("old", "running")["grants"]], grants)
             wait_for(lambda: len(self.cluster.status("weld")["grants"]) == 1, "the failed spec to drain")
+        self.apply([weld("bad"), simulated("edited")], *PRUNE, "--atomic", "--no-wait", expect=0)
+        self.assertEqual([grant["id"] for grant in self.cluster.wait_state("old", "running")["grants"]], grants)
         self.assertEqual(self.apply([weld("better"), simulated("edited")], *PRUNE, "--atomic", expect=0),
                          {"weld": "moved", "edited": "unchanged", "old": "retired"})
 
@@ -79,14 +81,23 @@ class FailedTrials(Line):
         self.assertEqual([count(reason) for reason in reasons], [1, 1, 0])
 
     def test_nothing_is_pruned_for_a_successor_with_a_new_id_that_gives_no_result(self):
-        for number, option in enumerate(("--atomic", "--no-wait")):
-            name = f"next-{number}"
-            specs = [{**weld("bad"), "id": name}, simulated("old", self.large_us), simulated("edited")]
-            done = self.apply(specs, *PRUNE, option, "--timeout", "1s", expect=5)
-            self.assertEqual((done[name], done["weld"]), ("added", "kept"))
-            self.assertEqual(self.apply(specs, *PRUNE, option, "--timeout", "1s", expect=5)["weld"], "kept")
-            self.assertIn("weld", self.specs())
-            self.cluster.cli("retire", name)
+        specs = [{**weld("bad"), "id": "next"}, simulated("old", self.large_us), simulated("edited")]
+        done = self.apply(specs, *PRUNE, "--no-wait", "--timeout", "1s", expect=5)
+        self.assertEqual((done["next"], done["weld"]), ("added", "kept"))
+        self.assertEqual(self.apply(specs, *PRUNE, "--no-wait", "--timeout", "1s", expect=5)["weld"], "kept")
+        self.assertEqual(self.apply(specs, *PRUNE, "--atomic", "--timeout", "1s", expect=5)["weld"], "kept")
+        self.assertIn("weld", self.specs())
+
+    def test_an_atomic_prune_stops_no_chain_for_a_successor_that_is_not_ready(self):
+        specs = [{**weld("bad"), "id": "next"}, simulated("old", self.large_us), simulated("edited")]
+        for _ in range(2):
+            self.apply(specs, *PRUNE, "--atomic", "--timeout", "1s", expect=5)
+            [change] = self.cluster.get("/v1/changes?limit=0")["changes"]
+            self.assertEqual((change["state"], sorted(change["chains"])), ("preparing", ["next", "weld"]))
+        on_time = self.cluster.delivery()["weld"]["on_time"]
+        wait_for(lambda: self.cluster.delivery()["weld"]["on_time"] > on_time + 15, "the old chain to run on")
+        self.cluster.cli("cancel", "--id", change["id"])
+        self.cluster.wait_state("weld", "running")
 
     def test_nothing_is_pruned_for_a_successor_with_other_ends_that_lacks_its_programs(self):
         successor = {**weld("good"), "id": "next", "source": "cam-2", "sink": "cam-2"}
@@ -132,12 +143,12 @@ class FailedTrials(Line):
         self.assertNotIn("timed_change_without_program", kinds())
         self.assertEqual(self.cluster.get("/v1/changeovers")["changeovers"][0]["not_ready"], [])
 
-    def test_a_saved_plan_prunes_only_after_the_trial(self):
+    def test_a_saved_plan_keeps_a_pruned_chains_room_until_the_trial_has_passed(self):
         grants = [grant["id"] for grant in self.cluster.status("old")["grants"]]
         plan = self.folder / "saved.plan"
         self.cluster.cli("plan", "-f", self.write("new.json", [weld("bad"), simulated("edited")]), *PRUNE,
                          "--save", plan, expect=1)
-        self.assertEqual(self.apply(plan.read_text())["old"], "kept")
+        self.assertEqual(self.apply(plan.read_text())["old"], "undone")
         self.assertEqual([grant["id"] for grant in self.cluster.status("old")["grants"]], grants)
 
     def test_an_unchanged_chain_that_lacks_its_camera_holds_no_prune_back(self):
@@ -197,35 +208,20 @@ class WithNoCommandToWatch(Line):
         self.cluster.call("POST", "/v1/changeovers", {"at": at, "changes": [{"op": "put", "chain": other}]})
         self.await_specs({**before, "edited": self.cluster.status("edited")["next"]["spec"]})
 
-    def test_nobody_gets_a_retired_chains_room_during_the_trial(self):
-        before = self.specs()
-        slow = {**weld("bad"), "stages": [{**weld("bad")["stages"][0], "startup_us": 60_000_000}]}
-        self.send(slow)
-        wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
-        self.cluster.put(simulated("thief", self.large_us), expect=409)
-        self.cluster.put(weld("good"))
-        self.cluster.put(simulated("thief", self.large_us))
-        self.assertEqual(self.specs()["weld"], before["weld"])
-
-    def test_an_undo_moves_a_chain_that_has_taken_the_room(self):
+    def test_nobody_gets_a_retired_chains_room_until_the_commit(self):
         (self.cluster.folder / "cam-1").write_text("skips")
-        before = self.specs()
-        self.send(weld("bad"))
-        thief = simulated("thief", self.large_us)
-        wait_for(lambda: self.cluster.request("PUT", "/v1/chains/thief", thief).status == 200, "the room")
-        thief["stages"][0]["on"].append("edge-2")
-        self.cluster.put(thief, wait="running")
-        (self.cluster.folder / "cam-1").unlink()
-        self.await_specs({**before, "thief": thief})
+        self.send(weld("better"))
+        wait_for(lambda: self.cluster.cli("status", expect=None).returncode == 1, "the trial to need attention")
+        self.cluster.put(simulated("thief", self.large_us), expect=409)
+        self.cluster.cli("commit", self.cluster.status("old")["change_id"])
+        wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
+        self.cluster.put(simulated("thief", self.large_us))
 
-    def test_the_history_says_so_if_somebody_has_taken_the_room(self):
+    def test_a_changeover_is_taken_back_whole_after_a_trial_that_has_waited_for_frames(self):
         (self.cluster.folder / "cam-1").write_text("skips")
         before = self.specs()
         self.send(weld("bad"), simulated("edited", priority=7))
-        wait_for(lambda: self.cluster.request("PUT", "/v1/chains/thief", simulated("thief", self.large_us)).status
-                 == 200, "the room")
+        wait_for(lambda: self.cluster.cli("status", expect=None).returncode == 1, "the trial to need attention")
+        self.cluster.put(simulated("thief", self.large_us), expect=409, make_room="true")
         (self.cluster.folder / "cam-1").unlink()
-        wait_for(lambda: "the rest of its changeover stands, since old" in self.cluster.cli("history").stdout,
-                 "the undo to be given up")
-        self.assertEqual((self.specs()["weld"], self.specs()["edited"]["priority"]), (before["weld"], 7))
-        self.assertNotIn("undoing", self.cluster.get("/v1/cluster"))
+        self.await_specs(before)

@@ -3,8 +3,6 @@ import test_failed_trials as trials
 from harness import wait_for
 from test_failed_trials import simulated, weld
 
-KEPT = "to take a changeover back if weld fails its trial"
-
 
 def put(spec, **options):
     return {"op": "put", "chain": spec, **options}
@@ -36,18 +34,12 @@ class OldRoom(trials.Line):
         next(node for node in layout["nodes"] if node["id"] == "edge-3").update(fields)
         self.cluster.call("PUT", "/v1/plant", layout)
 
-    def expect_kept(self, reply):
-        self.assertEqual(reply.status, 409)
-        self.assertIn(KEPT, str(reply.body))
-
     def check_spare_memory(self, *swap):
         self.set_edge(memory_mb=8000)
         self.cluster.put(loading("former", 6000), wait="running")
         self.begin_slow_trial(retire("former"), *swap)
         self.cluster.put(loading("small", 1500))
         self.assertEqual(self.change(put(loading("large", 1000))).status, 409)
-        # The new program would then stay loaded, where the old one is to come back.
-        self.expect_kept(self.change(put(loading("sharer", 6000, "next"))))
         self.cluster.verify()
 
     def test_memory_that_a_successor_has_reused_counts_once(self):
@@ -56,20 +48,20 @@ class OldRoom(trials.Line):
     def test_memory_that_a_swapped_program_has_reused_counts_once(self):
         self.check_spare_memory(put(loading("former", 6000, "next"), interrupt=True))
 
-    def test_a_request_gets_only_the_old_room_of_the_chains_that_it_changes(self):
+    def test_no_request_gets_the_old_room_by_naming_a_part_of_the_change(self):
         slow = self.begin_slow_trial(retire("old"), put(simulated("edited", priority=7)))
-        wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
         thief = simulated("thief", self.large_us)
-        for beside in put(slow), put({**slow, "priority": 7}), put(simulated("edited")), retire("old"):
-            self.expect_kept(self.change(beside, put(thief)))
+        for beside, reason in ((put(slow), "no_room"), (put({**slow, "priority": 7}), "change_open"),
+                               (put(simulated("edited")), "change_open")):
+            self.assertEqual(self.change(beside, put(thief)).body.get("reason"), reason)
         planned = self.cluster.cli_json("plan", "-f", self.write("line.json", [slow, thief]), expect=None)
         self.assertEqual({result["id"]: result["change"] for result in planned["results"]}["thief"], "refused")
-        self.cluster.put(simulated("old", self.large_us))
 
-    def test_a_request_that_ends_the_trial_gets_all_of_it(self):
+    def test_a_request_that_supersedes_the_change_gets_all_of_it(self):
         self.begin_slow_trial(retire("old"))
-        wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
-        self.assertEqual(self.change(put(weld("good")), put(simulated("next", self.large_us))).status, 200)
+        self.assertEqual(self.change(retire("old"), put(weld("good")), put(simulated("next", self.large_us))).status, 200)
+        self.cluster.wait_state("next", "running")
+        self.cluster.verify()
 
     def test_the_undo_fits_beside_what_was_admitted_meanwhile(self):
         self.set_edge(memory_mb=8000)
