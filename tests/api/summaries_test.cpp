@@ -112,7 +112,7 @@ class Misses : public testing::Test {
     misses_.add(std::exchange(last_, reading), reading, now);
     Spec spec = *make_status("a", 1)->spec;
     spec.period_us = 1'000;
-    until_ = misses_.below_promise_until({.spec = std::make_shared<const Spec>(spec)});
+    until_ = misses_.below_promise_until({{.spec = std::make_shared<const Spec>(spec)}});
     return until_.has_value();
   }
 

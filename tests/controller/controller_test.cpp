@@ -265,7 +265,8 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
   ASSERT_EQ(installs.size(), 1U);
   EXPECT_TRUE(installs.back().in_flood);
 
-  const ledger::SetHealth set{{{node_part(edge_of(installs.back().holding)), Condition::failed}}};
+  const ledger::SetHealth set{
+      {{node_part(edge_of(Holding{.grant = installs.back().holding.grant})), Condition::failed}}};
   commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{set}}}}})));
   pass(5 * kMillisecond);
   ASSERT_EQ(installs.size(), 2U);

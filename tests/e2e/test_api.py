@@ -229,7 +229,8 @@ class ApiTest(unittest.TestCase):
         [listed] = self.send("GET", "/v1/changes?limit=0", controller=2)["changes"]
         self.assertEqual((listed["id"], listed["state"], listed["chains"]), (number, "preparing", ["a", "b"]))
         self.assertEqual(self.send("GET", "/v1/cluster")["changes_count"], 1)
-        self.assertEqual(self.send("PUT", "/v1/chains/a?dry_run=true", chain("a", bytes=1), 409)["reason"], "change_open")
+        refusal = self.send("PUT", "/v1/chains/a?dry_run=true", chain("a", bytes=1), 409)
+        self.assertEqual(refusal["reason"], "change_open")
         self.send("POST", f"/v1/changes/{number}/commit", expect=409)
         self.assertEqual(self.send("DELETE", f"/v1/changes/{number}", controller=1)["reason"], "cancelled")
         self.assertEqual(self.send("GET", f"/v1/changes/{number}")["state"], "aborted")

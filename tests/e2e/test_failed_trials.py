@@ -73,9 +73,7 @@ class FailedTrials(Line):
         self.assertEqual(self.cluster.put(weld("bad"), wait="running", expect=409)["reason"], "no_result")
         self.assertEqual([count(reason) for reason in reasons], [1, 0, 0])
         wait_for(lambda: len(self.cluster.status("weld")["grants"]) == 1, "the failed spec to drain")
-        slow = simulated("slow")
-        slow["stages"][0]["startup_us"] = 60_000_000
-        changes = [{"op": "put", "chain": spec} for spec in (weld("bad"), slow)]
+        changes = [{"op": "put", "chain": spec} for spec in (weld("bad"), simulated("new"))]
         answer = self.cluster.call("POST", "/v1/changeovers?wait=running", {"atomic": True, "changes": changes})
         self.assertEqual([result["reason"] for result in answer["results"]], ["no_result", "undone"])
         self.assertEqual([count(reason) for reason in reasons], [1, 1, 0])
@@ -128,9 +126,9 @@ class FailedTrials(Line):
         self.attach(("stage", "edge-3", "large"), ("source", "cam-1", "next"), ("sink", "plc-1", "next"))
         stages = [{"program": "large", "wcet_us": self.large_us, "out_bytes": 16}]
         successor = {**weld("large"), "id": "next", "stages": stages}
-        changes = self.apply([weld("good"), successor, simulated("edited")], *PRUNE, "--no-wait")
+        changes = self.apply([weld("good"), successor, simulated("edited")], *PRUNE)
         self.assertEqual((changes["next"], changes["old"]), ("refused", "undone"))
-        self.assertEqual(self.cluster.status("old")["state"], "running")
+        self.cluster.wait_state("old", "running")
 
     def test_a_timed_change_says_that_its_camera_has_no_program(self):
         def kinds():
@@ -164,7 +162,7 @@ class FailedTrials(Line):
         self.assertEqual(self.apply(changeover, *PRUNE, "--atomic"),
                          {"weld": "refused", "edited": "undone", "new": "undone", "old": "undone"})
         self.assertEqual(self.specs(), before)
-        self.assertEqual(self.cluster.status("old")["state"], "running")
+        self.cluster.wait_state("old", "running")
 
     def test_a_broken_model_that_has_interrupted_its_chain_is_taken_back(self):
         before = self.specs()

@@ -51,15 +51,15 @@ class OldRoom(trials.Line):
     def test_no_request_gets_the_old_room_by_naming_a_part_of_the_change(self):
         slow = self.begin_slow_trial(retire("old"), put(simulated("edited", priority=7)))
         thief = simulated("thief", self.large_us)
-        for beside, reason in ((put(slow), "no_room"), (put({**slow, "priority": 7}), "change_open"),
-                               (put(simulated("edited")), "change_open")):
-            self.assertEqual(self.change(beside, put(thief)).body.get("reason"), reason)
+        for beside in put(slow), put({**slow, "priority": 7}), put(simulated("edited")):
+            self.assertEqual(self.change(beside, put(thief)).body.get("reason"), "change_open")
         planned = self.cluster.cli_json("plan", "-f", self.write("line.json", [slow, thief]), expect=None)
         self.assertEqual({result["id"]: result["change"] for result in planned["results"]}["thief"], "refused")
 
     def test_a_request_that_supersedes_the_change_gets_all_of_it(self):
         self.begin_slow_trial(retire("old"))
-        self.assertEqual(self.change(retire("old"), put(weld("good")), put(simulated("next", self.large_us))).status, 200)
+        successor = put(simulated("next", self.large_us))
+        self.assertEqual(self.change(retire("old"), put(weld("good")), successor).status, 200)
         self.cluster.wait_state("next", "running")
         self.cluster.verify()
 

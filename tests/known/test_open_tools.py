@@ -1,4 +1,4 @@
-"""Open bugs of what-if, export, changes of the plant and restores."""
+"""Open bugs of what-if and restores."""
 import json
 import time
 

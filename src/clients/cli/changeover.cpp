@@ -285,12 +285,19 @@ void Changeover::send_whole(std::vector<Item*> items) {
   whole_ = std::move(items);
 }
 
-// The timed changes of a saved list are set by calls of their own, which may be refused. A pruned chain would then have
-// to be put back, so it stays until they are set, unless the puts need its room.
+// A pruned chain comes back if its change is aborted. But its successor may be outside that change: an earlier run may
+// have put it, or it is one of a saved list's timed changes, which are set by calls of their own. The prune then waits,
+// unless the puts need its room.
 bool Changeover::can_prune_later(std::span<Item* const> items) {
   std::vector<Item*> others;
   std::ranges::copy_if(items, std::back_inserter(others), [](const Item* item) { return !item->change.pruned; });
-  return has_times_to_set() && others.size() < items.size() && advised(others, true).empty();
+  const auto has_begun = [](const Item* item) {
+    return item->change.spec && is_attached(item->before) && is_in_force(item->before) && is_untried(item->before);
+  };
+  const auto is_pruned_already = [](const Item* item) { return item->change.pruned && !item->was_live; };
+  const bool has_other_successor =
+      has_times_to_set() || (std::ranges::any_of(others, has_begun) && std::ranges::none_of(items, is_pruned_already));
+  return !is_timed() && has_other_successor && others.size() < items.size() && advised(others, true).empty();
 }
 
 // The answer to a change does not wait for advice, while that to a dry run does.

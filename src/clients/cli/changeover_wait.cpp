@@ -27,9 +27,6 @@ bool is_getting_ready(const json::value& result) {
   return next.is_null() ? is_starting(result) : !flag_of(next, "ready");
 }
 
-// A new chain runs even on a stopped line, with its programs untested.
-bool is_untried(const json::value& result) { return is_starting(result) || !list_of(result, "untested").empty(); }
-
 ChangeId change_of(const json::value& status) { return client::integer_of(status, "change_id"); }
 
 // Its first source and its first sink.

@@ -15,6 +15,11 @@ inline bool is_starting(const boost::json::value& result) {
   return state == "admitted" || state == "displaced";
 }
 
+// A new chain runs even on a stopped line, with its programs untested.
+inline bool is_untried(const boost::json::value& result) {
+  return is_starting(result) || !client::list_of(result, "untested").empty();
+}
+
 inline bool waits_for_its_time(const boost::json::value& status) {
   return client::text_of(client::field_of(status, "next"), "change") == "add";
 }

@@ -56,7 +56,12 @@ void put_chain(Call& call) {
 void delete_chain(Call& call) {
   const WriteOptions options(call);
   const ledger::Step step = ledger::Retire{chain_id(call), options.if_match};
-  decide(call, options.write(ledger::Decide{{step}}, [&] { return describe(step, nullptr); }), answer_status);
+  decide(call, options.write(ledger::Decide{{step}}, [&] { return describe(step, nullptr); }),
+         [](Call& call, controller::Reply& reply) {
+           // A retired status that names a change means that the chain may still come back.
+           for (controller::Result& result : reply.results) result.change = 0;
+           answer_status(call, reply);
+         });
 }
 
 void get_delivery(Call& call) {

@@ -149,17 +149,20 @@ class Ledger::Decision {
     // It was retired long ago, and an earlier step has pushed it out of the remembered ones.
     if (!before || (wish.is_paired && decide_.at)) return wish.chain;
     Draft chain(*before);
-    if (leave_superseded(wish, chain)) return ledger_.publish(before, std::move(chain));
+    const bool is_carried_over = leave_superseded(wish, chain);
+    if (is_carried_over && !is_in_the_way(wish)) return ledger_.publish(before, std::move(chain));
     const bool is_gone = chain.committed.state == State::retired && !chain.immediate && !chain.timed;
     if (!is_open_ || change_.interrupts || wish.is_paired || is_gone) {
       stop(tables_, chain);
       if (chain.timed && !wish.keeps_timed) withdraw(tables_, chain, chain.timed);
     } else {
-      place_in(chain) = candidate(Candidate::retire);
+      if (!is_carried_over) place_in(chain) = candidate(Candidate::retire);
       // An abort would give it only free room.
       if (is_in_the_way(wish)) {
-        chain.immediate->from_us = tables_.time_us;
-        pass_frames(tables_, chain);
+        if (!chain.immediate->has_switched) {
+          chain.immediate->from_us = tables_.time_us;
+          pass_frames(tables_, chain);
+        }
         chain.committed.has_no_place = true;
       }
     }

@@ -146,7 +146,7 @@ std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bo
   // A retire ends its chain's timed change only once it cannot be taken back.
   const bool is_final = decide.changeover && !can_fail_later(decide, wishes);
   for (const Wish& wish : wishes) {
-    if (!wish.chain || wish.is_met ||
+    if (!wish.chain || (wish.is_met && !wish.supersedes) ||
         (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
       continue;
     const bool is_interrupted = interrupts && (wish.put != nullptr ? wish.put->interrupt : may_interrupt_any);
