@@ -30,9 +30,12 @@ been displaced, and perhaps revoked, though it ran well on its new spec. It also
 The timed changes that the changeover ended follow the undo, like [a waiting put](n247-undo-behind-a-waiting-put.md). Their tests are in the same two files.
 
 **What is left.** A trial that waits for a frame or a program may never end, so its room is not kept beyond that time, and a repair or a drain may take it at any time. If a chain then has no place for 3 s,
-the undo is given up whole, and `history` says so. `tests/known/test_open_commands.py` shows it. Keeping the room for good was not tried: one camera that skips would refuse others' chains, with no holder to name.
+the undo is given up whole, and `history` says so. Keeping the room for good was not tried: one camera that skips would refuse others' chains, with no holder to name.
 A read between the failure and the undo sees the changeover half taken back. Only the command brings back a chain that was waiting to be readmitted. A timed change that is less than a second away
 by then is lost, and `history` says so. A changeover of simulated chains has no trial, so one of its moves that loses its place is taken back alone.
 
 **Cost.** With a trial, an atomic changeover's prune is a second decision, and `--no-wait` can take as long as a trial. A trial that fails for a fault takes its whole changeover
 back too. The ledger has a new table, statuses have the new reason `undone`, and `GET /v1/cluster` has `undoing`. A put that needs the old room is refused while that is kept.
+
+**Ended in 0.5.0.** The old version keeps its room until the commit, so an abort books nothing. The test is
+`test_a_changeover_is_taken_back_whole_after_a_trial_that_has_waited_for_frames` in `tests/e2e/test_failed_trials.py`.

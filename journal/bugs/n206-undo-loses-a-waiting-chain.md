@@ -9,5 +9,6 @@ If it is refused, the command says so and exits 3, and the same file puts it bac
 
 **Test.** `test_a_chain_that_waited_to_be_readmitted_is_put_back_once_it_has_a_place` in `tests/e2e/test_foresight.py`.
 
-**What is left.** The chain does not come back by itself, since no request can make a chain revoked.
-That would take a new kind of put, and was not tried. `tests/known/test_open_commands.py` shows it.
+**The rest, in 0.5.0.** The chain did not come back by itself, since no request could make a chain revoked. A put may now say `may_wait`. If it finds no place and its chain is
+not in force, the ledger leaves the chain `revoked` with that refusal, and readmission does the rest. A chain that runs with another spec by then keeps it: to stop a working line for a spec
+without a place would be a worse undo. The test is `test_a_chain_that_waited_to_be_readmitted_waits_again` in `tests/e2e/test_asked_for.py`.

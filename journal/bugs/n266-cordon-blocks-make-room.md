@@ -10,6 +10,7 @@
 
 **Test.** `PlantChange.MovesAChainOffACordonedNodeThatIsToGo`.
 
-**What is left.** A chain with a timed change, or whose source's or sink's program is off, still makes the change refuse. It is named, and `drain` moves it.
-`tests/known/test_open_tools.py` shows the first. No fix was tried. From reading: a move replaces all of a chain's grants with those of one spec, so a timed change would need a new kind of move.
-And an idle chain's new grant cannot start, so its old one would stay on the part (N242).
+**The rest, in 0.5.0.** A chain with a timed change, or whose source's or sink's program was off, still made the change refuse. Both followed from the old life cycle: a move replaced all of a chain's grants
+with those of one spec, and an idle chain's new grant could not start. Now a `Move` names its version, so the present spec and the timed one move separately, and a migration waits for no frame that is not coming.
+The tests are `test_a_change_of_the_plant_moves_what_is_set_for_a_time` in `tests/e2e/test_timed.py`, and `test_a_change_of_the_plant_moves_a_chain_whose_cameras_program_is_off` in `tests/e2e/test_changes.py`.
+A chain in an open immediate change is still not moved. It is named, and `drain` moves it.

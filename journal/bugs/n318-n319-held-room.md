@@ -18,3 +18,5 @@ The test for that case found a third fault. The planner put a stage that adds no
 **What is left.** A drain or a repair takes the room, since their planners see no nominations; no fix was tried. So does a request that edits the stages of every spec on trial without
 needing new grants, or one that has room made for one of the changeover's chains. If two changeovers on trial have both reused one node's room, one of them still counts twice.
 `KeptRoom.AlsoAfterADrain` and `KeptRoom.AlsoIfTwoChangeoversHave` in `admission_test` show the drain and the double count, and are expected to fail. Each has a twin without the trigger, which passes.
+
+**Ended in 0.5.0.** The old room is an ordinary booking now, which no drain can take and which counts once. Both tests in `tests/admission/old_room_test.cpp` pass.

@@ -273,7 +273,7 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
   EXPECT_FALSE(installs.back().in_flood);
 }
 
-TEST_F(Controllers, ACancelDecidesAtOnceAndIsDoneWhenItsSourceHasConfirmed) {
+TEST_F(Controllers, ACancelDecidesThoughItsSourceIsNotHeard) {
   const auto say = [&](const protocol::ToController& message) { members[0]->on_agent(1, encode(message), now); };
   say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
   put(0, "c");
@@ -289,9 +289,6 @@ TEST_F(Controllers, ACancelDecidesAtOnceAndIsDoneWhenItsSourceHasConfirmed) {
   pass(100 * kMillisecond);
   EXPECT_EQ(refusal(cancel), std::nullopt);
   const ChangeId change = replies.at(cancel).changes.at(0);
-  EXPECT_EQ(ledger().find_change(change)->state, ChangeState::aborting);
-  ask(0, Write{{ledger::Confirm{"c", ledger().find("c")->order, {kCamera}}}});
-  pass(100 * kMillisecond);
   EXPECT_EQ(ledger().find_change(change)->state, ChangeState::aborted);
 }
 
