@@ -19,24 +19,42 @@ class Changes : public ::testing::TestWithParam<std::uint64_t> {
     return spec;
   }
 
+  // The press runs the model "old" in the first cell, where "new" is ready too.
+  void run_press(Mood of_new_model = Mood::well) {
+    plant.start_model("old", edge_of(0));
+    plant.start_model("new", edge_of(0), of_new_model);
+    plant.admit(plant.line("press", "old"));
+  }
+
+  static ChangeId id_in(const controller::Reply& reply) {
+    if (reply.refusal) throw Violation(reply.refusal->message);
+    return reply.changes.at(0);
+  }
+
+  // The press gets the model "new" and the gauge a broken one, while the gauge's line is stopped.
+  ChangeId change_two_lines() {
+    run_press();
+    plant.start_model("old", edge_of(1));
+    plant.start_model("bad", edge_of(1), Mood::failing);
+    plant.admit(plant.line("gauge", "old", 1));
+    plant.stop_line(camera_of(1));
+    return id_in(plant.changeover({plant.step(plant.line("press", "new")), plant.step(plant.line("gauge", "bad", 1))}));
+  }
+
   Script plant{GetParam()};
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Changes, ::testing::Values(1, 2, 3));
 
 TEST_P(Changes, ASoundModelTakesOverAtOneFrame) {
-  plant.start_model("old", edge_of(0));
-  plant.start_model("new", edge_of(0));
-  plant.admit(plant.line("press", "old"));
+  run_press();
   ASSERT_FALSE(plant.put(plant.line("press", "new")).refusal);
   EXPECT_EQ(plant.hears("press", kSecond), (Words{"old", "new"}));
   EXPECT_EQ(plant.status("press")->state, State::running);
 }
 
 TEST_P(Changes, ABrokenModelIsTakenBack) {
-  plant.start_model("old", edge_of(0));
-  plant.start_model("new", edge_of(0), Mood::failing);
-  plant.admit(plant.line("press", "old"));
+  run_press(Mood::failing);
   ASSERT_FALSE(plant.put(plant.line("press", "new")).refusal);
   plant.run(2 * kSecond);
   EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
@@ -60,9 +78,7 @@ TEST_P(Changes, AChangeoverGoesBackWholeHoweverLongItsLineWasStopped) {
 }
 
 TEST_P(Changes, ARetireIsSaidToBeDoneOnlyOnceItsSourceHasStopped) {
-  plant.start_model("old", edge_of(0));
-  plant.start_model("new", edge_of(0));
-  plant.admit(plant.line("press", "old"));
+  run_press();
   ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "new"))}, plant.instant_in(4 * kSecond)).refusal);
   plant.run(kSecond);
   plant.breakdowns.cut_off_hall(0, 10 * kSecond);
@@ -101,6 +117,149 @@ TEST_P(Changes, AColdCameraDoesNotPassTheBrokenModelBehindIt) {
   EXPECT_EQ(plant.hears("press", kSecond, plc_of(0)), Words{"old"});
   EXPECT_EQ(plant.hears("press", kSecond, plc_of(1)), Words{});
   EXPECT_TRUE(plant.status("press")->failed_change);
+}
+
+TEST_P(Changes, AModelThatCrashesIsTakenBack) {
+  run_press(Mood::crashing);
+  const ChangeId change = id_in(plant.put(plant.line("press", "new")));
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+}
+
+TEST_P(Changes, AModelThatHangsIsTakenBack) {
+  run_press(Mood::hung);
+  const ChangeId change = id_in(plant.put(plant.line("press", "new")));
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+}
+
+TEST_P(Changes, AStoppedLineAndItsLateCameraKeepATrialOpenUntilAnOperatorCommits) {
+  run_press();
+  plant.stop_line(camera_of(0));
+  const ChangeId change = id_in(plant.put(plant.line("press", "new")));
+  for (const Mood mood : {Mood::overrunning, Mood::well, Mood::hung, Mood::well}) {
+    plant.set_program("press", camera_of(0), {1, mood});
+    plant.run(3 * kSecond);
+  }
+  EXPECT_EQ(plant.state_of(change), ChangeState::trial);
+  EXPECT_EQ(untested_names(*plant.status("press"), *plant.plant), Words{"new"});
+
+  ASSERT_FALSE(plant.commit(change).refusal);
+  EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+  plant.start_line(camera_of(0));
+  EXPECT_EQ(plant.hears("press", kSecond), (Words{"nothing", "new"}));
+}
+
+TEST_P(Changes, ALineThatStartsWithinAMinuteTakesItsChangeoverBack) {
+  const ChangeId change = change_two_lines();
+  EXPECT_EQ(plant.hears("press", 55 * kSecond), (Words{"old", "new"}));
+  plant.start_line(camera_of(1));
+  EXPECT_EQ(plant.hears("press", kSecond), (Words{"new", "old"}));
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+}
+
+TEST_P(Changes, AfterAMinuteOnlyACancelTakesAWorkingLineBack) {
+  const ChangeId change = change_two_lines();
+  plant.run(62 * kSecond);
+  plant.start_line(camera_of(1));
+  EXPECT_EQ(plant.hears("press", 5 * kSecond), Words{"new"});
+  EXPECT_EQ(plant.state_of(change), ChangeState::trial);
+
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  EXPECT_EQ(plant.hears("press", kSecond), (Words{"new", "old"}));
+  EXPECT_EQ(plant.hears("gauge", kSecond), Words{"old"});
+}
+
+TEST_P(Changes, APutOnAPartOfAnOpenChangeIsRefusedAndARetireHolds) {
+  const ChangeId change = change_two_lines();
+  const controller::Reply reply = plant.put(plant.line("press", "old"));
+  ASSERT_TRUE(reply.refusal);
+  EXPECT_THAT(reply.refusal->message, ::testing::HasSubstr(fmt::format("change {}", change)));
+
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.start_line(camera_of(1));
+  plant.run(kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{});
+}
+
+TEST_P(Changes, ACorrectedChangeoverIsKeptWhole) {
+  const ChangeId first = change_two_lines();
+  plant.start_model("new", edge_of(1));
+  plant.run(kSecond);
+  const ledger::Put same{plant.status("press")->spec};
+  const ChangeId second = id_in(plant.changeover({same, plant.step(plant.line("gauge", "new", 1))}));
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"new"});
+  plant.start_line(camera_of(1));
+  EXPECT_EQ(plant.hears("gauge", kSecond), (Words{"nothing", "new"}));
+  EXPECT_EQ(plant.state_of(first), ChangeState::aborted);
+  EXPECT_EQ(plant.state_of(second), ChangeState::committed);
+}
+
+TEST_P(Changes, ACorrectedChangeoverThatFailsGoesBackWhole) {
+  change_two_lines();
+  plant.start_model("worse", edge_of(1), Mood::overrunning);
+  plant.run(kSecond);
+  const ledger::Put same{plant.status("press")->spec};
+  id_in(plant.changeover({same, plant.step(plant.line("gauge", "worse", 1))}));
+  plant.run(kSecond);
+  plant.start_line(camera_of(1));
+  EXPECT_EQ(plant.hears("press", kSecond), (Words{"new", "old"}));
+  EXPECT_EQ(plant.hears("gauge", kSecond), Words{"old"});
+}
+
+TEST_P(Changes, ACancelIsNotDoneWhileItsSourceIsCutOff) {
+  run_press();
+  const ChangeId change =
+      id_in(plant.changeover({plant.step(plant.line("press", "new"))}, plant.instant_in(4 * kSecond)));
+  plant.run(kSecond);
+  plant.breakdowns.cut_off_hall(0, 6 * kSecond);
+  plant.run(kSecond);
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborting);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+}
+
+TEST_P(Changes, ATimedChangeIsMadeWithItsCameraOffAndTriedLater) {
+  run_press(Mood::failing);
+  plant.set_program("press", camera_of(0), {});
+  const ChangeId change =
+      id_in(plant.changeover({plant.step(plant.line("press", "new"))}, plant.instant_in(2 * kSecond)));
+  plant.run(6 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::trial);
+  plant.set_program("press", camera_of(0), {1});
+  plant.run(kSecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+}
+
+TEST_P(Changes, TheOldSpecIsRepairedDuringATrial) {
+  plant.start_model("old", edge_of(1));
+  plant.start_model("new", edge_of(0), Mood::failing);
+  plant.admit(plant.line("press", "old"));
+  plant.start_model("old", edge_of(2));
+  plant.stop_line(camera_of(0));
+  id_in(plant.put(plant.line("press", "new")));
+  plant.run(kSecond);
+  plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(1));
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  EXPECT_EQ(plant.hears("press", kSecond), (Words{"nothing", "failed", "old"}));
+}
+
+TEST_P(Changes, ADrainEndsOnAStoppedLineAndSaysWhatIsUntested) {
+  run_press();
+  plant.start_model("old", edge_of(1));
+  plant.stop_line(camera_of(0));
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(0))}, Mode::draining}}});
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("press")->grants.size(), 1);
+  EXPECT_EQ(plant.status("press")->grants[0].grant->programs.at(0).node, edge_of(1));
+  EXPECT_EQ(untested_names(*plant.status("press"), *plant.plant), Words{"old"});
 }
 
 }  // namespace

@@ -99,8 +99,10 @@ void Record::apply(const ledger::Command& command) {
       world_.trace("  a round would {} {} of {}, with {} grants", item.revocation ? "revoke" : "mend", item.id,
                    item.generation, item.grants.size());
   }
-  for (const std::uint32_t serial : serials_in(&command))
-    world_.require(revision() == before || !was_admitted(serial), "the request for spec {} took effect twice", serial);
+  const std::vector<std::uint32_t> serials = serials_in(&command);
+  world_.require(revision() == before || serials.empty() ||
+                     !std::ranges::all_of(serials, std::bind_front(&Record::was_admitted, this)),
+                 "the request for spec {} took effect twice", fmt::join(serials, ", "));
   take_changes(&command, outcome);
 }
 

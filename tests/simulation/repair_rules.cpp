@@ -21,8 +21,7 @@ bool comes_before(const Spec& one, const Spec& other) {
 RepairRules::RepairRules(World& world, Record& record, Breakdowns& breakdowns)
     : world_(world), record_(record), breakdowns_(breakdowns) {
   record.on_revision.emplace_back(std::bind_front(&RepairRules::on_revision, this));
-  record.on_applied.emplace_back(
-      [this](const ledger::Command* command, const ledger::Outcome&) { on_applied(command); });
+  record.on_applied.emplace_back(std::bind_front(&RepairRules::on_applied, this));
   watch();
 }
 
@@ -104,11 +103,12 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
   world_.count("revocations held against the order of room");
 }
 
-void RepairRules::on_applied(const ledger::Command* command) {
+void RepairRules::on_applied(const ledger::Command* command, const ledger::Outcome& outcome) {
   for (const Revocation& revocation : revocations_) require_no_right_to_room(revocation);
   revocations_.clear();
   reliefs_ = record_.tables().reliefs;
-  if (command != nullptr) require_no_tries_in_vain(*command);
+  // A round that waits for a displaced chain does so for two seconds at most.
+  if (command != nullptr && !outcome.waits) require_no_tries_in_vain(*command);
 }
 
 void RepairRules::require_no_tries_in_vain(const ledger::Command& command) {

@@ -25,7 +25,7 @@ class RepairRules {
   };
 
   void on_revision(const ledger::StatusChange& change);
-  void on_applied(const ledger::Command* command);
+  void on_applied(const ledger::Command* command, const ledger::Outcome& outcome);
   void watch();
   void require_same_two_seconds(const Chain& before, const Chain& after) const;
   void require_no_right_to_room(const Revocation& revocation) const;
