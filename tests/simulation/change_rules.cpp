@@ -322,7 +322,9 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
   const ChainPtr status = status_of(id);
   const auto best =
       std::ranges::find_if(status->grants, [&](const Holding& one) { return is_same(one.spec, wish.spec); });
-  if (best == status->grants.end()) return;
+  // An edit keeps its grants, and a repair that comes meanwhile is no part of the change.
+  if (best == status->grants.end() || std::ranges::count(wish.proven, best->generation, &Holding::generation) > 0)
+    return;
   for (const WalkedHop& job : jobs_of(*best->grant)) {
     const Stage& stage = wish.spec->stages[job.stage()];
     const auto ran_it = [&](const Holding& old) { return runs_stage(old, stage, job.resource); };

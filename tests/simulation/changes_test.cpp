@@ -255,6 +255,7 @@ TEST_P(Changes, ADrainEndsOnAStoppedLineAndSaysWhatIsUntested) {
   run_press();
   plant.start_model("old", edge_of(1));
   plant.stop_line(camera_of(0));
+  plant.run(kSecond);
   plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(0))}, Mode::draining}}});
   plant.run(3 * kSecond);
   ASSERT_EQ(plant.status("press")->grants.size(), 1);

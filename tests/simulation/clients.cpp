@@ -145,9 +145,9 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
   record_.require_true(status, "a reply");
   const auto& decide = std::get<ledger::Decide>(write.command.action);
   const auto* put = std::get_if<ledger::Put>(&decide.steps[step]);
+  // A retire and a put of one id are one change of that chain.
+  if (put == nullptr && std::ranges::count(decide.steps, status.id(), ledger::id_of) > 1) return;
   if (decide.at) {
-    // A retire and a put of one id are one change of that chain.
-    if (put == nullptr && std::ranges::count(decide.steps, status.id(), ledger::id_of) > 1) return;
     const bool is_set =
         status.timed && status.next().at.wall_us == decide.at->wall_us &&
         (put != nullptr ? status.next().spec && **status.next().spec == *put->spec : !status.next().spec);

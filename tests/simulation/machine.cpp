@@ -115,7 +115,8 @@ void Machine::call(const Program& program, attachment::Turn turn) {
     if (!is_there) {
       end(now, mood == Mood::hung ? Cause::overran : Cause::absent);
     } else if (at > micros(each.finish_by)) {
-      end(micros(each.finish_by), Cause::overran);
+      end(micros(each.finish_by), Cause::overran)->is_at_work =
+          at != kNever || mood == Mood::hung || mood == Mood::overrunning;
     } else if (mood == Mood::failing) {
       end(at, Cause::failed, {}, Duration(run_time));
     } else if (mood == Mood::crashing) {

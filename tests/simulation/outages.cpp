@@ -48,6 +48,13 @@ bool loses_a_provisional_repair(const ledger::StatusChange& change) {
          });
 }
 
+// A changeover that has taken the room of a simulated chain which it retires is aborted.
+bool returns_without_its_room(const ledger::StatusChange& change) {
+  return change.before->state == State::retired && change.after->duty && !change.after->spec->attached &&
+         change.after->generation == change.before->generation &&
+         std::ranges::count(change.before->grants, Phase::active, &Holding::phase) == 0;
+}
+
 std::set<Revision> generations_of(const Chain& chain) {
   std::set<Revision> generations;
   for (const Holding& holding : chain.grants) generations.insert(holding.generation);
@@ -380,7 +387,8 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   const bool is_taken_back =
       !account.cover && (loses_a_provisional_repair(change) ||
                          (after.state == State::displaced && account.out_at + kProvisional > world_.now()));
-  if (change.before && (cuts_a_drain_short(change) || interrupts || is_taken_back)) {
+  if (change.before &&
+      (cuts_a_drain_short(change) || returns_without_its_room(change) || interrupts || is_taken_back)) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }

@@ -31,12 +31,26 @@ void give_terms(Draft& chain) {
   }
 }
 
-void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chain) {
+void ask_source(const Tables& tables, NodeIndex source, ChainRecord& chain) {
   chain.order = tables.revision + 1;
+  const auto place = std::ranges::lower_bound(chain.unconfirmed, source);
+  if (place == chain.unconfirmed.end() || *place != source) chain.unconfirmed.insert(place, source);
+}
+
+void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chain) {
   for (const Source& source : sources_of(*holding.spec)) {
-    if (std::ranges::count(holding.grant->without, source.node) > 0) continue;
-    const auto place = std::ranges::lower_bound(chain.unconfirmed, source.node);
-    if (place == chain.unconfirmed.end() || *place != source.node) chain.unconfirmed.insert(place, source.node);
+    if (std::ranges::count(holding.grant->without, source.node) == 0) ask_source(tables, source.node, chain);
+  }
+}
+
+// A source that is not heard has not heard either that its chain has lost its grants, and may be running on with its
+// hall. So it is named when a client ends that version.
+void ask_unheard_sources(const Tables& tables, const Version& was, Draft& chain) {
+  const bool has_ended = chain.committed.state == State::retired || chain.committed.spec_revision != was.spec_revision;
+  if (!has_ended || (was.state != State::revoked && was.state != State::displaced)) return;
+  for (const Source& source : sources_of(*was.spec)) {
+    const Condition condition = tables.health[node_part(source.node)].condition;
+    if (is_silent(condition) || is_out_of_touch(condition)) ask_source(tables, source.node, chain);
   }
 }
 
@@ -88,6 +102,7 @@ void give_orders(const Tables& tables, const Chain* before, Draft& chain) {
   give_terms(chain);
   if (before == nullptr || tables.programs->assumed) return;
   ask_for_confirmation(tables, *before, chain);
+  ask_unheard_sources(tables, before->committed(), chain);
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return !tables.plant->has_part(node_part(source)); });
   for (Version* version : chain.all_versions()) note_stops(tables, chain, *version);
 }
