@@ -68,10 +68,6 @@ TEST(Planner, AnAttachedChainGetsRoomForItsPacketsHeaders) {
   // A ledger's reader knows of no headers.
   EXPECT_TRUE(std::exchange(grant.books_headers, false));
   EXPECT_FALSE(analysis::proof_fault(*plant, spec, grant));
-
-  planner.set_books_headers(false);
-  spec.bytes = 19'454;
-  EXPECT_FALSE(std::get<std::vector<GrantPtr>>(planner.plan(spec)).front()->books_headers);
 }
 
 TEST(Planner, FillsALinkWithWholeFramesWhateverASlotHolds) {

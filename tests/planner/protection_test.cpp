@@ -7,6 +7,7 @@
 #include "planner/borrowing.h"
 #include "planner/desk.h"
 #include "planner/grant_search.h"
+#include "planner/impossibility.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -154,6 +155,25 @@ TEST(Protection, SlackInTheDeadlineBuysAShorterGapAndTheOfferIsKept) {
   spec.survival_us = 0;
   spec.deadline_us = 100'000;
   EXPECT_EQ(exposure(desk, spec, desk.admit(spec)).gap_us, 0);
+}
+
+TEST(Protection, NoSurvivalTimeThatIsKeptIsCalledOutOfReach) {
+  int checked = 0;
+  for (int seed = 0; seed < 400; ++seed) {
+    workshop::Dice dice(seed);
+    const workshop::RandomPlant made = workshop::random_plant(dice, workshop::kTiming, 5);
+    Spec spec =
+        protect(workshop::random_chain(dice, made, 2'000, 2), dice.one_in(3) ? Protection::full : Protection::edge);
+    spec.deadline_us = dice.between(4'000, 24'000);
+    spec.survival_us = 0;
+    Planner planner(made.plant);
+    const Plan plan = planner.plan(spec);
+    if (const auto* refusal = std::get_if<Refusal>(&plan)) spec.survival_us = refusal->best_survival_us;
+    if (!spec.survival_us) continue;
+    EXPECT_FALSE(is_survival_out_of_reach(planner.search(), spec)) << seed;
+    ++checked;
+  }
+  EXPECT_GT(checked, 100);
 }
 
 TEST(Protection, ASecondCopyUsesTheFirstOnesComputeSlots) {

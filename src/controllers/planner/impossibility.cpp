@@ -1,12 +1,14 @@
 #include "planner/impossibility.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "analysis/proof.h"
 #include "analysis/survival.h"
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "model/seats.h"
+#include "model/timers.h"
 #include "planner/diagnosis.h"
 #include "planner/own_slots.h"
 
@@ -54,13 +56,77 @@ bool has_no_grant(GrantSearch& search, const Spec& plain) {
          });
 }
 
+// For each edge node, the fewest times that a frame passes from one agent to another between it and any of the devices.
+template <class Ends>
+std::vector<std::int32_t> agent_hops_from(const Plant& plant, const Ends& ends) {
+  std::vector<std::int32_t> hops(plant.nodes().size(), INT32_MAX);
+  std::deque<NodeIndex> queue;
+  for (const auto& end : ends) hops[queue.emplace_back(end.node)] = 0;
+  for (; !queue.empty(); queue.pop_front()) {
+    const NodeIndex node = queue.front();
+    for (const Plant::Port& port : plant.ports(node)) {
+      if (plant.nodes()[port.to].kind == NodeKind::device) continue;
+      const std::int32_t count = hops[node] + (plant.home(node) == plant.home(port.to) ? 0 : 1);
+      if (count >= hops[port.to]) continue;
+      hops[port.to] = count;
+      queue.push_back(port.to);
+    }
+  }
+  return hops;
+}
+
+// A lower bound on what switch_over finds for the loss of a node that runs the stage, or of the link to it. The frames
+// on their way there are lost, and so are those that follow until the loss is noticed. A fallback wins some of that
+// back by starting late, but its job and the way to the sink must still fit in the deadline.
+Micros least_gap_us(const Plant& plant, const Spec& spec, const Stage& stage, NodeIndex node, std::int64_t hops_there,
+                    std::int64_t hops_back) {
+  // A result that leaves by the node's only link is lost with that link too.
+  const Micros ticks = hops_there + (is_line(spec) && plant.ports(node).size() == 1 ? 1 : 0);
+  const Micros latest_start_us =
+      latest_deadline_us(spec) - wcet_on(stage, plant.nodes()[node]) - hops_back * plant.timing().slot_us;
+  const Micros lost_us = ticks * micros(timers::kTick + timers::kTickSlack) +
+                         micros(timers::kTick + timers::kSwitchMargin) - latest_start_us;
+  const Cycles cycles(spec);
+  return lost_us <= 0 ? 0 : cycles.start_of(cycles.containing(lost_us - 1) + 1);
+}
+
+Spec without_protection(Spec spec) {
+  spec.standby = false;
+  spec.protection = Protection::none;
+  return spec;
+}
+
 }  // namespace
+
+bool is_survival_out_of_reach(GrantSearch& search, const Spec& spec) {
+  if (!spec.survival_us || spec.standby || spec.protection == Protection::none) return false;
+  const Plant& plant = search.plant();
+  Spec plain = without_protection(spec);
+  search.allow_effort(plain);
+  const GrantPtr grant = find_beside_own(search, plain, {}).grant;
+  if (!grant) return false;
+  // The chain need not survive a node that it cannot do without. Every grant uses such a node.
+  const auto is_unavoidable = [&](NodeIndex node) {
+    return uses(plant, *grant, node_part(node)) && !analysis::has_way_around(plant, spec, node_part(node));
+  };
+  const std::vector<std::int32_t> there = agent_hops_from(plant, sources_of(spec));
+  const std::vector<std::int32_t> back = agent_hops_from(plant, sinks_of(spec));
+  const auto has_a_node = [&](const Stage& stage) {
+    for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+      if (plant.capacity(node_resource(node)) == 0 || std::max(there[node], back[node]) == INT32_MAX ||
+          !analysis::may_run(plant, stage, node))
+        continue;
+      if (least_gap_us(plant, spec, stage, node, there[node], back[node]) <= spec.survival_us || is_unavoidable(node))
+        return true;
+    }
+    return false;
+  };
+  return !std::ranges::all_of(spec.stages, has_a_node);
+}
 
 bool is_impossible(GrantSearch& search, const Spec& spec, std::optional<PartIndex> unsurvived) {
   const Plant& plant = search.plant();
-  Spec plain = spec;
-  plain.standby = false;
-  plain.protection = Protection::none;
+  const Spec plain = without_protection(spec);
   if (has_no_grant(search, plain) || (spec.standby && lacks_lanes(search, plain, 2))) return true;
   // Whether its first grant uses such a part or not, the chain needs a grant or a fallback that does not.
   const auto cannot_spare = [&](PartIndex part) {

@@ -34,6 +34,20 @@ bool is_whole(const PlanOptions& options) {
   return !options.twin && !options.alone && options.protects.empty() && options.may_lack.empty();
 }
 
+// `found` is the search's own refusal, which may have a survival time on offer.
+Refusal survival_out_of_reach(const Refusal& found) {
+  Refusal refusal{.reason = Reason::impossible,
+                  .message = "wherever it runs, the loss of its edge node would leave a longer gap than survival_us; ",
+                  .field = "survival_us",
+                  .best_survival_us = found.best_survival_us};
+  if (found.best_survival_us) {
+    refusal.part = found.part;
+    refusal.message += fmt::format("the best survival time on offer is {} us, and ", *found.best_survival_us);
+  }
+  refusal.message += "a standby leaves none";
+  return refusal;
+}
+
 }  // namespace
 
 class Planner::Impl {
@@ -103,6 +117,7 @@ class Planner::Impl {
   // path the diagnosis has shown that. Several grants or branches can be in each other's way, which shows only by
   // planning them all.
   Refusal checked_on_empty_plant(const Spec& spec, Refusal refusal) {
+    if (is_survival_out_of_reach(empty().search_, spec)) return survival_out_of_reach(refusal);
     if (refusal.reason == Reason::impossible && is_impossible(empty().search_, spec, std::nullopt)) return refusal;
     Plan healthy = empty().plan_fully(spec, {});
     if (Refusal* cause = std::get_if<Refusal>(&healthy)) {
@@ -328,7 +343,7 @@ void Planner::set_attached(AttachedProgramsPtr programs) {
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
   // What is added to a chain's grants shares their hops, so it books headers only if they do.
   const auto books = [](const GrantPtr& grant) { return !grant || grant->books_headers; };
-  if (spec.attached && books_headers_ && !spec.books_headers.value && books(options.twin) &&
+  if (spec.attached && !spec.books_headers.value && books(options.twin) &&
       std::ranges::all_of(options.protects, books)) {
     Spec with_headers = spec;
     with_headers.books_headers.value = true;
@@ -349,7 +364,7 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     search().set_offers_seats(true);
   }
   const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
-  if (grants != nullptr && is_whole(options) && (!spec.attached || books_headers_)) {
+  if (grants != nullptr && is_whole(options)) {
     if (const auto fault = analysis::service_fault(search().plant(), spec, *grants))
       plan =
           Refusal{.reason = Reason::search_gave_up, .message = "the best place that was found will not do: " + *fault};

@@ -68,9 +68,6 @@ class Planner {
   // An attached chain's stage goes only where its program has a process for it. At first that is everywhere.
   void set_attached(AttachedProgramsPtr programs);
 
-  // Whether the grants of attached chains get room for their packets' headers. At first they do.
-  void set_books_headers(bool books) { books_headers_ = books; }
-
   // Books nothing. Every grant has passed analysis::proof_fault.
   [[nodiscard]] Plan plan(const Spec& spec, const PlanOptions& options = {});
 
@@ -83,7 +80,6 @@ class Planner {
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;
-  bool books_headers_ = true;
 };
 
 }  // namespace hollowmere::planner

@@ -30,6 +30,7 @@ constexpr std::size_t kLargeBay = 24;
 constexpr Micros kWantedLateness = 40 * kMillisecond;
 constexpr double kMostSpared = 0.4;
 constexpr std::int32_t kSurvivalSteps = 16;
+constexpr int kMostLaterStarts = 8;
 // For one first grant's trial bookings that fail. Past it, a way is tried only at its latest and its earliest start.
 constexpr std::int64_t kMostWastedSteps = 1 << 23;
 
@@ -56,7 +57,7 @@ class Protector {
   // The first `booked` of the grants are booked already. It makes the gap as short as it can, whatever the spec asks.
   Protector(GrantSearch& search, Spec spec, Grants grants, std::size_t booked)
       : search_(search), plant_(search.plant()), spec_(std::move(spec)), grants_(std::move(grants)), booked_(booked) {
-    pays_for_short_gaps_ = std::exchange(spec_.survival_us, std::nullopt).has_value();
+    if (spec_.survival_us) spec_.survival_us = INT32_MAX;
     for (const GrantPtr& grant : std::span(grants_).subspan(booked_)) {
       if (search_.bookings().book(grant)) continue;
       for (const Hop& hop : grant->hops) {
@@ -208,6 +209,31 @@ class Protector {
     });
   }
 
+  // A gap is rounded up to whole cycles, so starting later by only a part of a period can save one.
+  bool take_with_shorter_gap(const Grant& fallback) {
+    const Micros gap = gap_of(fallback);
+    if (gap == 0) return false;
+    const Cycles cycles(spec_);
+    const Micros shorter_us = cycles.start_of(cycles.containing(gap) - 1);
+    Micros needed_us = 0;
+    for (const PartIndex part : fallback.covers) {
+      const SwitchOver times = switch_over(plant_, twin(), fallback, part);
+      const Micros lost_us = times.on_the_way_us + times.detection_us - times.kept_us;
+      if (lost_us > 0) needed_us = std::max(needed_us, lost_us + spec_.rate.wait_us(lost_us) - shorter_us);
+    }
+    Grant later = fallback;
+    auto shift = static_cast<std::int32_t>(ceil_div(needed_us, plant_.timing().slot_us));
+    for (int tried = 0; tried < kMostLaterStarts; ++tried, shift = 1) {
+      for (Hop& hop : std::span(later.hops).subspan(later.kept_at)) {
+        for (Run& run : hop.runs) run.first += shift;
+      }
+      const GrantPtr proven = detours().proven(later);
+      if (!proven) return false;
+      if (take(proven)) return true;
+    }
+    return false;
+  }
+
   // Takes the way as late as loses no cycle, or else as late as the deadline and the room allow, down to `least`.
   bool take_latest(const Grant& way, PartIndex part, const Parts& covers, std::int32_t least) {
     const auto periods = [&](Micros us) { return static_cast<std::int32_t>(us / spec_.period_us); };
@@ -217,10 +243,10 @@ class Protector {
     const std::int32_t most = periods(allowed_us + way.release_us - Micros{last.first} * plant_.timing().slot_us);
     const Grant prompt = detours().as_fallback(way, covers, 0);
     if (!stands_in(plant_, twin(), prompt, part)) return false;
-    const std::int32_t wanted = pays_for_short_gaps_ || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
+    const std::int32_t wanted = spec_.survival_us || !reuses_a_job(prompt) ? periods(gap_of(prompt)) : least;
     for (std::int32_t late = std::min(wanted, most); late >= std::min(least, wanted); --late) {
       const GrantPtr fallback = detours().proven(detours().as_fallback(way, covers, late));
-      if (take(fallback)) return true;
+      if ((fallback && spec_.survival_us && take_with_shorter_gap(*fallback)) || take(fallback)) return true;
       if (fallback && wasted_steps_ > kMostWastedSteps) late = std::min(late, std::min(least, wanted) + 1);
     }
     return false;
@@ -253,7 +279,6 @@ class Protector {
   std::size_t booked_;
   // Where racing plans overbook a batch of the first grant. No fallback that keeps that seat fits, so it is to blame.
   std::optional<PartIndex> contested_;
-  bool pays_for_short_gaps_ = false;
   std::int64_t wasted_steps_ = 0;
 };
 
