@@ -12,9 +12,11 @@ workload::Recipe recipe_of(const Arguments& arguments) {
   workload::Recipe recipe{.topology = arguments.text("--topology"), .storm = arguments.has("--storm")};
   recipe.seed = arguments.integer("--seed", 0, INT64_MAX);
   recipe.edge_nodes = static_cast<int>(arguments.integer("--edge-nodes", 1, workload::kMaxEdgeNodes));
+  const int usual_chains = recipe.topology == "campus" ? recipe.edge_nodes * workload::kChainsOnACampusNode
+                                                       : recipe.edge_nodes * steelworks.chains / steelworks.edge_nodes;
   recipe.chains = arguments.has("--chains")
                       ? static_cast<int>(arguments.integer("--chains", 0, workload::kMaxGeneratedEvents))
-                      : recipe.edge_nodes * steelworks.chains / steelworks.edge_nodes;
+                      : usual_chains;
   recipe.programs = static_cast<int>(arguments.integer("--programs", 0, workload::kMaxPrograms));
   recipe.seconds = arguments.number("--seconds", 0, 1e6);
   if (arguments.has("--changes-per-second"))
@@ -50,10 +52,10 @@ const Registration kGenerate({
     "generate",
     "Write a plant and a scenario from a seed",
     {{"DIR", "The folder for plant.json and scenario.jsonl", Option::required},
-     {"--topology", "tree, ring or line", Option::optional, "tree"},
+     {"--topology", "tree, ring, line, or campus for large pictures beside control loops", Option::optional, "tree"},
      {"--edge-nodes", "The rest of the plant grows with it: 400 is the steelworks, 10000 the site", Option::optional,
       "400"},
-     {"--chains", "The initial load [default: 7.5 for each edge node]"},
+     {"--chains", "The initial load [default: 7.5 for each edge node, or 15 on a campus]"},
      {"--seconds", "How long the changeover lasts", Option::optional, "60"},
      {"--changes-per-second", "Adds, moves and retirements [default: 500 a minute]"},
      {"--programs", "Let the chains share so many programs that run in batches", Option::optional, "0"},

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 
 #include "base/error.h"
 #include "format/document.h"
 #include "format/write.h"
+#include "workload/campus.h"
 #include "workload/dice.h"
 #include "workload/works.h"
 
@@ -103,15 +105,35 @@ class Script {
   void retire(double at_ms) {
     std::swap(live_[dice_.below(live_.size())], live_.back());
     events_.push_back({.at_ms = at_ms, .op = Event::Op::retire, .id = live_.back()});
+    if (const auto station = station_of_.extract(live_.back())) vacated_.push_back(station.mapped());
     live_.pop_back();
   }
 
   void put(double at_ms, const std::string& id) {
+    std::shared_ptr<Spec> spec = works_.stations.empty() ? draw_in_a_cell() : draw_at_station(id);
+    spec->id = id;
+    events_.push_back({.at_ms = at_ms, .op = Event::Op::put, .chain = std::move(spec), .id = id});
+  }
+
+  // A chain keeps its station, and each put brings a model that takes a little more or less time. Stations get a
+  // second chain only when all have one.
+  std::shared_ptr<Spec> draw_at_station(const std::string& id) {
+    if (!station_of_.contains(id)) {
+      if (vacated_.empty()) vacated_.push_back(station_of_.size() % works_.stations.size());
+      station_of_[id] = vacated_.back();
+      vacated_.pop_back();
+    }
+    auto spec = std::make_shared<Spec>(works_.stations[station_of_[id]]);
+    std::int32_t& wcet_us = spec->stages.front().wcet_us;
+    wcet_us = wcet_us * (85 + dice_.below(26)) / 100;
+    return spec;
+  }
+
+  std::shared_ptr<Spec> draw_in_a_cell() {
     const std::size_t from = dice_.weighted(demand_totals_);
     const std::size_t to = std::min(from + dice_.below(works_.reach + 1), works_.cells.size() - 1);
     const Kind& kind = draw_kind(dice_);
     auto spec = std::make_shared<Spec>();
-    spec->id = id;
     spec->source = dice_.any_of(works_.cells[from].cameras);
     spec->sink = dice_.any_of(works_.cells[to].plcs);
     spec->deadline_us = 1'000 * dice_.any_of(kind.deadlines_ms);
@@ -127,7 +149,7 @@ class Script {
       stage = dice_.any_of(programs_);
       spec->deadline_us += stage.batch_us.back();
     }
-    events_.push_back({.at_ms = at_ms, .op = Event::Op::put, .chain = std::move(spec), .id = id});
+    return spec;
   }
 
   std::vector<NodeIndex> sample(std::vector<NodeIndex> nodes, std::size_t count) {
@@ -142,13 +164,23 @@ class Script {
   std::vector<double> demand_totals_;
   std::vector<Stage> programs_;
   std::vector<std::string> live_;
+  std::map<std::string, std::size_t> station_of_;  // by live chain
+  std::vector<std::size_t> vacated_;               // stations whose chains have been retired
   std::size_t added_ = 0;
   std::vector<Event> events_;
 };
 
 void check(const Recipe& recipe) {
-  if (recipe.topology != "tree" && recipe.topology != "ring" && recipe.topology != "line") {
-    throw InputError("the topology must be tree, ring or line, not " + format::quote(recipe.topology), "topology");
+  if (recipe.topology != "tree" && recipe.topology != "ring" && recipe.topology != "line" &&
+      recipe.topology != "campus") {
+    throw InputError("the topology must be tree, ring, line or campus, not " + format::quote(recipe.topology),
+                     "topology");
+  }
+  if (recipe.topology == "campus" && recipe.edge_nodes > kMaxCampusNodes) {
+    throw InputError(fmt::format("a generated campus has at most {} edge nodes", kMaxCampusNodes), "edge_nodes");
+  }
+  if (recipe.topology == "campus" && recipe.programs > 0) {
+    throw InputError("a campus has its own tasks, so it takes no number of programs", "programs");
   }
   if (recipe.edge_nodes < 1 || recipe.edge_nodes > kMaxEdgeNodes) {
     throw InputError(fmt::format("a generated plant has from 1 to {} edge nodes", kMaxEdgeNodes), "edge_nodes");
@@ -162,12 +194,20 @@ void check(const Recipe& recipe) {
   if (recipe.storm && recipe.seconds == 0) throw InputError("a storm needs more than 0 seconds", "seconds");
 }
 
+Works build(const Recipe& recipe) {
+  if (recipe.topology == "tree") return build_tree(recipe.edge_nodes);
+  if (recipe.topology != "campus") return build_row(recipe.edge_nodes, recipe.topology == "ring");
+  // A few stations are spare, for the chains that are added later.
+  const int stations = std::min(recipe.chains + recipe.chains / 50 + 1, 2 * kChainsOnACampusNode * recipe.edge_nodes);
+  Dice dice(~recipe.seed);
+  return build_campus(recipe.edge_nodes, stations, dice);
+}
+
 }  // namespace
 
 Workload generate(const Recipe& recipe) {
   check(recipe);
-  Works works = recipe.topology == "tree" ? build_tree(recipe.edge_nodes)
-                                          : build_row(recipe.edge_nodes, recipe.topology == "ring");
+  Works works = build(recipe);
   Script script(works, recipe);
   script.load(recipe.chains);
   script.change(recipe.seconds, recipe.changes_per_second);

@@ -10,12 +10,15 @@ namespace hollowmere::workload {
 
 // Within these, the files stay inside the readers' limits.
 inline constexpr int kMaxEdgeNodes = 50'000;
+inline constexpr int kMaxCampusNodes = 5'000;
 inline constexpr int kMaxPrograms = 10'000;
 inline constexpr int kMaxGeneratedEvents = 1'000'000;
 
+inline constexpr int kChainsOnACampusNode = 15;
+
 // The defaults give the steelworks: 400 edge nodes, 1,800 links, 3,000 chains and 500 changes a minute.
 struct Recipe {
-  std::string topology = "tree";  // or ring, line
+  std::string topology = "tree";  // or ring, line, campus
   std::uint64_t seed = 1;
   int edge_nodes = 400;  // the rest of the plant grows with it; 10,000 gives the site
   int chains = 3'000;

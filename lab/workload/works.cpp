@@ -37,12 +37,7 @@ class Builder {
 
   NodeIndex add_switch(std::string_view name) { return add(name, {.kind = NodeKind::network_switch}); }
 
-  void connect(NodeIndex a, NodeIndex b, double mbps) {
-    constexpr double kReservable = 0.9;
-    std::vector<Link>& links = works.layout.links;
-    const auto bytes = static_cast<std::int32_t>(format::slot_bytes(mbps, kReservable, works.layout.timing.slot_us));
-    links.push_back({fmt::format("l{}", links.size()), a, b, mbps, kReservable, bytes, 5, kHopJitter});
-  }
+  void connect(NodeIndex a, NodeIndex b, double mbps) { add_link(works.layout, a, b, mbps, kHopJitter); }
 
   void add_edge(Area& area, const std::vector<NodeIndex>& switches) {
     const NodeIndex edge = add(fmt::format("edge{}", area.edges.size()),
@@ -114,6 +109,12 @@ void join_mills(Builder& builder, const std::vector<std::vector<NodeIndex>>& cor
 }
 
 }  // namespace
+
+void add_link(Layout& layout, NodeIndex a, NodeIndex b, double mbps, JitterIndex jitter) {
+  constexpr double kReservable = 0.9;
+  const auto bytes = static_cast<std::int32_t>(format::slot_bytes(mbps, kReservable, layout.timing.slot_us));
+  layout.links.push_back({fmt::format("l{}", layout.links.size()), a, b, mbps, kReservable, bytes, 5, jitter});
+}
 
 Works build_tree(int edge_nodes) {
   Builder builder("steelworks", {.name = "noisy-hop", .exponential_p99_us = 2'000});

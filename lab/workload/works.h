@@ -1,11 +1,12 @@
 #pragma once
 
-// The generated plants. In each, a cell of cameras and PLCs comes with every four edge nodes, and an area with
-// every 40.
+// The generated plants. In those built here, a cell of cameras and PLCs comes with every four edge nodes, and an area
+// with every 40.
 
 #include <vector>
 
 #include "model/plant.h"
+#include "model/spec.h"
 
 namespace hollowmere::workload {
 
@@ -26,7 +27,11 @@ struct Works {
   std::vector<Cell> cells;
   std::vector<Area> areas;
   std::size_t reach = 0;  // how many cells further on a chain may end
+  // On a campus each source is made for one task. These are their chains, without ids, and there are no cells.
+  std::vector<Spec> stations;
 };
+
+void add_link(Layout& layout, NodeIndex a, NodeIndex b, double mbps, JitterIndex jitter);
 
 // Core switches, a pair of switches in each area, and a switch in each cell. Only a cell's switch has no twin.
 Works build_tree(int edge_nodes);

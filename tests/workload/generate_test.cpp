@@ -56,7 +56,7 @@ TEST(Generate, TheSameSeedGivesTheSameWorkload) {
 }
 
 TEST(Generate, EverySizeAndShapeIsConnectedAndReadsBack) {
-  for (const char* topology : {"tree", "ring", "line"}) {
+  for (const char* topology : {"tree", "ring", "line", "campus"}) {
     for (const int size : {1, 2, 3, 9, 41, 170, 401, 1'300}) {
       SCOPED_TRACE(std::string(topology) + " of " + std::to_string(size));
       const Workload made = generate({.topology = topology, .edge_nodes = size, .chains = 5, .storm = true});
@@ -85,8 +85,13 @@ TEST(Generate, OnlyLiveChainsAreRetiredAndEveryOutageEnds) {
 }
 
 TEST(Generate, RefusesARecipeThatMakesNoSense) {
-  for (const Recipe& recipe : std::initializer_list<Recipe>{
-           {.topology = "star"}, {.edge_nodes = 0}, {.chains = -1}, {.seconds = 1e9}, {.seconds = 0, .storm = true}}) {
+  for (const Recipe& recipe : std::initializer_list<Recipe>{{.topology = "star"},
+                                                            {.topology = "campus", .programs = 2},
+                                                            {.topology = "campus", .edge_nodes = 5'001},
+                                                            {.edge_nodes = 0},
+                                                            {.chains = -1},
+                                                            {.seconds = 1e9},
+                                                            {.seconds = 0, .storm = true}}) {
     EXPECT_THROW(generate(recipe), InputError);
   }
 }
