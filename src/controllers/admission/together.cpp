@@ -8,12 +8,16 @@
 #include <tuple>
 #include <utility>
 
+#include "admission/precedence.h"
+#include "model/graph.h"
+
 namespace hollowmere::admission {
 namespace {
 
 // The search is bounded by a count of plans, so that its result depends on no clock. A refusal is slower than a grant.
 constexpr std::int64_t kPlansForEach = 100;
 constexpr std::int64_t kMostPlans = 6'000;
+constexpr std::int64_t kMostPlansInAll = 40'000;  // with all sizes of batch
 constexpr std::int64_t kPlansInARefusal = 4;
 
 using Order = std::vector<std::uint32_t>;
@@ -30,6 +34,44 @@ auto ease_of(const Spec& spec) {
                     -spec.bytes);
 }
 
+// Ascending by a chain's share of all the bytes and all the run time that are asked for.
+Order smallest_first(std::span<const Applicant> applicants, Order order) {
+  std::vector<double> bytes(applicants.size());
+  std::vector<double> lanes(applicants.size());
+  for (const std::uint32_t index : order) {
+    const Spec& spec = *applicants[index].spec;
+    const double frames = (spec.standby ? 2.0 : 1.0) / spec.period_us;
+    for (const Source& source : sources_of(spec)) bytes[index] += frames * source.bytes;
+    for (const Stage& stage : spec.stages) lanes[index] += frames * stage.wcet_us;
+  }
+  const double all_bytes = std::accumulate(bytes.begin(), bytes.end(), 1e-9);
+  const double all_lanes = std::accumulate(lanes.begin(), lanes.end(), 1e-9);
+  std::ranges::stable_sort(order, {},
+                           [&](std::uint32_t index) { return bytes[index] / all_bytes + lanes[index] / all_lanes; });
+  return order;
+}
+
+std::size_t longest_list_of_times(std::span<const Applicant> applicants) {
+  std::size_t longest = 0;
+  for (const Applicant& applicant : applicants) {
+    for (const Stage& stage : applicant.spec->stages) {
+      longest = std::max(longest, stage.batch_us.size());
+      for (const LabelledTime& time : stage.wcet_us_on) longest = std::max(longest, time.batch_us.size());
+    }
+  }
+  return longest;
+}
+
+// A grant for the result is one for the spec too.
+Spec with_fewer_seats(Spec spec, std::size_t seats) {
+  const auto shorten = [&](std::vector<std::int32_t>& times) { times.resize(std::min(times.size(), seats)); };
+  for (Stage& stage : spec.stages) {
+    shorten(stage.batch_us);
+    for (LabelledTime& time : stage.wcet_us_on) shorten(time.batch_us);
+  }
+  return spec;
+}
+
 class Search {
  public:
   Search(planner::Planner& planner, std::span<Applicant> applicants, TogetherOptions options,
@@ -38,7 +80,6 @@ class Search {
         applicants_(applicants),
         options_(options),
         progress_(progress),
-        plans_left_(std::min(kMostPlans, kPlansForEach * std::ssize(applicants))),
         alone_(applicants.size(), Alone::untried) {}
 
   // Leaves the best booked.
@@ -48,29 +89,57 @@ class Search {
     Order order = given;
     std::ranges::stable_sort(order, {}, [&](std::uint32_t index) { return ease_of(*applicants_[index].spec); });
 
-    const bool any_suggested = std::ranges::any_of(applicants_, [](const auto& one) { return !one.grants.empty(); });
-    if (any_suggested && attempt(by_priority(order), true)) return finish();
-    if (attempt(by_priority(order))) return finish();
-    const Order promoted = promote_unplaced(by_priority(order));
-    // When too much is asked for, the hardest are the worst bargain.
-    if (attempt(by_priority(given)) || attempt(given)) return finish();
-    // If all can fit, priority decides nothing and only narrows the search. If not, it is the way to a better score.
-    if (improve(by_priority(order) == order ? promoted : order, false, plans_left_ / 8)) return finish();
-    improve(promoted, true, 0);
-    return finish();
+    // A long batch is the cheapest for its own frames, but may leave no gap for a job of another period. So the search
+    // is repeated as if the lists of times were shorter and shorter.
+    const std::int64_t allowance = std::min(kMostPlans, kPlansForEach * std::ssize(applicants_));
+    std::int64_t plans = 0;
+    for (std::size_t seats = longest_list_of_times(applicants_); plans < kMostPlansInAll; most_seats_ = --seats) {
+      plans_left_ = allowance;
+      if (search(order, given) || seats <= 1 || !are_batches_in_the_way()) break;
+      plans += allowance - plans_left_;
+    }
+    book_best();
+    if (!options_.all_or_none && !options_.one_order) {
+      std::erase_if(order, [&](std::uint32_t index) {
+        return alone_[index] == Alone::refused && best_[index].empty() && best_by_priority_[index].empty();
+      });
+      give_precedence(planner_, applicants_, order, best_by_priority_, best_, progress_);
+    }
+    return std::move(best_);
   }
 
  private:
   enum class Alone : std::uint8_t { untried, fits, refused };
-  // How many are placed of each priority, the highest first.
-  using Score = std::array<std::uint32_t, 10>;
+
+  // True if nothing else is worth trying.
+  bool search(const Order& hardest_first, const Order& given) {
+    tried_.clear();
+    random_ = {};
+    const bool any_suggested = std::ranges::any_of(applicants_, [](const auto& one) { return !one.grants.empty(); });
+    if (any_suggested && attempt(by_priority(hardest_first), true)) return true;
+    if (attempt(by_priority(hardest_first))) return true;
+    const Order promoted = promote_unplaced(by_priority(hardest_first));
+    // If all can fit, priority decides nothing and only narrows the search.
+    if (attempt(hardest_first) || attempt(by_priority(given)) || attempt(given)) return true;
+    // When too much is asked for, the hardest are the worst bargain.
+    if (!options_.all_or_none && attempt(smallest_first(applicants_, given))) return true;
+    const bool has_priorities = by_priority(hardest_first) != hardest_first;
+    return improve(has_priorities ? hardest_first : promoted, false, plans_left_ / 8) || improve(promoted, true, 0);
+  }
+
+  [[nodiscard]] std::pair<std::uint32_t, Score> merit_of(const Placement& placement) const {
+    const Score score = score_of(applicants_, placement);
+    return {std::reduce(score.begin(), score.end()), score};
+  }
 
   [[nodiscard]] std::uint8_t priority_of(std::uint32_t index) const { return applicants_[index].spec->priority; }
 
   Grants plan(std::uint32_t index) {
     const Applicant& applicant = applicants_[index];
     const GrantPtr near = applicant.grants.empty() ? nullptr : applicant.grants.front();
-    Grants grants = try_plan(planner_, *applicant.spec, {.near = near});
+    Grants grants = most_seats_ < kMaxSeats
+                        ? try_plan(planner_, with_fewer_seats(*applicant.spec, most_seats_), {.near = near})
+                        : try_plan(planner_, *applicant.spec, {.near = near});
     plans_left_ -= grants.empty() ? kPlansInARefusal : 1;
     return grants;
   }
@@ -113,7 +182,6 @@ class Search {
     for (std::uint32_t index = 0; take_suggested && index < applicants_.size(); ++index) {
       if (book_all(planner_, applicants_[index].grants)) last_[index] = applicants_[index].grants;
     }
-    Score score{};
     bool complete = true;
     std::size_t done = 0;
     for (const std::uint32_t index : order) {
@@ -123,11 +191,11 @@ class Search {
         for (const GrantPtr& grant : last_[index]) planner_.book(grant);
         complete &= !last_[index].empty();
       }
-      score.at(9 - priority_of(index)) += last_[index].empty() ? 0 : 1;
       progress_.done = std::max<std::size_t>(progress_.done, ++done);
     }
-    last_is_best_ = best_.empty() || score > best_score_;
-    if (last_is_best_) std::tie(best_, best_score_) = std::tie(last_, score);
+    last_is_best_ = best_.empty() || merit_of(last_) > merit_of(best_);
+    if (last_is_best_) best_ = last_;
+    if (score_of(applicants_, last_) >= score_of(applicants_, best_by_priority_)) best_by_priority_ = last_;
     return complete || options_.one_order || progress_.abandoned;
   }
 
@@ -143,34 +211,51 @@ class Search {
     return !open && last_is_best_;
   }
 
+  // Whether one that is left over would fit without those that state times for batches.
+  bool are_batches_in_the_way() {
+    book_best();
+    Grants batched;
+    for (std::uint32_t index = 0; index < best_.size(); ++index) {
+      if (std::ranges::any_of(applicants_[index].spec->stages, &Stage::can_be_batched))
+        batched.insert(batched.end(), best_[index].begin(), best_[index].end());
+    }
+    const Unbooked without(planner_, batched);
+    for (std::uint32_t index = 0; index < best_.size(); ++index) {
+      if (best_[index].empty() && alone_[index] != Alone::refused && !plan(index).empty()) return true;
+    }
+    return false;
+  }
+
+  void book_best() {
+    if (booked_ && last_is_best_) return;
+    clear();
+    last_ = best_;
+    for (const Grants& grants : last_) {
+      for (const GrantPtr& grant : grants) planner_.book(grant);
+    }
+    booked_ = last_is_best_ = true;
+  }
+
   void clear() {
     if (!std::exchange(booked_, false)) return;
     for (const Grants& grants : last_) release_all(planner_, grants);
-  }
-
-  std::vector<Grants> finish() {
-    if (booked_ && last_is_best_) return std::move(best_);
-    clear();
-    for (const Grants& grants : best_) {
-      for (const GrantPtr& grant : grants) planner_.book(grant);
-    }
-    return std::move(best_);
   }
 
   planner::Planner& planner_;
   std::span<Applicant> applicants_;
   TogetherOptions options_;
   job_pool::Progress& progress_;
-  std::int64_t plans_left_;
+  std::int64_t plans_left_ = 0;
   std::vector<Alone> alone_;
+  std::size_t most_seats_ = kMaxSeats;
   absl::flat_hash_set<Order> tried_;
   std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same request gets the same plan
 
-  std::vector<Grants> last_;  // by applicant
+  Placement last_;
   bool booked_ = false;
   bool last_is_best_ = false;
-  std::vector<Grants> best_;
-  Score best_score_{};
+  Placement best_;  // has the most chains
+  Placement best_by_priority_;
 };
 
 }  // namespace

@@ -22,8 +22,8 @@ struct TogetherOptions {
   bool one_order = false;
 };
 
-// Places as many as it can of the highest priority, then of the next, and so on. It never does worse than planning
-// them by priority in the order given. Their grants stay booked.
+// Places as many as it can, and at least as many as the order given would. One that is left over then puts out the
+// lower priorities that are in its way. Their grants stay booked.
 void plan_together(planner::Planner& planner, std::span<Applicant> applicants, TogetherOptions options,
                    job_pool::Progress& progress);
 
