@@ -10,7 +10,6 @@ namespace hollowmere::analysis {
 namespace {
 
 constexpr std::size_t kMostHops = 1'024;  // of one grant
-constexpr std::size_t kMostRuns = 256;    // of one hop
 // Of all the grants together. A step takes a few nanoseconds.
 constexpr std::size_t kMostHopsInAll = 4'096;
 constexpr std::int64_t kMostSteps = 1 << 24;

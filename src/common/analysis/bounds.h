@@ -9,6 +9,8 @@
 
 namespace hollowmere::analysis {
 
+inline constexpr std::size_t kMostRuns = 1'024;  // of one hop
+
 // At most, in steps of a few nanoseconds.
 std::int64_t steps_to_book(const Plant& plant, const Grant& grant);
 

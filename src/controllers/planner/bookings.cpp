@@ -59,6 +59,7 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
     : topology_(topology),
       occupancy_(plant),
       slots_(plant->timing().slots()),
+      cycle_(plant->timing().cycle_us / plant->timing().slot_us),
       traffic_(2 * plant->links().size()),
       link_versions_(traffic_.size()),
       meters_(plant->resource_bound()),
@@ -76,6 +77,7 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
     edges_[meters_[lanes].number].district = topology.district_of(node);
     const double capacity = static_cast<double>(plant->capacity(lanes)) * slots_;
     districts_[topology.district_of(node)].capacity += capacity;
+    ++districts_[topology.district_of(node)].empty_nodes;
     lane_slots_ += capacity;
   }
 }
@@ -240,6 +242,7 @@ void Bookings::meter_lanes(ResourceIndex resource, std::int64_t load) {
   District& district = districts_[edges_[meter.number].district];
   ++district.version;
   district.load += load;
+  district.empty_nodes += (meter.load == 0 ? 1 : 0) - (meter.load == load ? 1 : 0);
   // Where tight chains have come, more will, and they cannot go elsewhere. So their load counts twice.
   const float boost = 1 + static_cast<float>(district.captive) / static_cast<float>(district.load + 1);
   district.price =

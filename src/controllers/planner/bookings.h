@@ -115,6 +115,7 @@ class Bookings {
   [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const { return occupancy_.is_overbooked(resource); }
+  [[nodiscard]] std::int32_t empty_nodes(std::uint32_t district) const { return districts_[district].empty_nodes; }
   [[nodiscard]] float district_price(std::uint32_t district) const { return districts_[district].price; }
 
   // The price that the average booked byte pays, and that of compute if it were booked evenly.
@@ -128,7 +129,10 @@ class Bookings {
   [[nodiscard]] float typical_job(std::int64_t own) const { return typical(jobs_, own); }
   // How many grants have each period.
   [[nodiscard]] const std::map<std::int32_t, std::int64_t>& periods() const { return periods_; }
-  [[nodiscard]] std::int32_t shortest_period() const { return periods_.empty() ? slots_ : periods_.begin()->first; }
+  // Chains with the plant's default period are expected even before the first has come.
+  [[nodiscard]] std::int32_t shortest_period() const {
+    return periods_.empty() ? cycle_ : std::min(cycle_, periods_.begin()->first);
+  }
 
  private:
   // Loads are over the hyperperiod.
@@ -147,6 +151,7 @@ class Bookings {
     std::int64_t load = 0;
     std::int64_t captive = 0;  // the part of it whose deadlines needed a ladder
     double capacity = 0;
+    std::int32_t empty_nodes = 0;
     float price = 0;
     std::uint32_t version = 1;
   };
@@ -208,6 +213,7 @@ class Bookings {
   std::vector<BatchPlace> closing_;
   AttachedProgramsPtr attached_ = std::make_shared<const AttachedPrograms>(AttachedPrograms{.assumed = true});
   std::int32_t slots_;
+  std::int32_t cycle_;
   std::vector<Traffic> traffic_;
   std::vector<std::uint32_t> link_versions_;
   std::vector<Meter> meters_;  // by resource

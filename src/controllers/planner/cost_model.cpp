@@ -15,8 +15,9 @@ constexpr float kHopCost = 2e-3F;
 constexpr float kPenalty = 1e3F;
 constexpr float kLateCost = 10;  // of each slot past the deadline
 // A detour over links that are idle now takes what later chains would need for their shortest ways, so every hop pays a
-// multiple of the price of the average byte; on the way to a node, where a longer way may buy compute, only once. A
-// small part of the price of compute keeps chains from travelling far for a trifling gain.
+// multiple of the price of the average byte; on the way to a node, where a longer way may buy compute, only once,
+// unless the message needs its time to leave room for shorter periods. A small part of the price of compute keeps
+// chains from travelling far for a trifling gain.
 constexpr float kDetourWeight = 6;
 constexpr float kTravelWeight = 0.02F;
 // The search stops looking further once it has a job for about this share of the plant's average price.
@@ -27,6 +28,9 @@ constexpr float kCrumb = 0.01F;
 constexpr float kFreshNode = 0.3F;
 constexpr float kHarmonicNode = 2;
 constexpr float kForeignNode = 4;
+// A job that outlasts the shortest period closes its lane to that period. So it would sooner join any other jobs than
+// take the last empty node of a district.
+constexpr float kLastEmptyNode = 5;
 constexpr float kLastChoice = 8;  // for mixing grants and reserve on one node
 // Added to the price of a node with labels that the job has no use for. Plainer nodes reach it when they are 90% full.
 constexpr float kScarcePrice = 5;
@@ -89,7 +93,8 @@ void CostModel::open_layer(std::size_t layer) {
   }
 
   const float job_pressure = filter_.empty || spec_->stages.empty() ? 0 : bookings_.job_pressure();
-  const float detour_weight = layer == spec_->stages.size() ? kDetourWeight : 1;
+  const float detour_weight =
+      layer == spec_->stages.size() || period_ > bookings_.shortest_period() ? kDetourWeight : 1;
   hop_cost_ = kHopCost + detour_weight * bookings_.link_pressure() * byte_share_ + kTravelWeight * job_pressure;
   distance_cost_ = hop_cost_ / topology_.link_distance();
 
@@ -173,7 +178,11 @@ float CostModel::misfit(NodeIndex node, const Gaps& gaps, std::int32_t home_peri
                                                : waste.misfit(gap.length, job));
   }
   if (aim_ == Aim::quick || home_period == period_) return least;
-  if (home_period == 0) return least + kFreshNode * slots;
+  if (home_period == 0) {
+    const bool shuts_out = job >= bookings_.shortest_period() && period_ > bookings_.shortest_period() &&
+                           bookings_.empty_nodes(topology_.district_of(node)) == 1;
+    return least + (shuts_out ? kLastEmptyNode : kFreshNode) * slots;
+  }
   const bool harmonic = std::max(home_period, period_) % std::min(home_period, period_) == 0;
   return least + (harmonic ? kHarmonicNode : kForeignNode) * slots;
 }

@@ -18,6 +18,7 @@ Grafter::Grafter(GrantSearch& search, const Spec& spec, const Terms& terms, cons
   line_.period_us = spec.period_us;
   line_.rate = spec.rate;
   line_.attached = spec.attached;
+  line_.survival_us = spec.survival_us;
   line_.books_headers = spec.books_headers;
   if (!draft.entries().empty()) book(std::make_shared<const Grant>(draft.as_it_is(spec)));
 }

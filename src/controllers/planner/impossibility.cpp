@@ -66,7 +66,8 @@ std::vector<std::int32_t> agent_hops_from(const Plant& plant, const Ends& ends) 
     const NodeIndex node = queue.front();
     for (const Plant::Port& port : plant.ports(node)) {
       if (plant.nodes()[port.to].kind == NodeKind::device) continue;
-      const std::int32_t count = hops[node] + (plant.home(node) == plant.home(port.to) ? 0 : 1);
+      const std::int32_t count =
+          hops[node] + (plant.is_passive(port.to) || plant.home(node) == plant.home(port.to) ? 0 : 1);
       if (count >= hops[port.to]) continue;
       hops[port.to] = count;
       queue.push_back(port.to);

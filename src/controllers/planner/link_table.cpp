@@ -4,14 +4,6 @@
 #include <utility>
 
 namespace hollowmere::planner {
-namespace {
-
-// How much of what is left of a message fits in so much room: all of it, or else some of its full frames.
-std::int64_t burst_in(std::int64_t room, std::int64_t unsent) {
-  return room >= unsent ? unsent : room - room % kFullFrame;
-}
-
-}  // namespace
 
 // Sends a message as if all that is free were its own, for at most so many slots.
 LinkTable::Progress LinkTable::dry_run(std::int64_t bytes, Slots ready, Slots most) const {

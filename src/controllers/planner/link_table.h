@@ -9,6 +9,11 @@
 
 namespace hollowmere::planner {
 
+// How much of what is left of a message fits in so much room: all of it, or else some of its full frames.
+constexpr std::int64_t burst_in(std::int64_t room, std::int64_t unsent) {
+  return room >= unsent ? unsent : room - room % kFullFrame;
+}
+
 // The room for frames in one period of a link.
 struct FrameRoom {
   std::int64_t full_frames = 0;

@@ -17,6 +17,11 @@ constexpr Slots kMostPhases = 160;
 // On a link that is this full, a frame that has time takes about this part of each slot.
 constexpr float kBusy = 0.4F;
 constexpr std::int64_t kThinness = 8;
+// Levelling leaves this much of the deadline, or half of the slack, for a sink's program to take its result.
+constexpr Micros kUnspentSlack = 2 * kMillisecond;
+constexpr Leveller::Headroom kFairHeadroom = 7;
+constexpr Slots kPhasesToLevel = 16;
+constexpr std::int64_t kEffortToLevel = 1'000'000;
 
 // The start of the window with the most free bytes. Of equals it is the first from `from` on.
 Slots emptiest_window(std::span<const std::int32_t> free, Slots length, Slots from) {
@@ -36,7 +41,11 @@ Slots emptiest_window(std::span<const std::int32_t> free, Slots length, Slots fr
 }  // namespace
 
 Placer::Placer(const Bookings& bookings, const Plant& plant, Effort& effort)
-    : bookings_(bookings), plant_(plant), effort_(effort), aligner_(bookings, effort) {}
+    : bookings_(bookings),
+      plant_(plant),
+      effort_(effort),
+      aligner_(bookings, effort),
+      leveller_(bookings, plant, effort) {}
 
 std::span<std::int32_t> Placer::row(std::size_t leg) {
   return std::span(rows_).subspan(row_of_[leg] * period_, period_);
@@ -58,6 +67,9 @@ void Placer::open(const Spec& spec, const Route& route, SearchFilter filter) {
   waits_.resize(route.size());
   if (runs_.size() < route.size()) runs_.resize(route.size());
   if (rows_.size() < route.size() * period_) rows_.resize(route.size() * period_);
+  leveller_.open(period_);
+  // A chain with a survival time needs its slack for fallbacks that start late.
+  levels_ = !filter.empty && !spec.survival_us && slots_to_level(0, route.size()) > 0;
   anchor_ = 0;
   std::size_t stage = 0;
   for (std::size_t leg = 0; leg < route.size(); ++leg) {
@@ -102,8 +114,8 @@ std::optional<Grant> Placer::place(const Ladder& ladder, bool anywhere) {
   Slots slack = deadline_ - ladder_->span;
   for (const Leg& leg : *route_) slack -= leg.service;
   if (slack < -kLongestDeadline / 2) return std::nullopt;
-  const auto takes_whole_slots = [](const Leg& leg) { return leg.is_link() && !leg.shares_slots(); };
-  if (slack >= 0 && std::ranges::any_of(*route_, takes_whole_slots) && try_aligned(slack)) return finish();
+  if (levels_) return place_levelled(slack, anywhere) ? std::optional(finish()) : std::nullopt;
+  if (try_aligned(slack)) return finish();
   if (const Slots spent = set_paces(slack / 2); spent > 0) {
     if (place_within(slack - spent, false)) return finish();
     set_paces(0);
@@ -112,7 +124,107 @@ std::optional<Grant> Placer::place(const Ladder& ladder, bool anywhere) {
   return place_within(slack, anywhere) ? std::optional(finish()) : std::nullopt;
 }
 
+bool Placer::place_at_once(Slots slack, bool anywhere) {
+  set_paces(0);
+  return try_aligned(slack) || place_within(slack, anywhere);
+}
+
+// The jobs get their places first, and the messages then fill the time between those. Whether the route fits is settled
+// before any of that, so levelling costs a chain neither its place nor the effort to find one.
+bool Placer::place_levelled(Slots slack, bool anywhere) {
+  if (!place_at_once(slack, anywhere)) return false;
+  const std::int64_t effort_left = effort_.left();
+  give_back();
+  const Slots unspent = std::min(slack / 2, kUnspentSlack / plant_.timing().slot_us);
+  const auto places_with = [&](Slots to_spend) {
+    effort_.allow(kEffortToLevel);
+    const Slots left = slack - set_paces(to_spend);
+    return spec_->release_us ? place_within(left, false) : try_roomiest_phase(left);
+  };
+  if (!places_with(slack - unspent) && !places_with((slack - unspent) / 2)) {
+    effort_.allow(INT64_MAX);
+    if (!place_at_once(slack, anywhere)) return false;
+  }
+  level_messages(unspent);
+  effort_.allow(effort_left);
+  return true;
+}
+
+// Where the links with one chance each, from `first` on, come to an end.
+std::size_t Placer::end_of_links(std::size_t first) const {
+  while (first < route_->size() && can_be_spread(first)) ++first;
+  return first;
+}
+
+Slots Placer::slots_to_level(std::size_t first, std::size_t end) const {
+  Slots slots = 0;
+  for (std::size_t leg = first; leg < end; ++leg) slots += leveller_.slots_wanted((*route_)[leg]);
+  return slots;
+}
+
+Placer::Crossings Placer::crossings(std::size_t first, std::size_t end) {
+  Crossings links;
+  for (std::size_t leg = first; leg < end; ++leg)
+    links.push_back({&(*route_)[leg], ladder_->rungs[leg].lead, row(leg), &runs_[leg]});
+  return links;
+}
+
+// Chooses the phase in which the first message leaves its links the most headroom. The job borders on others if it can,
+// and cuts a gap in two only if those places leave little.
+bool Placer::try_roomiest_phase(Slots slack) {
+  const std::size_t end = end_of_links(0);
+  Crossings links = crossings(0, end);
+  const auto time_for = [&](std::size_t legs) {
+    Slots time = 0;
+    for (std::size_t leg = 0; leg < legs; ++leg)
+      time += ladder_->rungs[leg].lead + std::max(paces_[leg], (*route_)[leg].service);
+    return time;
+  };
+  const Slots window = time_for(end);
+  const Slots to_anchor = time_for(anchor_);
+  absl::InlinedVector<Slots, 16> releases;  // each is better than the one before
+  Leveller::Headroom best = Leveller::kNoWay;
+  const auto weigh = [&](Slots start) {
+    const Slots release = origin_ + start - ladder_->rungs[anchor_].lead - to_anchor;
+    const Leveller::Headroom headroom = leveller_.common_headroom(links, release, release + window, best);
+    if (std::exchange(best, headroom) < headroom) releases.push_back(release);
+  };
+  const Places places = neat_places(anchor_);
+  for (const Place& place : std::span(places).first(std::min(places.size(), 2 * kMostPlaces)))
+    weigh(place.start == kAnywhere ? scatter_ : place.start);
+  const Leg& anchor = (*route_)[anchor_];
+  if (!anchor.seating.start && best < kFairHeadroom) {
+    const Slots stride = ceil_div(period_, kPhasesToLevel);
+    for (Slots start = scatter_; start < scatter_ + period_ && !effort_.spent(); start += stride) {
+      if (anchor.is_link() || lanes(anchor_).available(anchor, ladder_->rungs[anchor_], start) == anchor.work)
+        weigh(start);
+    }
+  }
+  return std::any_of(releases.rbegin(), releases.rend(), [&](Slots release) {
+    return judge(release, serve_legs(0, route_->size(), release, spec_->stages.size() > 1 ? slack * 3 / 4 : 0));
+  });
+}
+
+// Jobs, and hops with several chances, stay where they are.
+void Placer::level_messages(Slots unspent) {
+  const std::size_t legs = route_->size();
+  const auto done = [&](std::size_t leg) { return ready_[leg] + waits_[leg] + (*route_)[leg].service; };
+  if (!spec_->release_us) release_ -= std::clamp<Slots>(-last_late_ - unspent, 0, slots_to_level(0, end_of_links(0)));
+  for (std::size_t first = 0, end = 0; first < legs; first = end + 1) {
+    end = end_of_links(first);
+    if (slots_to_level(first, end) == 0) continue;
+    const Slots next = end == legs                ? release_ + deadline_ - unspent
+                       : (*route_)[end].is_link() ? ready_[end]
+                                                  : runs_[end].front().first;
+    Crossings links = crossings(first, end);
+    const Slots start = first == 0 ? release_ : done(first - 1);
+    leveller_.level(links, start, next - ladder_->rungs[end].lead);
+  }
+}
+
 bool Placer::try_aligned(Slots slack) {
+  const auto takes_whole_slots = [](const Leg& leg) { return leg.is_link() && !leg.shares_slots(); };
+  if (slack < 0 || std::ranges::none_of(*route_, takes_whole_slots)) return false;
   aligner_.open(period_);
   for (std::size_t leg = 0; leg < route_->size(); ++leg) {
     aligner_.add_hop((*route_)[leg], ladder_->rungs[leg], row(leg));
@@ -141,14 +253,13 @@ bool Placer::try_aligned(Slots slack) {
 // every repeat. So where either matters, a frame that has time is spread thinly.
 Slots Placer::slots_to_spread(std::size_t index) const {
   const Leg& leg = (*route_)[index];
-  if (!leg.is_link() || leg.is_paced || ladder_->rungs[index].offsets.size() > 1) return 0;
+  if (!can_be_spread(index)) return 0;
+  if (levels_) return leveller_.slots_wanted(leg);
   const std::int64_t capacity = plant_.capacity(leg.resource);
   // Slots that are shared lose what is left after their last full frame.
   if (capacity % kFullFrame * kThinness > capacity) return 0;
   const float idle = leg.most * static_cast<float>(leg.work) / static_cast<float>(period_ * capacity);
-  if (idle > 1 - kBusy &&
-      std::min<Slots>(bookings_.shortest_period(), plant_.timing().cycle_us / plant_.timing().slot_us) >= period_)
-    return 0;
+  if (idle > 1 - kBusy && bookings_.shortest_period() >= period_) return 0;
   return std::max<Slots>(
       0, std::min({kThinness * leg.work / capacity, ceil_div(leg.work, kFullFrame), period_}) - leg.service);
 }
@@ -266,9 +377,14 @@ Slots Placer::neat_wait(std::size_t leg, Slots ready, Slots patience) {
 
 // Returns when the last of the legs is done.
 Slots Placer::serve_legs(std::size_t from, std::size_t to, Slots time, Slots patience) {
+  // A message that will be levelled is sent at once for now. The hop that it leads to waits as if it had kept its
+  // paces.
+  Slots spread_until = time;
   for (std::size_t index = from; index < to && time < kForever; ++index) {
     const Leg& leg = (*route_)[index];
     const Ladder::Rung& rung = ladder_->rungs[index];
+    const bool will_move = levels_ && can_be_spread(index);
+    if (!will_move) time = std::max(time, spread_until);
     Slots ready = time + rung.lead;
     if (patience > 0 && !leg.is_link()) {
       const Slots wait = neat_wait(index, ready, patience);
@@ -283,11 +399,12 @@ Slots Placer::serve_legs(std::size_t from, std::size_t to, Slots time, Slots pat
       time = ready + leg.service;
       continue;
     }
-    time = leg.is_link() ? link(index).send(leg, rung, ready, paces_[index], scratch_, runs_[index])
+    time = leg.is_link() ? link(index).send(leg, rung, ready, levels_ ? 0 : paces_[index], scratch_, runs_[index])
                          : lanes(index).compute(leg, rung, ready, runs_[index]);
+    spread_until = will_move ? spread_until + rung.lead + std::max(paces_[index], leg.service) : time;
     waits_[index] = time - ready - leg.service;
   }
-  return time;
+  return std::max(time, spread_until);
 }
 
 // Keeps what has been taken if it is in time. Otherwise notes why not, and gives it back.

@@ -8,6 +8,7 @@
 #include "model/spec.h"
 #include "planner/aligner.h"
 #include "planner/bookings.h"
+#include "planner/leveller.h"
 #include "planner/link_table.h"
 #include "planner/marks.h"
 
@@ -40,14 +41,25 @@ class Placer {
     float misfit;
     Slots start;
   };
+  using Crossings = absl::InlinedVector<Leveller::Crossing, 16>;
   using Places = absl::InlinedVector<Place, 8>;
 
   [[nodiscard]] std::span<std::int32_t> row(std::size_t leg);
   [[nodiscard]] LaneTable lanes(std::size_t leg) { return {row(leg), effort_}; }
   [[nodiscard]] LinkTable link(std::size_t leg) { return {row(leg), (*route_)[leg].capacity, effort_}; }
+  [[nodiscard]] bool can_be_spread(std::size_t leg) const {
+    return (*route_)[leg].is_link() && !(*route_)[leg].is_paced && ladder_->rungs[leg].offsets.size() == 1;
+  }
   [[nodiscard]] Slots slots_to_spread(std::size_t index) const;
   const Ladder& add_stage_waits(const Ladder& ladder);
   Slots set_paces(Slots slack);
+  bool place_at_once(Slots slack, bool anywhere);
+  bool place_levelled(Slots slack, bool anywhere);
+  [[nodiscard]] std::size_t end_of_links(std::size_t first) const;
+  [[nodiscard]] Slots slots_to_level(std::size_t first, std::size_t end) const;
+  Crossings crossings(std::size_t first, std::size_t end);
+  bool try_roomiest_phase(Slots slack);
+  void level_messages(Slots unspent);
   bool try_aligned(Slots slack);
   bool place_within(Slots slack, bool anywhere);
   bool try_fixed_phase(Slots patience);
@@ -65,6 +77,7 @@ class Placer {
   const Plant& plant_;
   Effort& effort_;
   Aligner aligner_;
+  Leveller leveller_;
 
   const Spec* spec_ = nullptr;
   const Route* route_ = nullptr;
@@ -76,6 +89,7 @@ class Placer {
   Slots origin_ = 0;   // a start of a period that is late enough for any phase to be counted back from it
   Slots scatter_ = 0;  // where a free choice falls, so that chains do not crowd one phase
   std::size_t anchor_ = 0;
+  bool levels_ = false;              // some message is in the way of shorter periods
   std::vector<std::size_t> row_of_;  // a resource that is used twice has one row
   std::vector<std::int32_t> rows_;
   std::vector<std::int32_t> scratch_;

@@ -19,6 +19,8 @@ class Timetable {
   Timetable(std::span<std::int32_t> free, Effort& effort) : free_(free), effort_(effort) {}
 
   void give_back(Runs& runs);
+  // Frees the runs' amounts, or takes them with a sign of -1. False if that leaves a slot below zero.
+  bool add(const Runs& runs, std::int32_t sign);
 
  protected:
   [[nodiscard]] std::size_t index(Slots slot) const {
@@ -26,7 +28,6 @@ class Timetable {
   }
   [[nodiscard]] std::size_t next(std::size_t at) const { return at + 1 == free_.size() ? 0 : at + 1; }
   [[nodiscard]] Slots period() const { return static_cast<Slots>(free_.size()); }
-  bool add(const Runs& runs, std::int32_t sign);
 
   std::span<std::int32_t> free_;
   Effort& effort_;
