@@ -367,6 +367,28 @@ bool Placer::try_every_phase() {
   return false;
 }
 
+// If the job opens a batch: how long the frames for its other seats would take on the slowest link that they may share.
+Slots Placer::slots_to_fill(std::size_t job) const {
+  const Seating& seating = (*route_)[job].seating;
+  Slots slots = 0;
+  for (std::size_t index = job; seating.seats > 0 && !seating.start && index-- > 0 && (*route_)[index].is_link();) {
+    const Leg& leg = (*route_)[index];
+    if (plant_.nodes()[plant_.from(leg.resource)].kind != NodeKind::device)
+      slots = std::max(slots, ceil_div((seating.seats - 1) * leg.work, leg.capacity));
+  }
+  return slots;
+}
+
+// Cameras that are triggered together queue on their way to a batch. So in a fixed phase, a new batch starts only when
+// the frames behind this one can have come.
+Slots Placer::wait_for_job(std::size_t job, Slots ready, Slots patience) {
+  const Slots to_fill = spec_->release_us ? slots_to_fill(job) : 0;
+  const Slots wait = std::min(to_fill > 1 ? to_fill + 1 : 0, patience);
+  // If the link is slower than the lane, a later start would only waste the link's time.
+  if (to_fill >= (*route_)[job].work) return wait;
+  return wait + neat_wait(job, ready + wait, patience - wait);
+}
+
 Slots Placer::neat_wait(std::size_t leg, Slots ready, Slots patience) {
   for (const Place& place : neat_places(leg)) {
     const Slots wait = place.start == kAnywhere ? 0 : (place.start + period_ - ready % period_) % period_;
@@ -387,7 +409,7 @@ Slots Placer::serve_legs(std::size_t from, std::size_t to, Slots time, Slots pat
     if (!will_move) time = std::max(time, spread_until);
     Slots ready = time + rung.lead;
     if (patience > 0 && !leg.is_link()) {
-      const Slots wait = neat_wait(index, ready, patience);
+      const Slots wait = wait_for_job(index, ready, patience);
       ready += wait;
       patience -= wait;
     }

@@ -67,6 +67,8 @@ class Placer {
   // Patience is how long the jobs may wait in all for a place at the end of a gap.
   bool try_around(Slots anchor, Slots patience);
   bool try_every_phase();
+  [[nodiscard]] Slots slots_to_fill(std::size_t job) const;
+  Slots wait_for_job(std::size_t job, Slots ready, Slots patience);
   Slots neat_wait(std::size_t leg, Slots ready, Slots patience);
   Slots serve_legs(std::size_t from, std::size_t to, Slots time, Slots patience);
   bool judge(Slots release, Slots end);
