@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the packages that are missing for the given purposes: build, test, lint, package, demo-real.
+# Installs the packages that are missing for the given purposes: build, test, lint, package, demo-real, bench.
 # It does so on Debian 12 and 13. On any other system it lists them, and the build says which are not found.
 set -euo pipefail
 
@@ -11,6 +11,7 @@ declare -A packages=(
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
   [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll"
+  [bench]="python3-pulp coinor-cbc"
 )
 readonly least_boost=81 # 1.81
 readonly raft_version=0.22
