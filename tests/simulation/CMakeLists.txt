@@ -107,8 +107,8 @@ if(NOT SANITIZE)
   plant_bug(thin_reserve model/reserve.cpp "sums[slot] + amount" "std::max(std::int64_t{sums[slot]}, amount)"
             "overbooks the reserve" --with protection full_plant)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
-  plant_bug(forgotten_spec ledger/need.cpp "if (!chain.versions) return need_of_version(tables, chain)"
-            "if (true) return need_of_version(tables, *chain.all_versions().back())" "neither repaired nor revoked"
+  plant_bug(forgotten_spec ledger/need.cpp "need = need_of_version(tables, *one)"
+            "need = one->is_candidate ? need_of_version(tables, *one) : std::nullopt" "the spec that has the frames"
             --waiting-moves)
   plant_bug(fresh_seconds ledger/lifecycle.cpp "return is_running_out ||" "return (is_running_out && false) ||"
             "have begun again" --with link_silent node_silent agent_killed loading)

@@ -177,7 +177,7 @@ void ChangeRules::drop_those_that_left(OpenChange& change, const ledger::Command
     if (wish == change.wishes.end() || is_in(*status_of(id), told.id)) continue;
     if (!told.at && !wish->second.spec && !is_aborted(told)) retired_.insert(id);
     const bool is_retired = told.at && retired_.contains(id);
-    const bool has_it_already = is_same(wish->second.spec, accounts_[id].committed);
+    const bool has_it_already = (told.at || told.id > revision_) && is_same(wish->second.spec, accounts_[id].committed);
     const bool has_lost_its_place = is_made && would_revoke(cause, id);
     const bool is_interrupted = told.interrupts && !wish->second.spec && told.id > revision_;
     if (has_lost_its_place || is_interrupted) commit(id, wish->second.spec);

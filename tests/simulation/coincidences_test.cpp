@@ -36,6 +36,14 @@ class Coincidences : public ::testing::TestWithParam<std::uint64_t> {
     ASSERT_TRUE(plant.world.run_until(2 * kSecond, is_named));
   }
 
+  // The news of the instant is the first that the node's agent misses.
+  void cut_off_when_armed(NodeIndex node) {
+    plant.record.on_revision.emplace_back([this, node](const ledger::StatusChange& change) {
+      if (change.after->grants.back().until_us != 0 && plant.breakdowns.all().empty())
+        plant.breakdowns.inflict(Kind::cut_management, node);
+    });
+  }
+
   void pause_controllers(Micros span) {
     Group& group = plant.controllers.group;
     for (Member member = 0; member < group.size(); ++member) {
@@ -188,6 +196,43 @@ TEST_P(Coincidences, AFormerSinkMissesNothingIfItsSourceHearsLateOfASimulatedSpe
   plant.run(3 * kSecond);
   EXPECT_EQ(plant.status("press")->state, State::running);
   EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ASourceDoesNotStopOnItsNeighboursWordForASimulatedSpec) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  cut_off_when_armed(switch_of(0));
+  ASSERT_FALSE(plant.put(simulated_line("press", 0)).refusal);
+  plant.run(2 * kSecond);
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_FALSE(plant.status("press")->spec->attached);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ARetireOfARevokedChainNamesASourceThatMayStillRun) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  plant.breakdowns.inflict(Kind::pause, switch_of(0));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("press")->state, State::revoked);
+  ASSERT_FALSE(plant.retire("press").refusal);
+  EXPECT_EQ(plant.status("press")->unconfirmed, std::vector{camera_of(0)});
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_THAT(plant.status("press")->unconfirmed, ::testing::IsEmpty());
+}
+
+TEST_P(Coincidences, AChangeoverOfOneStepInterruptsItsChain) {
+  Spec spec = simulated_line("press", 0);
+  spec.stages[0].wcet_us = spec.period_us * 8 / 10;
+  plant.admit(spec);
+  spec.period_us *= 2;
+  ledger::Put step = plant.step(spec);
+  step.interrupt = true;
+  ASSERT_FALSE(plant.changeover({step}).refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
 }
 
 }  // namespace

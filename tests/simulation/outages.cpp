@@ -21,6 +21,8 @@ constexpr Micros kLongestPeriod = 42 * kMillisecond;
 constexpr Micros kProvisional = micros(timers::kPromise);
 // A silence dates from the last keep-alive, which on a starved host may be well before the fault.
 constexpr Micros kSoonestRevocation = 750 * kMillisecond;
+// A source is given so long to hear of an abort. A busy or paused controller may take longer to tell it.
+constexpr Micros kTimeToHear = 100 * kMillisecond;
 constexpr Micros kBusyPatience = 100 * kMillisecond;
 // Until an agent has left a controller that lags.
 constexpr Micros kCatchUp = 700 * kMillisecond;
@@ -253,7 +255,9 @@ void Outages::review(Account& account) {
   // Its failed grant may be gone by the time that a draining one stops.
   has_cause |= chain.leading().state == State::displaced;
   // A changeover has taken the room of a simulated chain that it retires, so an abort will displace that.
-  if (chain.state == State::retired && chain.committed().state == State::displaced) account.touched_at = world_.now();
+  account.gave_up_room =
+      chain.committed().state == State::displaced && (account.gave_up_room || chain.state == State::retired);
+  if (account.gave_up_room) account.touched_at = world_.now();
   if (std::ranges::any_of(chain.grants,
                           [&](const Holding& each) { return breakdowns_.has_broken_model(*each.spec); })) {
     has_cause = true;
@@ -282,7 +286,8 @@ void Outages::allow_for_unconfirmed(Account& account) {
   for (auto& [sink, outlet] : account.outlets) {
     const auto is_missed = [&, node = sink](NodeIndex source) {
       const auto is_aside = [&](const Sink& one) { return one.node == node && passes_by(*chain.spec, source, one); };
-      return (account.is_forced || breakdowns_.last_in_touch(source, world_.now()) < world_.now()) &&
+      return (account.is_forced || world_.now() > account.diverged_at + kTimeToHear ||
+              breakdowns_.last_in_touch(source, world_.now()) < world_.now()) &&
              std::ranges::none_of(sinks_of(*chain.spec), is_aside);
     };
     if (std::ranges::any_of(chain.unconfirmed, is_missed))
@@ -330,7 +335,10 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
     const Exposure exposure = exposure_of(*record_.tables().plant, *spec, grants);
     const bool is_exposed = spec->protection == Protection::none || has_any(exposure.exposed, breakdown.parts);
     // The status counts the last frames of an earlier spec.
-    if (generation != chain.generation && !is_due && stop_us != kNever) continue;
+    if (generation != chain.generation && !is_due && stop_us != kNever) {
+      most_lost = std::max(most_lost, hollowmere::Cycles(*spec).containing(chain.gap_us + patience_us + 1));
+      continue;
+    }
     if (is_exposed && generation != chain.generation && !is_due && chain.timed) {
       cover.until_plant_us = chain.next().at.plant_us;
       continue;
@@ -373,8 +381,10 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   for (const Holding& holding : after.grants) {
     for (const Sink& sink : sinks_of(*holding.spec)) account.outlets[sink.node];
   }
-  if (const auto from_us = change.before ? diverges_from(*change.before, after) : std::nullopt)
+  if (const auto from_us = change.before ? diverges_from(*change.before, after) : std::nullopt) {
     account.diverges_from_us = std::min(account.diverges_from_us, *from_us);
+    account.diverged_at = world_.now();
+  }
   account.is_forced |= action_of<ledger::Commit>(record_.cause()) != nullptr;
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
@@ -434,8 +444,9 @@ void Outages::require_reason(const Account& account, const ledger::StatusChange&
   const Micros soonest = breakdowns_.has_stepped_a_clock(world_.now() - kProvisional)
                              ? micros(timers::kFailAfter - timers::kMostPatience)
                              : kSoonestRevocation;
-  world_.require(!is_in_service(*change.before) || breakdowns_.first_struck_at() + soonest < world_.now(),
-                 "{} is revoked before its path has had time to come back", after.id());
+  world_.require(
+      !is_in_service(*change.before) || account.gave_up_room || breakdowns_.first_struck_at() + soonest < world_.now(),
+      "{} is revoked before its path has had time to come back", after.id());
   require_no_doubted_place(*change.before);
 }
 

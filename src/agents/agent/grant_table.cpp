@@ -248,6 +248,13 @@ Micros GrantTable::late_start_us(const std::string& chain, Revision generation) 
   return 0;
 }
 
+bool GrantTable::has_held_simulated_grant(const std::string& chain) const {
+  const auto found = ordered_.find(chain);
+  return found != ordered_.end() && std::ranges::any_of(found->second, [](const Entry* entry) {
+           return entry->holding.is_held && !entry->holding.spec->attached;
+         });
+}
+
 bool GrantTable::has_aborted_turns(const std::string& chain, Micros now_us) const {
   const auto found = ordered_.find(chain);
   return found != ordered_.end() && std::ranges::any_of(found->second, [&](const Entry* entry) {

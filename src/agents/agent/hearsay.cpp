@@ -25,6 +25,11 @@ bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
          std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
 }
 
+// Neighbours tell only of attached grants. So a source would stop for a simulated spec that it is never told to begin.
+bool would_leave_a_gap(const protocol::Terms& answer, const GrantTable::Entry& entry, const GrantTable& grants) {
+  return answer.until_us != 0 && !answer.stop_us && grants.has_held_simulated_grant(entry.holding.spec->id);
+}
+
 }  // namespace
 
 void Hearsay::on_table(Micros at_us) {
@@ -73,7 +78,7 @@ bool Hearsay::follow(const protocol::Terms& answer, const Moment& now) {
   if (entry == nullptr || entry->is_withdrawn || grants_.of_chain(entry->holding.grant->chain).empty() ||
       answer.known_us <= known_us(answer.grant) || !is_instant(answer.known_us) || !is_instant(answer.from_us) ||
       !is_instant(answer.until_us) || !is_instant(answer.stop_us.value_or(0)) ||
-      (!answer.is_removed && is_awaited(*entry, grants_)))
+      (!answer.is_removed && (is_awaited(*entry, grants_) || would_leave_a_gap(answer, *entry, grants_))))
     return false;
   told_us_[answer.grant] = answer.known_us;
   if (answer.is_removed) {

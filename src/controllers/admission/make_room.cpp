@@ -34,13 +34,23 @@ Grants grants_of(const Chains& chains) {
 
 // The planner holds all that exists at any time: the old and the new grants of the moves, and the request's. So a move
 // fits beside everything. A put is planned with the grants unbooked that will be gone when it is decided.
+// An edit keeps its grants, even if it was allowed to interrupt.
+Grants grants_given_up(const Request& request) {
+  if (request.reuses_apart()) return {};
+  absl::flat_hash_set<ChainKey> edited;
+  for (const ledger::Step& step : request.decide.steps) {
+    const auto* put = std::get_if<ledger::Put>(&step);
+    if (put != nullptr && !put->keeps.empty()) edited.insert(chain_key(put->spec->id));
+  }
+  Grants grants = request.reusable;
+  std::erase_if(grants, [&](const GrantPtr& grant) { return edited.contains(grant->chain); });
+  return grants;
+}
+
 class Search {
  public:
   Search(planner::Planner& planner, const Holders& holders, const Request& request, job_pool::Progress& progress)
-      : planner_(planner),
-        holders_(holders),
-        progress_(progress),
-        gone_(request.reuses_apart() ? Grants() : request.reusable) {
+      : planner_(planner), holders_(holders), progress_(progress), gone_(grants_given_up(request)) {
     for (const ledger::Step& step : request.decide.steps) settled_.insert(ledger::id_of(step));
     book(admission::grants_of(request.decide));
   }

@@ -294,7 +294,10 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   // A timed change may take the frames before they could go back.
   const Micros timed_us = chain.timed && chain.timed->from_us != 0 ? chain.timed->from_us : kNever;
   if (candidate.has_switched) {
-    if (candidate.version) end_duty(chain, first_withheld(*candidate.version, std::min(back_us, timed_us)));
+    // If its own instant is still to come, its sources may never begin it.
+    const Micros until_us =
+        candidate.switched_us > tables.time_us ? candidate.switched_us : std::min(back_us, timed_us);
+    if (candidate.version) end_duty(chain, first_withheld(*candidate.version, until_us));
     if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
     // Nobody knows whether its sources switch before they hear, so neither version is due meanwhile.
