@@ -43,6 +43,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [every-frame](every-frame.md): one rule for a source's turns and a sink's words, two cameras in turn, and what the long campaigns found.
 - [one-instance](one-instance.md): switching a spec at one instance, and taking it back if it gives no result.
 - [ready-now](ready-now.md): protection and timed changes where features meet, and the checks that a log entry can reach.
+- [one-change](one-change.md): a change as one object that keeps the old room; it supersedes the trials, handovers and undos of the pages above.
 - [changes-for-clients](changes-for-clients.md): one account of every wait, and what is left to the commands now that a change is an object.
 - [changed-tests-of-changes](changed-tests-of-changes.md): the tests of withdrawn rules, and what each demands now.
 - [planning-questions](planning-questions.md): single points of failure, capacity and other hardware.

@@ -1,6 +1,6 @@
 # Who decides that a new grant starts, and that the old one stops
 
-For changes of spec, [one-instance](one-instance.md) supersedes the overlap that is chosen here.
+For changes of spec, [one-instance](one-instance.md) supersedes the overlap that is chosen here. [one-change](one-change.md) supersedes its life cycle of specs.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Switching a spec at one instance
 
-This supersedes the overlap of [grant-lifecycle](grant-lifecycle.md) for attached chains and for changes that keep their source.
+This supersedes the overlap of [grant-lifecycle](grant-lifecycle.md) for attached chains and for changes that keep their source. [one-change](one-change.md) supersedes its trial and its undo.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Changeovers from a folder, at a set time
 
-[ready-now](ready-now.md) supersedes what this says of outages and of cancelling.
+[ready-now](ready-now.md) supersedes what this says of outages and of cancelling. [one-change](one-change.md) supersedes its life cycle.
 
 ## The problem
 

@@ -1,0 +1,83 @@
+# A change is one object
+
+## The problem
+
+In 0.4.0 a put overwrote a chain's spec before the new one was proven. Three kinds of undo then tried to get the old one back: the ledger's for one chain, the leader's for a changeover, and the
+command's. Each was a second request that could be refused. A chain had five places for a spec, and each place needed its own rules for repairs, drains and protection.
+
+We knew from the count of bugs. Mending 127 found 240 more, of which 70 were regressions. A reviewer, which is a model, traced 127 of the last 234 bugs to 12% of the code, and proposed this design.
+[The manual](../docs/internals/life-cycle.md) describes what was built. This page has the choices that the proposal left open, and where we left it.
+
+## Choices
+
+**A chain's record holds its versions, and a change only names its chains.** The proposal kept the new versions in the change. But agents, repairs and statuses all ask by chain, and one revision of one chain is what the feed sends. With versions in the change,
+a report on one of 10,000 chains would have copied the whole changeover, or needed a second table with revisions. The ledger instead counts how many of a change's chains are ready or proven.
+
+**The status is a sum of the versions, made when a command publishes its draft.** Clients of 0.4.0 keep their fields, and the planner, the feed and the outside referee keep reading one list of grants. The other option was to show versions in the API, which would have broken every client for no gain.
+
+**A request that cannot fail later is committed at once.** Adds, edits and retires have no old version to go back to. To take them through four states would have tripled the log entries of the usual request. They still get an id, and are listed among the recent changes.
+So a new attached chain is not on trial. It says `admitted` until its checklist is settled, and names what is untested.
+
+**Simulated chains that a changeover retires give their room to it.** They have no programs, so there is no trial to fail. To keep their room would have refused the changeovers of every full plant that 0.4.0 admits.
+
+**A chain that a changeover retires says `retired` at once,** as it did in 0.4.0, though it now runs until the instant and comes back at an abort. Its `change_id` says so. The truer answer, `running` until the commit, would have broken scripts that read the answer to a changeover.
+
+**One number for all orders.** Whenever the term of a grant that a source already has changes, the chain's `order` becomes that revision. The feed asks the source's agent, which answers after that batch and keeps no state for it. The alternative was a revision in each heartbeat.
+That costs nothing to send, but it says only what the agent has received, and not at which instance a late source switched, which the sink's duty needs.
+
+**The duty follows the frames.** 0.4.0 kept a tentative duty during a trial, and counted its cycles when the verdict came. Now the duty passes at the switch, and an abort passes it back as a new duty. Nothing waits for a verdict.
+
+**A failed change that interrupted stays on `trial` with a `reason`.** It cannot be `aborted`, since the old specs do not run, and to call it `committed` would commit something that failed. It ends when `apply` puts the old specs again, when the program is mended, or by `commit`.
+
+**Timed changes do not merge, and evict nobody.** That withdraws the rights behind N326, N327, N338 and N359.
+
+**Superseding passes unchanged chains on.** The plain rule, abort and then open a new change, would switch 499 sound chains back and forth to correct one. Chains for which the new request asks the same keep their candidate and its checklist.
+
+## The search
+
+`tests/changes/change_search` runs the real ledger through every order of two requests, one fault and all reports, in 50 scenarios. It has retires, cancels, commits, timed changes, dead sources and restores.
+It visits about 980,000 states in 32 s on four threads. It checks that the old room is kept, that no grant is freed while a source may send on it, that a change ends whole, that nothing untried is committed, and that no state is stuck.
+
+It found two faults in the first draft, which 23 scenes written by hand had not:
+
+- An abort did not wait for the source of a chain that had left the change by a retire. The change said `aborted` while that source could still switch.
+- A put and a retire whose put had not begun could end half made.
+
+## Wrong guesses
+
+- That the ledger would shrink. It has 8,630 lines against 8,589. The old rules, the handover and the undo went, but the ledger now also does what the agents' verdicts, the undoer and the command did.
+- That a version without frames could be settled exactly like one with them. It must not promote its fallback, and it is never revoked.
+- That the ledger alone could choose whom to interrupt. See [changes-for-clients](changes-for-clients.md).
+
+## What it costs
+
+`bench --seed 8377 --part outage waits rate`, on 0.4.0 and on 71a5df55 alternately, on a 32-core machine that ran nothing else. Every check passed, and no chain was revoked.
+
+| Measure | 0.4.0 | The first whole version |
+|---|---|---|
+| Decisions a second | 36,457; 38,306; 37,199 | 30,923; 30,749; 31,895 |
+| Request to `admitted`, median, ms | 1.56; 1.58; 1.57 | 1.65; 1.70; 1.60 |
+| The same, p99 | 2.70; 2.67; 2.70 | 2.83; 2.79; 2.76 |
+| Request to `running`, p99 | 8.1; 8.1; 7.7 | 8.4; 7.9; 7.8 |
+| Outage after the loss of a node, p99 | 70; 80; 80 | 80; 80; 80 |
+| Of eight nodes and the leader | 100; 110; 100 | 120; 110; 100 |
+| Of a switch | 130; 130; 140 | 130; 140; 130 |
+| Of 40 nodes | 150; 160; 160 | 140; 160; 160 |
+
+The rate is 17% lower. Each retire and each move now has a confirmation, which is one more command and one more revision. That is what makes a retire or a cancel true when it is reported.
+
+## Tests of the ledger and of repairs that changed
+
+Each of these tested a rule that is withdrawn. [changed-tests-of-changes](changed-tests-of-changes.md) has those of the API and the commands.
+
+| File | It demanded | It now demands |
+|---|---|---|
+| `succession_test`, three tests | The handover's fields, when a put follows another or the ledger's time is behind. | The same outcomes, by orders and confirmations: the camera that has the duty goes on, and no spec takes over early. |
+| `timed_test`, the tests of a lost reservation | A timed change takes the repair of a lower priority. | It evicts nobody, says what hinders it, and gets room that opens. Those that only varied whom it evicts are deleted. |
+| `timed_test`, cancels | A cancel is refused in the last second, or while its source is not heard. | It decides, and the change stays `aborting`, with its grants booked, until the source confirms. |
+| `timed_test`, a revoked chain with a timed put | It says `admitted` (K20). | It says `revoked`. |
+| `timed_test`, a reservation on a failed node | It stays booked. | It is freed. |
+| `waiting_move_test`, the stranded timed chains | A timed change whose camera is out of touch is made. | It is armed when the camera is back, and otherwise the old spec runs on. |
+| `restore_test` | A chain on a node that has not been heard since says `running`. | It says `admitted`, and names the node as `unconfirmed`. |
+| `repair/graph_test`, one cancel | It is refused while any source cannot hear of it. | The change is `aborting` until all sources have confirmed. |
+| `escape_test`, N342 | Expected to fail: a graph leaves a degraded link while a spare camera is quiet. | Deleted with the field that it set. A migration now waits for no idle entry. |
