@@ -266,6 +266,18 @@ TEST_F(Changes, AnAbortDisplacesAChainWhoseWayBackHasDied) {
   EXPECT_TRUE(need_of(ledger.tables(), *chain("a"))->is_outage());
 }
 
+TEST_F(Changes, ARevokedChainIsAdmittedAsSoonAsAChangeoverPutsItAgain) {
+  run_on("b", kEdgeB);
+  judge(kEdgeB, Condition::failed);
+  find_no_place("b");
+  ASSERT_EQ(chain("b")->state, State::revoked);
+  const ChangeId id = ask({put_of("a", "v1"), put_of("b", "v1", kEdgeC)});
+  EXPECT_EQ(chain("b")->state, State::admitted);
+  EXPECT_FALSE(chain("b")->trouble);
+  ledger.apply({Cancel{.change = id}});
+  EXPECT_EQ(chain("b")->state, State::revoked);
+}
+
 TEST_F(Changes, APutOnPartOfAnOpenChangeIsRefusedByName) {
   const ChangeId id = ask({put_of("a", "v1"), put_of("b", "v1")});
   const Outcome outcome = ledger.apply(request({put_of("a", "v2")}));

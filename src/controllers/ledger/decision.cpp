@@ -220,6 +220,8 @@ class Ledger::Decision {
     version.is_held = !own.overlaps;
     version.is_candidate = true;
     version.has_frames = false;
+    // A revocation ends with the next put, so it is no longer the chain's state.
+    if (!own.at && chain.committed.over()) chain.committed.has_frames = false;
     ledger_.add_grants(chain, version, put.grants);
   }
 

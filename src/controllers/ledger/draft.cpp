@@ -161,7 +161,7 @@ Chain status_of(const Tables& tables, Draft draft) {
   Chain chain{shown, std::move(record), {all}};
   if (const std::optional<Candidate>& immediate = all->immediate; immediate && immediate->kind == Candidate::retire) {
     static_cast<Version&>(chain) = {shown.spec, State::retired, shown.generation, shown.spec_revision, shown.grants};
-  } else if (immediate && immediate->version && !immediate->has_switched && all->committed.state != State::retired) {
+  } else if (immediate && immediate->version && all->committed.has_frames && all->committed.state != State::retired) {
     tell_of_committed(tables, all->committed, chain);
   } else if (all->timed && all->timed->version && &shown == &*all->timed->version) {
     // Nothing is due before its time, so a lost path only hinders it.
