@@ -59,6 +59,17 @@ TEST(Leveller, TheSinkKeepsSomeOfTheDeadline) {
   EXPECT_EQ(analysis::proof_fault(*desk.plant, spec, *grant), std::nullopt);
 }
 
+TEST(Leveller, AProtectedChainKeepsSlackForItsFallbackToStartLate) {
+  const Cell cell(2, 1, kMixed);
+  Desk desk(cell.sketch.plant());
+  Spec spec = chain(cell.camera, cell.plc, 100'000, {1'000}, 60'000);
+  spec.bytes = 100'000;  // 10 ms on each of two links
+  spec.protection = Protection::edge;
+  const GrantPtr grant = desk.admit(spec).front();
+  spec.deadline_us = 62'000;
+  EXPECT_EQ(analysis::proof_fault(*desk.plant, spec, *grant), std::nullopt);
+}
+
 // A levelled grant that failed its proof would be dropped in silence, and the chain refused. A chain with a survival
 // time is not levelled, so it shows what fits.
 TEST(Leveller, LevellingCostsNoChainItsPlace) {

@@ -159,7 +159,7 @@ TEST(Protection, SlackInTheDeadlineBuysAShorterGapAndTheOfferIsKept) {
 
 TEST(Protection, NoSurvivalTimeThatIsKeptIsCalledOutOfReach) {
   int checked = 0;
-  for (int seed = 0; seed < 400; ++seed) {
+  for (int seed = 0; seed < 1'500; ++seed) {
     workshop::Dice dice(seed);
     const workshop::RandomPlant made = workshop::random_plant(dice, workshop::kTiming, 5);
     Spec spec =

@@ -76,19 +76,22 @@ std::vector<std::int32_t> agent_hops_from(const Plant& plant, const Ends& ends) 
   return hops;
 }
 
-// A lower bound on what switch_over finds for the loss of a node that runs the stage, or of the link to it. The frames
-// on their way there are lost, and so are those that follow until the loss is noticed. A fallback wins some of that
-// back by starting late, but its job and the way to the sink must still fit in the deadline.
-Micros least_gap_us(const Plant& plant, const Spec& spec, const Stage& stage, NodeIndex node, std::int64_t hops_there,
-                    std::int64_t hops_back) {
+// A lower bound on the time that frames are lost for when the node, or the link to it, fails. As in switch_over, that
+// is the frames on their way there, and those that follow until the loss is noticed.
+Micros least_loss_us(const Plant& plant, const Spec& spec, NodeIndex node, std::int64_t agent_hops) {
   // A result that leaves by the node's only link is lost with that link too.
-  const Micros ticks = hops_there + (is_line(spec) && plant.ports(node).size() == 1 ? 1 : 0);
-  const Micros latest_start_us =
-      latest_deadline_us(spec) - wcet_on(stage, plant.nodes()[node]) - hops_back * plant.timing().slot_us;
-  const Micros lost_us = ticks * micros(timers::kTick + timers::kTickSlack) +
-                         micros(timers::kTick + timers::kSwitchMargin) - latest_start_us;
-  const Cycles cycles(spec);
-  return lost_us <= 0 ? 0 : cycles.start_of(cycles.containing(lost_us - 1) + 1);
+  const std::int64_t ticks = agent_hops + (is_line(spec) && plant.ports(node).size() == 1 ? 1 : 0);
+  return ticks * micros(timers::kTick + timers::kTickSlack) + micros(timers::kTick + timers::kSwitchMargin);
+}
+
+// A fallback wins some of that time back by starting late. But its job on the node, and the way from there to the sink,
+// must still fit in the deadline.
+Micros latest_start_us(const Topology& topology, const Spec& spec, const Stage& stage, NodeIndex node,
+                       std::int64_t agent_hops) {
+  const Plant& plant = topology.plant();
+  const Slots each_hop = 1 + (plant.has_segments() ? 0 : topology.transits()[topology.mildest_link()].least());
+  return latest_deadline_us(spec) - wcet_on(stage, plant.nodes()[node]) -
+         agent_hops * each_hop * plant.timing().slot_us;
 }
 
 Spec without_protection(Spec spec) {
@@ -112,17 +115,19 @@ bool is_survival_out_of_reach(GrantSearch& search, const Spec& spec) {
   };
   const std::vector<std::int32_t> there = agent_hops_from(plant, sources_of(spec));
   const std::vector<std::int32_t> back = agent_hops_from(plant, sinks_of(spec));
-  const auto has_a_node = [&](const Stage& stage) {
+  const Cycles cycles(spec);
+  const Micros allowed_us = cycles.start_of(cycles.containing(*spec.survival_us));  // a gap is of whole cycles
+  return std::ranges::any_of(spec.stages, [&](const Stage& stage) {
+    Micros loss_us = kNever;
+    Micros start_us = 0;
     for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-      if (plant.capacity(node_resource(node)) == 0 || std::max(there[node], back[node]) == INT32_MAX ||
-          !analysis::may_run(plant, stage, node))
-        continue;
-      if (least_gap_us(plant, spec, stage, node, there[node], back[node]) <= spec.survival_us || is_unavoidable(node))
-        return true;
+      if (plant.capacity(node_resource(node)) == 0 || !analysis::may_run(plant, stage, node)) continue;
+      if (is_unavoidable(node)) return false;
+      loss_us = std::min(loss_us, least_loss_us(plant, spec, node, there[node]));
+      start_us = std::max(start_us, latest_start_us(search.topology(), spec, stage, node, back[node]));
     }
-    return false;
-  };
-  return !std::ranges::all_of(spec.stages, has_a_node);
+    return loss_us - start_us > allowed_us;
+  });
 }
 
 bool is_impossible(GrantSearch& search, const Spec& spec, std::optional<PartIndex> unsurvived) {

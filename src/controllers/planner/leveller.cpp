@@ -141,7 +141,7 @@ void Leveller::raise_each(std::span<Crossing> crossings, Slots start, Slots end)
   std::ranges::stable_sort(open, std::greater(), [](const Crossing* crossing) { return crossing->leg->cost; });
   for (bool has_raised = true; std::exchange(has_raised, false);) {
     for (Crossing*& crossing : open) {
-      if (crossing == nullptr || crossing->headroom == kMostHeadroom) continue;
+      if (crossing == nullptr || crossing->headroom == kMostHeadroom || effort_.spent()) continue;
       ++crossing->headroom;
       if (arrives(crossings, start, end)) {
         has_raised = true;
