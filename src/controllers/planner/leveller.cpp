@@ -33,6 +33,17 @@ float idle_bytes(const Leg& leg, Slots period) {
                   static_cast<float>(leg.capacity));
 }
 
+// The bytes of the full frames that so many slots have room for. The compiler turns this into vector instructions.
+constexpr Slots kBlock = 16;
+std::int64_t room_in_block(const std::int32_t* free, std::int32_t kept, std::int32_t most) {
+  std::uint32_t frames = 0;
+  for (Slots slot = 0; slot < kBlock; ++slot) {
+    const std::int32_t room = std::min(std::max(free[slot] - kept, 0), most);
+    frames += static_cast<std::uint32_t>(room) / static_cast<std::uint32_t>(kFullFrame);
+  }
+  return frames * kFullFrame;
+}
+
 void append(Timetable::Runs& runs, Slots first, Slots count, std::int64_t amount) {
   if (!runs.empty() && runs.back().amount == amount && runs.back().first + runs.back().count == first) {
     runs.back().count += static_cast<std::int32_t>(count);
@@ -83,6 +94,26 @@ Leveller::Limit Leveller::limit_at(const Leg& leg, Headroom headroom) const {
           .exempt = static_cast<Slots>(exempt)};
 }
 
+// A quick way through most of a long message, where all slots have the same limit and none is held whole. Lowers
+// `unsent` by what is sent up to the slot that it returns.
+Slots Leveller::skip_blocks(const Crossing& crossing, const Limit& limit, Slots slot, Slots end,
+                            std::int64_t& unsent) const {
+  if (limit.exempt > 0 || limit.most >= crossing.leg->capacity || period_ < kBlock) return slot;
+  for (Slots at = slot % period_; slot + kBlock <= end; slot += kBlock) {
+    const std::int32_t* free = &crossing.free[at];
+    std::array<std::int32_t, kBlock> wrapped;
+    if (const Slots before_end = period_ - at; before_end < kBlock) {
+      std::copy_n(crossing.free.begin(), kBlock - before_end, std::copy_n(free, before_end, wrapped.begin()));
+      free = wrapped.data();
+    }
+    const std::int64_t room = room_in_block(free, limit.kept, limit.most);
+    if (room + kFullFrame > unsent) break;
+    unsent -= room;
+    at += at + kBlock < period_ ? kBlock : kBlock - period_;
+  }
+  return slot;
+}
+
 Slots Leveller::cross(const Crossing& crossing, Slots ready, Slots end, Timetable::Runs* runs) const {
   const std::int32_t capacity = crossing.leg->capacity;
   const Limit limit = limit_at(*crossing.leg, crossing.headroom);
@@ -91,8 +122,8 @@ Slots Leveller::cross(const Crossing& crossing, Slots ready, Slots end, Timetabl
   // A frame may go on into the next slot only if the message holds both of them whole.
   std::int32_t begun = 0;  // bytes of such a frame
   Slots unlisted = 0;      // whole slots in which no frame has ended yet
-  Slots slot = ready;
-  for (Slots at = ready % period_, tooth = ready % comb_; unsent > 0 && slot < end; ++slot) {
+  Slots slot = runs == nullptr ? skip_blocks(crossing, limit, ready, end, unsent) : ready;
+  for (Slots at = slot % period_, tooth = slot % comb_; unsent > 0 && slot < end; ++slot) {
     const std::int32_t room = std::clamp(crossing.free[at] - (tooth < limit.exempt ? 0 : limit.kept), 0, limit.most);
     at = at + 1 == period_ ? 0 : at + 1;
     tooth = tooth + 1 == comb_ ? 0 : tooth + 1;

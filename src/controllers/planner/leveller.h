@@ -57,6 +57,7 @@ class Leveller {
   // Returns when the message has crossed the link, or kForever if that is after `end`. Lists its slots in `runs`, if
   // that is not null, but does not take them.
   Slots cross(const Crossing& crossing, Slots ready, Slots end, Timetable::Runs* runs) const;
+  Slots skip_blocks(const Crossing& crossing, const Limit& limit, Slots slot, Slots end, std::int64_t& unsent) const;
   [[nodiscard]] bool arrives(std::span<const Crossing> crossings, Slots start, Slots end) const;
   void replace_runs(std::span<const Crossing> crossings, Slots start, Slots end) const;
   void raise_each(std::span<Crossing> crossings, Slots start, Slots end) const;
