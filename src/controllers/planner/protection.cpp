@@ -191,7 +191,8 @@ class Protector {
     const Marking banned(search_.marks(), covers, kBanned);
     if (!is_edge(plant_, part)) return add_searched(part, covers, false) || add_searched(part, covers, true);
     if (add_mirrored(part, covers, false)) return true;
-    if (detours().neighbours_of(index_of_part(part)) >= kLargeBay)
+    // A way through the reserve that is there has waits in it, which leave no time to start late.
+    if (spec_.survival_us || detours().neighbours_of(index_of_part(part)) >= kLargeBay)
       return add_mirrored(part, covers, true) || add_searched(part, covers, false) || add_searched(part, covers, true);
     return add_searched(part, covers, false) || add_mirrored(part, covers, true) || add_searched(part, covers, true);
   }
