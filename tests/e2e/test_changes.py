@@ -157,7 +157,7 @@ class Trials(Changes):
         successor = line("wide", "bad", "cam-2", labels={"line": "4"})
         self.assertIn("1 kept", self.apply(successor, *PRUNE, "--timeout", "3s", expect=5).stdout)
         self.cluster.cli("retire", "wide")
-        self.apply(successor, *PRUNE, "--atomic", "--no-wait")
+        self.assertNotIn("Done", self.apply(successor, *PRUNE, "--atomic", "--no-wait").stdout)
         number = self.cluster.status("wide")["change_id"]
         wait_for(lambda: "untested" in self.attention(), "the trial to wait")
         self.mood("cam-2", "")
@@ -263,6 +263,13 @@ class Confirmations(Changes):
         self.assertEqual([grant["phase"] for grant in status["grants"]], ["draining"])
         self.tell_the_cameras_agent("restore")
         wait_for(lambda: not self.cluster.status("weld")["grants"], "the room to be freed")
+
+    def test_a_change_names_an_agent_that_is_lost_while_it_prepares(self):
+        slow = chain("weld", stages=[{"wcet_us": 1000, "out_bytes": 64, "program": "slow", "startup_us": 50_000_000}])
+        number = self.cluster.put(slow)["change_id"]
+        self.tell_the_cameras_agent("cut")
+        wait_for(lambda: "to be heard" in self.cluster.cli("explain", "weld").stdout, "the agent to be named")
+        self.assertIn("to be heard", self.change(number)["waiting"])
 
     def test_a_failed_source_is_named_and_holds_up_nothing(self):
         number = self.send(put(chain("new")), at=in_seconds(3600))

@@ -169,7 +169,8 @@ void Changeover::print_open_changes() const {
   std::set<ChangeId> told;
   for (const Item& item : items_) {
     const json::value& change = open_change_of(item);
-    const bool is_of_note = has_failed_for_good(item) || (patience_.waits && !change.is_null() && is_unfinished(item));
+    const bool is_of_note = has_failed_for_good(item) ||
+                            ((patience_.waits || !item.change.spec) && !change.is_null() && is_unfinished(item));
     if (!is_of_note || told.size() == kMostRefusals || !told.insert(item.made).second) continue;
     const std::string note = note_on_change(change);
     remark(fmt::format("Change {} is still open ({}){}{}.", item.made, text_of(change, "state"),
@@ -193,6 +194,7 @@ void Changeover::print(bool as_json) const {
     return print_json({{"revision", revision_},
                        {"dry_run", dry_run_},
                        {"atomic", atomic_},
+                       {"change_id", atomic_ && !whole_.empty() ? json::value(whole_.front()->made) : nullptr},
                        {"at", is_timed() ? json::value(at_) : nullptr},
                        {"moved", moved},
                        {"results", results}});
@@ -202,7 +204,9 @@ void Changeover::print(bool as_json) const {
   print_line("");
   print_moved(moved, dry_run_);
   const std::string when = is_timed() ? " for " + local_time_text(at_) : "";
-  const bool is_over = unconfirmed_.empty() && !(patience_.waits && is_unfinished());
+  // Without waiting, a put is done once it is admitted. A retire is not while its chain may run on.
+  const auto is_left = [&](const Item& item) { return (patience_.waits || !item.change.spec) && is_unfinished(item); };
+  const bool is_over = unconfirmed_.empty() && std::ranges::none_of(items_, is_left);
   const char* outcome = !is_timed()                                     ? (is_over ? "Done" : "Recorded")
                         : changes_some() || count(Effect::refused) == 0 ? "Set"
                                                                         : "Not set";

@@ -100,6 +100,7 @@ std::vector<Changeover::Item*> Changeover::on_trial() {
 }
 
 void Changeover::await_trials() {
+  if (is_timed()) return;
   read_open_changes();
   await_none([&] { return on_trial(); }, "pass the trial");
 }
@@ -151,14 +152,14 @@ void Changeover::follow(std::span<Item* const> items) {
 std::string Changeover::why_waiting(std::span<Item* const> items) const {
   json::array ids;
   for (const Item* item : items) {
+    if (std::string of_change = text_of(open_change_of(*item), "waiting"); !of_change.empty()) return of_change;
     if (const std::string words = text_of(item->result, "waits_for"); !words.empty())
       return fmt::format("{} waits for {}", item->change.id, words);
     if (const json::array& untested = list_of(item->result, "untested"); is_pruning_ && !untested.empty())
       return fmt::format("{} has had no real frame for {}", item->change.id, some_of(untested));
     ids.emplace_back(item->change.id);
   }
-  const std::string of_change = text_of(open_change_of(*items.front()), "waiting");
-  return of_change.empty() ? some_of(ids, 3) : of_change;
+  return some_of(ids, 3);
 }
 
 bool Changeover::await_none(absl::FunctionRef<std::vector<Item*>()> awaited, const char* aim) {

@@ -201,13 +201,14 @@ void print_measured(const json::value& measured) {
 }
 
 void print_waits(client::Client& client, const json::value& chain) {
-  const bool waits = field_of(chain, "waits_for").is_string();
+  std::string note;
   if (const ChangeId id = integer_of(chain, "change_id"); id != 0) {
     const json::value change = client::get(client, client::change_path(id));
-    const std::string note = waits ? text_of(change, "message") : note_on_change(change);
+    note = note_on_change(change);
     say("It is in change {} ({}){}{}.", id, text_of(change, "state"), note.empty() ? "" : ": ", note);
   }
-  if (waits) say("It waits for {}.", text_of(chain, "waits_for"));
+  if (const std::string words = text_of(chain, "waits_for"); note.find(words) == std::string::npos)
+    say("It waits for {}.", words);
   if (const json::array& untested = client::list_of(chain, "untested"); !untested.empty())
     say("Untested so far: {}.", some_of(untested));
 }
@@ -265,10 +266,11 @@ int explain(const Arguments& arguments) {
   for (const json::value& grant : client::list_of(chain, "grants")) {
     const std::string role = text_of(grant, "role");
     print_grant(grant,
-                role == "standby"                    ? "Standby"
-                : role == "second_copy"              ? "Second copy"
-                : client::flag_of(grant, "upcoming") ? "Grant for its timed change"
-                                                     : "Grant",
+                role == "standby"                      ? "Standby"
+                : role == "second_copy"                ? "Second copy"
+                : client::flag_of(grant, "upcoming")   ? "Grant for its timed change"
+                : client::flag_of(grant, "other_spec") ? "Grant of the spec before"
+                                                       : "Grant",
                 text_of(chain, "source"));
   }
   if (field_of(chain, "exposed").is_object()) print_protection(chain);

@@ -45,6 +45,9 @@ std::string waits_for(const Chain& chain, const Plant& plant) {
   if (std::string words = confirmations_for(chain, plant); !words.empty()) return words;
   if (chain.state == State::retired) return {};
   if (chain.state == State::displaced) return "a new place";
+  const Candidate* candidate = chain.immediate();
+  if (candidate != nullptr && candidate->version && candidate->version->state == State::displaced)
+    return "a place for its new spec";
   if (chain.source_missing || chain.sink_missing) {
     return !chain.sink_missing     ? "a program to attach as its source"
            : !chain.source_missing ? "a program to attach as its sink"

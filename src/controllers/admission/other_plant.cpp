@@ -115,14 +115,16 @@ Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_
   std::vector<Applicant> applicants;
   std::map<Micros, std::vector<ledger::Step>> timed;
   for (const ChainPtr& chain : today.sorted_chains()) {
-    if (chain->over() || left_out.contains(chain->id())) continue;
+    const bool comes_later = chain->state == State::revoked && chain->timed && chain->next().spec;
+    if ((chain->over() && !comes_later) || left_out.contains(chain->id())) continue;
     try {
-      const Applicant applicant = translate(*chain, *today.plant, *other.plant);
+      std::optional<Applicant> applicant;
+      if (!chain->is_waiting() && !comes_later) applicant = translate(*chain, *today.plant, *other.plant);
       if (chain->timed) {
         ledger::Step step = timed_step_of(*chain, *today.plant, *other.plant);
         timed[chain->next().at.wall_us].push_back(std::move(step));
       }
-      if (!chain->is_waiting()) applicants.push_back(applicant);
+      if (applicant) applicants.push_back(std::move(*applicant));
     } catch (const InputError& error) {
       result.refused.push_back({chain->id(), make_refusal(Reason::impossible, error.what())});
     }

@@ -21,21 +21,23 @@ constexpr std::size_t kDefaultLimit = 1'000;
 constexpr Micros kWaitForConfirmations = kSecond;
 constexpr Micros kLookEvery = 20 * kMillisecond;
 
-void note_wait(Outstanding& outstanding, const Chain& chain, const Plant& plant) {
+void note_wait(Outstanding& outstanding, const Chain& chain, const ledger::Tables& tables) {
+  const Plant& plant = *tables.plant;
   for (const NodeIndex node : unconfirmed_of(chain)) outstanding.unconfirmed.insert(plant.nodes()[node].id);
-  std::string words = waits_for(chain, plant);
+  std::string words = cause_of_wait(tables, chain);
   if (words.empty() || (outstanding.waiting++ > 0 && chain.id() > outstanding.waiting_chain)) return;
   outstanding.waiting_chain = chain.id();
   outstanding.waits_for = std::move(words);
 }
 
-void note_candidate(Outstanding& outstanding, const Chain& chain, const Candidate& candidate, const Plant& plant) {
+void note_candidate(Outstanding& outstanding, const Chain& chain, const Candidate& candidate,
+                    const ledger::Tables& tables) {
   // Until its instant, an armed change waits for nothing that the chain's present spec lacks.
   if (candidate.state != ChangeState::armed || !chain.unconfirmed.empty() || chain.hindrance)
-    note_wait(outstanding, chain, plant);
+    note_wait(outstanding, chain, tables);
   if (!candidate.version && candidate.kind != Candidate::interruption) return;
   const Version& version = candidate.version ? *candidate.version : chain.committed();
-  for (std::string& name : untested_names(version, plant)) outstanding.untested.insert(std::move(name));
+  for (std::string& name : untested_names(version, *tables.plant)) outstanding.untested.insert(std::move(name));
   outstanding.is_idle |= candidate.state == ChangeState::trial && is_trial_idle(chain);
   outstanding.startup_us = std::max(outstanding.startup_us, startup_of(*version.spec));
 }
@@ -96,6 +98,22 @@ void look_for_aborts(Call& call, const std::vector<ChangeId>& changes, Micros un
 
 }  // namespace
 
+std::string cause_of_wait(const ledger::Tables& tables, const Chain& chain) {
+  const Plant& plant = *tables.plant;
+  const bool is_preparing = chain.immediate() != nullptr && !chain.immediate()->is_ready;
+  std::optional<PartIndex> unheard;
+  const auto is_unheard = [&](PartIndex part) {
+    if (!is_link_part(part) && is_out_of_touch(tables.health[part].condition)) unheard = part;
+    return unheard.has_value();
+  };
+  for (const Holding& holding : chain.grants) {
+    const bool holds_it_up = holding.phase == Phase::installing || (is_preparing && holding.phase == Phase::active);
+    if (holds_it_up && chain.unconfirmed.empty() && any_part(plant, *holding.grant, is_unheard))
+      return fmt::format("the agent of {} to be heard", plant.part_id(*unheard));
+  }
+  return waits_for(chain, plant);
+}
+
 std::string Outstanding::account() const {
   if (waiting == 0) return {};
   const std::string others = waiting == 1   ? ""
@@ -105,16 +123,15 @@ std::string Outstanding::account() const {
 }
 
 OutstandingByChange::OutstandingByChange(const ledger::Tables& tables, const Census& census) {
-  const Plant& plant = *tables.plant;
   for (const ChainPtr& chain : census.of_note) {
-    for (const ChangeId id : chain->aborting) note_wait(by_change_[id], *chain, plant);
+    for (const ChangeId id : chain->aborting) note_wait(by_change_[id], *chain, tables);
     // A change can end before a source has confirmed it: a retire, an operator's commit, or one whose source has
     // failed.
     if (chain->change_id() == 0 && !chain->unconfirmed.empty())
-      note_wait(by_change_[chain->last_change], *chain, plant);
+      note_wait(by_change_[chain->last_change], *chain, tables);
     if (!chain->versions) continue;
     for (const auto* candidate : {&(*chain->versions)->immediate, &(*chain->versions)->timed}) {
-      if (*candidate) note_candidate(by_change_[(*candidate)->change], *chain, **candidate, plant);
+      if (*candidate) note_candidate(by_change_[(*candidate)->change], *chain, **candidate, tables);
     }
   }
 }

@@ -13,6 +13,9 @@
 
 namespace hollowmere::api {
 
+// As waits_for, but names an agent that is out of touch if that is why a grant does not start.
+std::string cause_of_wait(const ledger::Tables& tables, const Chain& chain);
+
 // What a change's chains have yet to do.
 struct Outstanding {
   std::set<std::string> unconfirmed;  // sources

@@ -253,6 +253,7 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
   out.objects("grants", std::span(grants.begin(), fallbacks.begin()), [&](Object& entry, const Holding& holding) {
     add_grant(entry, around, chain, holding);
     if (chain.is_upcoming(holding)) entry.add("upcoming", true);
+    if (holding.generation != chain.generation && !chain.is_upcoming(holding)) entry.add("other_spec", true);
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
     entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "api/changes.h"
 #include "api/parts.h"
 #include "api/routes.h"
 #include "api/survey.h"
@@ -15,7 +16,6 @@
 #include "base/sorted.h"
 #include "format/read.h"
 #include "model/hosts.h"
-#include "model/waits.h"
 #include "repair/what_if.h"
 
 namespace hollowmere::api {
@@ -50,13 +50,13 @@ void add_hosted(const ledger::Tables& tables, const std::vector<PartIndex>& part
 }
 
 // The first few of the moving chains that wait for more than a moment's work.
-void add_waits(Object& out, std::vector<ChainPtr> moving, const Plant& plant) {
+void add_waits(Object& out, std::vector<ChainPtr> moving, const ledger::Tables& tables) {
   constexpr std::size_t kMostWaits = 20;
-  std::erase_if(moving, [&](const ChainPtr& chain) { return waits_for(*chain, plant).empty(); });
+  std::erase_if(moving, [&](const ChainPtr& chain) { return cause_of_wait(tables, *chain).empty(); });
   std::ranges::sort(moving, {}, &Chain::id);
   moving.resize(std::min(moving.size(), kMostWaits));
   out.objects("waiting", moving, [&](Object& entry, const ChainPtr& chain) {
-    entry.add("id", chain->id()).add("waits_for", waits_for(*chain, plant));
+    entry.add("id", chain->id()).add("waits_for", cause_of_wait(tables, *chain));
   });
 }
 
@@ -100,7 +100,7 @@ void answer_progress(Call& call, const ledger::Tables& tables, const std::vector
       entry.list("chains", riders[part], std::mem_fn(&Chain::id));
     });
     add_ids(out, "moving", moving);
-    add_waits(out, moving, plant);
+    add_waits(out, moving, tables);
     add_untested(out, call.context.surveys.census(tables).of_note, plant);
     add_losses(out, "stuck", stuck, plant);
   }));
