@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "changes/two_lines.h"
+#include "model/waits.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -132,6 +133,16 @@ TEST_F(Changes, NobodyGetsTheRoomOfAChainThatAChangeoverRetiresUntilTheCommit) {
   EXPECT_EQ(chain("b")->state, State::running);
   EXPECT_EQ(chain("b")->failed_change.value()->why->reason, Reason::undone);
   EXPECT_THAT(chain("a")->failed_change.value()->why->message, HasSubstr("it is broken"));
+}
+
+TEST_F(Changes, AChainThatAChangeoverRetiresIsNotOverUntilItHasStopped) {
+  ask({Retire{"b"}, put_of("a", "v1")});
+  pass(3'600 * kSecond);
+  EXPECT_EQ(chain("b")->state, State::running);
+  EXPECT_TRUE(is_retiring(*chain("b")));
+  switch_on_stopped_lines();
+  EXPECT_EQ(chain("b")->state, State::retired);
+  EXPECT_FALSE(is_retiring(*chain("b")));
 }
 
 TEST_F(Changes, ARetireHoldsThoughTheChangeoverThatRetiredItFirstFails) {

@@ -94,8 +94,10 @@ class FailedTrials(Line):
             self.assertEqual((change["state"], sorted(change["chains"])), ("preparing", ["next", "weld"]))
         on_time = self.cluster.delivery()["weld"]["on_time"]
         wait_for(lambda: self.cluster.delivery()["weld"]["on_time"] > on_time + 15, "the old chain to run on")
+        status = self.cluster.status("weld")
+        self.assertEqual((status["state"], status["retiring"], status["applied"]["by"]), ("running", True, "admin"))
         self.cluster.cli("cancel", "--id", change["id"])
-        self.cluster.wait_state("weld", "running")
+        self.assertNotIn("retiring", self.cluster.wait_state("weld", "running"))
 
     def test_nothing_is_pruned_for_a_successor_with_other_ends_that_lacks_its_programs(self):
         successor = {**weld("good"), "id": "next", "source": "cam-2", "sink": "cam-2"}

@@ -1,6 +1,7 @@
 #include "simulation/change_rules.h"
 
 #include "model/graph.h"
+#include "model/waits.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -209,7 +210,8 @@ void ChangeRules::review(const std::string& id) {
     world_.require(is_in(*status, change_id), "{} has left change {} for no reason", id, change_id);
     (is_shown(*change.told) ? expected : next.emplace()) = wish->second.spec;
   }
-  const SpecPtr shown = status->state == State::retired || status->is_waiting() ? nullptr : status->spec;
+  const SpecPtr shown =
+      status->state == State::retired || is_retiring(*status) || status->is_waiting() ? nullptr : status->spec;
   world_.require(is_same(shown, expected), "{} has {}, though by what clients were told it has {}", id, name_of(shown),
                  name_of(expected));
   world_.require(

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "model/waits.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -155,7 +156,8 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
                           "a change of {} was not set for its time", status.id());
   }
   if (put == nullptr)
-    return world_.require(status.state == State::retired, "a retire of {} did not end it", status.id());
+    return world_.require(status.state == State::retired || (decide.changeover && is_retiring(status)),
+                          "a retire of {} did not end it", status.id());
   world_.require(record_.was_admitted(serial_of(*put->spec)), "{} was acknowledged, and is not in the history",
                  status.id());
   if (write.wait_running) return;  // its status may be a later one

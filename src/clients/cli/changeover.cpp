@@ -294,7 +294,9 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
   const auto has_begun = [](const Item* item) {
     return item->change.spec && is_attached(item->before) && is_in_force(item->before) && is_untried(item->before);
   };
-  const auto is_pruned_already = [](const Item* item) { return item->change.pruned && !item->was_live; };
+  const auto is_pruned_already = [](const Item* item) {
+    return item->change.pruned && (!item->was_live || client::flag_of(item->before, "retiring"));
+  };
   const bool has_other_successor =
       has_times_to_set() || (std::ranges::any_of(others, has_begun) && std::ranges::none_of(items, is_pruned_already));
   return !is_timed() && has_other_successor && others.size() < items.size() && advised(others, true).empty();

@@ -19,7 +19,7 @@ using client::text_of;
 constexpr Micros kLeastWaitForSources = kSecond;
 
 bool lacks_an_end(const json::value& result) {
-  return flag_of(result, "source_missing") || flag_of(result, "sink_missing");
+  return (flag_of(result, "source_missing") || flag_of(result, "sink_missing")) && !flag_of(result, "retiring");
 }
 
 bool is_getting_ready(const json::value& result) {
@@ -55,7 +55,7 @@ bool Changeover::has_failed_for_good(const Item& item) const {
 bool Changeover::is_unfinished(const Item& item) const {
   if (!item.last || item.undone || is_refused(item)) return false;
   if (is_timed()) return is_getting_ready(item.result);
-  return is_starting(item.result) || (item.is_in_whole && !open_change_of(item).is_null());
+  return (item.change.spec && is_starting(item.result)) || (item.is_in_whole && !open_change_of(item).is_null());
 }
 
 std::size_t Changeover::not_running() const {
@@ -116,7 +116,7 @@ void Changeover::read_open_changes() {
 
 // The result stays that of the spec which this changeover sent.
 void Changeover::follow(Item& item, const json::value& status) const {
-  const bool is_retired = text_of(status, "state") == "retired";
+  const bool is_retired = text_of(status, "state") == "retired" || flag_of(status, "retiring");
   const json::value& failure = field_of(status, "failed_change");
   const bool is_own = item.change.spec ? spec_in(status) == spec_in(item.result) && !is_retired
                                        : is_retired || failure.is_null() || is_timed();
@@ -201,7 +201,12 @@ void Changeover::settle() {
   }
   // Those that run already are read again only once, when the others have decided their change.
   const std::vector<Item*> open = unfinished();
-  await_none([&] { return select(is_starting); }, "run");
+  const auto starting = [&] {
+    std::vector<Item*> items = select(is_starting);
+    std::erase_if(items, [](const Item* item) { return !item->change.spec; });
+    return items;
+  };
+  await_none(starting, "run");
   if (std::ranges::any_of(open, &Item::is_in_whole)) follow(whole_);
   await_none(unfinished, "finish their change");
 }

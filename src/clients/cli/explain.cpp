@@ -207,6 +207,7 @@ void print_waits(client::Client& client, const json::value& chain) {
     note = note_on_change(change);
     say("It is in change {} ({}){}{}.", id, text_of(change, "state"), note.empty() ? "" : ": ", note);
   }
+  if (client::flag_of(chain, "retiring")) say("That change retires it, and it runs until the switch.");
   if (const std::string words = text_of(chain, "waits_for"); note.find(words) == std::string::npos)
     say("It waits for {}.", words);
   if (const json::array& untested = client::list_of(chain, "untested"); !untested.empty())

@@ -70,8 +70,10 @@ json::array untested_after(client::Client& client, const json::value& begun) {
   for (const json::value& part : list_of(begun, "parts")) {
     for (const json::value& id : list_of(part, "chains")) moved.emplace(id.as_string());
   }
-  json::array untested;
   const json::value all = client::get(client, "/v1/maintenance");
+  for (const json::value& id : list_of(all, "moving")) moved.erase(std::string(id.as_string()));
+  for (const json::value& loss : list_of(all, "stuck")) moved.erase(text_of(loss, "id"));
+  json::array untested;
   std::ranges::copy_if(list_of(all, "untested"), std::back_inserter(untested),
                        [&](const json::value& entry) { return moved.contains(text_of(entry, "id")); });
   return untested;

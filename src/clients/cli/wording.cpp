@@ -57,6 +57,8 @@ std::string note_on(const boost::json::value& status) {
     return fmt::format("has no {} attached", !lacks_sink ? "source" : !lacks_source ? "sink" : "source and no sink");
   if (field_of(status, "waits_for").is_string() && field_of(field_of(status, "next"), "hindrance").is_null())
     return "waits for " + text_of(status, "waits_for");
+  if (client::flag_of(status, "retiring"))
+    return fmt::format("stops when change {} switches", text_of(status, "change_id"));
   if (text_of(status, "state") == "retired" && field_of(status, "change_id").is_number())
     return fmt::format("comes back if change {} is aborted", text_of(status, "change_id"));
   if (field_of(status, "without").is_array()) return "runs without " + some_of(client::list_of(status, "without"));

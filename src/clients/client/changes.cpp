@@ -140,11 +140,13 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "protection_missing",
                               "failed_change",
                               "change_id",
+                              "retiring",
                               "unconfirmed",
                               "untested",
                               "waits_for",
                               "reserved",
                               "interrupted",
+                              "outdated",
                               "without",
                               "standby_missing",
                               "degraded",
@@ -173,7 +175,10 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "cycle_us",
                               "removed_edge_nodes"});
   const std::size_t state = status.get("state").one_of({"retired", "revoked", "admitted", "running", "displaced"});
-  if (state == 0 || (state == 1 && has_lost_its_nodes(status.get("spec"), plant))) return std::nullopt;
+  const auto retiring = status.find("retiring");
+  if (state == 0 || (retiring && retiring->value() == true) ||
+      (state == 1 && has_lost_its_nodes(status.get("spec"), plant)))
+    return std::nullopt;
   Change change = put_of(status, plant);
   if (const auto id = status.find("id"); id && id->text() != change.id)
     id->fail(fmt::format("is {}, but spec.id is {}", format::quote(id->text()), format::quote(change.id)));

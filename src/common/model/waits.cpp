@@ -43,7 +43,7 @@ bool is_on_trial(const Chain& chain, const Holding& holding) {
 std::string waits_for(const Chain& chain, const Plant& plant) {
   if (chain.state == State::revoked) return {};
   if (std::string words = confirmations_for(chain, plant); !words.empty()) return words;
-  if (chain.state == State::retired) return {};
+  if (chain.state == State::retired || is_retiring(chain)) return {};
   if (chain.state == State::displaced) return "a new place";
   const Candidate* candidate = chain.immediate();
   if (candidate != nullptr && candidate->version && candidate->version->state == State::displaced)
@@ -62,6 +62,10 @@ std::string waits_for(const Chain& chain, const Plant& plant) {
       return answers_for(holding, plant);
   }
   return {};
+}
+
+bool is_retiring(const Chain& chain) {
+  return chain.immediate() != nullptr && chain.immediate()->kind == Candidate::retire && chain.state != State::retired;
 }
 
 bool is_trial_idle(const Chain& chain) {

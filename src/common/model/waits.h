@@ -12,6 +12,9 @@ namespace hollowmere {
 // only for the few milliseconds that installing a simulated chain takes.
 std::string waits_for(const Chain& chain, const Plant& plant);
 
+// An open change retires it, and its sources have yet to stop.
+bool is_retiring(const Chain& chain);
+
 // Its trial cannot go on, since no real frame reaches a program that is untested.
 bool is_trial_idle(const Chain& chain);
 

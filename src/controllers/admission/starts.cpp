@@ -34,7 +34,8 @@ bool is_undecided(const Result& result) {
 
 bool follow(const ChainPtr& chain, Result& result) {
   const Chain& before = *result.status;
-  const bool is_back = before.state == State::retired && chain->state != State::retired;
+  const bool is_back =
+      (before.state == State::retired || is_retiring(before)) && chain->state != State::retired && !is_retiring(*chain);
   const auto& failure = chain->failed_change;
   if (failure && (is_back || (!before.failed_change && (*failure)->spec_revision == before.spec_revision)))
     result.refusal = (*failure)->why;

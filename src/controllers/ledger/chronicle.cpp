@@ -6,6 +6,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
 #include "model/protection.h"
+#include "model/waits.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -54,18 +55,21 @@ std::optional<Displacement> worst_on(const Tables& tables, const Grant& grant) {
   return health.takes_grants() ? std::nullopt : std::optional(Displacement{worst, health.since_us});
 }
 
+// The history tells of a retire when it is asked for, since only that revision knows who asked.
+bool is_given_up(const Chain& chain) { return chain.state == State::retired || is_retiring(chain); }
+
 std::optional<HistoryEntry::Kind> request_in(const Chain* before, const Chain& after, Micros now_us) {
   if (after.timed && (before == nullptr || !before->timed || before->next().change != after.next().change))
     return HistoryEntry::timed;
   if (before == nullptr) return HistoryEntry::added;
   const bool was_waiting = before->is_waiting() && !after.is_waiting();
   const bool is_called_off = before->timed && !after.timed && before->next().at.plant_us > now_us;
-  if (after.state == State::retired) {
-    if (before->state == State::retired) return std::nullopt;
+  if (is_given_up(after)) {
+    if (is_given_up(*before)) return std::nullopt;
     return was_waiting && is_called_off ? HistoryEntry::cancelled : HistoryEntry::retired;
   }
-  if (before->spec_revision != after.spec_revision || before->state == State::retired)
-    return before->over() || was_waiting ? HistoryEntry::added : HistoryEntry::changed;
+  if (before->spec_revision != after.spec_revision || is_given_up(*before))
+    return before->over() || is_given_up(*before) || was_waiting ? HistoryEntry::added : HistoryEntry::changed;
   if (after.state == State::revoked && before->state != State::revoked) return std::nullopt;
   if (is_called_off) return HistoryEntry::cancelled;
   if (was_waiting) return HistoryEntry::added;
@@ -133,6 +137,8 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
     if (!entry.spec) entry.name = after.id();
     return record(std::move(entry));
   }
+  if (before->state == State::displaced && after.state == State::retired)
+    return record({.kind = HistoryEntry::overtaken, .name = after.id()});
   const auto upset = stamp_.wall_us != 0 ? upset_in(tables_, *before, after) : std::nullopt;
   if (!upset) return;
   HistoryEntry entry{.kind = *upset, .spec = after.spec};

@@ -160,7 +160,9 @@ Chain status_of(const Tables& tables, Draft draft) {
   const Version& shown = shown_version(*all);
   Chain chain{shown, std::move(record), {all}};
   if (const std::optional<Candidate>& immediate = all->immediate; immediate && immediate->kind == Candidate::retire) {
-    static_cast<Version&>(chain) = {shown.spec, State::retired, shown.generation, shown.spec_revision, shown.grants};
+    // A chain that still drives its PLC is not over.
+    if (immediate->has_switched || !shown.spec->attached || all->committed.over())
+      static_cast<Version&>(chain) = {shown.spec, State::retired, shown.generation, shown.spec_revision, shown.grants};
   } else if (immediate && immediate->version && all->committed.has_frames && all->committed.state != State::retired) {
     tell_of_committed(tables, all->committed, chain);
   } else if (all->timed && all->timed->version && &shown == &*all->timed->version) {
