@@ -88,6 +88,8 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
   record.on_revision.emplace_back([this](const ledger::StatusChange& change) {
     require_no_grant_on_the_dead(change);
     dues_.note(change, world_.now());
+    if (change.before && change.after->grants.size() < change.before->grants.size() + new_holdings(change).size())
+      freed_at_ = world_.now();
   });
   watch();
 }
@@ -556,7 +558,15 @@ void Breakdowns::require_frames_off_the_path(const Breakdown& breakdown) const {
                           std::ranges::all_of(own, [&](const Holding& holding) { return harms(breakdown, holding); });
     world_.require(!is_stuck || may_stay(*own.front().spec, breakdown),
                    "the spec that has the frames of {} is on a failed path after two seconds", chain->id());
-    if (chain->duty->generation != chain->generation) world_.count("moving chains checked two seconds after a failure");
+    if (chain->duty->generation == chain->generation) continue;
+    // Of several stages, the search may miss a place that it finds beside other chains.
+    const Spec& old = *chain->leading().spec;
+    world_.require(!own.empty() || !is_line(old) || old.stages.size() > 1 ||
+                       chain->changed_us + kAftermath > record_.plant_now() || freed_at_ + kAftermath > world_.now() ||
+                       std::holds_alternative<Refusal>(
+                           job_pool::planner_for(record_.tables()).plan(old, {.alone = true, .explain = false})),
+                   "the spec that has the frames of {} is not repaired, though there is room", chain->id());
+    world_.count("moving chains checked two seconds after a failure");
   }
 }
 

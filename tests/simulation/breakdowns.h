@@ -154,6 +154,7 @@ class Breakdowns {
   Dues dues_{record_.tables().plant};
   Micros no_majority_at_ = 0;  // the last time
   Micros changed_at_ = 0;
+  Micros freed_at_ = 0;  // when the ledger last freed a grant
   Micros straight_until_ = 0;
   Micros took_ = 0;
   const Agents::Host* stepped_ = nullptr;

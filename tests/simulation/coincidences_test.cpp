@@ -203,7 +203,8 @@ TEST_P(Coincidences, ASourceDoesNotStopOnItsNeighboursWordForASimulatedSpec) {
   plant.admit(plant.line("press", "old"));
   cut_off_when_armed(switch_of(0));
   ASSERT_FALSE(plant.put(simulated_line("press", 0)).refusal);
-  plant.run(2 * kSecond);
+  plant.run(kSecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
   plant.breakdowns.heal();
   plant.run(2 * kSecond);
   EXPECT_FALSE(plant.status("press")->spec->attached);
