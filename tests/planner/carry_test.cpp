@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/ledger.h"
+#include "model/rivals.h"
 #include "planner/desk.h"
 
 namespace hollowmere::workshop {
@@ -110,6 +112,40 @@ TEST(Carry, GrantsStoredBeforeTheLimitAreKeptAndLeaveNoRoomForNewOnes) {
     EXPECT_TRUE(ledger.book(std::make_shared<const Grant>(stored)));
   }
   EXPECT_FALSE(ledger.book(desk.admit(hall.chain(5, 100)).front()));
+}
+
+TEST(Carry, AChangeoverStopsARetiredChainThatSharesOnlyAnAgentWithItsSuccessor) {
+  Hall hall(0);
+  Sketch& sketch = hall.sketch;
+  const NodeIndex crossing = sketch.network_switch();
+  const auto far_device = [&] {
+    const NodeIndex own = sketch.network_switch();
+    const NodeIndex device = sketch.device();
+    sketch.link(device, own, kTenGigabit);
+    sketch.link(own, crossing, kTenGigabit);
+    return device;
+  };
+  std::vector<Spec> specs(2, hall.chain(0, kGigabit));
+  for (Spec& spec : specs) {
+    spec.source = far_device();
+    spec.sink = far_device();
+    spec.id = std::to_string(spec.source);
+    spec.stages.clear();
+  }
+  const PlantPtr plant = sketch.plant();
+  const ledger::Put old{.spec = std::make_shared<const Spec>(specs[0]), .grants = Desk(plant).admit(specs[0])};
+  ledger::Put next{.spec = std::make_shared<const Spec>(specs[1]), .grants = Desk(plant).admit(specs[1])};
+  next.interrupt = true;
+  EXPECT_TRUE(are_rivals(*plant, *old.grants.front(), *next.grants.front()));
+
+  ledger::Ledger ledger(ledger::genesis(plant, 1, true));
+  const std::uint64_t version = ledger.tables().plant_version;
+  ledger.apply({ledger::Decide{.steps = {old}, .plant_version = version}});
+  ledger.apply({ledger::Started{specs[0].id, ledger.find(specs[0].id)->grants.front().id, 0}});
+  ledger.apply(
+      {ledger::Decide{.steps = {ledger::Retire{specs[0].id}, next}, .changeover = true, .plant_version = version}});
+  ASSERT_TRUE(ledger.find(specs[1].id));
+  EXPECT_LE(ledger.occupancy().carry_loads().at(crossing), carry_limit(plant->nodes()[crossing]));
 }
 
 }  // namespace

@@ -190,9 +190,12 @@ std::optional<Ledger::Grants> Ledger::make_room(const Decide& decide, const Wish
       }
     }
     Grants in_the_way;
+    // An old grant may load an agent, or a passive switch's memory, by another link than the new ones do.
+    const auto is_contested = [&](const Hop& hop) {
+      return contested.contains(hop.resource) || occupancy_.is_overbooked(hop.resource);
+    };
     for (const GrantPtr& grant : yielding) {
-      if (std::ranges::any_of(grant->hops, [&](const Hop& hop) { return contested.contains(hop.resource); }))
-        in_the_way.insert(grant);
+      if (std::ranges::any_of(grant->hops, is_contested)) in_the_way.insert(grant);
     }
     return in_the_way;
   }

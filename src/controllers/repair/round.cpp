@@ -8,6 +8,7 @@
 
 #include "ledger/drained_hosts.h"
 #include "model/protection.h"
+#include "model/rivals.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
 
@@ -118,11 +119,6 @@ RefusalPtr revocation_of(const Task& task) {
 std::size_t rivals_of(const Plant& plant, const Spec& spec) {
   const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
   return stage != spec.stages.end() ? key_of_name(stage->program) : plant.zone_of(spec.source);
-}
-
-bool overlap(const Grant& one, const Grant& other) {
-  return std::ranges::any_of(
-      one.hops, [&](const Hop& hop) { return std::ranges::count(other.hops, hop.resource, &Hop::resource) > 0; });
 }
 
 // Its new grant would be stranded from the start.
@@ -389,7 +385,8 @@ void Round::write_command(job_pool::Workspace& workspace) {
         if (GrantPtr rest = remnant_for(*workspace.view, version, task.need)) item.remnant = std::move(rest);
       }
       for (const Victim* victim : preempted_) {
-        if (overlap(*task.grants.front(), *victim->grant)) item.preempts.push_back({victim->chain->id(), victim->id});
+        if (are_rivals(*workspace.view->plant, *task.grants.front(), *victim->grant))
+          item.preempts.push_back({victim->chain->id(), victim->id});
       }
     } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
       if (version.over() && workspace.progress.abandoned) task.result = Result::untried;

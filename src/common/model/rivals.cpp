@@ -1,0 +1,20 @@
+#include "model/rivals.h"
+
+#include <algorithm>
+
+#include "model/carry.h"
+
+namespace hollowmere {
+
+bool are_rivals(const Plant& plant, const Grant& one, const Grant& other) {
+  const auto share_a_limit = [&](ResourceIndex a, ResourceIndex b) {
+    if (a == b || (plant.is_passive(plant.from(a)) && plant.from(a) == plant.from(b))) return true;
+    if (!one.attached || !other.attached) return false;
+    const auto agents = agents_at(plant, a);
+    return std::ranges::find_first_of(agents, agents_at(plant, b)) != agents.end();
+  };
+  return std::ranges::find_first_of(one.hops, other.hops, share_a_limit, &Hop::resource, &Hop::resource) !=
+         one.hops.end();
+}
+
+}  // namespace hollowmere
