@@ -37,6 +37,9 @@ def _plant(dice):
             nodes[name]["host"] = dice.sample(hosts, min(len(hosts), 2))
         for switch in (first, *others):
             cable(name, switch, [1_000, 2_500] if name in edges else [100, 1_000, 1_000])
+    for node in nodes.values():
+        if not node.get("passive") and "host" not in node:
+            node["carry_mbps"] = dice.choice([200, 400, 2_500])
     return {"cycle_us": 10_000, "slot_us": dice.choice([50, 125, 250]), "hyperperiod_us": 100_000, "clock_error_us": 2,
             "jitter_independent": dice.random() < 0.5, "jitter": PROFILES, "links": links,
             "nodes": [{"id": name, **node} for name, node in nodes.items()]}, devices
@@ -50,7 +53,8 @@ def _chain(dice, name, devices):
         return {"name": f"s{index}", "program": f"p{index}", "out_bytes": dice.choice([64, 64, size()]),
                 "wcet_us": dice.choice([200, 900, [600, 800, 1_000]]), **more}
 
-    chain = {"id": name, "deadline_us": dice.randint(4_000, 70_000), "attached": dice.random() < 0.2}
+    chain = {"id": name, "deadline_us": dice.randint(4_000, 70_000), "attached": dice.random() < 0.3,
+             "priority": dice.randint(0, 9)}
     chain |= dice.choice([{}, {}, {"period_us": 5_000}, {"period_us": 50_000}, {"rate_hz": 30}, {"release_us": 1_000}])
     chain |= dice.choice([{}, {}, {}, {"standby": True}, {"protection": "edge"}, {"protection": "full"}])
     if dice.random() < 0.7:

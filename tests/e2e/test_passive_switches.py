@@ -109,6 +109,7 @@ class Queues(Planned):
         for seed in range(8):
             with self.subTest(seed=seed):
                 held += self.plan(*plant_and_scenario(seed))["chains"]
+                self.assertNotIn("displaced", [status["state"] for status in self.ledger["chains"]])
                 played = self.simulate()
                 self.assertLessEqual(played["packets"]["longest_stay"], 1)
                 self.assertEqual(sum(chain["missed"]["lost"] for chain in played["chains"]), 0)
@@ -134,6 +135,13 @@ class HostedCamera(Planned):
         self.assertEqual(first[0], standby[0])
         self.assertLess(1.1 * first[0]["runs"][0][2], max(first, standby, key=len)[1]["runs"][0][2])
         self.assertEqual(self.late_chains(), [])
+
+    def test_a_standby_has_risk_left_for_a_longer_way_than_its_twins(self):
+        plant = run_json("validate", EXAMPLE / "plant.yaml")
+        plant["jitter"]["server"] = {"exponential_p99_us": 2_000}
+        plant["nodes"][-2]["jitter"] = "server"
+        chain = camera(0, source="cam-1", sink="plc-1", period_us=100_000, deadline_us=400_000, standby=True)
+        self.assertEqual(self.plan(plant, [chain])["refusals"], [])
 
     def test_a_repair_takes_it_to_its_other_host_or_round_the_ring(self):
         self.plan_example()

@@ -49,6 +49,8 @@ def _pacer_faults(plant, cabling, status):
 def _protection_faults(paths, cabling, status):
     if not present(status) or status.get("protection_missing") or "protection" not in status["spec"]:
         return
+    if any(map(cabling.hosts, status.get("without", []))):
+        return  # a graph is judged with all its ends, and the stretch of one that it lacks is not in the ledger
     vital, hosts = paths.vital(present(status), fallbacks(status)), {}
     for hop in present(status)[0]["hops"]:
         nodes = cabling.stops(hop) if "links" in hop else []

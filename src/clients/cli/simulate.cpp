@@ -42,6 +42,8 @@ simulator::Failure read_failure(const std::string& id, const Plant& plant, std::
 simulator::Settings settings_of(const Arguments& arguments, const Plant& plant) {
   simulator::Settings settings{.correlated = arguments.has("--correlated"), .unpaced = arguments.has("--unpaced")};
   settings.cycles = arguments.integer("--cycles", 1, 1'000'000'000);
+  if (plant.has_segments() && settings.cycles * plant.timing().hyperperiod_us > simulator::kLongestWithSegmentsUs)
+    throw InputError("--cycles: across passive switches, so many hyperperiods may come to at most 20 days");
   settings.seed = arguments.integer("--seed", 0, INT64_MAX);
   settings.threads = arguments.has("--threads") ? arguments.integer("--threads", 1, 1'024) : usable_cores();
   for (const std::string& skew : arguments.list("--skew")) settings.clock_ahead_us.insert(read_skew(skew, plant));

@@ -59,6 +59,8 @@ class Follower {
         return "a hop follows one that is not before it";
       if (Fault fault = runs_fault(plant_, *hop.hop, release)) return fault;
       if (Fault fault = hop.is_job() ? compute(hop) : send(hop)) return fault;
+      if (!plant_.has_segments() && !hop.hop->is_paced()) continue;
+      if (Fault fault = pacing_fault(hop)) return fault;
     }
     if (std::ranges::count_if(grant_.hops, &Hop::seats) != std::ssize(grant_.seats)) return "only a stage has seats";
     if (Fault fault = plant_.has_segments() ? segments_fault() : std::nullopt) return fault;
@@ -73,7 +75,7 @@ class Follower {
   [[nodiscard]] const Node& node_after(HopIndex hop) const { return plant_.nodes()[plant_.to(hops_[hop].resource)]; }
   [[nodiscard]] bool is_without(NodeIndex node) const { return std::ranges::count(grant_.without, node) > 0; }
 
-  [[nodiscard]] Fault send(const WalkedHop& hop) const {
+  [[nodiscard, gnu::always_inline]] Fault send(const WalkedHop& hop) const {
     const std::span<const HopIndex> after = hop.after();
     const std::string& link = plant_.part_id(part_of(hop.resource));
     if (after.size() > 1 || (!after.empty() && hops_[after[0]].message != hop.message))
@@ -86,7 +88,7 @@ class Follower {
     if (!after.empty() && !hops_[after[0]].is_job() && here.kind != NodeKind::network_switch && !relays(hop))
       return fmt::format("{} forwards but is no switch", here.id);
     if (node_after(hop.index).removed) return fmt::format("{} has been removed", node_after(hop.index).id);
-    return plant_.has_segments() || hop.hop->is_paced() ? pacing_fault(hop) : std::nullopt;
+    return std::nullopt;
   }
 
   // A host passes on what its device sends, and what is for its device.

@@ -21,6 +21,9 @@ struct Failure {
   Micros detection_us = 0;  // until the nodes that keep frames know of it
 };
 
+// Packets are timed in picoseconds, which overflow not long after this.
+inline constexpr std::uint64_t kLongestWithSegmentsUs = kSecond * 3'600 * 24 * 20;
+
 struct Settings {
   std::uint64_t cycles = 10'000;  // instances of each chain
   std::uint64_t seed = 1;

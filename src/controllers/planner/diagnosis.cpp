@@ -114,8 +114,11 @@ class Diagnosis {
     const bool nowhere = refusal.shortage.has_value();
     if (!nowhere) refusal.shortage = scarcest_near(ideal);
     if (refusal.shortage->available >= refusal.shortage->needed) {
+      const bool asks_again = !failure_.shortage && plant_.has_segments();
+      if (std::optional<Refusal> full =
+              short_of_queue(asks_again ? ask(spec_, {.takes_full_ports = true}) : failure_, false))
+        return std::move(*full);
       if (!failure_.shortage) return gave_up();
-      if (std::optional<Refusal> full = short_of_queue(failure_, false)) return std::move(*full);
       refusal.shortage = failure_.shortage;
       refusal.message += fmt::format(": {} at the time when it needs them", describe(plant_, *refusal.shortage));
     } else {

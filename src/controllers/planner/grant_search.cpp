@@ -218,6 +218,7 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
   const bool too_slow = ladder->span > allowed;
   Placer::Miss closest;
   if (too_slow && !pass.even_if_late) {
+    closest = segments_.bottleneck();
     if (filter.empty && ladder->span < kForever) closest.late = ladder->span - allowed;
     learn(closest, allowed, result);
     return Fit::too_slow;

@@ -52,6 +52,9 @@ class GrantSearch {
   // For the first try of each later search. The grant must outlive those.
   void set_hints(const Hints& hints) { hints_ = hints; }
   void set_offers_seats(bool offers) { offers_seats_ = offers; }
+  // Each grant's ladder takes only this share of the spec's risk. Grants that have a hosted camera's stretch in common
+  // need that, since the first may spend most of its risk there.
+  void set_risk_share(double share) { ladders_.set_risk_share(share); }
   SearchResult find(const Spec& spec, SearchFilter filter);
   // A route alone, whatever its time, or none. It is valid until the next call.
   const Route* any_route(const Spec& spec, SearchFilter filter, bool thorough = false);

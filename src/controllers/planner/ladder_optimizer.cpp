@@ -34,7 +34,7 @@ void LadderOptimizer::begin_request() {
 
 void LadderOptimizer::open(const Spec& spec, const Route& route, bool exact) {
   route_ = &route;
-  risk_ = allowed_risk(spec);
+  risk_ = risk_share_ * allowed_risk(spec);
   may_enrich_ = analysis::treats_as_independent(topology_.plant(), spec);
   odd_us_ = odd_us(topology_.plant(), spec);
   ids_.assign(1, topology_.transit_after(node_resource(spec.source)));

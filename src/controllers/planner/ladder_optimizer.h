@@ -22,6 +22,8 @@ class LadderOptimizer {
   // The route must stay as it is until the next call. Without `exact`, similar routes share their ladders, which
   // can cost up to a slot on each hop.
   void open(const Spec& spec, const Route& route, bool exact);
+  // Of each spec's max_miss, from now on.
+  void set_risk_share(double share) { risk_share_ = share; }
   // Takes in a change to what the route's hops have room for.
   void reconsider();
   // The shortest ladder if none is short enough. Valid until the next call of open().
@@ -70,6 +72,7 @@ class LadderOptimizer {
   const Ladder none_;
 
   const Route* route_ = nullptr;
+  double risk_share_ = 1;
   double risk_ = 0;
   bool may_enrich_ = false;
   Micros odd_us_ = 0;  // from the deadline to the end of its slot

@@ -32,6 +32,7 @@ struct SearchFilter {
   const Mending* mending = nullptr;             // for a graph
   const Grant* twin = nullptr;                  // the grant that a standby, a second copy or a fallback goes with
   bool ignores_carry = false;                   // as if agents could carry any amount of real frames
+  bool takes_full_ports = false;  // a route may pass ports that have no room, so that a refusal can name one
   // The line is a branch of a graph. It may start on any node and end on an edge node, and is proven with the others.
   bool is_branch = false;
   std::span<const std::int64_t> waits;  // of a branch: slots before each stage, which come on top of its deadline

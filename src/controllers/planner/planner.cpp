@@ -63,13 +63,19 @@ class Planner::Impl {
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
     std::optional<Plan> best;
     for (Stretches& stretches : twin ? std::vector<Stretches>{stretches_of(*plant_, *twin)} : choices_of_hosts(spec)) {
-      search_.stretches() = std::move(stretches);
+      use_hosts(spec, std::move(stretches));
       Plan plan = plan_with_hosts(spec, options);
       if (std::holds_alternative<Grants>(plan)) return plan;
       // It is impossible only if that is so with every host.
       if (!best || std::get<Refusal>(*best).reason == Reason::impossible) best = std::move(plan);
     }
     return std::move(best).value_or(Refusal{});
+  }
+
+  void use_hosts(const Spec& spec, Stretches stretches) {
+    risk_share_ = asks_for_protection(spec) && std::ranges::any_of(stretches, &Stretch::from_device) ? 0.5 : 1;
+    search_.set_risk_share(risk_share_);
+    search_.stretches() = std::move(stretches);
   }
 
   [[nodiscard]] std::vector<Stretches> choices_of_hosts(const Spec& spec) {
@@ -109,6 +115,7 @@ class Planner::Impl {
   Impl& empty() {
     if (!empty_) empty_ = std::make_unique<Impl>(plant_);
     empty_->search_.stretches() = search_.stretches();
+    empty_->search_.set_risk_share(risk_share_);
     empty_->search_.effort().heed(search_.effort().heeded());
     return *empty_;
   }
@@ -305,6 +312,7 @@ class Planner::Impl {
   PlantPtr plant_;
   GrantSearch search_;
   std::unique_ptr<Impl> empty_;  // books nothing; made when it is first asked
+  double risk_share_ = 1;
   bool offer_has_seat_ = false;  // in the last plan that confirmed an offer
   bool no_phase_helps_ = false;  // the last search for one grant failed before it came to slots
 };
@@ -329,7 +337,7 @@ void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(
 
 bool Planner::fits_when_empty(const Spec& spec) {
   return std::ranges::any_of(impl_->choices_of_hosts(spec), [&](const Stretches& stretches) {
-    search().stretches() = stretches;
+    impl_->use_hosts(spec, stretches);
     return impl_->fits_when_empty(spec);
   });
 }

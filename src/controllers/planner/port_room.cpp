@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "model/passive.h"
+#include "planner/cost_model.h"
 #include "planner/route.h"
 
 namespace hollowmere::planner {
@@ -18,22 +19,34 @@ struct Forecast {
 };
 constexpr Forecast kBusyCard{0.5, 40};
 constexpr Forecast kBusyPort{0.8, 100};
+// A port that is used by large chains has room for few, and beside each of those only a few small ones are expected.
+constexpr double kFewestFrames = 4;
+constexpr double kFramesForALikeChain = 3;
+// An allowance becomes memory in the next switch, so it is bounded by the time that this can buffer.
+constexpr double kMostDrainTimes = 1.3;
 // No port comes after the last one of a segment, so its allowance costs only time.
 constexpr double kLastPortUs = 3'000;
 // Of the memory of a port at the first switch, which must take the bursts of several cards.
 constexpr double kCardShareOfPort = 0.45;
+constexpr double kFramesOfHeadroom = 12;  // however small the memory is
 constexpr double kRecovery = 1.125;
-// The estimates are rough, so a port that seems to have no room is only the last choice.
-constexpr float kFullPortCost = 100;
 
 }  // namespace
 
 PortRoom::PortRoom(const Topology& topology, const Bookings& bookings)
-    : topology_(topology), plant_(topology.plant()), bookings_(bookings), empty_(plant_) {}
+    : topology_(topology), plant_(topology.plant()), bookings_(bookings), empty_(plant_) {
+  drain_us_.resize(plant_.has_segments() ? plant_.nodes().size() : 0);
+  for (NodeIndex node = 0; node < drain_us_.size(); ++node) {
+    double rate = 1;
+    for (const Plant::Port& port : plant_.ports(node)) rate += plant_.capacity(port.out);
+    drain_us_[node] = static_cast<double>(plant_.nodes()[node].buffer_bytes) * plant_.timing().slot_us / rate;
+  }
+}
 
 void PortRoom::open(const Spec& spec, SearchFilter filter) {
   spec_ = &spec;
   is_branch_ = filter.is_branch;
+  takes_full_ports_ = filter.takes_full_ports || filter.empty;
   queues_ = filter.empty ? &empty_ : &bookings_.occupancy().queues();
   shared_.clear();
   if (plant_.has_segments() && !filter.empty) find_shared_pacers(spec, filter);
@@ -119,9 +132,16 @@ Micros PortRoom::wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill)
   const double byte_us = static_cast<double>(plant_.timing().slot_us) / plant_.capacity(draw.port);
   const auto to_drain = [&](const Node& node) { return static_cast<double>(port_buffer_bytes(node)) * byte_us; };
   const Forecast& busy = from.passive ? kBusyPort : kBusyCard;
-  double us = busy.load * static_cast<double>(draw.lag_us) + busy.frames * kFullFrame * byte_us;
-  if (!to.passive) us = std::max(us, kLastPortUs);
-  if (!from.passive && to.passive) us = std::min(us, kCardShareOfPort * to_drain(to));
+  const double share = static_cast<double>(draw.rate) / plant_.capacity(draw.port);
+  const double frames = std::min(busy.frames, kFewestFrames + kFramesForALikeChain / share);
+  const auto lag_us = static_cast<double>(draw.lag_us);
+  const double frame_us = kFullFrame * byte_us;
+  const double busy_us = busy.load * lag_us + frames * frame_us;
+  double us = std::max(busy_us, kLastPortUs);
+  if (to.passive) us = std::clamp(kMostDrainTimes * drain_us_[plant_.to(draw.port)], frames * frame_us, busy_us);
+  if (to.passive && !from.passive) us = std::min(us, kCardShareOfPort * to_drain(to));
+  // A move, a standby and a fork send the message again.
+  us = std::max(us, std::min(2 * share, 1.0) * lag_us + kFramesOfHeadroom * frame_us);
   if (const auto limit_us = static_cast<double>(fill.allowed_us); fill.allowed_us < kMaxQueueUs)
     us = std::clamp(us, limit_us, kRecovery * limit_us);
   if (from.passive) us = std::min(us, to_drain(from));
@@ -136,6 +156,9 @@ PortRoom::Underway PortRoom::begin_on(ResourceIndex link, std::size_t layer, std
   Underway way{first_draw(plant_.from(link), layer)};
   way.draw.frame_bytes = std::min(bytes, kFullFrame);
   way.draw.rate = ceil_div(bytes, std::max<Slots>(std::min(time * 7 / 8, spec_->period_us / slot_us - stall), 1));
+  way.least_rate =
+      std::max(ceil_div(bytes, spec_->period_us / slot_us), (bytes - kFullFrame) / deadline_slots(plant_, *spec_));
+  way.least_lag_us = way.draw.lag_us;
   return way;
 }
 
@@ -145,12 +168,26 @@ bool PortRoom::is_booked(const Underway& way, ResourceIndex link) const {
   return shared_with(draw).rate > 0;
 }
 
+// A draw adds at most its burst to a backlog. Mostly there is room even for that, and the port as it is will do.
+Queues::Fill PortRoom::rough_fill_with(const PortDraw& draw) const {
+  const Micros slot_us = plant_.timing().slot_us;
+  const Queues::Fill now = queues_->fill(draw.port);
+  const std::int64_t burst = draw.burst_bytes(slot_us);
+  const Queues::Fill worst{now.rate + draw.rate, now.stay_us + ceil_div(burst, plant_.capacity(draw.port)) * slot_us,
+                           now.allowed_us, now.memory_bytes > 0 ? now.memory_bytes + burst : 0,
+                           now.switch_memory_bytes + burst};
+  return now.rate > 0 && fits(draw.port, worst) ? now : fill_with(draw);
+}
+
 // The price of the link's rate is the cost model's. This is the like for the memory and the time of its queue.
 float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t bytes) const {
   PortDraw draw = way.draw;
   draw.port = link;
-  const Queues::Fill fill = fill_with(draw);
-  if (!fits(link, fill)) return kFullPortCost;
+  const Queues::Fill fill = rough_fill_with(draw);
+  if (!fits(link, fill)) {
+    std::tie(draw.rate, draw.lag_us) = std::tie(way.least_rate, way.least_lag_us);
+    return takes_full_ports_ || fits(link, fill_with(draw)) ? kFullPortCost : kUnusable;
+  }
   const Node& node = plant_.nodes()[plant_.from(link)];
   const auto share = [](std::int64_t part, std::int64_t whole) {
     return static_cast<float>(part) / static_cast<float>(std::max<std::int64_t>(whole, 1));
@@ -172,7 +209,8 @@ float PortRoom::least_slots(const Underway& way, ResourceIndex link, std::int64_
 
 PortRoom::Underway PortRoom::passed(Underway way, ResourceIndex link, std::int64_t bytes) const {
   way.draw.port = link;
-  const Queues::Fill fill = fill_with(way.draw);
+  const Queues::Fill fill = rough_fill_with(way.draw);
+  way.least_lag_us += std::min(fill.stay_us, kMaxQueueUs) + longest_crossing_us(plant_, link);
   way.draw.lag_us +=
       std::clamp(fill.stay_us, wanted_queue_us(way.draw, fill), kMaxQueueUs) + longest_crossing_us(plant_, link);
   way.draw.input = link;

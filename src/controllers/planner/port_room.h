@@ -14,10 +14,16 @@ namespace hollowmere::planner {
 // The ports of segments, as one chain finds them.
 class PortRoom {
  public:
+  // Of a port that seems to have no room. It makes that port the last choice.
+  static constexpr float kFullPortCost = 100;
+
   // What a route search knows of a segment that it has followed so far.
   struct Underway {
     PortDraw draw;      // on the next port, but for that port's index
     float sending = 0;  // the slots that the slowest link so far takes for the message
+    // The draw is a guess. No grant on this way has less than these.
+    std::int64_t least_rate = 0;
+    Micros least_lag_us = 0;
   };
 
   // Both must outlive this.
@@ -57,15 +63,18 @@ class PortRoom {
   void find_shared_pacers(const Spec& spec, SearchFilter filter);
   // The booked draw that this one shares its pacer with, or an empty one.
   [[nodiscard]] PortDraw shared_with(const PortDraw& draw) const;
+  [[nodiscard]] Queues::Fill rough_fill_with(const PortDraw& draw) const;
   [[nodiscard]] float slots_on(ResourceIndex link, std::int64_t bytes) const;
 
   const Topology& topology_;
   const Plant& plant_;
   const Bookings& bookings_;
   const Queues empty_;
+  std::vector<double> drain_us_;  // by switch: the time in which all its ports together send what its memory holds
   const Queues* queues_ = &empty_;
   const Spec* spec_ = nullptr;
   bool is_branch_ = false;
+  bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share
   absl::flat_hash_map<std::pair<ResourceIndex, bool>, Queues::Fill> causes_;
 };

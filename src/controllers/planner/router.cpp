@@ -51,6 +51,7 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
   target_ = host_of(stretches_, spec.sink, false);
   ports_.open(spec, costs_.filter());
   carry_.open(spec, costs_.filter());
+  has_only_slots_ = !topology_.plant().has_segments() && !carry_.matters();
   if (lacks_a_stretch(spec)) return false;
   hints_ = hints;
   thorough_ = thorough;
@@ -101,7 +102,10 @@ bool Router::search(Route& route) {
   clashes_.clear();
   offers_.clear();
   PathCost path;
-  if (costs_.barred(node_part(spec.source)) || costs_.barred(node_part(spec.sink)) ||
+  // A standby's branch may fork at a camera's host, though its jobs are banned from there.
+  const bool is_host =
+      std::ranges::any_of(stretches_, [&](const Stretch& one) { return one.from_device && one.host == spec.source; });
+  if ((costs_.barred(node_part(spec.source)) && !is_host) || costs_.barred(node_part(spec.sink)) ||
       !costs_.add_transit(path, topology_.transit_after(node_resource(spec.source)))) {
     return false;
   }
@@ -456,15 +460,18 @@ std::optional<CarryRoom::Arrival> Router::arrival_at(LabelIndex index) const {
   return std::nullopt;
 }
 
-bool Router::add_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
+bool Router::add_any_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
   if (!topology_.plant().is_paced(arc.resource)) return costs_.add_link(path, arc, cost);
   path.links += cost;
   path.fixed += ports_.least_slots(underway_before(from, arc), arc.resource, bytes_);
   return costs_.add_transit(path, arc.transit);
 }
 
-float Router::link_cost(LabelIndex from, const Arc& arc) {
+float Router::full_cost(LabelIndex from, const Arc& arc) {
   const float cost = slots_cost(from, arc);
+  if (cost == kUnusable && costs_.filter().takes_full_ports && topology_.plant().is_paced(arc.resource) &&
+      !costs_.barred(part_of(arc.resource)) && !costs_.barred(node_part(arc.to)))
+    return PortRoom::kFullPortCost;
   if (cost == kUnusable || (carry_.matters() && !carry_.has_room(arc.resource, layer_, arrival_at(from))))
     return kUnusable;
   if (!topology_.plant().is_paced(arc.resource)) return cost;

@@ -100,9 +100,15 @@ class Router {
   bool search(Route& route);
   bool ruled_out();
   bool is_in_vain(int switches);
-  float link_cost(LabelIndex from, const Arc& arc);
+  float link_cost(LabelIndex from, const Arc& arc) {
+    return has_only_slots_ ? slots_cost(from, arc) : full_cost(from, arc);
+  }
+  float full_cost(LabelIndex from, const Arc& arc);
   float slots_cost(LabelIndex from, const Arc& arc);
-  [[nodiscard]] bool add_link(PathCost& path, LabelIndex from, const Arc& arc, float cost);
+  [[nodiscard]] bool add_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
+    return has_only_slots_ ? costs_.add_link(path, arc, cost) : add_any_link(path, from, arc, cost);
+  }
+  [[nodiscard]] bool add_any_link(PathCost& path, LabelIndex from, const Arc& arc, float cost);
   [[nodiscard]] PortRoom::Underway underway_before(LabelIndex from, const Arc& arc) const;
   [[nodiscard]] std::optional<CarryRoom::Arrival> arrival_at(LabelIndex index) const;
   float node_cost(LabelIndex from, NodeIndex node, const Job& job);
@@ -128,6 +134,7 @@ class Router {
   NodeIndex origin_ = 0;  // the source, or its host
   NodeIndex target_ = 0;  // the sink, or its host
   bool thorough_ = false;
+  bool has_only_slots_ = false;  // neither a queue nor an agent's load can stand in the way
   Hints hints_;
   Topology::Distances to_sink_;
   float sink_to_edges_ = 0;

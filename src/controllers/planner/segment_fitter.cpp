@@ -1,7 +1,7 @@
 #include "planner/segment_fitter.h"
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 
 #include "base/codec.h"
 #include "model/passive.h"
@@ -79,7 +79,7 @@ void SegmentFitter::allow_for_queues(Draft& draft, double generosity) {
   for (std::size_t leg = draft.first; leg < draft.end; ++leg) {
     draw.port = (*route_)[leg].resource;
     const Queues::Fill fill = room_.fill_with(draw);
-    if (!draft.blocked && !room_.fits(draw.port, fill)) draft.blocked = {leg, fill};
+    if (!draft.blocked && !room_.fits(draw.port, fill)) draft.blocked = {leg, draw.rate, fill};
     const Micros needed_us = draft.blocked ? 0 : fill.stay_us;
     const Micros more_us = std::max<Micros>(room_.wanted_queue_us(draw, fill) - needed_us, 0);
     const double headroom_us = (room_.leads_to_edges(draw.port) ? 1 : kWayBackWeight) *
@@ -100,6 +100,7 @@ void SegmentFitter::find_fastest(Draft& draft) {
   const auto has_room_at = [&](std::int64_t rate) {
     draft.draw.rate = rate;
     allow_for_queues(draft, 0);
+    if (draft.blocked) draft.slowed = draft.blocked;
     return !draft.blocked;
   };
   draft.fastest = rate_for(draft, kForever);
@@ -205,18 +206,26 @@ void SegmentFitter::set_services() {
     (*route_)[draft.first].service = draft.blocked ? 1 : draft.sending() + draft.travel;
 }
 
+Placer::Miss SegmentFitter::miss_at(const Block& block) {
+  const ResourceIndex port = (*route_)[block.leg].resource;
+  room_.note_cause(port, block.fill);
+  const std::int64_t excess = block.fill.rate - plant_.capacity(port);
+  const std::int64_t available = excess > 0 ? std::max<std::int64_t>(block.rate - excess, 0) : 0;
+  return {.leg = block.leg, .wait = 1, .shortage = {port, block.rate * period_, available * period_}};
+}
+
+Placer::Miss SegmentFitter::bottleneck() {
+  for (const Draft& draft : drafts_) {
+    if (draft.slowed) return miss_at(*draft.slowed);
+  }
+  return {};
+}
+
 // Blames the first port that had no room, if there is one.
 std::nullopt_t SegmentFitter::note_miss() {
-  miss_.emplace();
-  for (const Draft& draft : drafts_) {
-    if (!draft.blocked) continue;
-    const std::size_t leg = draft.blocked->first;
-    const ResourceIndex port = (*route_)[leg].resource;
-    room_.note_cause(port, draft.blocked->second);
-    const std::int64_t excess = draft.blocked->second.rate - plant_.capacity(port);
-    const std::int64_t available = excess > 0 ? std::max<std::int64_t>(draft.draw.rate - excess, 0) : 0;
-    miss_ = {.leg = leg, .wait = 1, .shortage = {port, draft.draw.rate * period_, available * period_}};
-    break;
+  miss_ = bottleneck();
+  for (const Draft& draft : std::views::reverse(drafts_)) {
+    if (draft.blocked) miss_ = miss_at(*draft.blocked);
   }
   return std::nullopt;
 }

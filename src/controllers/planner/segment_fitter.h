@@ -22,8 +22,16 @@ class SegmentFitter {
   // As Placer::place, which is all that it does for a route without segments. The placer must be open for the route.
   std::optional<Grant> place(const Ladder& ladder, bool anywhere);
   [[nodiscard]] const Placer::Miss& miss() const { return miss_ ? *miss_ : placer_.miss(); }
+  // For a route that is too slow: the port whose load keeps a segment below the speed of its links, if any.
+  [[nodiscard]] Placer::Miss bottleneck();
 
  private:
+  // A leg that has no room for a rate.
+  struct Block {
+    std::size_t leg;
+    std::int64_t rate;
+    Queues::Fill fill;
+  };
   struct Draft {
     std::size_t first;  // of its legs
     std::size_t end;
@@ -33,7 +41,8 @@ class SegmentFitter {
     Slots spare = 0;           // in its run, for the sender's stall
     std::int64_t fastest = 0;  // the highest rate that has room and gains time
     Slots travel = 0;
-    std::optional<std::pair<std::size_t, Queues::Fill>> blocked;  // the first leg without room
+    std::optional<Block> blocked;  // at its present rate
+    std::optional<Block> slowed;   // at just above the fastest
 
     [[nodiscard]] Slots sending() const { return std::max(least_sending, message.slots_to_send(draw.rate)); }
   };
@@ -49,6 +58,7 @@ class SegmentFitter {
   double generosity_within(Drafts drafts, Slots time);
   bool fit_within(Drafts drafts, Slots time, bool squeezes);
   void set_services();
+  Placer::Miss miss_at(const Block& block);
   std::nullopt_t note_miss();
   void use_waits(const Grant& grant, const Ladder& ladder);
   void write_hops(Grant& grant) const;

@@ -23,14 +23,15 @@ bool is_edge(const Plant& plant, PartIndex part) {
   return !is_link_part(part) && plant.nodes()[index_of_part(part)].kind == NodeKind::edge;
 }
 
-// Each link, switch and edge node of a path, once.
+// Each link, switch and edge node of a path, once. A device's host that only passes a message on is left out.
 template <class Hops>
 Parts parts_of(const Plant& plant, const Hops& hops) {
   Parts parts;
   for (const auto& hop : hops) {
     const NodeIndex to = plant.to(hop.resource);
     for (const PartIndex part : {part_of(hop.resource), node_part(to)}) {
-      if ((is_link_part(part) || plant.nodes()[to].kind != NodeKind::device) && !contains(parts, part))
+      if ((part == part_of(hop.resource) || plant.nodes()[to].kind == NodeKind::network_switch) &&
+          !contains(parts, part))
         parts.push_back(part);
     }
   }
@@ -131,11 +132,7 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
                     SearchFilter filter) {
   Pairing pairing{.second_spec = spec};
   pairing.second_spec.release_us = twin.release_us;
-  // Both pass a device's host, but only one may have a job there.
-  pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) {
-    return !contains(shared, part) ||
-           std::ranges::any_of(jobs_of(twin), [&](const WalkedHop& job) { return part_of(job.resource) == part; });
-  });
+  pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) { return !contains(shared, part); });
   const Marking banned(search.marks(), pairing.apart, kBanned);
   if (const auto edge = std::ranges::find_if(pairing.apart, std::bind_front(is_edge, std::cref(search.plant())));
       edge != pairing.apart.end())
@@ -192,6 +189,7 @@ std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, 
   const Parts needless = overlap.needless(parts);
   parts = only(std::move(parts), [&](PartIndex part) { return !contains(needless, part); });
   std::ranges::transform(ends_of(spec), std::back_inserter(parts), node_part);
+  for (const Stretch& stretch : search.stretches()) parts.push_back(node_part(stretch.host));
   sort_and_drop_repeats(parts);
   return parts;
 }

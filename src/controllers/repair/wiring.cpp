@@ -57,13 +57,25 @@ bool Wiring::arrives(const Spread& spread, NodeIndex node) const {
   });
 }
 
+// Where a device's programs can run: on itself, or on those of its hosts that it still reaches.
+std::vector<NodeIndex> Wiring::agents_of(NodeIndex device) const {
+  if (!is_open(node_part(device))) return {};
+  if (!plant_.is_hosted(device)) return {device};
+  Spread spread;
+  send_from(device, spread);
+  std::vector<NodeIndex> hosts = plant_.nodes()[device].hosts;
+  std::erase_if(hosts, [&](NodeIndex host) { return !is_open(node_part(host)) || !arrives(spread, host); });
+  return hosts;
+}
+
 Remnant Wiring::most_of(const Spec& spec, std::span<const NodeIndex> without) const {
   std::vector<NodeIndex> lost;
   std::ranges::copy_if(ends_of(spec), std::back_inserter(lost),
-                       [&](NodeIndex end) { return !is_open(node_part(end)) || std::ranges::count(without, end) > 0; });
+                       [&](NodeIndex end) { return agents_of(end).empty() || std::ranges::count(without, end) > 0; });
   absl::flat_hash_map<Message, Spread> spreads;
   for (const Source& source : sources_of(spec)) {
-    if (std::ranges::count(lost, source.node) == 0) send_from(source.node, spreads[sent_by(source.node)]);
+    if (std::ranges::count(lost, source.node) > 0) continue;
+    for (const NodeIndex sender : agents_of(source.node)) send_from(sender, spreads[sent_by(source.node)]);
   }
   std::vector<StageInput> cut;
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
@@ -79,7 +91,8 @@ Remnant Wiring::most_of(const Spec& spec, std::span<const NodeIndex> without) co
     for (const Message input : missing) cut.push_back({stage, input});
   }
   for (const Sink& sink : sinks_of(spec)) {
-    if (!arrives(spreads[sink.from], sink.node)) cut.push_back(input_of(spec, sink));
+    const auto gets_it = [&](NodeIndex node) { return arrives(spreads[sink.from], node); };
+    if (std::ranges::none_of(agents_of(sink.node), gets_it)) cut.push_back(input_of(spec, sink));
   }
   return remnant_of(spec, lost, cut);
 }

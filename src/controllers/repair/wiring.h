@@ -26,6 +26,7 @@ class Wiring {
 
   [[nodiscard]] bool is_open(PartIndex part) const;
   [[nodiscard]] bool is_open(const Plant::Port& port) const;
+  [[nodiscard]] std::vector<NodeIndex> agents_of(NodeIndex device) const;
   void send_from(NodeIndex node, Spread& spread) const;
   [[nodiscard]] bool arrives(const Spread& spread, NodeIndex node) const;
 
