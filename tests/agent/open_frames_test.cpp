@@ -1,4 +1,4 @@
-// Open bugs of frames and their counts. Each test is expected to fail at its last line, and only there.
+// Frames and their counts in awkward moves. A test that ends in `expected_failure` shows an open bug.
 
 #include <gmock/gmock.h>
 
@@ -10,15 +10,18 @@ namespace {
 
 using OpenFrames = OneChain;
 
-TEST_F(OpenFrames, ATimedSpecThatARetireHasEndedGivesNoResult) {
+TEST_F(OpenFrames, ARetireThatNoAgentHearsInTimeIsUnconfirmedForAsLongAsItsCameraSends) {
   begin();
   run(set_timed_upgrade() - 2 * kMs - rig.plant_time());
   news_takes_us = 40 * kMs;
   retire("c");
+  ASSERT_THAT(ledger.find("c")->unconfirmed, testing::ElementsAre(kCam));
+  while (!ledger.find("c")->unconfirmed.empty()) run(kMs);
+  carriers.heard.clear();
+  const std::size_t turns = sent("c").size();
   run(300 * kMs);
-  expected_failure("K9", std::ranges::none_of(heard("c"), [](const Carriers::Heard& result) {
-                     return result.programs == std::vector<std::string>{"v2"};
-                   }));
+  EXPECT_EQ(sent("c").size(), turns);
+  EXPECT_TRUE(std::ranges::none_of(heard("c"), &Carriers::Heard::is_intact));
 }
 
 // As when the controllers lose their majority while the entry that ends the move is on its way.

@@ -1,4 +1,4 @@
-// Changes of a spec that the README's known issues tell of. Each test's last check is expected to fail.
+// Changes of a spec that meet a failure. A test that ends in `expected_failure` shows an open bug.
 
 #include "changes.h"
 #include "support/known.h"

@@ -1,4 +1,4 @@
-// Open bugs of agents that hear late, or stand still. Each test is expected to fail at its last line, and only there.
+// Agents that hear late, or stand still. A test that ends in `expected_failure` shows an open bug.
 
 #include <gmock/gmock.h>
 
@@ -7,6 +7,9 @@
 
 namespace hollowmere::agent {
 namespace {
+
+// An agent misses its controller after three heartbeats, and then asks its neighbours.
+constexpr Micros kToHearFromANeighbour = 400 * kMs;
 
 class OpenOutages : public OneChain {
  protected:
@@ -37,7 +40,7 @@ class OpenOutages : public OneChain {
     ASSERT_THAT(turns_of("plc"), testing::Not(testing::IsEmpty()));
     ASSERT_TRUE(heard("c").back().is_intact);
   }
-  // The second camera's agent loses them just as a trial is taken back. Returns when the old spec is due.
+  // The second camera's agent loses them just as a trial is taken back. Returns by when it has heard.
   Micros take_back_unheard() {
     begin();
     spec.stages[0].program = "v2";
@@ -50,38 +53,46 @@ class OpenOutages : public OneChain {
     const Micros back_us = std::ranges::find(chain().grants, chain().generation, &Holding::generation)->from_us;
     run(2 * kSecond);
     EXPECT_TRUE(heard("c").back().is_intact);
-    return back_us;
+    EXPECT_THAT(chain().unconfirmed, testing::ElementsAre(kPlc));
+    EXPECT_EQ(ledger.find_change(chain().change_id())->state, ChangeState::aborting);
+    EXPECT_TRUE(each_frame_is_told());
+    return back_us + kToHearFromANeighbour;
   }
 };
 
-TEST_F(OpenOutages, ACameraThatHasJustLostTouchSendsNothingForAReplacedSpec) {
+TEST_F(OpenOutages, ACameraThatMissesAnAbortIsNamedAndSoonFollows) {
   add_camera(1);
   const Micros back_us = take_back_unheard();
-  expected_failure("K10", std::ranges::all_of(carriers.calls, [&](const Carriers::Called& call) {
-                     return call.program.role != Role::stage || call.instance_us < back_us ||
-                            call.inputs == std::vector{Cause::none, Cause::none};
-                   }));
+  EXPECT_TRUE(std::ranges::all_of(carriers.calls, [&](const Carriers::Called& call) {
+    return call.program.role != Role::stage || call.instance_us < back_us ||
+           call.inputs == std::vector{Cause::none, Cause::none};
+  }));
 }
 
-TEST_F(OpenOutages, NorDoesItStarveAJoin) {
+TEST_F(OpenOutages, AlsoIfAJoinCannotDoWithoutIt) {
   add_camera(0);
   const Micros back_us = take_back_unheard();
-  expected_failure("K39", std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
-                     return result.instance_us < back_us || result.is_intact;
-                   }));
+  EXPECT_TRUE(std::ranges::all_of(
+      heard("c"), [&](const Carriers::Heard& result) { return result.instance_us < back_us || result.is_intact; }));
 }
 
-TEST_F(OpenOutages, NorDoesAFormerCameraSendBesideTheNewOne) {
+TEST_F(OpenOutages, AFormerCameraThatMissesItsEndIsNamedAndSoonStops) {
   begin();
   spec.source = kPlc;
   put_unheard_by(kCam);
-  expected_failure("K15", turns_of("cam").back() < turns_of("plc").front());
+  EXPECT_THAT(chain().unconfirmed, testing::ElementsAre(kCam));
+  EXPECT_LT(turns_of("cam").back(), turns_of("plc").front() + kToHearFromANeighbour);
+  EXPECT_TRUE(all_are_good());
 }
 
-TEST_F(OpenOutages, ANewGraphsCamerasBeginWithTheSameCycle) {
+TEST_F(OpenOutages, ANewGraphWhoseCameraHearsLateTellsOfEachFrameAndCountsNoMiss) {
   add_camera(0);
   put_unheard_by(kPlc);
-  expected_failure("K11", turns_of("plc").front() == turns_of("cam").front() && all_are_good());
+  EXPECT_THAT(chain().unconfirmed, testing::ElementsAre(kPlc));
+  EXPECT_EQ(chain().state, State::admitted);
+  EXPECT_LT(turns_of("plc").front(), turns_of("cam").front() + kToHearFromANeighbour);
+  EXPECT_TRUE(each_frame_is_told());
+  for (const Delivery& row : rig.at(kCam).agent->tallies(rig.now())) EXPECT_EQ(row.on_time, row.cycles());
 }
 
 // The edge node's host loses 3.7% of its time, in pieces of a third of a period.

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "ledger/fixture.h"
-#include "support/known.h"
 
 namespace hollowmere::delivery {
 namespace {
@@ -133,14 +132,17 @@ TEST_F(Counting, ASinkLosesTheCyclesForWhichItsNewProcessWaitedForTheControllers
 }
 
 // The old process died with the controllers, and the new one began 2 s before they were back.
-TEST_F(Counting, ItAlsoLosesThoseBeforeThatProcessBegan) {
+TEST_F(Counting, ThoseThatNobodyWatchedAreShownAsUnobserved) {
   pass(kSecond);
   tally(7, 0, {.on_time = 100});
   pass(10 * kSecond);
   controllers[0]->on_tallies(8, {kSwitch}, {.from_us = now(), .at_us = now(), .waited_us = 2 * kSecond}, now());
   deliver();
   ASSERT_EQ(read(0).on_time, 100);
-  expected_failure("N72", read(0).cycles() > 1'000);
+  for (const std::uint32_t member : {0, 1, 0}) {
+    EXPECT_EQ(read(member).unobserved, 1'000);
+    EXPECT_EQ(read(member).cycles(), 100);
+  }
 }
 
 TEST_F(Counting, ASinkThatIsOutOfTouchLosesNothingUntilItsNeighboursMissIt) {

@@ -84,13 +84,26 @@ class Programs(harness.TestCase):
 
 
 class SickPrograms(Programs):
-    def test_a_chain_whose_trial_is_taken_back_runs_only_once_its_camera_has_heard(self):
+    def test_a_chain_whose_trial_is_taken_back_has_frames_and_runs_once_its_camera_has_confirmed(self):
         self.fail_a_trial_behind_the_cameras_back()
-        if self.cluster.status("c")["state"] == "running":
-            self.hear(None)
+        self.hear(None)  # Its neighbours have told it.
+        status = self.cluster.status("c")
+        self.assertEqual((status["state"], status["unconfirmed"]), ("admitted", ["cam-1"]))
         ask(self.cluster.agent("cell"), '{"op": "restore"}')
         self.cluster.wait_state("c", "running")
         self.hear(None)
+
+    def test_a_stage_that_begins_to_fail_just_before_a_trial_is_left_after_it(self):
+        old = self.begin()
+        new, sound = sorted({"edge-1", "edge-2", "edge-3"} - {old})
+        self.set_mood(new, "fails")
+        spec = chain()
+        spec["stages"][0]["on"] = [new]
+        self.cluster.put(spec)
+        self.set_mood(old, "fails")
+        wait_for(lambda: "failed_change" in self.cluster.status("c"), "the trial's end")
+        self.await_leaving(old)
+        self.assertEqual(self.hear(None)[-1]["node"], sound)
 
     def test_a_trial_that_waits_for_a_frame_gives_way_to_a_newer_put(self):
         self.begin()

@@ -37,24 +37,3 @@ class TimedChanges(harness.TestCase):
 
 
 class RealPrograms(test_sick_programs.Programs):
-    @expected_failure("K7", by_chance=True)
-    def test_a_chain_whose_trial_is_taken_back_has_frames_though_its_camera_is_out_of_touch(self):
-        self.fail_a_trial_behind_the_cameras_back()
-        before = len(self.heard())
-        time.sleep(2)
-        demand(any(one["cause"] is None for one in self.heard()[before:]), "no result comes")
-
-    @expected_failure("K50", by_chance=True)
-    def test_a_stage_that_begins_to_fail_just_before_a_trial_is_left_in_two_seconds(self):
-        old = self.begin()
-        new = min({"edge-1", "edge-2", "edge-3"} - {old})
-        self.set_mood(new, "fails")
-        spec = test_sick_programs.chain()
-        spec["stages"][0]["on"] = [new]
-        spec["deadline_us"] *= 2  # which makes the trial longer
-        self.cluster.put(spec)
-        self.set_mood(old, "fails")
-        time.sleep(2)
-        earlier = [grant for grant in self.cluster.status("c")["grants"] if "spec" in grant]
-        nodes = {hop["node"] for grant in earlier for hop in grant["hops"] if "node" in hop}
-        demand(nodes != {old}, "the old spec has nothing but its failing stage to go back to")

@@ -23,6 +23,14 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   term.period_us = holding.grant->period_us;
   if (holding.from_us != 0 && !holding.is_held && term.from_us > std::min(now, holding.from_us))
     term.from_us = holding.from_us;
+  // An abort has given it the source back. An agent that hears this from a neighbour is told of no duty.
+  if (term.ended_us && holding.phase != Phase::draining && holding.from_us >= term.until_us) {
+    term.ended_us.reset();
+    for (auto& [generation, other] : terms_) {
+      if (other.from_us > term.from_us && other.contains(holding.from_us) && other.from_us < holding.from_us)
+        other.ended_us = other.until_us = holding.from_us;
+    }
+  }
   const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
   term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us, protocol::end_of_turns(holding)};

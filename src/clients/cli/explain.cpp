@@ -182,6 +182,10 @@ void print_counts(const json::value& measured, const std::string& where) {
   say("Measured{}: {} of {} cycles missed, a rate of {}.", where,
       integer_of(measured, "cycles") - integer_of(measured, "on_time"), text_of(measured, "cycles"),
       rate_text(number_of(measured, "miss_rate")));
+  if (!text_of(measured, "unobserved").empty()) {
+    say("  Not counted: {} that nobody observed, around restarts of the sink's agent.",
+        counted(integer_of(measured, "unobserved"), "cycle"));
+  }
   if (number_of(measured, "miss_rate") == 0) return;
   std::string causes;
   for (const MissCause& cause : kMissCauses) {

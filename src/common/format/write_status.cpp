@@ -262,6 +262,7 @@ void write_deliveries(std::string& out, std::span<const Delivery> chains) {
     put(out, R"(,"cycles":)", chain.cycles());
     put(out, R"(,"on_time":)", chain.on_time);
     put(out, R"(,"longest_gap_cycles":)", chain.longest_gap_cycles);
+    if (chain.unobserved > 0) put(out, R"(,"unobserved":)", chain.unobserved);
     const char* before = R"(,"missed":{")";
     for (const MissCause& cause : kMissCauses) {
       if (!cause.is_shown(chain)) continue;

@@ -34,6 +34,8 @@ struct Delivery {
   // Where they were counted; for a line, last. The rows of release 0.3.0 lack it.
   std::optional<NodeIndex> sink = std::nullopt;
   std::uint32_t sink_key = 0;  // tells that node from one that has its index in another epoch; 0 if it is not known
+  // Cycles in which neither the sink's agent nor a controller was watching. They are not among `cycles`.
+  std::uint64_t unobserved = 0;
   // Of a graph, as users see it: in the spec's order. The counts above are of whichever was the first at the time.
   Unstored<std::vector<Delivery>> sinks = {};
   Unstored<std::vector<Delivery>> former_sinks = {};
@@ -44,7 +46,7 @@ struct Delivery {
   void add(const Delivery& other);
 
   TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
-       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30);
+       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30, unobserved = 31);
 };
 
 // Agents and controllers count a line in a row with its id, and a graph in one for each sink and place in the spec.
@@ -88,6 +90,7 @@ inline std::uint64_t Delivery::cycles() const {
 
 inline void Delivery::add(const Delivery& other) {
   on_time += other.on_time;
+  unobserved += other.unobserved;
   for (const MissCause& cause : kMissCauses) this->*cause.count += other.*cause.count;
   longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
   if (other.sink) sink = other.sink;

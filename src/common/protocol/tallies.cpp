@@ -12,6 +12,7 @@ Delivery greater_of(const Delivery& one, const Delivery& other) {
   Delivery row{.id = one.id, .on_time = std::max(one.on_time, other.on_time)};
   for (const MissCause& cause : kMissCauses) row.*cause.count = std::max(one.*cause.count, other.*cause.count);
   row.longest_gap_cycles = std::max(one.longest_gap_cycles, other.longest_gap_cycles);
+  row.unobserved = std::max(one.unobserved, other.unobserved);
   row.sink = other.sink ? other.sink : one.sink;
   row.sink_key = other.sink_key != 0 ? other.sink_key : one.sink_key;
   return row;

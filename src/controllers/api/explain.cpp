@@ -175,6 +175,7 @@ void add_counts(Object& out, const Delivery& seen) {
       .add("on_time", seen.on_time)
       .add("longest_gap_cycles", seen.longest_gap_cycles)
       .add("miss_rate", missed_cycles / std::max(1.0, static_cast<double>(seen.cycles())));
+  if (seen.unobserved > 0) out.add("unobserved", seen.unobserved);
   Object missed(out.key("missed"));
   for (const MissCause& cause : kMissCauses) {
     if (cause.is_shown(seen)) missed.add(cause.name, seen.*cause.count);

@@ -24,7 +24,10 @@ struct SinkRecord {
   Micros presumed_us = 0;        // the cycles of its silence have been added up to here, as lost
   std::shared_ptr<const std::vector<Delivery>> chains = std::make_shared<const std::vector<Delivery>>();  // by id
   Micros waited_us = 0;  // for its first table, before `from_us`
-  TAGS(boot = 1, nodes = 2, from_us = 3, counted_us = 4, silent_us = 5, presumed_us = 6, chains = 7, waited_us = 20);
+  // It is no process's own, but the sum of all that had this as their first node and began by `counted_us`.
+  std::optional<NodeIndex> sum_for;
+  TAGS(boot = 1, nodes = 2, from_us = 3, counted_us = 4, silent_us = 5, presumed_us = 6, chains = 7, waited_us = 20,
+       sum_for = 21);
 };
 
 // What each controller keeps on its disk.

@@ -15,11 +15,16 @@ namespace hollowmere::delivery {
 namespace {
 
 constexpr std::size_t kMostProcesses = 16'384;
+// A node's last processes are never summed up, since one may come back, or its outage may have yet to be counted.
+constexpr std::ptrdiff_t kKeptApart = 3;
 // An agent's controller may be behind this one, so a tally does not prove that it has heard of every earlier end.
 constexpr Micros kMostLag = 5 * kSecond;
 
 // An agent that waits longer for its first table is not just starting together with its controllers.
 constexpr Micros kLongestStart = 3 * kSecond;
+
+// Takes the place of a process's random number.
+std::uint64_t name_of_sum(NodeIndex node) { return ~std::uint64_t{node}; }
 
 bool is_sound(const SinkRecord& record) {
   return std::ranges::all_of(
@@ -61,26 +66,30 @@ Micros surely_lost_until(const SinkRecord& record, const Store::AbsentAt& absent
 }
 
 // A time in which one process's sinks counted nothing, and what was due in it.
-struct Unobserved {
+struct Absence {
   void add(const std::string& chain, const Duty& duty, std::uint32_t sink_key, Micros until_us) {
     const auto periods_since = [&](Micros from_us) {
       const auto ended_by = [&](Micros time) { return cycles_ended_by(duty, time); };
       return static_cast<std::uint64_t>(std::max<Micros>(0, ended_by(std::min(until_us, to_us)) - ended_by(from_us)));
     };
     const std::uint64_t cycles = periods_since(std::max(record.silent_us, record.presumed_us));
-    if (cycles == 0) return;
+    const std::uint64_t unobserved =
+        is_replaced ? periods_since(record.counted_us) - periods_since(record.silent_us) : 0;
+    if (cycles + unobserved == 0) return;
     Delivery& row =
         lost.emplace_back(Delivery{.id = chain, .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
     const Delivery* own = find_row(record, row.id);
     const bool is_later_sink = !duty.index && own != nullptr && own->sink &&
                                (own->sink != duty.sink || (own->sink_key != 0 && own->sink_key != sink_key));
     row.id = row_id(chain, is_later_sink ? 0 : duty.index, duty.sink, sink_key);
+    row.unobserved = unobserved;
     row.sink = duty.sink;
     row.sink_key = sink_key;
   }
 
   SinkRecord record;
   Micros to_us = 0;
+  bool is_replaced = false;  // so nobody will tell of the time between its last tally and its silence
   std::vector<Delivery> lost;
 };
 
@@ -88,14 +97,51 @@ struct Unobserved {
 
 void Store::merge(const SinkRecord& record) {
   if (!is_sound(record)) return;
+  // Two controllers may have summed up to different instants. Taken to the same one, their sums merge like any records.
+  if (record.sum_for) sum_up(*record.sum_for, record.counted_us);
+  const auto sum = record.nodes.empty() ? entries_.end() : entries_.find(name_of_sum(record.nodes.front()));
+  if (sum == entries_.end() || record.from_us > sum->second.record.counted_us) put(record);
+}
+
+void Store::put(const SinkRecord& record) {
   const auto [found, is_new] = entries_.try_emplace(record.boot);
   Entry& entry = found->second;
   entry.record = is_new ? record : delivery::merge(entry.record, record);
   entry.checksum = checksum(entry.record);
   has_newcomer_ |= is_new;
+  if (record.sum_for) entry.replaced_us = 0;
+}
+
+void Store::sum_up(NodeIndex node, Micros until_us) {
+  std::vector<SinkRecord> records;
+  std::erase_if(entries_, [&](const auto& each) {
+    const SinkRecord& one = each.second.record;
+    const bool is_part =
+        one.sum_for == node || (!one.nodes.empty() && one.nodes.front() == node && one.from_us <= until_us);
+    if (is_part) records.push_back(one);
+    return is_part;
+  });
+  Tallies tallies;
+  for (const SinkRecord& record : records) {
+    if (record.sum_for) until_us = std::max(until_us, record.counted_us);
+    tallies.push_back(record.chains);
+  }
+  put({.boot = name_of_sum(node),
+       .counted_us = until_us,
+       .chains = std::make_shared<const std::vector<Delivery>>(add_up(tallies)),
+       .sum_for = node});
+}
+
+void Store::sum_up_old_records() {
   if (entries_.size() <= kMostProcesses) return;
-  entries_.erase(
-      std::ranges::min_element(entries_, {}, [](const auto& each) { return each.second.record.counted_us; }));
+  std::map<NodeIndex, std::vector<Micros>> starts;
+  for (const auto& [boot, entry] : entries_) {
+    if (!entry.record.nodes.empty()) starts[entry.record.nodes.front()].push_back(entry.record.from_us);
+  }
+  for (auto& [node, times] : starts) {
+    std::ranges::sort(times, std::greater());
+    if (std::ssize(times) > kKeptApart) sum_up(node, times[kKeptApart]);
+  }
 }
 
 void Store::find_successors() {
@@ -152,8 +198,8 @@ std::vector<Delivery> Store::follow(std::uint64_t boot, std::vector<Delivery> co
 
 std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const AbsentAt& absent_at) {
   find_successors();
-  std::deque<Unobserved> times;
-  absl::flat_hash_map<NodeIndex, std::vector<Unobserved*>> by_node;
+  std::deque<Absence> times;
+  absl::flat_hash_map<NodeIndex, std::vector<Absence*>> by_node;
   Micros earliest_us = kNever;
   for (const auto& [boot, entry] : entries_) {
     // A process that was replaced with no verdict in between, as by `down` and `up`, missed nothing that was due.
@@ -166,11 +212,12 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
     const Micros from_us = std::max(silent_us, record.presumed_us);
     const Micros to_us = std::min(
         entry.replaced_us == kNever ? surely_lost_until(record, absent_at) : entry.replaced_us, tables.time_us);
-    if (from_us >= to_us) continue;
-    times.push_back({record, to_us});
-    times.back().record.silent_us = silent_us;
+    const bool is_replaced = to_us == entry.replaced_us && std::max(record.counted_us, record.presumed_us) < to_us;
+    if (from_us >= to_us && !is_replaced) continue;
+    times.push_back({record, to_us, is_replaced});
+    times.back().record.silent_us = std::min(silent_us, to_us);
     for (const NodeIndex node : record.nodes) by_node[node].push_back(&times.back());
-    earliest_us = std::min(earliest_us, from_us);
+    earliest_us = std::min(earliest_us, is_replaced ? record.counted_us : from_us);
   }
   if (times.empty()) return {};
 
@@ -179,7 +226,7 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
       if (!tables.plant->has_part(node_part(duty.sink))) continue;
       const auto found = by_node.find(tables.plant->home(duty.sink));
       if (found == by_node.end() || !is_counted(chain)) continue;
-      for (Unobserved* time : found->second)
+      for (Absence* time : found->second)
         time->add(chain, duty, sink_key_of(tables.plant->nodes()[duty.sink]), until_us);
     }
   };
@@ -190,7 +237,7 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
                         [&](const ledger::EndedDuty& ended) { count(ended.chain, ended.duty, ended.until_us); });
 
   std::vector<SinkRecord> changed;
-  for (auto& [record, to_us, lost] : times) {
+  for (auto& [record, to_us, is_replaced, lost] : times) {
     const bool has_losses = !lost.empty();
     record.presumed_us = to_us;
     const Tallies both{record.chains, std::make_shared<const std::vector<Delivery>>(std::move(lost))};

@@ -26,9 +26,12 @@ class Store {
   // When a node's agent was surely still absent, if it is.
   using AbsentAt = std::function<std::optional<PlantTime>(NodeIndex)>;
   // Counts as lost the cycles that were due while a sink had no process, or one that its neighbours and this controller
-  // both missed. The cycles between its last tally and its silence are left out, since nobody can tell what became of
-  // them. Returns the records that have changed.
+  // both missed. The cycles between its last tally and its silence count as unobserved once another process has
+  // replaced it. Returns the records that have changed.
   std::vector<SinkRecord> presume_lost(const ledger::Tables& tables, const AbsentAt& absent_at);
+  // If there are too many records, adds those of each node's former processes into one. Call it only after a majority
+  // of the controllers has been asked, so that the sum has all that a client can have seen.
+  void sum_up_old_records();
   // A later process has counted at one of its nodes.
   [[nodiscard]] bool has_successor(std::uint64_t boot) const;
   // With that id and sink.
@@ -56,6 +59,9 @@ class Store {
   };
 
   void find_successors();
+  void put(const SinkRecord& record);
+  // Replaces the records of the processes with that first node which began by then with their sum.
+  void sum_up(NodeIndex node, Micros until_us);
 
   std::map<std::uint64_t, Entry> entries_;                // by boot
   absl::flat_hash_map<NodeIndex, std::uint64_t> latest_;  // the process that has each node
