@@ -588,6 +588,17 @@ TEST_F(DegradedLink, AGraphLeavesItThoughASpareCameraHasLongBeenQuiet) {
   EXPECT_NE(edge(), first);
 }
 
+TEST_F(Checklists, ANewStandbyDoesNotWaitForAQuietSpareCamera) {
+  add_join();
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  spec.standby = true;
+  put_model("v1");
+  ASSERT_EQ(chain().grants.size(), 2);
+  EXPECT_THAT(chain().grants, testing::Each(testing::Field(&Holding::phase, Phase::active)));
+  EXPECT_FALSE(chain().standby_missing);
+}
+
 TEST_F(DegradedLink, ButNotForABrokenModelThatIsInUse) {
   leave(Cause::none);
   EXPECT_EQ(chain().grants.size(), 2);
@@ -835,6 +846,21 @@ TEST_F(Checklists, AJoinThatLackedAnInputAnywayTakesANewSpec) {
     put_model("v1");
     expect_to_run("v1");
   }
+}
+
+TEST_F(Checklists, AnUnchangedCameraThatFailsBetweenItsSkipsKeepsNoChangeFromAnotherSink) {
+  spec.other_sources = {{kPlc, 500}};
+  spec.stages[0].from = {sent_by(kCam)};
+  spec.sink = kCam;
+  spec.other_sinks = {{.node = kPlc, .from = sent_by(kPlc)}};
+  attach(kPlc, ProgramRole::sink, "c");
+  begin();
+  carriers.answer = [](const Carriers::Called& call) {
+    if (call.program.role != Role::source || call.program.node != "plc") return Carriers::Answer{};
+    return Carriers::Answer{0, call.instance_us / kPeriod % 10 == 0 ? Cause::failed : Cause::nothing};
+  };
+  put_model("v2");
+  expect_to_run("v2");
 }
 
 TEST_F(Checklists, ALineCanGainABranchThatIsQuiet) {

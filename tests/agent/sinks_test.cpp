@@ -76,6 +76,21 @@ TEST(TrialsInARow, AllTheirCyclesCountForTheOldSpec) {
   EXPECT_EQ(std::pair(counted.on_time, counted.lost), std::pair(1'500UL, 0UL));
 }
 
+// The abort has dated the duty anew, though the source simply went on.
+TEST(AbortHeardLate, TheFramesSinceCountForTheNewDuty) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.expect({.generation = 1, .spec = share(chain_spec("c")), .grant = grant_on(kEdgeA)}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  for (Micros now = 0; now < 3 * kSecond; now += kPeriod) sinks.arrive({1, 0}, now, protocol::Fate::on_time, now);
+  sinks.end({"c", 1, kSecond, 0});
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond + 10 * kPeriod}}, 3 * kSecond);
+  const Delivery counted = sinks.tallies(3 * kSecond + kPeriod, kNever).at(0);
+  EXPECT_EQ(counted.on_time, 290);
+  EXPECT_EQ(counted.lost, 0);
+}
+
 // Each table is another backup's, and has one duty, whose frames then come for two seconds.
 Delivery after_restores(std::initializer_list<Duty> duties) {
   Sinks sinks;

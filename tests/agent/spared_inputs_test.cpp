@@ -44,6 +44,30 @@ TEST_F(SparedInputs, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
   expect_no_miss();
 }
 
+using SharedLink = OneChain;
+
+// As when the sender's host needs longer for a large frame than its slots last.
+TEST_F(SharedLink, ACopyThatOvertakesTheLastParcelOfItsFrameArrivesToo) {
+  spec.stages[0].on = {kEdge1};
+  spec.bytes = 30'000;
+  begin();
+  std::size_t copies = 0;
+  carriers.delays = [&](const Carriers::Sent& parcel) {
+    copies += parcel.head.same_as != 0 ? 1 : 0;
+    return std::vector<Micros>{parcel.payload_bytes > 0 && parcel.head.offset > 0 ? 2'000 : 0};
+  };
+  protocol::Install copy = rig.grants.begin()->second;
+  ++copy.holding.id;
+  copy.holding.phase = Phase::installing;
+  copy.holding.is_reported = false;
+  carriers.reported.delays.clear();
+  rig.send(copy);
+  rig.run(20 * kPeriod);
+  ASSERT_GT(copies, 10);
+  const auto whole = std::ranges::count(carriers.reported.delays, link_resource(1, false), &carrier::LinkDelay::link);
+  EXPECT_NEAR(whole, 2 * 20, 3);
+}
+
 TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
   spec.protection = Protection::edge;
   begin();

@@ -2,7 +2,6 @@
 import time
 
 import harness
-import test_sick_programs
 from harness import chain, wait_for
 from known import demand, expected_failure
 from test_agent import ask
@@ -34,6 +33,3 @@ class TimedChanges(harness.TestCase):
         time.sleep(5)
         counts = cluster.delivery()["c"]
         demand(counts["missed"]["no_grant"] + counts["missed"]["lost"] == 0, f"the chain missed {counts['missed']}")
-
-
-class RealPrograms(test_sick_programs.Programs):

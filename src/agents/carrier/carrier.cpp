@@ -321,13 +321,17 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
       protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
     throw DecodeError("a parcel is of no current instance");
 
-  std::optional<Message> message;
+  Inbox::Messages messages;
   if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
-    message = inbox_.add(*flow, head, payload);
+    messages = inbox_.add(*flow, head, payload);
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
-    message = Message{head.label, {}, head.lineage};
+    messages.push_back({head.label, {}, head.lineage});
   }
-  if (message && !is_lost_on(*entry)) cross(*flow, std::move(*message), came_us + head.injected_us + entry->delay_us);
+  for (Message& message : messages) {
+    const Flow* own = flow_at_place(message.label.frame);
+    if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr && !is_lost_on(*entry))
+      cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);
+  }
 }
 
 // The message is whole at the far end of a link. If it came after its deadline, it has no payload.

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/codec.h"
 
 namespace hollowmere::carrier {
 
-std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std::string_view bytes) {
+Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string_view bytes) {
   const protocol::Frame& frame = head.label.frame;
   const std::size_t from = head.offset;
   const std::size_t to = from + bytes.size();
@@ -33,10 +34,11 @@ std::optional<Message> Inbox::add(const Flow& flow, const ParcelHead& head, std:
     entry.filled.emplace_back(from, to);
   }
   entry.missing -= bytes.size();
-  if (entry.missing > 0) return std::nullopt;
-  Message message{head.label, entry.payload, entry.lineage};
+  if (entry.missing > 0) return {};
+  Messages whole{Message{head.label, entry.payload, entry.lineage}};
+  for (Message& copy : std::exchange(entry.copies, {})) whole.push_back(std::move(copy));
   if (flow.siblings->flows.size() == 1) entries_.erase(found);
-  return message;
+  return whole;
 }
 
 attachment::Buffer Inbox::buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size) {
@@ -48,16 +50,20 @@ attachment::Buffer Inbox::buffer_at(const Flow& flow, const Flow::Place& place, 
   return attachment::Buffer(size);
 }
 
-std::optional<Message> Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) const {
+Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) {
   const protocol::Frame& frame = head.label.frame;
   for (const Flow* other : flow.siblings->flows) {
     if (other->holding.id != head.same_as) continue;
     const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
-    if (found == entries_.end() || found->second.missing > 0 || found->second.payload.size() != head.size) continue;
+    if (found == entries_.end() || found->second.payload.size() != head.size) continue;
     const StageSet behind = stages_behind(*flow.holding.spec, flow.places[frame.hop].message);
-    return Message{head.label, found->second.payload, found->second.lineage.lent(head.same_as, frame.grant, behind)};
+    Entry& entry = found->second;
+    Message copy{head.label, entry.payload, entry.lineage.lent(head.same_as, frame.grant, behind)};
+    if (entry.missing == 0) return {std::move(copy)};
+    // The sender's host may need longer for a large frame than its slots last.
+    if (entry.copies.size() < flow.siblings->flows.size()) entry.copies.push_back(std::move(copy));
   }
-  return std::nullopt;
+  return {};
 }
 
 void Inbox::sweep(Micros now_plant) {

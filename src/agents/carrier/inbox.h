@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
-#include <optional>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "carrier/host.h"
 #include "carrier/message.h"
@@ -16,9 +16,12 @@ class Inbox {
  public:
   explicit Inbox(Host& host) : host_(host) {}
 
-  // Returns the message if this parcel completes it. The head is of a live message on a hop of the flow that is here.
+  using Messages = absl::InlinedVector<Message, 1>;
+
+  // Returns the messages that this parcel completes: its own, and the copies that sibling grants have named. The head
+  // is of a live message on a hop of the flow that is here.
   // Throws DecodeError if the parcel does not fit the spec, or the others.
-  std::optional<Message> add(const Flow& flow, const ParcelHead& head, std::string_view bytes);
+  Messages add(const Flow& flow, const ParcelHead& head, std::string_view bytes);
   // Lets go of what has passed its deadline.
   void sweep(Micros now_plant);
   void clear() {
@@ -35,10 +38,11 @@ class Inbox {
     Lineage lineage;
     absl::InlinedVector<std::pair<std::size_t, std::size_t>, 1> filled;  // from and to, without overlap
     std::size_t missing = 0;
+    std::vector<Message> copies;  // that have overtaken its last parcel
   };
 
   attachment::Buffer buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size);
-  [[nodiscard]] std::optional<Message> copy_of_sibling(const Flow& flow, const ParcelHead& head) const;
+  Messages copy_of_sibling(const Flow& flow, const ParcelHead& head);
 
   Host& host_;
   absl::btree_map<Key, Entry> entries_;         // a whole one stays if a sibling may name it

@@ -9,7 +9,8 @@
 namespace hollowmere::dataplane {
 namespace {
 
-constexpr std::size_t kMaxEarly = 4'096;
+constexpr std::size_t kMostRuns = 4'096;
+constexpr std::size_t kMostRunsOutsideAChange = 32;
 constexpr std::size_t kMaxPast = 100'000;
 
 // In order, since the table's own order differs from run to run.
@@ -33,17 +34,17 @@ bool Sinks::Account::record(Micros release_us, protocol::Fate fate, Micros now) 
   return log != logs.end();
 }
 
-void Sinks::Account::keep_early(Micros release_us, protocol::Fate fate) {
-  if (!early.empty()) {
-    auto& [first_us, last_us, their_fate] = early.back();
+void Sinks::Account::keep_arrival(Micros release_us, protocol::Fate fate, std::size_t most_runs) {
+  if (!arrivals.empty()) {
+    auto& [first_us, last_us, their_fate] = arrivals.back();
     if (fate == their_fate && first_us <= release_us && release_us <= cycles.after(last_us, 1))
       return void(last_us = std::max(last_us, release_us));
   }
-  if (early.size() == kMaxEarly) {
-    early.erase(early.begin(), early.begin() + kMaxEarly / 2);
-    watched_from_us = early.front().first_release_us;
+  if (arrivals.size() >= most_runs) {
+    arrivals.erase(arrivals.begin(), arrivals.end() - static_cast<std::ptrdiff_t>(most_runs / 2));
+    watched_from_us = std::max(watched_from_us, arrivals.front().first_release_us);
   }
-  early.push_back({release_us, release_us, fate});
+  arrivals.push_back({release_us, release_us, fate});
 }
 
 Sinks::Account& Sinks::account_of(Key key, Micros now) {
@@ -101,7 +102,7 @@ void Sinks::note_terms(const protocol::HoldingView& holding) {
 void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) {
   Account& account = account_of(key, now);
   const bool is_covered = account.record(release_us, fate, now);
-  if (!is_covered || !account.peers.empty()) account.keep_early(release_us, fate);
+  account.keep_arrival(release_us, fate, is_covered && account.peers.empty() ? kMostRunsOutsideAChange : kMostRuns);
   if (is_covered || !account.is_attached) return;
   for (const Key& peer : account.peers) accounts_.at(peer).record(release_us, fate, now);
 }
@@ -118,14 +119,14 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   // A graph runs without a sink that it cannot reach, so no grant may have announced these cycles.
   const auto past = past_.find(account.row);
   const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
-  if (message.duty.index && !is_counted && account.early.size() < kMaxEarly / 2)
+  if (message.duty.index && !is_counted && account.arrivals.size() < kMostRuns / 2)
     account.watched_from_us = std::min(account.watched_from_us, watching_since_);
   open(account, message.duty, now);
 }
 
-void Sinks::record_early(const Account& account, CycleLog& log, Micros now) {
+void Sinks::record_arrivals(const Account& account, CycleLog& log, Micros now) {
   const Cycles& cycles = account.cycles;
-  for (const auto& [first_us, last_us, fate] : account.early) {
+  for (const auto& [first_us, last_us, fate] : account.arrivals) {
     Micros at_us = first_us;
     if (first_us < std::min(last_us, start_of(log)))
       at_us = cycles.first_release(cycles.phase_of(first_us), start_of(log));
@@ -137,18 +138,17 @@ void Sinks::record_early(const Account& account, CycleLog& log, Micros now) {
 void Sinks::open(Account& account, const Duty& duty, Micros now) {
   if (const auto adopted = adopted_us_.find(duty.sink); adopted != adopted_us_.end())
     account.watched_from_us = std::max(account.watched_from_us, adopted->second);
-  const Micros first_frame_us = account.early.empty() ? kNever : account.early.front().first_release_us;
+  const Micros first_frame_us = account.arrivals.empty() ? kNever : account.arrivals.front().first_release_us;
   account.watched_from_us = std::max(account.watched_from_us, std::min(restored_us_, first_frame_us));
   const auto later = std::ranges::upper_bound(account.logs, duty.from_us, {}, start_of);
   if (later != account.logs.begin() && !std::prev(later)->ended()) std::prev(later)->end_unknown(duty.from_us);
   CycleLog& log = *account.logs.emplace(later, duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) log.join(watching_since_);
   if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink, account.sink_key);
-  record_early(account, log, now);
+  record_arrivals(account, log, now);
   for (const Key& key : account.peers) {
-    if (const Account& peer = accounts_.at(key); peer.is_attached) record_early(peer, log, now);
+    if (const Account& peer = accounts_.at(key); peer.is_attached) record_arrivals(peer, log, now);
   }
-  if (account.peers.empty()) account.early = {};
 }
 
 void Sinks::end(const protocol::EndDuty& message) {
@@ -205,12 +205,14 @@ void Sinks::step(Micros from_us, Micros to_us) {
     Account& account = accounts_.at(key);
     if (account.watched_from_us <= to_us && to_us < from_us) {
       for (CycleLog& log : account.logs) log.rewind(to_us);
-      std::erase_if(account.early, [&](const auto& run) { return run.first_release_us > to_us; });
+      const auto ahead =
+          std::ranges::remove_if(account.arrivals, [&](const Arrivals& run) { return run.first_release_us > to_us; });
+      account.arrivals.erase(ahead.begin(), ahead.end());
       continue;
     }
     const auto duty = account.open_log() != nullptr ? std::optional(account.open_log()->duty()) : std::nullopt;
     close(account, from_us);
-    account.early.clear();
+    account.arrivals.clear();
     account.watched_from_us = to_us;
     if (duty) account.logs.emplace_back(*duty, to_us);
   }

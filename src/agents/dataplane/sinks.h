@@ -62,9 +62,8 @@ class Sinks {
     std::uint32_t grants = 0;
     Micros watched_from_us = 0;
     Cycles cycles;
-    absl::InlinedVector<CycleLog, 1> logs;  // oldest first; an abort gives a generation a second duty
-    // The frames that a duty may yet be dated back to: those that no log covers, and all while it has peers.
-    std::vector<Arrivals> early;
+    absl::InlinedVector<CycleLog, 1> logs;      // oldest first; an abort gives a generation a second duty
+    absl::InlinedVector<Arrivals, 1> arrivals;  // the latest frames, since a duty may yet be dated back to them
     std::optional<ChainAtSink> place;
     std::vector<Key> peers;  // the other generations of its chain at this sink
     std::string row;
@@ -78,7 +77,7 @@ class Sinks {
     CycleLog* open_log() { return logs.empty() || logs.back().ended() ? nullptr : &logs.back(); }
     // False if no log covers it.
     bool record(Micros release_us, protocol::Fate fate, Micros now);
-    void keep_early(Micros release_us, protocol::Fate fate);
+    void keep_arrival(Micros release_us, protocol::Fate fate, std::size_t most_runs);
   };
 
   struct Past {
@@ -90,7 +89,7 @@ class Sinks {
   Account& account_of(Key key, Micros now);
   [[nodiscard]] std::uint32_t key_of(NodeIndex sink) const;
   [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
-  static void record_early(const Account& account, CycleLog& log, Micros now);
+  static void record_arrivals(const Account& account, CycleLog& log, Micros now);
   void open(Account& account, const Duty& duty, Micros now);
   void close_oldest(Account& account, Micros now);
   void close(Account& account, Micros now);
