@@ -29,18 +29,12 @@ void run(const replica::Stored& stored) {
   for (const replica::Entry& logged : stored.entries) {
     if (logged.data->empty()) continue;
     const double began = processor_us();
-    const controller::LogEntry entry = controller::decode_entry(*logged.data);
+    const controller::LogEntry entry = controller::decode_entry(*logged.data, ledger);
     const double decoded = processor_us();
-    ledger.advance(entry.plant_us, entry.wall_us);
-    for (const controller::Batch& batch : entry.batches) {
-      in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
-        ledger.prefetch(commands);
-        for (const ledger::Command& command : commands) {
-          ledger.apply(command);
-          decisions += std::holds_alternative<ledger::Decide>(command.action) ? 1 : 0;
-        }
-      });
-    }
+    in_waves(entry.effects, [&](std::span<const ledger::Effects> wave) {
+      ledger.prefetch_effects(wave);
+      for (const ledger::Effects& effects : wave) decisions += ledger.replay(effects).statuses.empty() ? 0 : 1;
+    });
     std::ranges::move(ledger.take_changes(), std::back_inserter(kept));
     decoding_us += decoded - began;
     applying_us += processor_us() - decoded;

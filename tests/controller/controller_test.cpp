@@ -40,6 +40,12 @@ class Controllers : public ::testing::Test {
     for (const auto& member : members) member->on_notice(replica::Entry{index, term, entry}, now);
   }
 
+  // As if a leader had decided it.
+  void commit(const ProposedEntry& proposed) {
+    ledger::Decider decider(ledger::decode_tables(ledger::encode_tables(ledger().tables())), ledger::kRemembered);
+    commit(std::make_shared<const std::string>(encode_entry(decide(decider, proposed))));
+  }
+
   void pass(Micros time) {
     for (const Micros end = now + time; now < end; now += kMillisecond) {
       std::vector<Outbox> outboxes;
@@ -60,7 +66,9 @@ class Controllers : public ::testing::Test {
         if (const auto* install = std::get_if<protocol::Install>(&message)) installs.push_back(*install);
       }
     }
-    if (outbox.submit && outbox.submit->term == term) commit(outbox.submit->entry);
+    if (const auto decision = outbox.decide ? outbox.decide() : Outbox::Decision();
+        decision.entry && decision.term == term)
+      commit(decision.entry);
     for (auto& [to, bytes] : outbox.to_peers) {
       if (delaying && std::holds_alternative<Proposal>(decode<Envelope>(bytes).gossip)) {
         delayed.emplace_back(from, to, std::move(bytes));
@@ -213,7 +221,7 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
     const Micros time_us = ledger().tables().time_us;
     const ledger::SetHealth set{
         {{link_part(link_to(kPlc)), condition, time_us}, {node_part(kPlc), condition, time_us}}};
-    commit(std::make_shared<const std::string>(encode_entry(LogEntry{time_us, {{.commands = {{set}}}}})));
+    commit(ProposedEntry{time_us, {{.commands = {{set}}}}});
   };
   put(0, "a");
   pass(100 * kMillisecond);
@@ -236,7 +244,7 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
 TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
   const auto judge = [&](Condition condition) {
     const ledger::SetHealth set{{{link_part(link_to(kEdgeA)), condition}, {node_part(kEdgeA), condition}}};
-    commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{set}}}}})));
+    commit(ProposedEntry{0, {{.commands = {{set}}}}});
   };
   judge(Condition::suspect);
   const std::vector requests{put(0, "a"), put(1, "b"), put(2, "c")};
@@ -267,7 +275,7 @@ TEST_F(Controllers, InAFloodANewGrantWaitsForItsAgentsNextWriteButARepairDoesNot
 
   const ledger::SetHealth set{
       {{node_part(edge_of(Holding{.grant = installs.back().holding.grant})), Condition::failed}}};
-  commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{set}}}}})));
+  commit(ProposedEntry{0, {{.commands = {{set}}}}});
   pass(5 * kMillisecond);
   ASSERT_EQ(installs.size(), 2U);
   EXPECT_FALSE(installs.back().in_flood);
@@ -391,7 +399,7 @@ class DrainingGrant : public Controllers {
     put(0, "c");
     pass(10 * kMillisecond);
     const ledger::Started started{"a", ledger().find("a")->grants.at(0).id};
-    commit(std::make_shared<const std::string>(encode_entry(LogEntry{0, {{.commands = {{started}}}}})));
+    commit(ProposedEntry{0, {{.commands = {{started}}}}});
     change(0, ledger::Retire{"a"});
     pass(10 * kMillisecond);
   }

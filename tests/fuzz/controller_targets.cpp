@@ -37,7 +37,8 @@ class LoneController {
     for (int round = 0; round < 3; ++round) {
       controller::Outbox out = controller_.poll(now_);
       for (auto& finished : workers_.run(std::move(out.tasks))) controller_.on_planned(std::move(finished), now_);
-      if (out.submit) controller_.on_notice(replica::Entry{++index_, kTerm, out.submit->entry}, now_);
+      if (const replica::Bytes entry = out.decide ? out.decide().entry : nullptr)
+        controller_.on_notice(replica::Entry{++index_, kTerm, entry}, now_);
       outlet_.take(out.to_agents, host_time(now_));
       for (const controller::SessionId closed : outlet_.take_output(host_time(now_)).close) {
         if (sessions_[closed % 2] == closed) sessions_[closed % 2] += 2;

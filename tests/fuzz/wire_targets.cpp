@@ -15,7 +15,7 @@ namespace hollowmere::fuzz {
 namespace {
 
 // Stands for every shape that the codec knows: each kind of message that is stored, or sent between members.
-using Message = std::variant<replica::Body, replica::Record, controller::LogEntry, Chain, Layout, protocol::Record>;
+using Message = std::variant<replica::Body, replica::Record, controller::Batch, Chain, Layout, protocol::Record>;
 
 void read_message(std::string_view bytes) {
   const std::string plain = encode(decode<Message>(bytes));
@@ -26,7 +26,7 @@ std::vector<std::string> message_seeds() {
   const std::vector<replica::Entry> entries{{2, 1, std::make_shared<std::string>("data")}};
   return {encode(Message(replica::Body(replica::Append{.entries = entries}))),
           encode(Message(replica::Record{.entries = entries})),
-          encode(Message(controller::LogEntry{5, {{1, 2, {ledger::Command{}}}}})),
+          encode(Message(controller::Batch{1, 2, {ledger::Command{}}})),
           encode(Message(*simulator::chain_of({}))),
           encode(Message(simulator::bench_plant().layout())),
           encode(Message(protocol::Record(protocol::Frame{7, 1})))};

@@ -179,7 +179,12 @@ void Controllers::turn(Member member) {
   const bool jumps = member == 0 && shells_.size() > 1;
   const Micros wall_us = 100'000'000 * kSecond * (member + 1) - (jumps ? host.process.now() : world_.now());
   controller::Outbox outbox = shells_[member].core->poll(host.process.now(), wall_us);
-  if (outbox.submit) host.replica->submit(outbox.submit->term, std::move(outbox.submit->entry));
+  const auto decision = outbox.decide ? outbox.decide() : controller::Outbox::Decision();
+  for (const ledger::Chore& chore : decision.chores) chore();
+  if (decision.entry) {
+    record_.note_decided(*decision.entry, decision.commands);
+    host.replica->submit(decision.term, decision.entry);
+  }
   host.replica->applier_ran(host.process.now());
   if (outbox.hurry) host.replica->hurry(host.process.now());
   for (auto& [peer, bytes] : outbox.to_peers) {

@@ -58,7 +58,7 @@ void Record::apply(const replica::Entry& entry) {
   applied_ = entry.index;
   if (entry.data->empty()) return;
   entries_.push_back(*entry.data);
-  const auto logged = controller::decode_entry(*entry.data);
+  const controller::ProposedEntry& logged = *commands_.at(*entry.data);
   // It began after the world did, and only a leader's clock may move it.
   world_.require(logged.plant_us <= world_.now() || time_was_bent(), "plant time has jumped to {}", logged.plant_us);
   // An entry may be old when it is first applied, so the least lag is the true one.

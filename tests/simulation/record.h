@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/log_entry.h"
 #include "ledger/ledger.h"
 #include "replica/types.h"
 #include "simulation/bookings.h"
@@ -33,6 +34,11 @@ class Record {
 
   Record(World& world, Mix& mix, const PlantPtr& plant);
 
+  // The log holds only effects. The record applies the commands themselves, so an effect that a leader leaves out, or
+  // that a replica gets wrong, shows as a difference.
+  void note_decided(const std::string& entry, std::shared_ptr<const controller::ProposedEntry> commands) {
+    commands_[entry] = std::move(commands);
+  }
   // Entries that it has seen before are ignored.
   void apply(const replica::Entry& entry);
 
@@ -81,6 +87,7 @@ class Record {
   World& world_;
   Mix& mix_;
   ledger::Ledger ledger_;
+  absl::flat_hash_map<std::string, std::shared_ptr<const controller::ProposedEntry>> commands_;  // by their entry
   std::string genesis_ = ledger::encode_tables(ledger_.tables());
   std::vector<std::string> entries_;
   Micros plant_began_at_ = 0;

@@ -12,15 +12,12 @@
 namespace hollowmere::testing {
 
 // Applies the entry, and gives a hash of its commands' outcomes and of the ledger after it.
-inline std::uint32_t apply_and_hash(ledger::Ledger& ledger, const controller::LogEntry& entry) {
+inline std::uint32_t apply_and_hash(ledger::Ledger& ledger, std::string_view entry) {
   std::vector<std::uint64_t> facts;
-  ledger.advance(entry.plant_us, entry.wall_us);
-  for (const controller::Batch& batch : entry.batches) {
-    for (const ledger::Command& command : batch.commands) {
-      const ledger::Outcome outcome = ledger.apply(command);
-      facts.insert(facts.end(), {outcome.again, outcome.waits, outcome.revision, outcome.statuses.size()});
-      if (outcome.refusal) facts.push_back(static_cast<std::uint64_t>((*outcome.refusal)->reason));
-    }
+  for (const ledger::Effects& effects : controller::decode_entry(entry, ledger).effects) {
+    const ledger::Outcome outcome = ledger.replay(effects);
+    facts.insert(facts.end(), {outcome.again, outcome.waits, outcome.revision, outcome.statuses.size()});
+    if (outcome.refusal) facts.push_back(static_cast<std::uint64_t>((*outcome.refusal)->reason));
   }
   facts.push_back(ledger::fingerprint(ledger.tables()));
   return static_cast<std::uint32_t>(key_of_name(encode(facts)));
@@ -32,17 +29,10 @@ struct RecordedLog {
   std::vector<std::string> entries;
   std::vector<std::uint32_t> hashes;  // one for each entry
 
-  // Leaves out the entries that only move time on.
   static RecordedLog of(std::string name, const std::string& snapshot, const std::vector<std::string>& entries) {
-    RecordedLog log{std::move(name), snapshot};
+    RecordedLog log{std::move(name), snapshot, entries};
     ledger::Ledger ledger(ledger::decode_tables(snapshot));
-    for (const std::string& bytes : entries) {
-      const controller::LogEntry entry = controller::decode_entry(bytes);
-      const bool is_idle = std::ranges::all_of(entry.batches, [](const auto& one) { return one.commands.empty(); });
-      if (is_idle && entry.plant_us < ledger.next_expiry()) continue;
-      log.entries.push_back(bytes);
-      log.hashes.push_back(apply_and_hash(ledger, entry));
-    }
+    for (const std::string& entry : entries) log.hashes.push_back(apply_and_hash(ledger, entry));
     return log;
   }
 

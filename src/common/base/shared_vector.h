@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
 
 namespace hollowmere {
 
@@ -27,6 +30,7 @@ class SharedVector {
   }
 
   T& edit(std::size_t position) {
+    if (edited_) edited_->push_back(position);
     Chunk& chunk = chunks_[position / kChunk - begin_ / kChunk];
     if (chunk.era != era_) chunk = {era_, std::make_shared<Items>(*chunk.items)};
     return (*chunk.items)[position % kChunk];
@@ -51,6 +55,10 @@ class SharedVector {
     for (std::size_t position = begin_; position < end_; ++position) visit((*this)[position]);
   }
 
+  // From here on, it lists the positions that are written to.
+  void note_edits() { edited_.emplace(); }
+  [[nodiscard]] std::vector<std::size_t> take_edited() { return std::exchange(*edited_, {}); }
+
   // From here on, each side copies a chunk before it first writes to it.
   [[nodiscard]] SharedVector freeze() {
     ++era_;
@@ -73,6 +81,7 @@ class SharedVector {
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   std::uint64_t era_ = 0;
+  std::optional<std::vector<std::size_t>> edited_;
 };
 
 }  // namespace hollowmere

@@ -1,7 +1,8 @@
 #pragma once
 
-// Controllers of two releases must reach the same state from the same log. So a release that adds a command, a field
-// that matters or a rule takes the next feature version, and uses the novelty only once the cluster has reached it.
+// Processes of two releases must understand each other during an upgrade. So a release that adds a command, a stored
+// field or a message takes the next feature version, and uses the novelty only once the cluster has reached it. A
+// change of a rule needs none, since the log holds only effects (ledger/effects.h).
 
 #include <cstdint>
 

@@ -373,10 +373,9 @@ void Admissions::finish(Iterator entry, Answer answer) {
   forget(entry);
 }
 
-void Admissions::on_applied(const ledger::Command& command, const ledger::Outcome& outcome) {
+void Admissions::on_applied(const ledger::RareEffects& effects) {
   nominated_.follow(context_.ledger().tables());
-  const Decide* decide = std::get_if<Decide>(&command.action);
-  if (decide != nullptr && count_puts(*decide) > kFewPuts) right_of_way_.on_applied(*decide, outcome, context_.now());
+  right_of_way_.on_applied(effects, context_.now());
 }
 
 void Admissions::on_change(const ChainPtr& chain) {

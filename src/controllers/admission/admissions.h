@@ -34,7 +34,7 @@ class Admissions {
   // A dry run sees the ledger as it is here, so the caller first lets it catch up.
   void add(RequestId id, Write write);
   // For every command in the log.
-  void on_applied(const ledger::Command& command, const ledger::Outcome& outcome);
+  void on_applied(const ledger::RareEffects& effects);
   void on_change(const ChainPtr& chain);
   // Their health may have changed.
   void on_parts(std::span<const PartIndex> parts) { deferrals_.on_parts(parts); }

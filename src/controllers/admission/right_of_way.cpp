@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
+#include "admission/pending.h"
 #include "admission/plan_request.h"
+#include "base/sorted.h"
+#include "ledger/effects.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -13,14 +17,24 @@ constexpr Micros kLongest = kSecond;
 
 }  // namespace
 
-void RightOfWay::on_applied(const ledger::Decide& decide, const ledger::Outcome& outcome, Micros now) {
-  const std::string& name = ledger::id_of(decide.steps.front());
-  std::erase_if(by_changeover_, [&](const auto& one) { return one.first == name || one.second.until <= now; });
-  if (!outcome.again || outcome.nominated.value) return;
-  Wanted& wanted = by_changeover_[name] = {.until = now + kLongest};
-  for (const GrantPtr& grant : grants_of(decide)) {
-    for (const Hop& hop : grant->hops) wanted.resources.insert(hop.resource);
+void RightOfWay::describe(const ledger::Command& command, ledger::Effects& effects) {
+  const auto* decide = std::get_if<ledger::Decide>(&command.action);
+  const auto is_put = [](const ledger::Step& step) { return std::holds_alternative<ledger::Put>(step); };
+  if (decide == nullptr || std::cmp_less_equal(std::ranges::count_if(decide->steps, is_put), kFewPuts)) return;
+  ledger::RareEffects& rare = effects.edit_rare();
+  rare.large_changeover = ledger::id_of(decide->steps.front());
+  if (!effects.outcome.again || effects.books.is_nominated) return;
+  for (const GrantPtr& grant : grants_of(*decide)) {
+    for (const Hop& hop : grant->hops) rare.wanted.push_back(hop.resource);
   }
+  sort_and_drop_repeats(rare.wanted);
+}
+
+void RightOfWay::on_applied(const ledger::RareEffects& effects, Micros now) {
+  const std::string& name = effects.large_changeover;
+  if (name.empty()) return;
+  std::erase_if(by_changeover_, [&](const auto& one) { return one.first == name || one.second.until <= now; });
+  if (!effects.wanted.empty()) by_changeover_[name] = {{effects.wanted.begin(), effects.wanted.end()}, now + kLongest};
 }
 
 bool RightOfWay::must_yield(const ledger::Decide& decide, Micros now) const {

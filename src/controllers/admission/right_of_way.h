@@ -6,6 +6,11 @@
 
 #include "ledger/command.h"
 
+namespace hollowmere::ledger {
+struct Effects;
+struct RareEffects;
+}  // namespace hollowmere::ledger
+
 namespace hollowmere::admission {
 
 // A large changeover needs thousands of slots to stay free while it is planned, so a steady stream of small requests
@@ -13,8 +18,10 @@ namespace hollowmere::admission {
 // links and nodes until it has been decided.
 class RightOfWay {
  public:
-  // For each large Decide that the ledger has applied, whoever proposed it.
-  void on_applied(const ledger::Decide& decide, const ledger::Outcome& outcome, Micros now);
+  // For the leader: notes in the effects of a large changeover what on_applied() needs.
+  static void describe(const ledger::Command& command, ledger::Effects& effects);
+  // For each command in the log, whoever proposed it.
+  void on_applied(const ledger::RareEffects& effects, Micros now);
   [[nodiscard]] bool must_yield(const ledger::Decide& decide, Micros now) const;
 
  private:

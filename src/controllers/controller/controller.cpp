@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/prefetch.h"
+#include "controller/look_ahead.h"
 #include "controller/proposer.h"
 #include "controller/reads.h"
 #include "controller/standing.h"
@@ -78,6 +79,7 @@ class Controller::Parts final : private admission::Context {
     out_.compact.reset();
     log_bytes_ = log_entries_ = 0;
     outages_.on_new_ledger();
+    look_ahead_.on_new_ledger(*standing.ledger);
     pool.on_new_ledger(*standing.ledger);
     on_new_plant();
     admissions.on_new_ledger();
@@ -86,15 +88,15 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_entry(const replica::Entry& logged) {
-    if (std::exchange(standing.applied_term, logged.term) != logged.term) proposer.on_term(logged.term);
+    if (std::exchange(standing.applied_term, logged.term) != logged.term) {
+      proposer.on_term(logged.term);
+      look_ahead_.on_term(*standing.ledger);
+    }
     standing.applied = logged.index;
     const ledger::AccessPtr access = standing.tables().access;
     if (!logged.data->empty()) {
       const Micros before_us = standing.tables().time_us;
-      const std::shared_ptr<const LogEntry> entry = proposer.read(logged.data);
-      standing.ledger->advance(entry->plant_us, entry->wall_us);
-      spread_changes();
-      for (const Batch& batch : entry->batches) apply(batch);
+      apply(*look_ahead_.read(logged.data, *standing.ledger));
       if (standing.serving()) {
         if (auto hashing = agreement.on_entry(*standing.ledger, logged.index, before_us))
           out_.chores.push_back(std::move(*hashing));
@@ -159,7 +161,7 @@ class Controller::Parts final : private admission::Context {
       if (standing.serving()) reads.work();
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
       free_drained();
-      out_.submit = proposer.flush();
+      out_.decide = look_ahead_.take_work(standing.role.term, proposer.flush(), standing.now);
       std::ranges::move(standing.ledger->take_chores(), std::back_inserter(out_.chores));
     }
     collect_output();
@@ -317,13 +319,23 @@ class Controller::Parts final : private admission::Context {
     }
   }
 
-  void apply(const Batch& batch) {
+  void apply(const LogEntry& entry) {
+    standing.ledger->replay(entry.effects.front());
+    spread_changes();
+    std::size_t next = 1;
+    for (const LogEntry::DecidedBatch& batch : entry.batches) {
+      apply(batch, std::span(entry.effects).subspan(next, batch.commands));
+      next += batch.commands;
+    }
+  }
+
+  void apply(const LogEntry::DecidedBatch& batch, std::span<const ledger::Effects> of_commands) {
     Proposer::Callbacks callbacks = proposer.take_callbacks(batch);
     auto next = callbacks.of_commands.begin();
-    in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
-      standing.ledger->prefetch(commands);
-      for (const ledger::Command& command : commands) {
-        ledger::Outcome outcome = apply(command);
+    in_waves(of_commands, [&](std::span<const ledger::Effects> wave) {
+      standing.ledger->prefetch_effects(wave);
+      for (const ledger::Effects& effects : wave) {
+        ledger::Outcome outcome = apply(effects);
         // Its hold ends with it, right after the ledger has booked the same, which spares the planners both.
         if (const auto done = std::exchange(*next++, {})) done({CommitResult::applied, std::move(outcome)});
       }
@@ -331,22 +343,23 @@ class Controller::Parts final : private admission::Context {
     for (const auto& done : callbacks.barriers) done();
   }
 
-  ledger::Outcome apply(const ledger::Command& command) {
-    if (const auto* set = std::get_if<ledger::SetHealth>(&command.action); set != nullptr && is_news())
-      outages_.on_verdicts(*set, standing.tables());
+  ledger::Outcome apply(const ledger::Effects& effects) {
+    const ledger::RareEffects& rare = effects.rare ? *effects.rare : codec::defaults<ledger::RareEffects>();
+    if (is_news() && !rare.layout) {
+      for (const auto& [part, health] : rare.health) outages_.on_health(part, health.condition, standing.tables());
+    }
     const std::uint64_t plant_version = standing.tables().plant_version;
-    ledger::Outcome outcome = standing.ledger->apply(command);
-    admissions.on_applied(command, outcome);
+    ledger::Outcome outcome = standing.ledger->replay(effects);
+    admissions.on_applied(rare);
     spread_changes();
-    const std::vector<PartIndex> parts = ledger::parts_changed_by(command, standing.ledger->plant());
+    const std::vector<PartIndex>& parts = rare.parts;
     deliveries.on_verdicts(standing.tables(), parts);
     pool.on_parts(parts);
     admissions.on_parts(parts);
     repairs.on_parts(*standing.ledger, parts, host_time(standing.now));
     groomer.on_applied(standing.tables(), standing.now);
-    if (const auto* agent = std::get_if<ledger::Register>(&command.action)) feed.on_registered(agent->nodes);
-    if (const auto* revoke = std::get_if<ledger::RevokeKey>(&command.action))
-      feed.on_revoked(standing.tables(), ledger::short_key(revoke->key.sha256));
+    if (!rare.registered.empty()) feed.on_registered(rare.registered);
+    if (rare.revoked) feed.on_revoked(standing.tables(), *rare.revoked);
     if (standing.tables().plant_version != plant_version) {
       pool.on_new_plant();
       on_new_plant();
@@ -424,6 +437,7 @@ class Controller::Parts final : private admission::Context {
   }
 
   Outbox out_;
+  LookAhead look_ahead_{settings.remembered};
   OutageCounter outages_{counters};
   replica::Index stored_ = settings.stored;
   replica::Term led_term_ = 0;

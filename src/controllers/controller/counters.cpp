@@ -22,13 +22,11 @@ void OutageCounter::on_change(const ledger::StatusChange& change) {
   counters_.replacement_sum_us += took;
 }
 
-void OutageCounter::on_verdicts(const ledger::SetHealth& set, const ledger::Tables& before) {
-  for (const auto& verdict : set.verdicts) {
-    if (!is_link_part(verdict.part) || !before.plant->has_part(verdict.part)) continue;
-    const Condition was = before.health[verdict.part].condition;
-    if (!is_silent(was) && is_silent(verdict.condition)) ++counters_.suspicions;
-    if (is_silent(was) && was != Condition::failed && !is_silent(verdict.condition)) ++counters_.false_alarms;
-  }
+void OutageCounter::on_health(PartIndex part, Condition condition, const ledger::Tables& before) {
+  if (!is_link_part(part)) return;
+  const Condition was = before.health[part].condition;
+  if (!is_silent(was) && is_silent(condition)) ++counters_.suspicions;
+  if (is_silent(was) && was != Condition::failed && !is_silent(condition)) ++counters_.false_alarms;
 }
 
 }  // namespace hollowmere::controller

@@ -40,7 +40,7 @@ class OutageCounter {
   explicit OutageCounter(Counters& counters) : counters_(counters) {}
 
   void on_change(const ledger::StatusChange& change);
-  void on_verdicts(const ledger::SetHealth& set, const ledger::Tables& before);
+  void on_health(PartIndex part, Condition condition, const ledger::Tables& before);
   void on_new_ledger() { displaced_at_.clear(); }
 
  private:

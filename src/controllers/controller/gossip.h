@@ -18,7 +18,7 @@ namespace hollowmere::controller {
 // To the leader of `term`, and to no later one.
 struct Proposal {
   replica::Term term = 0;
-  std::string batch;        // encoded, so that the leader can append it as it is
+  std::string batch;        // encoded, so that a planner's thread can do most of that work
   Unstored<Batch> decoded;  // set by read_envelope
   TAGS(term = 1, batch = 2);
 };

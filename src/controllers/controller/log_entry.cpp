@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "admission/right_of_way.h"
 #include "base/codec.h"
 
 namespace hollowmere::controller {
@@ -10,15 +11,12 @@ namespace {
 // The first byte of an entry. Those that releases up to 0.4.0 wrote begin with 1 or with an even byte.
 constexpr std::string_view kEntryMark = "\x03";
 
-constexpr std::size_t kLongestHead = 40;  // of a batch or an entry
-constexpr std::size_t kLongestTag = 1;
+constexpr std::size_t kLongestHead = 40;  // of a batch
 
-// A LogEntry whose batches are encoded already.
 struct EncodedEntry {
-  Micros plant_us = 0;
-  std::vector<std::string_view> batches;
-  Micros wall_us = 0;
-  TAGS(plant_us = 1, batches = 2, wall_us = 3);
+  std::vector<LogEntry::DecidedBatch> batches;
+  std::string_view effects;
+  TAGS(batches = 4, effects = 5);
 };
 
 // A Batch whose commands are encoded already.
@@ -29,19 +27,10 @@ struct EncodedBatch {
   TAGS(origin = 1, sequence = 2, commands = 3);
 };
 
-// A Batch without its commands.
-struct BatchHead {
-  std::uint64_t origin = 0;
-  std::uint64_t sequence = 0;
-  TAGS(origin = 1, sequence = 2);
-};
-
-template <class Entry>
-std::string encode_marked(const Entry& entry, std::size_t room = 0) {
-  std::string bytes(kEntryMark);
-  bytes.reserve(room);
-  Encoder(bytes).put(entry);
-  return bytes;
+std::size_t count_effects(const std::vector<LogEntry::DecidedBatch>& batches) {
+  std::size_t count = 1;
+  for (const LogEntry::DecidedBatch& batch : batches) count += batch.commands;
+  return count;
 }
 
 }  // namespace
@@ -62,27 +51,37 @@ std::string encode_batch(Batch& batch) {
   return bytes;
 }
 
-std::string encode_entry(const LogEntry& entry) { return encode_marked(entry); }
-
-std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches) {
-  EncodedEntry entry{.plant_us = plant_us, .wall_us = wall_us};
-  for (Decoder in(batches); !in.done();) entry.batches.push_back(in.get<std::string_view>());
-  // The log keeps the string, and one that had to grow would waste up to half of its memory.
-  return encode_marked(entry, kLongestHead + batches.size() + entry.batches.size() * kLongestTag);
+LogEntry decide(ledger::Decider& decider, const ProposedEntry& proposed) {
+  LogEntry entry;
+  for (const Batch& batch : proposed.batches)
+    entry.batches.push_back({batch.origin, batch.sequence, static_cast<std::uint32_t>(batch.commands.size())});
+  entry.effects.reserve(count_effects(entry.batches));
+  entry.effects.push_back(decider.advance(proposed.plant_us, proposed.wall_us));
+  for (const Batch& batch : proposed.batches) {
+    in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
+      decider.ledger().prefetch(commands);
+      for (const ledger::Command& command : commands)
+        admission::RightOfWay::describe(command, entry.effects.emplace_back(decider.decide(command)));
+    });
+  }
+  return entry;
 }
 
-LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own) {
+std::string encode_entry(const LogEntry& entry) {
+  const std::string effects = ledger::encode_effects(entry.effects);
+  std::string bytes(kEntryMark);
+  // The log keeps the string, and one that had to grow would waste up to half of its memory.
+  bytes.reserve(effects.size() + (1 + entry.batches.size()) * kLongestHead);
+  Encoder(bytes).put(EncodedEntry{entry.batches, effects});
+  return bytes;
+}
+
+LogEntry decode_entry(std::string_view bytes, const ledger::Ledger& ledger) {
   if (!bytes.starts_with(kEntryMark)) throw DecodeError("an entry of the log has an unknown form");
   try {
-    const auto encoded = decode<EncodedEntry>(bytes.substr(kEntryMark.size()));
-    LogEntry entry{.plant_us = encoded.plant_us, .wall_us = encoded.wall_us};
-    entry.batches.reserve(encoded.batches.size());
-    for (const std::string_view fields : encoded.batches) {
-      // A message by itself is its length and its fields, just as a text is.
-      const std::string batch = encode(fields);
-      const auto head = decode<BatchHead>(batch);
-      entry.batches.push_back(head.origin == own ? Batch{head.origin, head.sequence} : decode<Batch>(batch));
-    }
+    auto encoded = decode<EncodedEntry>(bytes.substr(kEntryMark.size()));
+    LogEntry entry{std::move(encoded.batches), ledger::decode_effects(encoded.effects, ledger)};
+    if (entry.effects.size() != count_effects(entry.batches)) throw DecodeError("its effects do not match its batches");
     return entry;
   } catch (const DecodeError& error) {
     throw DecodeError(
@@ -92,11 +91,7 @@ LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own) 
 
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes) {
   if (bytes.empty()) return;
-  const auto entry = decode_entry(bytes);
-  ledger.advance(entry.plant_us, entry.wall_us);
-  for (const Batch& batch : entry.batches) {
-    for (const ledger::Command& command : batch.commands) ledger.apply(command);
-  }
+  for (const ledger::Effects& effects : decode_entry(bytes, ledger).effects) ledger.replay(effects);
   static_cast<void>(ledger.take_changes());
 }
 

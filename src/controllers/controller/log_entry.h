@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/tags.h"
-#include "ledger/ledger.h"
+#include "ledger/decider.h"
 
 namespace hollowmere::controller {
 
@@ -18,22 +18,34 @@ struct Batch {
   TAGS(origin = 1, sequence = 2, commands = 3);
 };
 
-// The content of an entry of the replicated log.
-struct LogEntry {
-  Micros plant_us = 0;
-  std::vector<Batch> batches;
-  Micros wall_us = 0;  // by the leader's clock
-  TAGS(plant_us = 1, batches = 2, wall_us = 3);
-};
-
 // As encode() gives it. Afterwards every command has its own encoding.
 std::string encode_batch(Batch& batch);
 
+// The commands that the leader decides together, and the times at which it does.
+struct ProposedEntry {
+  Micros plant_us = 0;
+  std::vector<Batch> batches;
+  Micros wall_us = 0;
+};
+
+// The content of an entry of the replicated log.
+struct LogEntry {
+  struct DecidedBatch {
+    std::uint64_t origin = 0;
+    std::uint64_t sequence = 0;
+    std::uint32_t commands = 0;
+    TAGS(origin = 1, sequence = 2, commands = 3);
+  };
+
+  std::vector<DecidedBatch> batches;
+  std::vector<ledger::Effects> effects;  // those of the passing of time, and then those of each command
+};
+
+[[nodiscard]] LogEntry decide(ledger::Decider& decider, const ProposedEntry& proposed);
+
 std::string encode_entry(const LogEntry& entry);
-// The same, from the encodings of its batches, one after another.
-std::string encode_entry(Micros plant_us, Micros wall_us, std::string_view batches);
-// Throws DecodeError. The batches from the origin `own` come without their commands, which their proposer still has.
-LogEntry decode_entry(std::string_view bytes, std::optional<std::uint64_t> own = std::nullopt);
+// The ledger must be as the entry before has left it. Throws DecodeError.
+LogEntry decode_entry(std::string_view bytes, const ledger::Ledger& ledger);
 
 // Applies a stored entry to a ledger, for a tool that reads a stopped controller's directory.
 void apply_entry(ledger::Ledger& ledger, std::string_view bytes);

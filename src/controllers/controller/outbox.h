@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -20,16 +21,20 @@ using feed::SessionId;
 
 // What the controller wants done.
 struct Outbox {
-  struct Submit {
+  struct Decision {
     replica::Term term = 0;
-    replica::Bytes entry;
+    replica::Bytes entry;                           // for the replica; null if nothing was proposed
+    std::shared_ptr<const ProposedEntry> commands;  // that it has the effects of
+    std::vector<ledger::Chore> chores;
   };
+  using Decide = std::function<Decision()>;
   struct Compact {
     replica::Index index = 0;
     ledger::View view;
   };
 
-  std::optional<Submit> submit;                                   // to the replica
+  // If it is set, it must be run once, after those of the earlier outboxes. Any thread may do that.
+  Decide decide;
   bool hurry = false;                                             // for Replica::hurry: chains are out
   std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
   feed::Orders to_agents;                                         // for every feed::Outlet, in order

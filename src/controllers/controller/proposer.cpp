@@ -32,7 +32,6 @@ bool Proposer::admits(replica::Term term, const Batch& batch) {
   if (!standing_.leading() || term != standing_.role.term || flights_.size() >= kMostFlights) return false;
   if (std::exchange(entry_term_, term) != term) {
     entry_.clear();
-    encoded_.clear();
     appended_.clear();
   }
   std::uint64_t& last = appended_[batch.origin];
@@ -47,7 +46,6 @@ void Proposer::on_proposal(Proposal proposal) {
   Flight& flight = flights_.emplace_back(Flight{batch.origin, batch.sequence, proposal.term});
   for (const ledger::Command& command : batch.commands)
     flight.callbacks.of_commands.push_back(hold_until_applied(command));
-  encoded_ += proposal.batch;
   entry_.push_back(std::move(batch));
 }
 
@@ -64,49 +62,23 @@ void Proposer::send_batch() {
   commands_.reserve(batch.commands.size());
   if (!standing_.leading()) {
     send_(*standing_.role.leader, Proposal{open_.term, encode_batch(batch)});
-    open_.commands = std::move(batch.commands);
   } else if (admits(open_.term, batch)) {
-    encoded_ += encode_batch(batch);
     entry_.push_back(std::move(batch));
   }
   flights_.push_back(std::exchange(open_, {}));
   last_sent_ = standing_.now;
 }
 
-std::optional<Outbox::Submit> Proposer::flush() {
+std::optional<ProposedEntry> Proposer::flush() {
   if (!standing_.serving()) return std::nullopt;
   const bool probe = !flights_.empty() && standing_.now - last_sent_ >= kProbeAfter;
   const bool wanted = !commands_.empty() || !open_.callbacks.barriers.empty();
   if (probe || (wanted && flights_.size() < kMostFlights)) send_batch();
+  // What was gathered in a term that is over must not be decided.
+  if (!standing_.leading() || entry_term_ != standing_.role.term) entry_.clear();
   if (entry_.empty()) return std::nullopt;
-  auto entry =
-      std::make_shared<const LogEntry>(LogEntry{standing_.plant_now(), std::exchange(entry_, {}), standing_.wall_us});
-  auto bytes = std::make_shared<const std::string>(encode_entry(entry->plant_us, entry->wall_us, encoded_));
-  encoded_.clear();
-  submitted_.emplace_back(bytes, std::move(entry));
-  if (standing_.leading()) last_sent_ = standing_.now;
-  return Outbox::Submit{entry_term_, std::move(bytes)};
-}
-
-std::shared_ptr<const LogEntry> Proposer::read(const replica::Bytes& bytes) {
-  while (!submitted_.empty()) {
-    auto [encoded, entry] = std::move(submitted_.front());
-    submitted_.pop_front();
-    if (encoded == bytes) return std::move(entry);
-  }
-  LogEntry entry = decode_entry(*bytes, boot_);
-  const bool is_whole =
-      std::ranges::all_of(entry.batches, [&](Batch& one) { return one.origin != boot_ || recall(one); });
-  return std::make_shared<const LogEntry>(is_whole ? std::move(entry) : decode_entry(*bytes));
-}
-
-bool Proposer::recall(Batch& batch) {
-  for (Flight& flight : flights_) {
-    if (flight.sequence != batch.sequence || !flight.commands) continue;
-    batch.commands = *std::exchange(flight.commands, {});
-    return true;
-  }
-  return false;
+  last_sent_ = standing_.now;
+  return ProposedEntry{standing_.plant_now(), std::exchange(entry_, {}), standing_.wall_us};
 }
 
 Proposer::Flight Proposer::take_first() {
@@ -124,7 +96,7 @@ void Proposer::give_up(Flight flight, CommitResult::Kind kind) {
   std::ranges::move(flight.callbacks.barriers, std::back_inserter(open_.callbacks.barriers));
 }
 
-Proposer::Callbacks Proposer::take_callbacks(const Batch& batch) {
+Proposer::Callbacks Proposer::take_callbacks(const LogEntry::DecidedBatch& batch) {
   const auto is_it = [&](const Flight& flight) {
     return flight.origin == batch.origin && flight.sequence == batch.sequence;
   };
@@ -133,7 +105,7 @@ Proposer::Callbacks Proposer::take_callbacks(const Batch& batch) {
     while (!is_it(flights_.front())) give_up(take_first(), CommitResult::lost);
     flight = take_first();
   }
-  flight.callbacks.of_commands.resize(batch.commands.size());
+  flight.callbacks.of_commands.resize(batch.commands);
   return std::move(flight.callbacks);
 }
 

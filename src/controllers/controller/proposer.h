@@ -14,7 +14,7 @@ namespace hollowmere::controller {
 
 using ledger::CommitResult;
 
-// Gets commands into the log, and learns from the log what became of each.
+// Gets commands to the leader, and learns from the log what became of each.
 //
 // A controller numbers its batches, and addresses them to the leader of one term. That leader appends only ascending
 // numbers. So a batch is in the log at most once, and once a later batch or a later term has been applied, it is known
@@ -39,14 +39,11 @@ class Proposer final : public ledger::CommandLog {
   [[nodiscard]] std::uint64_t lost() const { return lost_; }
 
   void on_proposal(Proposal proposal);
-  // Sends what has been proposed. The leader gets one entry to append.
-  [[nodiscard]] std::optional<Outbox::Submit> flush();
-
-  // The content of the next committed entry. What this controller has encoded itself is not decoded again.
-  std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes);
+  // Sends what has been proposed. The leader gets the commands of one entry to decide.
+  [[nodiscard]] std::optional<ProposedEntry> flush();
 
   // For each batch in the log, just before it is applied.
-  [[nodiscard]] Callbacks take_callbacks(const Batch& batch);
+  [[nodiscard]] Callbacks take_callbacks(const LogEntry::DecidedBatch& batch);
   void on_term(replica::Term term);
   void on_snapshot();
 
@@ -56,11 +53,9 @@ class Proposer final : public ledger::CommandLog {
     std::uint64_t sequence = 0;
     replica::Term term = 0;
     Callbacks callbacks;
-    std::optional<std::vector<ledger::Command>> commands;  // if they went to another leader
   };
 
   void send_batch();
-  [[nodiscard]] bool recall(Batch& batch);
   Flight take_first();
   void give_up(Flight flight, CommitResult::Kind kind);
   bool admits(replica::Term term, const Batch& batch);
@@ -80,9 +75,7 @@ class Proposer final : public ledger::CommandLog {
   Micros last_sent_ = 0;
 
   std::vector<Batch> entry_;
-  std::string encoded_;  // its batches
   replica::Term entry_term_ = 0;
-  std::deque<std::pair<replica::Bytes, std::shared_ptr<const LogEntry>>> submitted_;
   std::map<std::uint64_t, std::uint64_t> appended_;  // the last sequence of each origin, in entry_term_
 };
 

@@ -102,6 +102,15 @@ class Archive {
     return frozen;
   }
 
+  // Makes a frozen copy one that can be changed. It goes on sharing the full pages, which the original packs.
+  void thaw() {
+    next_to_pack_ = end_position() / kPage;
+    if (end_position() % kPage == 0) return;
+    const auto own = std::make_shared<Page>();
+    for (std::size_t at = 0; at < end_position() % kPage; ++at) own->fill(at, pages_.back()->item(at));
+    pages_.back() = own;
+  }
+
  private:
   using Page = ledger::Page<Item>;
 

@@ -42,8 +42,8 @@ void ChangeStore::index(const Change& change, bool is_present) {
   if (change.at) set(timed_, change.at->wall_us);
 }
 
-ChangePtr ChangeStore::store(Tables& tables, Change next) {
-  ChangePtr change = std::make_shared<const Change>(std::move(next));
+ChangePtr ChangeStore::store(Tables& tables, ChangePtr change) {
+  if (stored_) stored_->push_back({tables.revision, change});
   auto known = open_.find(change->id);
   if (known != open_.end()) index(*tables.open_changes[known->second.position], false);
   if (!change->is_open()) {

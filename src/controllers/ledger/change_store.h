@@ -10,6 +10,13 @@
 
 namespace hollowmere::ledger {
 
+// A change in a new state.
+struct StoredChange {
+  Revision revision = 0;  // of the ledger when it was stored
+  ChangePtr change;
+  TAGS(revision = 1, change = 2);
+};
+
 // Keeps changes in the tables, and sums up how far the chains of each open one have come.
 class ChangeStore {
  public:
@@ -26,7 +33,13 @@ class ChangeStore {
   // Null unless it is open.
   [[nodiscard]] ChangePtr find_open(const Tables& tables, ChangeId id) const;
   // Replaces the change with the same id, if there is one.
-  ChangePtr store(Tables& tables, Change change);
+  ChangePtr store(Tables& tables, ChangePtr change);
+  ChangePtr store(Tables& tables, Change change) {
+    return store(tables, std::make_shared<const Change>(std::move(change)));
+  }
+  // From here on, it lists what is stored.
+  void note_stores() { stored_.emplace(); }
+  [[nodiscard]] std::vector<StoredChange> take_stored() { return std::exchange(*stored_, {}); }
 
   // Call it for each new status.
   void count(const Chain* before, const Chain& after);
@@ -52,6 +65,7 @@ class ChangeStore {
 
   absl::flat_hash_map<ChangeId, Entry> open_;
   std::vector<std::uint32_t> gaps_;
+  std::optional<std::vector<StoredChange>> stored_;
   absl::btree_set<ChangeId> touched_;
   absl::btree_set<std::pair<Micros, ChangeId>> due_;
   absl::btree_set<std::pair<Micros, ChangeId>> timed_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Everything that can change the ledger. These are stored in the log; docs/internals/storage.md has the rules.
+// Everything that can change the ledger. These are sent to the leader, which logs their effects (ledger/effects.h).
 
 #include <cstdint>
 #include <optional>

@@ -17,6 +17,7 @@ History::Topic topic_of(HistoryEntry::Kind kind) {
 }  // namespace
 
 void History::add(HistoryEntry entry, std::size_t most) {
+  if (diverted) return diverted->push_back(std::move(entry));
   const Topic topic = topic_of(entry.kind);
   const Label label{++count, entry.stamp.wall_us};
   topics[topic].push_back(label, std::move(entry));

@@ -92,6 +92,9 @@ struct History {
   std::uint64_t count = 0;
   std::array<Micros, kTopics> forgotten_us{};  // the wall time of the last entry that each topic forgot
 
+  // If it is set, new entries go here and are not kept. A Decider (ledger/decider.h) passes them on through the log.
+  std::optional<std::vector<HistoryEntry>> diverted;
+
   // No topic keeps more than `most`.
   void add(HistoryEntry entry, std::size_t most);
   void keep_newest(std::size_t topic, std::size_t most);

@@ -200,36 +200,36 @@ Outcome Ledger::run(const RaiseFeatures& raise) {
   return {};
 }
 
-View Ledger::view() {
-  return std::make_shared<const Tables>(Tables{tables_.epoch,
-                                               tables_.revision,
-                                               tables_.time_us,
-                                               tables_.next_grant,
-                                               tables_.plant_version,
-                                               tables_.openings,
-                                               tables_.plant,
-                                               tables_.chains.freeze(),
-                                               tables_.retired.freeze(),
-                                               tables_.decisions.freeze(),
-                                               tables_.health.freeze(),
-                                               tables_.addresses.freeze(),
-                                               tables_.closed_parts,
-                                               tables_.changeovers.freeze(),
-                                               tables_.changeover_statuses.freeze(),
-                                               tables_.inherited,
-                                               tables_.ended.freeze(),
-                                               tables_.feature_version,
-                                               tables_.reliefs,
-                                               tables_.nominations,
-                                               tables_.access,
-                                               tables_.history.freeze(),
-                                               tables_.programs,
-                                               tables_.below_promise,
-                                               tables_.wall_us,
-                                               tables_.open_changes.freeze(),
-                                               {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
-                                               tables_.past_their_condition,
-                                               tables_.agent_keys.freeze()});
+Tables Ledger::frozen_tables() {
+  return {tables_.epoch,
+          tables_.revision,
+          tables_.time_us,
+          tables_.next_grant,
+          tables_.plant_version,
+          tables_.openings,
+          tables_.plant,
+          tables_.chains.freeze(),
+          tables_.retired.freeze(),
+          tables_.decisions.freeze(),
+          tables_.health.freeze(),
+          tables_.addresses.freeze(),
+          tables_.closed_parts,
+          tables_.changeovers.freeze(),
+          tables_.changeover_statuses.freeze(),
+          tables_.inherited,
+          tables_.ended.freeze(),
+          tables_.feature_version,
+          tables_.reliefs,
+          tables_.nominations,
+          tables_.access,
+          tables_.history.freeze(),
+          tables_.programs,
+          tables_.below_promise,
+          tables_.wall_us,
+          tables_.open_changes.freeze(),
+          {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
+          tables_.past_their_condition,
+          tables_.agent_keys.freeze()};
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -346,7 +346,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
 
 void Ledger::remember(const Claim& claim, const Outcome& outcome) {
   shard(claim)[{claim.key_high, claim.key_low}] = tables_.decisions.end_position();
-  tables_.add_decision(claim, outcome);
+  tables_.add_decision(claim, keeps_the_past_ ? outcome : Outcome());
   while (tables_.changeover_statuses.size() > remembered_ && tables_.changeovers.size() > 1)
     tables_.forget_changeover();
   if (tables_.decisions.size() <= remembered_) return;

@@ -25,6 +25,9 @@ namespace hollowmere::ledger {
 // How many idempotency keys, retired statuses and results of changeovers are remembered.
 inline constexpr std::size_t kRemembered = 250'000;
 
+struct Effects;
+struct RareEffects;
+
 struct StatusChange {
   ChainPtr before;  // null for a new id
   ChainPtr after;
@@ -33,7 +36,8 @@ struct StatusChange {
 // The grants that a working chain has for its spec, best first. An edit that they still prove keeps them (Put::keeps).
 std::vector<GrantId> present_grants(const Chain& chain);
 
-// The replicated state machine: the same commands and times in the same order give the same state everywhere.
+// The ledger's state and its rules. Only the leader applies commands, to a copy (ledger/decider.h). The log holds their
+// effects, which every controller replays.
 // It trusts a planner's proof, and rechecks on integers all that can have changed since: capacity, health, revisions.
 class Ledger {
  public:
@@ -44,11 +48,15 @@ class Ledger {
   // The wall time stamps whatever happens until the next call.
   void advance(Micros now, Micros wall_us = 0);
   Outcome apply(const Command& command);
+  // Does what a command, or the passing of time, has done to a Decider's ledger. It asks no rule, and checks only the
+  // revisions and the capacity. Throws DecodeError if those are wrong, and the ledger is then of no further use.
+  Outcome replay(const Effects& effects);
   // For a rehearsal of a failure: goes back to `earlier`, given every change since and the parts whose health differs.
   // No id may be new, and nobody else may have seen the revisions that are taken back.
   void rewind(const Tables& earlier, std::span<const StatusChange> changes, std::span<const PartIndex> parts);
   // Load into the cache what a wave of commands will touch, or the statuses of a wave of ids.
   void prefetch(std::span<const Command> commands) const;
+  void prefetch_effects(std::span<const Effects> wave) const;
   void prefetch(std::span<const std::string_view> ids) const { store_.prefetch(tables_, ids); }
   // Every revision since the last call, in order.
   [[nodiscard]] std::vector<StatusChange> take_changes() { return std::exchange(changes_, {}); }
@@ -59,7 +67,9 @@ class Ledger {
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Plant& plant() const { return *tables_.plant; }
   [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
-  [[nodiscard]] View view();
+  [[nodiscard]] View view() { return std::make_shared<const Tables>(frozen_tables()); }
+  // The same, for a Decider to begin with.
+  [[nodiscard]] Tables frozen_tables();
   // Null if the id is unknown or forgotten.
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }
   // The chains with a grant on any of these parts, or a duty at one, oldest revision first.
@@ -95,6 +105,7 @@ class Ledger {
   }
 
  private:
+  friend class Decider;
   class Decision;
   using Grants = absl::flat_hash_set<GrantPtr>;
   using Key = std::pair<std::uint64_t, std::uint64_t>;
@@ -162,12 +173,17 @@ class Ledger {
   Chronicle chronicle() { return {tables_, stamp_, remembered_}; }
   void replace_expiry(const Chain* before, const Chain& after);
   [[nodiscard]] std::size_t prefetch_expiries() const;
+  void replay_rare(const RareEffects& rare);
+  void replay_statuses(const Effects& effects);
+  void renew_needs(const std::vector<PartIndex>& parts, Revision settled_after);
   void remember(const Claim& claim, const Outcome& outcome);
   auto& shard(const Claim& claim) { return decided_[claim.key_low % decided_.size()]; }
   [[nodiscard]] const auto& shard(const Claim& claim) const { return decided_[claim.key_low % decided_.size()]; }
 
   Tables tables_;
   std::size_t remembered_;
+  bool keeps_the_past_ =
+      true;  // a Decider's ledger keeps no history, ended duties or answers, since no rule reads them
   ChainStore store_;
   ChangeStore change_store_;
   Occupancy occupancy_;

@@ -14,9 +14,6 @@ namespace hollowmere::ledger {
 
 // Estimates whether room is scarce for some chains: one of them could use it, and there is not plenty more like it
 // nearby. It looks at a bounded neighbourhood, and plans nothing.
-//
-// Its figures are tuned, yet stored logs replay by its answers. So it must never change. A better estimate is another
-// class, which Contention asks from a new feature version on.
 class Scarcity {
  public:
   // Adds a chain's needs, or with a sign of -1 takes them away.

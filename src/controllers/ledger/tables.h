@@ -39,6 +39,7 @@ struct EndedDuty {
 };
 
 // All of the ledger's state. Whatever else a Ledger holds is an index over this.
+// A field reaches the other controllers only through the log, so a new one also needs a place in ledger/effects.h.
 struct Tables {
   std::uint64_t epoch = 0;
   Revision revision = 0;

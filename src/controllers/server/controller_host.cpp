@@ -52,6 +52,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
 ControllerHost::~ControllerHost() {
   replica_.stop();
   thread_.stop();
+  decider_.stop();
   sessions_.stop();
   planners_.stop();
   archiver_.stop();
@@ -67,6 +68,7 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   archiver_.start("archiver", on_fatal);
   archiver_.post([] { set_thread_priority(Priority::lower); });
   sessions_.start(on_fatal);
+  decider_.start("decider", on_fatal);
   thread_.start("controller", on_fatal, [this] { return round(); });
   const auto on_notices = [this](std::vector<replica::Notice> notices) {
     thread_.post([this, notices = std::move(notices), cluster = status().lineage.cluster] {
@@ -118,7 +120,7 @@ Micros ControllerHost::round() {
   take_calls(monotonic_now());
   const Micros polled = monotonic_now();
   controller::Outbox outbox = core_.poll(polled, wall_now_us());
-  if (outbox.submit) replica_.submit(outbox.submit->term, std::move(outbox.submit->entry));
+  if (outbox.decide) decide(std::move(outbox.decide));
   if (outbox.hurry) replica_.hurry();
   replica_.applier().end_round();
   const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
@@ -150,6 +152,14 @@ void ControllerHost::apply_some() {
   }
   replica_.applier().set_applying(false);
   paused_at_ = unapplied_.empty() ? kNever : now;
+}
+
+void ControllerHost::decide(controller::Outbox::Decide work) {
+  decider_.post([this, work = std::move(work)] {
+    controller::Outbox::Decision decision = work();
+    if (decision.entry) replica_.submit(decision.term, std::move(decision.entry));
+    for (ledger::Chore& chore : decision.chores) archiver_.post(std::move(chore));
+  });
 }
 
 void ControllerHost::give_chores(controller::Outbox& outbox) {

@@ -56,12 +56,14 @@ class ControllerHost final : public Service {
   void enforce(const ledger::AccessPtr& access);
   void publish(controller::Outbox& outbox);
   void deliver(controller::Outbox& outbox);
+  void decide(controller::Outbox::Decide work);
   void give_chores(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
 
   net::Credentials credentials_;
   LoopThread thread_;
+  LoopThread decider_;
   LoopThread archiver_;
   PlannerThreads planners_;
   Cuts cuts_;

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <functional>
 #include <span>
 
 #include "base/error.h"
@@ -50,25 +49,15 @@ InputError no_ledger(const fs::path& directory) {
   return InputError(fmt::format("{} holds no ledger; try another controller's{}", directory.string(), more));
 }
 
-bool concerns_access(const ledger::Command& command) {
-  return std::holds_alternative<ledger::CreateToken>(command.action) ||
-         std::holds_alternative<ledger::RevokeToken>(command.action) ||
-         std::holds_alternative<ledger::RevokeKey>(command.action) ||
-         std::holds_alternative<ledger::RaiseFeatures>(command.action);
-}
-
-void apply_wanted(ledger::Ledger& ledger, std::string_view bytes, Wanted wanted) {
-  if (wanted == Wanted::everything || bytes.empty()) return controller::apply_entry(ledger, bytes);
-  controller::LogEntry entry = controller::decode_entry(bytes);
-  for (controller::Batch& batch : entry.batches) std::erase_if(batch.commands, std::not_fn(concerns_access));
-  controller::apply_entry(ledger, controller::encode_entry(entry));
-}
-
 // A snapshot of an earlier release is converted together with that release's entries, which are taken from `entries`.
 ledger::Tables load_tables(std::string_view snapshot, std::span<const replica::Entry>& entries, Wanted wanted) {
   if (!converter::is_old_snapshot(snapshot)) return ledger::decode_tables(snapshot);
-  converter::OldLedger old(snapshot,
-                           wanted == Wanted::access ? converter::Wanted::access : converter::Wanted::everything);
+  // Today's entries go on from the statuses, so those are needed if any such entry follows.
+  const bool needs_no_chains =
+      wanted == Wanted::access && std::ranges::all_of(entries, [](const replica::Entry& entry) {
+        return entry.data->empty() || converter::is_old_entry(*entry.data);
+      });
+  converter::OldLedger old(snapshot, needs_no_chains ? converter::Wanted::access : converter::Wanted::everything);
   for (; !entries.empty(); entries = entries.subspan(1)) {
     const std::string& bytes = *entries.front().data;
     if (bytes.empty()) continue;
@@ -132,16 +121,18 @@ Salvage salvage(const fs::path& directory, Wanted wanted) {
   }
   std::span<const replica::Entry> entries = stored.entries;
   ledger::Tables tables = load_tables(*stored.snapshot.data, entries, wanted);
-  if (wanted == Wanted::access) {
-    tables.chains = {};
-    tables.nominations = {};
-  }
+  salvaged.state.cluster = stored.lineage.cluster;
   ledger::Ledger ledger(std::move(tables));
-  for (const replica::Entry& entry : entries) {
-    apply_wanted(ledger, *entry.data, wanted);
-    for (const ledger::Chore& chore : ledger.take_chores()) chore();
+  try {
+    for (const replica::Entry& entry : entries) {
+      controller::apply_entry(ledger, *entry.data);
+      for (const ledger::Chore& chore : ledger.take_chores()) chore();
+    }
+  } catch (const DecodeError& error) {
+    if (wanted == Wanted::everything) throw;
+    salvaged.damage.emplace_back(error.what());
   }
-  salvaged.state = {stored.lineage.cluster, ledger::decode_tables(ledger::save_tables(ledger.tables()))};
+  salvaged.state.tables = ledger::decode_tables(ledger::save_tables(ledger.tables()));
   return salvaged;
 }
 

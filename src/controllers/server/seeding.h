@@ -31,7 +31,8 @@ struct Salvage {
   std::vector<std::uint64_t> replaces;  // see replica::Stored
 };
 
-// A restore is the way out of an entry that cannot be applied, so it replays only what concerns tokens and keys.
+// A restore is the way out of an entry that cannot be applied. It needs only the tokens and revoked keys, as far as the
+// log can be replayed.
 enum class Wanted : std::uint8_t { everything, access };
 
 // Changes nothing. Throws InputError if the directory holds no ledger.

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "controller/log_entry.h"
+#include "controller/outbox.h"
+
+namespace hollowmere::controller {
+
+// Keeps a ledger::Decider in step with the log. The Decider is touched only by the work that this hands out, which the
+// shell may run on another thread.
+//
+// Only the leader of a term appends entries in it, and the replica takes them in order until it stops leading. So the
+// entries that were decided here are committed in that order, up to the first entry of a later term. If some are left
+// then, they are lost, and the Decider begins again from the committed ledger.
+class LookAhead {
+ public:
+  explicit LookAhead(std::size_t remembered) : remembered_(remembered) {}
+
+  void on_new_ledger(ledger::Ledger& committed);
+  // Before the first entry of a term.
+  void on_term(ledger::Ledger& committed);
+  // The content of the next committed entry that is not empty. One that was decided here is not decoded again.
+  [[nodiscard]] std::shared_ptr<const LogEntry> read(const replica::Bytes& bytes, const ledger::Ledger& committed);
+
+  // Empty if there is nothing to do yet. Only a leader that has applied an entry of its term may propose.
+  [[nodiscard]] Outbox::Decide take_work(replica::Term term, std::optional<ProposedEntry> proposed, Micros now);
+
+ private:
+  // The work fills it in before it hands the entry to the replica.
+  struct Decided {
+    replica::Bytes bytes;
+    LogEntry entry;
+  };
+
+  std::size_t remembered_;
+  std::shared_ptr<std::optional<ledger::Decider>> decider_ = std::make_shared<std::optional<ledger::Decider>>();
+  std::deque<std::shared_ptr<Decided>> uncommitted_;
+
+  // What the Decider has yet to be given: tables to begin again with, and then the entries of other leaders.
+  std::shared_ptr<ledger::Tables> restart_;
+  std::vector<std::shared_ptr<const LogEntry>> to_follow_;
+  Micros next_follow_ = 0;
+};
+
+}  // namespace hollowmere::controller
