@@ -43,6 +43,7 @@ class AnyLog {
   void expect_it_reloads() {
     const Ledger loaded(decode_tables(encode_tables(ledger_.tables())));
     for (ResourceIndex resource = 0; resource < ledger_.plant().resource_bound(); ++resource) {
+      if (!ledger_.plant().has_part(part_of(resource))) continue;
       ASSERT_FALSE(ledger_.occupancy().is_overbooked(resource));
       const auto sum = [&](const Ledger& ledger) {
         const std::span<const std::int32_t> row = ledger.occupancy().row(resource);

@@ -43,9 +43,11 @@ struct Need {
   // that has no frames gets only free room.
   [[nodiscard]] bool is_outage() const { return (kind == path && version->has_frames) || has_lost_a_sink; }
   [[nodiscard]] bool has_last_resort() const { return is_outage() && is_final(); }
-  // Its fallback becomes its grant if there is no free room. A version without frames takes nothing from the reserve.
+  // Its fallback becomes its grant if there is no free room. A version without frames leaves the reserve alone, unless
+  // its lost grant had yet to start, since it could then never become ready.
   [[nodiscard]] bool may_promote() const {
-    return fallback != nullptr && version->has_frames && (kind == escape || is_final());
+    return fallback != nullptr && (version->has_frames || best->phase == Phase::installing) &&
+           (kind == escape || is_final());
   }
   // Whatever else a graph that runs may need, what it lacks comes first.
   [[nodiscard]] bool mends_a_graph() const {

@@ -106,7 +106,7 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
   // A chain that only leaves a degraded link takes nothing that another's frames depend on.
   const Standing claim{.has_reserve = has_reserve(tables_, *need.best, *need.fallback),
-
+                       .is_needed = need.version->has_frames,
                        .priority = need.kind == Need::carried ? priority_of(*before) : -1};
   const bool booked = book_from_reserve(claim, grant);
   if (!booked) {
