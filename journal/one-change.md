@@ -20,7 +20,8 @@ So a new attached chain is not on trial. It says `admitted` until its checklist 
 
 **Simulated chains that a changeover retires give their room to it.** They have no programs, so there is no trial to fail. To keep their room would have refused the changeovers of every full plant that 0.4.0 admits.
 
-**A chain that a changeover retires says `retired` at once,** as it did in 0.4.0, though it now runs until the instant and comes back at an abort. Its `change_id` says so. The truer answer, `running` until the commit, would have broken scripts that read the answer to a changeover.
+**An attached chain that a changeover retires keeps its state until its source has stopped,** and says `retiring`. The first version said `retired` at once, as 0.4.0 did, to spare scripts that read the answer to a changeover.
+But a change can stay `preparing` for hours, and the chain would have driven its PLC all that time while its status said that it was over. A simulated chain drives nothing, so it still says `retired` at once.
 
 **One number for all orders.** Whenever the term of a grant that a source already has changes, the chain's `order` becomes that revision. The feed asks the source's agent, which answers after that batch and keeps no state for it. The alternative was a revision in each heartbeat.
 That costs nothing to send, but it says only what the agent has received, and not at which instance a late source switched, which the sink's duty needs.

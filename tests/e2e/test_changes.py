@@ -18,6 +18,13 @@ def line(name, program, camera="cam-1", **fields):
                           "stages": [{"program": program, "wcet_us": 10_000, "out_bytes": 16}], **fields})
 
 
+def large(program):
+    """Two of these do not fit on one node."""
+    spec = line("two", program, "cam-2")
+    spec["stages"][0]["memory_mb"] = 6000
+    return spec
+
+
 def put(spec, **options):
     return {"op": "put", "chain": spec, **options}
 
@@ -179,10 +186,6 @@ class Trials(Changes):
         wait_for(lambda: self.attention().get("no_way_back", {}).get("names") == ["one", "two"], "attention")
 
     def test_a_waiting_apply_puts_the_old_spec_again_after_an_interruption_that_fails(self):
-        def large(program):
-            spec = line("two", program, "cam-2")
-            spec["stages"][0]["memory_mb"] = 6000
-            return spec
         self.attach(("stage", "edge-1", "broken"))
         self.apply([retire("one"), large("v1")])
         self.stop_line_two()
@@ -194,6 +197,15 @@ class Trials(Changes):
         self.assertIn("no_result", command.communicate(timeout=harness.PATIENCE_S)[0])
         self.assertEqual(command.returncode, 3)
         self.hear("two", "v1")
+
+    def test_an_interruption_that_fails_with_no_command_waiting_is_not_committed_and_says_so(self):
+        self.attach(("stage", "edge-1", "broken"))
+        self.apply([retire("one"), large("v1")])
+        number = self.send(put(large("broken"), interrupt=True))
+        self.await_change(number, "trial", reason="no_result")
+        wait_for(lambda: self.cluster.get("/v1/chains/two").get("reason") == "failing", "the chain to say why")
+        self.assertEqual(self.cluster.get("/v1/chains/two")["state"], "admitted")
+        self.assertEqual(self.attention()["without_results"]["names"], ["two"])
 
     def test_a_drain_ends_on_a_stopped_line_and_says_what_is_untested(self):
         self.attach(("stage", "edge-3", "v1"))

@@ -7,10 +7,19 @@
 namespace hollowmere::ledger {
 namespace {
 
+// Agents report the failures of a program on trial only through its checklist.
+bool has_failed_its_trial(const Holding& holding, const WalkedHop& hop, NodeIndex node) {
+  return std::ranges::any_of(entries_of(holding.checklist.failed), [&](Check check) {
+    return hop.is_job() ? check.kind == Check::stage && check.index == hop.stage()
+                        : check.kind == Check::source && sources_of(*holding.spec)[check.index].node == node;
+  });
+}
+
 bool has_failing_program(const Tables& tables, const Holding& holding, const WalkedHop& hop) {
   const Spec& spec = *holding.spec;
   if (!hop.is_job() && !hop.after().empty()) return false;
   const NodeIndex node = tables.plant->from(hop.resource);
+  if (has_failed_its_trial(holding, hop, node)) return true;
   const AttachedProgram* program = hop.is_job()
                                        ? tables.programs->find(node, ProgramRole::stage, program_key(spec, hop.stage()))
                                        : tables.programs->find(node, ProgramRole::source, key_of_name(spec.id));

@@ -351,7 +351,8 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
   version.without.clear();
   const bool was_protected = !std::exchange(version.protection_missing, false);
   version.unheard = false;
-  if (std::exchange(version.is_failing, false) && version.state == State::admitted) version.state = State::running;
+  if (std::exchange(version.is_failing, false) && version.state == State::admitted && version.has_run)
+    version.state = State::running;
   version.source_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::source);
   version.sink_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::sink);
   version.exposed.clear();
@@ -367,7 +368,8 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     version.has_no_place &= !roster.works();
     version.unrestored = unrestored_nodes(tables, roster);
     version.state = state_of(version, roster);
-    version.is_failing = version.state == State::running && gives_no_results(tables, version);
+    const bool is_starting = version.state == State::admitted && !version.has_run;
+    version.is_failing = (version.state == State::running || is_starting) && gives_no_results(tables, version);
     if (version.is_failing) version.state = State::admitted;
     note_health(tables, roster, version);
     if (version.state == State::displaced) {
