@@ -11,7 +11,7 @@ from pathlib import Path
 import arena
 from checker.record import now
 
-DEFINITE = {200, 400, 404, 409, 412}
+DEFINITE = {200, 202, 400, 404, 409, 412}
 PATIENCE_S = 60
 HOT_IDS = 3
 POOL_IDS = 24
@@ -238,12 +238,13 @@ class Meter(Client):
 
 
 class Auditor(Client):
-    """Reads plant time, and now and then has `verify` check the proofs of a whole ledger."""
+    """Reads plant time and the newest changes, and now and then has `verify` check the proofs of a whole ledger."""
 
     pause = 0.5
 
     def step(self):
         self.request("GET", "/v1/cluster", timeout=1)
+        self.request("GET", "/v1/changes?limit=20", timeout=1)
         if self.rng.random() < 0.15:
             self.audit()
 

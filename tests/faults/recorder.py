@@ -189,7 +189,7 @@ class Recorder:
             return
         for index in range(len(self.access.urls)):
             if any(self._admin.insist("GET", path, to=index).code != 200
-                   for path in ("/v1/ledger", "/v1/history?limit=100000")):
+                   for path in ("/v1/ledger", "/v1/history?limit=100000", "/v1/changes?limit=100000")):
                 self.record.add("trouble", message=f"controller {index} does not answer at the end")
             # What a controller tells of the past, after all its restarts, must be what was told at the time.
             any(revision is None or revision >= ledger["revision"]

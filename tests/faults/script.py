@@ -63,6 +63,9 @@ class Script:
     def get(self, status, **more):
         return self.call("GET", f"/v1/chains/{status['id']}", 200, status, **more)
 
+    def read_change(self, change_id, state, **more):
+        self.call("GET", "/v1/changes", 200, {"changes": [{"id": change_id, "state": state, **more}]})
+
     def ledger(self):
         return copy.deepcopy({"revision": self.revision, "chains": list(self.latest.values())})
 

@@ -142,7 +142,7 @@ class DoctoredHistories(ScriptedTest):
         self.assert_breaks("revocations are told")
 
     def test_a_revocation_may_be_explained_later_but_a_retired_chain_is_not_revoked(self):
-        for retired, broken in [(False, []), (True, ["one order"])]:
+        for retired, broken in [(False, []), (True, ["one order", "changes"])]:
             self.setUp()
             self.script.fault("kill", 5, nodes=["west"])
             self.script.tell(A, "revoked", [], reason="failed", message="Why.")
@@ -403,10 +403,10 @@ class DoctoredHistories(ScriptedTest):
             self.script.delivery(cycles, 0, lost)
             self.assert_breaks("on time", *["healthy chains"] * lost)
 
-    def test_a_bad_spec_may_run_only_if_a_fault_hit_the_old_one(self):
+    def test_a_bad_spec_is_not_running_even_if_a_fault_hit_the_old_one(self):
         doomed = {**MOVED_A, "labels": {"doomed": "yes"}}
         new = {"release_us": 0, "hops": [{"link": "busy.east", "from": "east", "runs": [[4, 1, 1042]]}]}
-        for node, violations in [("west", 0), ("busy", 1)]:
+        for node in ("west", "busy"):
             self.setUp()
             self.script.tell(doomed, "admitted", [], grants=[new, {**grant(0), "spec": A}])
             self.script.fault("silence", 1, nodes=[node])
@@ -414,7 +414,7 @@ class DoctoredHistories(ScriptedTest):
             self.script.time += 20
             self.script.delivery(100, 0, 0)
             self.script.delivery(200, 0, 100)
-            self.assertEqual(len(list(delivery.running_chains_deliver(History(self.script.entries)))), violations)
+            self.assertEqual(len(list(delivery.running_chains_deliver(History(self.script.entries)))), 1)
 
     def test_counts_that_fall(self):
         self.script.delivery(100, 0, 0)

@@ -109,47 +109,9 @@ class Frames(ScriptedTest):
     def test_a_bad_spec_that_is_never_taken_back(self):
         for is_taken_back in (True, False):
             self.setUp()
-            self.script.put({**OLD, "bytes": 998, "labels": {"doomed": "yes"}}, 4)
+            doomed, since = {**OLD, "bytes": 998, "labels": {"doomed": "yes"}}, self.script.time + 0.5
+            status = self.script.tell(doomed, "admitted", [4], change_id=5)
+            self.script.call("PUT", "/v1/chains/a", 200, status, doomed, since)
             if is_taken_back:
                 self.script.tell(NEW, "running", [2], failed_change={})
             self.assert_finds(*["failed_trials_are_taken_back"] * (not is_taken_back))
-
-
-class Undos(ScriptedTest):
-    def test_a_chain_is_retired_unasked_only_if_its_changeover_has_failed(self):
-        added = spec("b", 2)
-        for has_failed in (True, False):
-            self.setUp()
-            script = self.script
-            script.put(OLD, 0)
-            tried, since = {**spec("a", 3), "attached": True}, script.time + 0.5
-            script.tell(tried, "admitted", [2])
-            script.tell(added, "admitted", [4])
-            script.changeover([tried, added], 200, since)
-            if has_failed:
-                script.tell(OLD, "running", [0], failed_change={"reason": "no_result"})
-            script.tell(added, "retired", [], changed={"by": "cluster"})
-            self.assert_breaks(*["admitted is saved"] * (not has_failed))
-
-    def test_a_frame_on_its_way_is_lost_only_if_the_undo_interrupts_its_chain(self):
-        other = {**spec("b", 2), "attached": True}
-        tried = {**spec("b", 3), "attached": True}
-        for has_failed, is_put_back in [(True, True), (True, False), (False, True)]:
-            self.setUp()
-            script = self.script
-            script.put(other, 6)
-            since = script.time + 0.5
-            script.tell(NEW, "running", [2])
-            script.tell(tried, "admitted", [8])
-            script.changeover([NEW, tried], 200, since)
-            if has_failed:
-                script.tell(other, "running", [6], failed_change={"reason": "no_result"})
-            script.time = 20
-            script.tell(NEW, "retired", [], changed={"by": "cluster", "at": "1970-01-01T00:00:20.500Z"})
-            if is_put_back:
-                script.tell(OLD, "admitted", [2], failed_change={"reason": "undone"})
-            result = {"kind": "result", "role": "sink", "node": "plc-0", "name": "a", "chain": "a", "pid": 1,
-                      "programs": [], "age_us": 50_000, "late_us": -1000}
-            script.entries += [{**result, "instance": 0, "at": 20.49, "cause": None, "content": [NEW["bytes"], 0]},
-                               {**result, "instance": PERIOD_US, "at": 20.501, "cause": "no_grant", "content": None}]
-            self.assertEqual("healthy_sinks_get_every_result" in self.broken_rules(), not (has_failed and is_put_back))

@@ -12,9 +12,9 @@ class TimedHistories(ScriptedTest):
             self.script.put(chain, slot)
             self.script.tell(chain, "running", [slot])
 
-    def set_changeover(self, code=200):
+    def set_changeover(self, code=200, **more):
         """It moves a and retires b."""
-        script, since, when = self.script, self.script.time + 0.5, {"at": AT, "at_us": 1000, "ready": True}
+        script, since, when = self.script, self.script.time + 0.5, {"at": AT, "at_us": 1000, "ready": True, **more}
         grants = [grant(0), {**grant(2), "spec": NEXT_A, "upcoming": True}]
         results = [script.tell(A, "running", [], grants=grants, next={"change": "move", "spec": NEXT_A, **when}),
                    script.tell(B, "running", [1], next={"change": "retire", **when})]
@@ -65,19 +65,24 @@ class TimedHistories(ScriptedTest):
             self.switch() if is_made else self.script.put(spec("c", 4), 3)
             self.assert_breaks("timed")
 
-    def test_the_cancel_of_a_revoked_chains_timed_put_is_no_new_revocation(self):
-        script, reason = self.script, {"reason": "path_failed", "message": "Why."}
-        script.fault("kill", 1.5, nodes=["west"])
-        script.tell(A, "revoked", [], **reason)
-        script.time += 20
-        at = "1970-01-01T00:01:00.000Z"
-        status = script.tell(NEXT_A, "admitted", [], grants=[{**grant(2), "upcoming": True}], **reason,
-                             next={"change": "add", "spec": NEXT_A, "at": at, "at_us": 1000, "ready": True})
-        script.call("POST", "/v1/changeovers", 200, {"results": [status]},
-                    {"at": at, "changes": [{"op": "put", "chain": NEXT_A}]}, script.time - 0.5)
-        script.tell(A, "revoked", [], **reason)
-        script.call("DELETE", f"/v1/changeovers/{at}", 200, {"revision": script.revision}, since=script.time - 0.5)
-        self.assert_breaks()
+    def test_a_revoked_chain_reserves_only_what_is_timed_or_drains_and_that_is_booked(self):
+        for kind, slot, broken in [({"phase": "active", "upcoming": True}, 2, []), ({"phase": "draining"}, 2, []),
+                                   ({"phase": "active"}, 2, ["revocations are told"]),
+                                   ({"phase": "draining"}, 1, ["no overbooking"])]:
+            self.setUp()
+            self.script.fault("kill", 1.5, nodes=["west"])
+            self.script.tell(A, "revoked", [], reason="path_failed", message="Why.", reserved=[grant(slot) | kind])
+            self.assert_breaks(*broken)
+
+    def test_one_that_is_not_armed_is_aborted_a_second_before_its_time(self):
+        for is_ready, ended, broken in [(False, "09.000", []), (True, "09.000", ["changes"]),
+                                        (False, "08.500", ["timed"])]:
+            self.setUp()
+            self.set_changeover(ready=is_ready, change_id=5)
+            for slot, chain in enumerate((A, B)):
+                self.script.tell(chain, "running", [slot], changed={"at": f"1970-01-01T00:00:{ended}Z"})
+            self.script.read_change(5, "aborted", reason="too_late")
+            self.assert_breaks(*broken)
 
     def come_back(self, chain):
         self.script.put(chain, 3)

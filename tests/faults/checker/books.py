@@ -4,7 +4,7 @@ from fractions import Fraction
 from math import floor, inf
 
 from checker import specs
-from checker.statuses import covered, fallbacks, spec_of
+from checker.statuses import covered, fallbacks, spec_of, with_reserved
 
 MEMORY = "memory"
 GRANTS = None  # in place of the part whose failure would draw it
@@ -48,7 +48,7 @@ class Books:
 
     def enter(self, status):
         """Replaces what the chain held, and gives the places in which it holds something now."""
-        chain = status["id"]
+        chain, status = status["id"], with_reserved(status)
         amounts, programs = self._entries.get(chain, ({}, []))
         self._add(amounts, -1)
         for node, _, _ in programs:

@@ -1,27 +1,25 @@
 """A record, indexed for the checks: the ledger's revisions as the streams told them, and the clients' operations."""
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from math import inf
 
 from checker.faults import Faults
 from checker.operations import Operation
+from checker.shares import Shares
 from checker.specs import mark
-from checker.statuses import is_live, is_switch, is_waiting, same_status, time_of, unix
+from checker.statuses import is_given_up, is_live, is_switch, is_waiting, same_status, time_of, unix
 from checker.topology import Paths
 
 
-def _specs_put(before, status):
-    """Those that only a put can have brought. One that was set for a time, asked to come back, or was fallen back on
-    after a trial needs no second."""
+def _specs_put(shares, before, status):
+    """Those that only a put can have brought. One that was set for a time, has asked to come back, or is the committed
+    one again after an abort needs no second."""
     was_set, is_set = ((one or {}).get("next", {}).get("spec") for one in (before, status))
     if is_set and is_set != was_set:
         yield is_set
-    if is_waiting(status) or is_switch(before, status) or before and "failed_change" in status:
+    if is_waiting(status) or is_switch(before, status) or shares.goes_back(before, status):
         return
-    if before and is_waiting(before) and "reason" in before and (
-            status["state"] == "revoked" or status["spec"].get("readmit") and status["changed"]["by"] == "cluster"):
-        return  # the spec with which it was revoked shows again
     may_come_back = before and before["state"] == "revoked" and before["spec"].get("readmit")
     if not before or mark(before["spec"]) != mark(status["spec"]) or (
             is_live(status) > is_live(before) and not may_come_back):
@@ -61,17 +59,24 @@ class History:
             attempts[call["op"]].append(call)
         self.operations = sorted(map(Operation, attempts.values()), key=lambda operation: operation.start)
         self.changes = [change for operation in self.operations for change in operation.changes]
+        self.changes_of = defaultdict(list)  # by chain
+        for change in self.changes:
+            self.changes_of[change.id].append(change)
 
         self.faults = Faults(self)
+        self.shares = Shares(self.chains)
+        self.outcomes = {change["id"]: change  # as it was last read
+                         for call in sorted(self.reads("/v1/changes"), key=lambda call: call["start"])
+                         for change in call["reply"]["changes"]}
 
         self.put_at = defaultdict(list)  # a spec's mark -> the revisions at which it came into force, or was set to
         self.retired_at = defaultdict(list)  # id -> the revisions at which it became retired, other than at a set time
         for before, status in self.transitions():
-            if status["state"] == "retired" and (before is None or before["state"] != "retired"):
-                if not (is_switch(before, status) or self._is_undone(before, status)
+            if is_given_up(status) and not (before and is_given_up(before)):
+                if not (is_switch(before, status) or self._is_aborted_add(status)
                         or before and is_waiting(before) and self.may_cancel(before, status)):
                     self.retired_at[status["id"]].append(status["revision"])
-            for spec in _specs_put(before, status):
+            for spec in _specs_put(self.shares, before, status):
                 self.put_at[mark(spec)].append(status["revision"])
 
     def _date_by_answers(self):
@@ -86,40 +91,26 @@ class History:
             self.told_at[revision] = min(self.told_at[revision], earliest)
         self.told_at = dict(sorted(self.told_at.items(), key=lambda told: told[1]))
 
-    def _is_undone(self, before, retired):
-        """Its spec came in an atomic changeover of which one failed its trial. The undo retires a chain that this had
-        added, or interrupts one to put its old spec back."""
-        if not before or retired.get("changed", {}).get("by") != "cluster":
-            return False
-        last = max(retired["revision"], (self.next_status(retired["id"], retired["revision"]) or retired)["revision"])
+    def is_aborted(self, change_id):
+        return self.outcomes.get(change_id, {}).get("state") in ("aborting", "aborted")
 
-        def has_failed(change):
-            return change.spec and any(
-                mark(tried["spec"]) == mark(change.spec) and status["revision"] <= last
-                and status.get("failed_change", {}).get("reason") == "no_result"
-                for tried, status in pairwise(self.chains.get(change.id, [])))
+    def _is_aborted_add(self, status):
+        return any(self.is_aborted(share.change_id) for share in self.shares.ended_adds(status))
 
-        return any(change.spec and mark(change.spec) == mark(before["spec"]) and change.operation.body.get("atomic")
-                   and any(map(has_failed, change.operation.changes)) for change in self.changes)
+    def _may_have_led_to(self, operation, status):
+        return operation.start < self.told_at[status["revision"]] and (
+            operation.answer["code"] in (200, 202) if operation.answer else operation.was_in_doubt)
 
-    def is_interrupted_by_undo(self, retired):
-        """The undo has put the chain's old spec back in the same step, in room that the new one had."""
-        back = self.next_status(retired["id"], retired["revision"]) or {}
-        return (back.get("failed_change", {}).get("reason") == "undone" and back["state"] == "admitted"
-                and self._is_undone(self.status_at(retired["id"], retired["revision"] - 1), retired))
+    def was_asked(self, method, path, status):
+        """Whether such a request can have led to the status."""
+        return any((operation.method, operation.path) == (method, path) and self._may_have_led_to(operation, status)
+                   for operation in self.operations)
 
     def may_cancel(self, before, status):
         """Whether a request to cancel the timed change of one status can have led to the next."""
-        return any(operation.method == "DELETE" and operation.at == time_of(before)
-                   and operation.start < self.told_at[status["revision"]]
-                   and (operation.answer["code"] == 200 if operation.answer else operation.was_in_doubt)
-                   for operation in self.operations)
-
-    def is_revocation(self, before, status):
-        """A revoked chain whose timed put has a place is admitted, and a cancel leaves it revoked as it was."""
-        if not before or before["state"] == "revoked" or status["state"] != "revoked":
-            return False
-        return not (is_waiting(before) and "reason" in before and self.may_cancel(before, status))
+        return self.was_asked("DELETE", f"/v1/changes/{before['next'].get('change_id')}", status) or any(
+            (operation.method, operation.at) == ("DELETE", time_of(before)) and self._may_have_led_to(operation, status)
+            for operation in self.operations)
 
     def accepted(self, path):
         return [operation for operation in self.operations if operation.path == path and operation.method != "GET"

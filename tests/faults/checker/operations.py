@@ -7,7 +7,7 @@ from checker.statuses import unix
 
 
 def is_decision(code):
-    return code in (200, 400, 404, 409, 412)
+    return code in (200, 202, 400, 404, 409, 412)
 
 
 @dataclass

@@ -3,7 +3,8 @@ from datetime import datetime
 
 OVER = ("revoked", "retired")
 STATUS_FIELDS = ("id", "state", "revision", "spec", "grants", "reason", "message", "fallbacks", "exposed", "gap_us",
-                 "protection_missing", "standby_missing", "degraded", "unheard", "next", "without", "failed_change")
+                 "protection_missing", "standby_missing", "degraded", "unheard", "next", "without", "failed_change",
+                 "reserved", "retiring", "unconfirmed", "untested")
 
 
 def same_status(one, other):
@@ -12,6 +13,23 @@ def same_status(one, other):
 
 def is_live(status):
     return status is not None and status["state"] not in OVER
+
+
+def is_revocation(before, status):
+    return before is not None and before["state"] != "revoked" == status["state"]
+
+
+def is_given_up(status):
+    """It is retired, or an open changeover is about to stop it."""
+    return status["state"] == "retired" or status.get("retiring", False)
+
+
+def with_reserved(status):
+    """A revoked chain lists apart what it holds for a timed change, or for a source that may still send."""
+    if "reserved" not in status:
+        return status
+    return status | {"grants": status["grants"] + [one for one in status["reserved"] if "covers" not in one],
+                     "fallbacks": fallbacks(status) + [one for one in status["reserved"] if "covers" in one]}
 
 
 def spec_of(status, grant):
@@ -37,7 +55,7 @@ def is_switch(before, status):
     if not before or "next" not in before or "next" in status:
         return False
     if "spec" not in before["next"]:
-        return status["state"] == "retired"
+        return is_given_up(status)
     return is_live(status) and status["spec"] == before["next"]["spec"]
 
 
@@ -71,6 +89,7 @@ def new_grants(before, status):
 
 def new_paths(before, status):
     """Grants and fallbacks that take new room. A fallback that becomes a grant takes none."""
+    before, status = before and with_reserved(before), status and with_reserved(status)
     had = [grant["hops"] for grant in before["grants"] + fallbacks(before)] if before else []
     return [grant for grant in status["grants"] + fallbacks(status) if grant["hops"] not in had]
 

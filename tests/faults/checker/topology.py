@@ -54,9 +54,15 @@ class Paths:
             self.touches(one, parts) or covered(one).isdisjoint(parts) for one in in_force(fallbacks(status)))
 
     def is_stranded(self, status, parts):
-        """Neither over, nor waiting for its time, nor running clear of these parts."""
+        """Neither over, nor waiting for its time, nor running clear of these parts.
+
+        A spec on trial says `admitted` until its programs have answered, so for that an active grant is enough.
+        """
         never_runs = status["state"] == "admitted" and specs.is_doomed(status["spec"])
-        has_no_way = status["state"] != "running" and not never_runs or self.is_cut(status, parts)
+        is_on_trial = status["state"] == "admitted" and "change_id" in status and "untested" in status and any(
+            "spec" not in grant and grant["phase"] == "active" and not self._needs(status, grant, parts)
+            for grant in status["grants"])
+        has_no_way = status["state"] != "running" and not (never_runs or is_on_trial) or self.is_cut(status, parts)
         return is_live(status) and not is_waiting(status) and has_no_way
 
     def vital(self, grants, its_fallbacks):

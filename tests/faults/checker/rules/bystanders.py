@@ -8,7 +8,7 @@ from checker.rules import Violation
 from checker.rules.diary import whole_histories
 from checker.rules.repairs import NOTICED_S, REPAIR_S
 from checker.specs import mark
-from checker.statuses import is_live, new_grants, present
+from checker.statuses import is_live, is_revocation, new_grants, present
 
 # The work that a fault or a drain began can end this long after it, since the controllers may be away meanwhile.
 AFTERMATH_S = 15
@@ -24,7 +24,7 @@ def _false_alarm_is_explained(history, statuses, at, within):
 def healthy_chains_stay(history):
     for before, status in history.transitions():
         state = status["state"]
-        if not (history.is_revocation(before, status) or before and before["state"] != state == "displaced"):
+        if not (is_revocation(before, status) or before and before["state"] != state == "displaced"):
             continue
         history.cases[f"{state} chains traced to a fault"] += 1
         at = history.decided_at(status)

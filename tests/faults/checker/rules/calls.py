@@ -9,15 +9,19 @@ from collections import defaultdict
 
 from checker.rules import Violation
 from checker.specs import mark
-from checker.statuses import is_live, same_status, time_of
+from checker.statuses import is_given_up, is_live, same_status, time_of
 
 EXPECTED_CODES = (None, 0, 200, 404, 409, 412, 429, 503)
+
+
+def _is_a_cancel(call):
+    return call["method"] == "DELETE" and call["path"].startswith(("/v1/changes/", "/v1/changeovers/"))
 
 
 def answers_are_well_formed(history):
     for call in history.entries["call"]:
         code, reply = call["code"], call["reply"]
-        if code not in EXPECTED_CODES:
+        if code not in EXPECTED_CODES and not (code == 202 and _is_a_cancel(call)):
             yield Violation("well formed", f"op {call['op']} was a good request, and got {code}: {reply}")
         elif code and code >= 400 and not (isinstance(reply, dict) and reply.get("reason") and reply.get("message")):
             yield Violation("well formed", f"op {call['op']} got {code} without a reason and a message")
@@ -39,7 +43,7 @@ def _is_its_own(change, status):
     if change.operation.at and (change.spec or status["state"] != "retired"):
         following = status.get("next", {})
         return time_of(status) == change.operation.at and _contains(following.get("spec"), change.spec)
-    return _contains(status["spec"], change.spec) if change.spec else status["state"] == "retired"
+    return _contains(status["spec"], change.spec) if change.spec else is_given_up(status)
 
 
 def answers_stand(history):
@@ -121,7 +125,8 @@ class Timeline:
         first, last = put_revisions[0], put_revisions[-1]
         ids = {change.id for change in operation.changes}
         for change in operation.changes:
-            if not change.spec and not operation.at and is_live(history.status_at(change.id, first)):
+            status = history.status_at(change.id, first)
+            if not change.spec and not operation.at and is_live(status) and not is_given_up(status):
                 self.violations.append(Violation("atomic", f"{change} had not freed its chain by revision {first}"))
         retires = [revision for change in operation.changes if (revision := self._retired_only_by(change, first))]
         if any(history.events.get(revision, {}).get("id") not in ids
@@ -218,8 +223,10 @@ def _retires_have_a_cause(history, timeline):
             shown = change.accepted[0]["revision"]
             claims[max((revision for revision in revisions if revision <= shown), default=None)].append(change)
             expected = change.operation.if_match
+            # It may also have made final what an open changeover could still have taken back.
+            made_final = [shown] * any(not share.spec for share in history.shares.ended_at.get(shown, []))
             if expected not in (None, shown) and not any(
-                    history.revision_before(revision) == expected for revision in revisions if revision <= shown):
+                    history.revision_before(one) == expected for one in revisions + made_final if one <= shown):
                 yield Violation("linearizable", f"{change} was accepted, although its If-Match was stale")
         # A request with If-Match fits only one retirement, so it is spent first.
         spare = sorted(in_doubt, key=lambda change: change.operation.if_match is None)

@@ -4,13 +4,11 @@ from itertools import pairwise
 from math import inf
 
 from checker import specs
-from checker.faults import DEAF, DROPPED_S, SETTLING_S
+from checker.faults import DROPPED_S, SETTLING_S
 from checker.rules import Violation
 from checker.specs import mark, period_us
-from checker.statuses import is_live, is_switch, is_waiting, lost_cycles, present, spec_of
+from checker.statuses import is_live, is_waiting, lost_cycles, spec_of
 
-# From a put until its trial has ended, on the slowest plant.
-TRIED_S = 2.7
 # The last delivery report may trail the sinks by this much.
 REPORT_LAG_S = 3
 # A miss is counted this long after its deadline, at the latest.
@@ -55,15 +53,6 @@ def _interruptions(history):
         "interrupt" in change.operation.query or sum(other.id == change.id for other in change.operation.changes) > 1)}
 
 
-def _switches_unready(history, chain_id, start, end):
-    """A timed change is made even if an agent could not be told of it, since it was cut off or no majority worked."""
-    cuts = history.faults.during(start, end, DEAF) + [
-        {"start": since, "end": until} for since, until in history.faults.no_majority
-        if since <= end and start <= until + SETTLING_S]
-    return any(is_switch(before, status) and not before["next"]["ready"] for cut in cuts
-               for before, status in pairwise(history.story(chain_id, cut["start"], cut["end"] + SETTLING_S)))
-
-
 def _longest_deadline_s(story):
     return max((status["spec"]["deadline_us"] for status in story), default=0) / 1e6
 
@@ -79,8 +68,6 @@ def _healthy_intervals(history):
             if not story or any(not is_live(status) or status["spec"].get("attached") or is_waiting(status)
                                 or status["state"] == "admitted" and "reason" in status
                                 or mark(status["spec"]) in interruptions for status in story):
-                continue
-            if _switches_unready(history, chain_id, start, end):
                 continue
             for sink, old, new in _by_sink(story, first["counts"][chain_id], second["counts"][chain_id]):
                 if not (history.faults.touching(chain_id, start, end, sink)
@@ -132,23 +119,9 @@ def _stalled(history, chain_id, start=-inf, end=inf):
     return history.faults.stall_on(history.story(chain_id, start, end), start, end) >= DROPPED_S
 
 
-def _kept_a_bad_spec(history, chain_id):
-    """Its stages fail on every frame, as they were told to, and a fault in its trial left no spec to go back to."""
-    spec = history.chains[chain_id][-1]["spec"]
-    first = next(one for one in history.chains[chain_id] if one["spec"] == spec and not is_waiting(one))
-    put_at = history.told_at.get(first["revision"], -inf)
-    if not (specs.is_doomed(spec) and first["state"] == "admitted"):
-        return False
-    old = [grant for grant in present(first) if spec_of(first, grant) != spec]
-    story = history.story(chain_id, put_at, put_at + TRIED_S)
-    return any(not old or any(history.faults.hits(fault, status, grant) for status in story
-                              for grant in present(status) if spec_of(status, grant) != spec)
-               for fault in history.faults.touching(chain_id, put_at, put_at + TRIED_S))
-
-
 def running_chains_deliver(history):
     for chain_id, on_time, _ in _gains_at_rest(history):
-        if on_time <= 0 and history.begin.get("traffic", 1) == 1 and not _kept_a_bad_spec(history, chain_id):
+        if on_time <= 0 and history.begin.get("traffic", 1) == 1:
             yield Violation("on time", f"{chain_id} is running, but nothing reaches its sink")
 
 

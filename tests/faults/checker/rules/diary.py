@@ -2,6 +2,7 @@
 from collections import Counter
 
 from checker.rules import Violation
+from checker.statuses import is_revocation
 
 
 def _reads(history):
@@ -29,7 +30,7 @@ def each_request_is_told_once(history):
             if change.accepted and change.accepted[0]["changed"].get("message") == operation.key:
                 revision = change.accepted[0]["revision"]
                 if not change.spec and (history.status_at(change.id, revision - 1) or {}).get("state") == "retired":
-                    continue  # it only cut short the draining
+                    continue  # it only cut short the draining, or made an open changeover's retire final
                 kinds = ["timed"] if operation.at else ["added", "changed", "retired"]
             elif change.refused and operation.method == "PUT" and operation.answer["code"] == 409:
                 kinds = ["refused"]
@@ -44,8 +45,7 @@ def each_revocation_is_told_once(history):
     for entries in whole_histories(history):
         told = Counter(entry["chain"] for entry in entries if entry.get("state") == "revoked"
                        and entry["chain"] in history.chains and entry["kind"] != "cancelled")
-        happened = Counter(status["id"] for before, status in history.transitions()
-                           if history.is_revocation(before, status))
+        happened = Counter(status["id"] for before, status in history.transitions() if is_revocation(before, status))
         for chain_id in happened | told:
             if told[chain_id] != happened[chain_id]:
                 yield Violation("history", f"{chain_id} was revoked {happened[chain_id]} times, and the history tells "

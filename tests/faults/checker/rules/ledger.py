@@ -4,7 +4,7 @@ from math import floor, inf
 
 from checker.books import Books, limits_of
 from checker.rules import Violation
-from checker.statuses import covered, fallbacks, is_live, is_switch, new_paths, spec_of
+from checker.statuses import covered, fallbacks, in_force, is_live, is_switch, new_paths, spec_of
 from checker.walk import Walk
 
 STATES = ("admitted", "running", "displaced", "revoked", "retired")
@@ -25,6 +25,15 @@ def streams_agree(history):
         yield Violation("no gap", f"no stream told {len(untold)} revisions, from {untold[0]} on")
 
 
+def _reserves_too_much(history, status):
+    """The ledger entry that revokes a chain also frees its budget. If it aborts the chain's change as well, that takes
+    a second revision, with the same stamp."""
+    if all(grant["phase"] == "draining" for grant in in_force(status.get("reserved", []))):
+        return False
+    later = history.next_status(status["id"], status["revision"])
+    return not (later and history.shares.goes_back(status, later) and later["changed"] == status["changed"])
+
+
 def statuses_are_whole(history):
     for before, status in history.transitions():
         state, where = status["state"], f"{status['id']} at revision {status['revision']}"
@@ -34,8 +43,10 @@ def statuses_are_whole(history):
             yield Violation("revocations are told", f"{where} is {state} without a reason and a message")
         if state == "revoked" and (status["grants"] or fallbacks(status)):
             yield Violation("revocations are told", f"{where} is revoked, yet holds budget")
-        # A further revision may add the numbers to a revocation's message.
-        if state == "revoked" and not is_live(before) and not (
+        if _reserves_too_much(history, status):
+            yield Violation("revocations are told", f"{where} reserves a grant that neither drains nor is timed")
+        # A further revision may add the numbers to a revocation's message, and an abort may go back to a revoked spec.
+        if state == "revoked" and not is_live(before) and not history.shares.goes_back(before, status) and not (
                 before and (before["state"], before["spec"]) == (state, status["spec"])):
             yield Violation("one order", f"{where} is revoked, but was not live")
         if state in ("admitted", "running") and all("spec" in grant for grant in status["grants"]):

@@ -157,16 +157,14 @@ def _runs_a_bad_spec(status, entry):
 
 
 def _story_of(history, entry, start):
-    """A retire stops the frames that are not yet released, and no others. A sink can hear so before any stream does.
-    An interruption takes the room of those on their way too."""
+    """A retire stops the frames that are not yet released, and no others. A sink can hear so before any stream."""
     story = history.story(entry["chain"], start, entry["at"])
     following = story and history.next_status(entry["chain"], story[-1]["revision"])
     if following and following["state"] == "retired" and history.decided_at(following) <= entry["at"]:
         story = [*story, following]
     retire = next((status for status in story if status["state"] == "retired"), None)
     released_at = entry["at"] - entry.get("age_us", 0) / 1e6
-    if (retire and released_at + WAKING_US / 1e6 < (history.stamped_at(retire) or -inf)
-            and not history.is_interrupted_by_undo(retire)):
+    if retire and released_at + WAKING_US / 1e6 < (history.stamped_at(retire) or -inf):
         before = story[:story.index(retire)]
         # A retire frees a grant that has not been reported as started, though a frame may be on it.
         if not any(grant.get("phase") == "installing" for status in before[-1:] for grant in status["grants"]):
@@ -253,7 +251,7 @@ def timed_switches_are_exact(history):
             continue
         history.cases["timed switches of attached chains"] += 1
         earlier = {version(one["spec"]) for one in history.chains[status["id"]] if one["revision"] < status["revision"]}
-        earlier.discard(version(status["spec"]))  # a revoked chain shows it while it waits
+        earlier.discard(version(status["spec"]))  # a new chain shows it while it waits
         for result in good[status["id"]]:
             seen = result["content"][0]
             if abs(result["instance"] - at_us) < 300000 and (

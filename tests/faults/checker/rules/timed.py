@@ -11,6 +11,8 @@ from checker.statuses import is_switch, time_of
 EARLY_S = 0.08
 # A change has this long to get ready, and the ledger has that long to follow a switch.
 READY_S, FOLLOW_S = 1.2, 2
+# One that is not armed this long before its time is aborted.
+ARMED_S = 1
 
 
 def _asked(history, status):
@@ -34,14 +36,19 @@ def timed_changes_have_a_cause(history):
                                 f"nobody set the change of {status['id']} at revision {status['revision']}")
 
 
+def _was_too_late(history, status):
+    """Its timed change was aborted since it was not armed a second before its time."""
+    return history.outcomes.get(status["next"].get("change_id"), {}).get("reason") == "too_late"
+
+
 def timed_changes_stay(history):
-    """One ends by its switch, by a request that cancels its time, or by a retire."""
+    """One ends by its switch, by a request that cancels it, by a retire, or by not being armed in time."""
     for before, status in history.transitions():
         if not _gist(before) or _gist(status) == _gist(before) or is_switch(before, status):
             continue
         if _gist(status):
             has_cause = time_of(status) == time_of(before)
-        elif history.may_cancel(before, status):
+        elif history.may_cancel(before, status) or _was_too_late(history, before):
             has_cause = True
         else:
             has_cause = status["state"] == "retired"
@@ -87,6 +94,17 @@ def _set_changes(history):
             yield change, story
 
 
+def _judge_lateness(history, change, story):
+    due, asked = change.operation.at, change.operation.answer["end"]
+    if story[-1]["state"] != "retired" and history.decided_at(story[-1]) < due - ARMED_S - EARLY_S:
+        yield Violation("timed", f"{change} was given up too early, at revision {story[-1]['revision']}")
+    spare_s = due - asked - ARMED_S - READY_S - max(
+        (specs.startup_s(one.spec) for one in change.operation.changes if one.spec), default=0)
+    if spare_s > 0 and not history.faults.during(asked, due):
+        yield Violation("timed", f"{change} was never armed, on a healthy plant",
+                        history.faults.delay_of(story, asked, due) > spare_s)
+
+
 def timed_changes_are_made_on_time(history):
     faults, last_told = history.faults, max(history.told_at.values(), default=0)
     for change, story in _set_changes(history):
@@ -94,6 +112,9 @@ def timed_changes_are_made_on_time(history):
         if time_of(end) == due:
             if faults.settled_at(due) < last_told:
                 yield Violation("timed", f"{change} was never made")
+            continue
+        if _was_too_late(history, story[-2]):
+            yield from _judge_lateness(history, change, story)
             continue
         if not is_switch(*story[-2:]) or _may_be_retired_at_once(history, *story[-2:]):
             continue
