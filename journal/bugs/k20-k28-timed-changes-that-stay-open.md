@@ -1,6 +1,9 @@
-# K20, K28 (open): what a timed change says, and one that is not ready
+# K20, K28: what a timed change says, and one that is not ready
 
-**Found by** outside checks of 0.3.0. Each has a test in `tests/known/test_open_repairs.py` that is expected to fail. What follows is reasoning; neither fix was tried.
+**Found by** outside checks of 0.3.0.
+
+**In 0.5.0** a revoked chain says `revoked` until its timed put begins, and lists that put's room under `reserved`. A timed change that is not armed a second before its time is aborted.
+Both have a test in `tests/e2e/test_timed_faults.py`. What is left of K28 is the last case below, a start that cannot be reported. The rest of this page is the reasoning of 0.4.0.
 
 **K20.** A revoked chain whose timed put has a place is `revoked` for one revision, and then `admitted` with the revocation's reason. A client that polls never sees `revoked`.
 The status could go on saying `revoked`, but the contract lets such a chain hold no grant, and every grant that holds room must be listed. So the fix needs a rule for upcoming grants in the contract,

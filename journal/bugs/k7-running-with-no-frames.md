@@ -13,4 +13,7 @@
 **Limits.** The frames are still lost, since nobody can tell that source. The state is right only once the agent is missed, after 0.9 s. One that heard just before its cut has frames, and says `admitted` too.
 
 **Still open after [hearing from neighbours](k8-k10-k39-hearsay.md).** That mends the case of a timed spec. I took it for the whole fix, and asked the test in `test_sick_programs` for results
-while the camera is cut off. None came in 60 s, in two runs. There the new spec's node dies, and I did not trace why the old grant is not taken up again. The marked test in `tests/known` stays.
+while the camera is cut off. None came in 60 s, in two runs. There the new spec's node dies, and I did not trace why the old grant is not taken up again.
+
+**Mended in 0.5.0.** A source's order no longer depends on what it has missed, so what its neighbours tell it is enough to take the old spec up again. The status says `admitted`,
+and names the camera as `unconfirmed`, until its agent is back. The test is `test_a_chain_whose_trial_is_taken_back_has_frames_and_runs_once_its_camera_has_confirmed`.

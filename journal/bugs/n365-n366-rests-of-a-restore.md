@@ -1,6 +1,9 @@
 # N365, N366: what the fix of N348 misses
 
-**Open,** and no fix was tried. **Found by** an independent tester that is a model, in its retest of [N348](n348-restore-onto-unreachable-node.md). The causes are from reading. N366's marked test is in `tests/known/test_open_tools.py`. N365 has none.
+**Mended in 0.5.0.** After a restore, a status names each node that has not been heard since. Its chain does not say `running`, nor its timed change `ready`.
+The tests are in `tests/e2e`: `test_timed_faults.py` for N365, and `UnreachableNodes` in `test_new_epochs.py` for N366.
+
+**Found by** an independent tester that is a model, in its retest of [N348](n348-restore-onto-unreachable-node.md). The causes are from reading.
 
 **N365.** A node is unreachable when the backup is made. Its agent returns, a timed change on it is cancelled, the agent is cut off again, and the backup is restored.
 The change says `ready`, switches onto the dropped grant, and loses its startup time: 101 cycles in both runs. `begin_epoch` settles no chain, so the stored `hindrance` stays as it was.

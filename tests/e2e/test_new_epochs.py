@@ -36,6 +36,23 @@ class UnreachableNodes(harness.TestCase):
         wait_for(lambda: has_left() or not harness.SANITIZED and missed() > before + 200, "a move, or two seconds")
         self.assertTrue(has_left())
 
+    def test_a_protected_chain_that_cannot_leave_one_names_it_and_is_not_running(self) -> None:
+        cluster = self.start(harness.plant(edges=2), controllers=1, agents=5)
+        [node] = harness.edge_nodes(cluster.put(chain("a", deadline_us=200_000, protection="edge"), wait="running"))
+        cluster.cli("backup", self.folder / "backup")
+        cluster.call("DELETE", "/v1/chains/a")
+        wait_for(lambda: not cluster.status("a")["grants"], "the grant to drain")
+        cluster.delivery()  # every agent answers this, and so has heard of that
+        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "cut"})), "ok")
+        cluster.kill(cluster.controller(0))
+        run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup", self.folder / "backup")
+        cluster.restart(cluster.controller(0))
+        wait_for(lambda: cluster.get(f"/v1/nodes/{node}")["condition"] != "healthy", "a verdict")
+        status = cluster.status("a")
+        self.assertEqual((status["state"], status.get("unconfirmed")), ("admitted", [node]))
+        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "restore"})), "ok")
+        cluster.wait_state("a", "running")
+
 
 class NewEpochs(harness.TestCase):
     def setUp(self) -> None:

@@ -1,11 +1,6 @@
-"""Open bugs of what-if and restores."""
-import json
-import time
-
+"""Open bugs of what-if."""
 import harness
-from harness import chain, wait_for
 from known import demand, expected_failure
-from test_agent import ask
 
 
 class WhatIf(harness.TestCase):
@@ -22,25 +17,3 @@ class WhatIf(harness.TestCase):
                      "sinks": [{"node": "plc-1"}, {"node": "plc-2"}]}, wait="running")
         [graph] = cluster.cli_json("what-if", "left:right", expect=None)["reduced"]
         demand(graph["unavoidable"], "it blames room or time")
-
-
-class Restore(harness.TestCase):
-    @expected_failure("N366", by_chance=True)
-    def test_a_protected_chain_leaves_an_unreachable_node_that_has_dropped_its_grant(self):
-        cluster = self.start(harness.plant(edges=2), controllers=1, agents=5)
-        [node] = harness.edge_nodes(cluster.put(chain("a", deadline_us=200_000, protection="edge"), wait="running"))
-        cluster.cli("backup", self.folder / "backup")
-        cluster.call("DELETE", "/v1/chains/a")
-        wait_for(lambda: not cluster.status("a")["grants"], "the grant to drain")
-        cluster.delivery()  # every agent answers this, and so has heard of that
-        self.assertEqual(ask(cluster.agent(node), json.dumps({"op": "cut"})), "ok")
-        cluster.kill(cluster.controller(0))
-        harness.run("init", "--data-dir", cluster.controller(0)["data_dir"], "--replace", "--backup",
-                    self.folder / "backup")
-        cluster.restart(cluster.controller(0))
-        wait_for(lambda: cluster.get(f"/v1/nodes/{node}")["condition"] != "healthy", "a verdict")
-        before = cluster.delivery()["a"]["on_time"]
-        time.sleep(2)
-        status = cluster.status("a")
-        demand(status["state"] != "running" or cluster.delivery()["a"]["on_time"] > before,
-               f"it is running on {harness.edge_nodes(status)}, and no frame comes")

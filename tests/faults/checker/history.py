@@ -13,14 +13,15 @@ from checker.topology import Paths
 
 
 def _specs_put(shares, before, status):
-    """Those that only a put can have brought. One that was set for a time, has asked to come back, or is the committed
-    one again after an abort needs no second."""
+    """Those that only a put can have brought. One that was set for a time, has asked to come back, has outlived its
+    revoked predecessor, or is the committed one again after an abort needs no second."""
     was_set, is_set = ((one or {}).get("next", {}).get("spec") for one in (before, status))
     if is_set and is_set != was_set:
         yield is_set
     if is_waiting(status) or is_switch(before, status) or shares.goes_back(before, status):
         return
-    may_come_back = before and before["state"] == "revoked" and before["spec"].get("readmit")
+    may_come_back = before and before["state"] == "revoked" and (
+        before["spec"].get("readmit") or before["revision"] in shares.shown_at and "reserved" in before)
     if not before or mark(before["spec"]) != mark(status["spec"]) or (
             is_live(status) > is_live(before) and not may_come_back):
         yield status["spec"]

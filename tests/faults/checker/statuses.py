@@ -25,7 +25,7 @@ def is_given_up(status):
 
 
 def with_reserved(status):
-    """A revoked chain lists apart what it holds for a timed change, or for a source that may still send."""
+    """A revoked chain lists apart what it holds for an open change, or for a source that may still send."""
     if "reserved" not in status:
         return status
     return status | {"grants": status["grants"] + [one for one in status["reserved"] if "covers" not in one],

@@ -26,12 +26,10 @@ def streams_agree(history):
 
 
 def _reserves_too_much(history, status):
-    """The ledger entry that revokes a chain also frees its budget. If it aborts the chain's change as well, that takes
-    a second revision, with the same stamp."""
-    if all(grant["phase"] == "draining" for grant in in_force(status.get("reserved", []))):
-        return False
-    later = history.next_status(status["id"], status["revision"])
-    return not (later and history.shares.goes_back(status, later) and later["changed"] == status["changed"])
+    """The revoked spec keeps only grants that drain. A new spec in an open change keeps its own."""
+    share = history.shares.shown_at.get(status["revision"])
+    return any(grant["phase"] != "draining" and not (share and spec_of(status, grant) == share.spec != share.old_spec)
+               for grant in in_force(status.get("reserved", [])))
 
 
 def statuses_are_whole(history):
@@ -44,7 +42,7 @@ def statuses_are_whole(history):
         if state == "revoked" and (status["grants"] or fallbacks(status)):
             yield Violation("revocations are told", f"{where} is revoked, yet holds budget")
         if _reserves_too_much(history, status):
-            yield Violation("revocations are told", f"{where} reserves a grant that neither drains nor is timed")
+            yield Violation("revocations are told", f"{where} is revoked, yet reserves room for the revoked spec")
         # A further revision may add the numbers to a revocation's message, and an abort may go back to a revoked spec.
         if state == "revoked" and not is_live(before) and not history.shares.goes_back(before, status) and not (
                 before and (before["state"], before["spec"]) == (state, status["spec"])):
