@@ -27,13 +27,15 @@ class Stage:
         self.cluster, self.record, self.rng = cluster, record, random.Random(seed)
 
     @contextmanager
-    def in_force(self, how, controllers=(), nodes=(), links=()):
+    def in_force(self, how, controllers=(), nodes=(), links=(), begun=None):
+        """On a busy host the cluster can answer a fault in the plant before its maker runs again. So its two seconds
+        count from `begun`, just before it was caused."""
         start = now()
         try:
             yield
         finally:
             self.record.add("fault", how=how, controllers=list(controllers), nodes=list(nodes), links=list(links),
-                            start=start, end=now())
+                            begun=begun if begun and not controllers else start, start=start, end=now())
 
     def hold(self, shortest=0.05, longest=1.5):
         time.sleep(self.rng.uniform(shortest, longest))
@@ -48,11 +50,12 @@ class Stage:
     def stopped(self, how, process, **target):
         """`pause` is silent. Any other `how` ends the process, and starts it again afterwards."""
         self.require_alive(process)
+        begun = now()
         if how == "pause":
             process.send(signal.SIGSTOP)
         else:
             process.end(signal.SIGTERM if how == "stop" else signal.SIGKILL)
-        with self.in_force(how, **target):
+        with self.in_force(how, begun=begun, **target):
             yield
         if how == "pause":
             process.send(signal.SIGCONT)
@@ -65,8 +68,9 @@ class Stage:
         agent = self.cluster.agent_of(node)
         if not wait_for(lambda: json.loads(agent.ask('{"op": "status"}'))["serving"], RECOVERY_S):
             raise RuntimeError(f"{agent.name} had no table {RECOVERY_S} s after its restart")
+        begun = now()
         agent.command(json.dumps(command))
-        with self.in_force(how, **target):
+        with self.in_force(how, begun=begun, **target):
             yield
         agent.command(json.dumps({"op": "restore", **target}))
 
