@@ -259,15 +259,6 @@ class Undo(Commands):
         self.put_back()
         self.assertEqual(self.wishes(), before)
 
-    def test_an_undo_does_not_wait_for_a_chain_that_it_retires_and_sets_for_later(self):
-        self.apply(loading("v1", 300_000))
-        self.apply(chain("early"), "--at", "+12h")
-        before = self.wishes()
-        self.apply([loading("v2"), chain("early")], *self.undo)
-        wait_for(lambda: len(self.cluster.status("weld")["grants"]) == 1, "the old program to be unloaded")
-        self.cluster.cli("apply", "-f", self.undo[1], "--timeout", "20s")
-        self.assertEqual(self.wishes(), before)
-
     def test_an_undo_sets_a_timed_change_in_the_room_that_it_frees(self):
         self.cluster = self.start(harness.plant(edges=1, lanes=1), controllers=1, agents=1, traffic=0)
         self.apply(on_line("tomorrow", 6000, deadline_us=1_000_000), "--at", "+12h")

@@ -73,7 +73,8 @@ void drain_all(Version& version, Micros stop_us) {
 // Its two seconds begin when its frames are due.
 void give_frames(const Tables& tables, Version& version) {
   const bool was_out = std::exchange(version.has_frames, true) && !version.has_no_place;
-  version.has_no_place = false;
+  // If no failure took its room, its own change did. It then waits for that change's grants to drain.
+  version.has_no_place &= !version.displacement;
   if (version.displacement && !was_out)
     version.displacement->delay_us = tables.time_us - version.displacement->since_us;
 }

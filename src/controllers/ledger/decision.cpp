@@ -164,6 +164,8 @@ class Ledger::Decision {
           pass_frames(tables_, chain);
         }
         chain.committed.has_no_place = true;
+        chain.committed.trouble =
+            make_refusal(Reason::path_failed, fmt::format("change {} has taken its room", change_.id));
       }
     }
     clear_the_way(*before, chain);
