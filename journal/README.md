@@ -24,6 +24,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [hidden-samples](hidden-samples.md): files that hide samples, and lines that YAML swallows.
 - [route-search](route-search.md): choosing nodes and links together in microseconds.
 - [packing](packing.md): prices and gaps: leaving the most room for chains unknown.
+- [mixed-periods](mixed-periods.md): pictures beside control loops: headroom in each slot, and survival times that cannot be kept.
 - [batches](batches.md): seats in a batch: their sizes, rare programs, repairs and merging.
 - [refusals](refusals.md): telling "impossible" from "no room", truthfully.
 - [cheap-refusals](cheap-refusals.md): saying no quickly on a large plant.

@@ -126,3 +126,25 @@ On a full plant, refusing all 835 chains of 40 nodes took 0.55 s of processor ti
 
 So the busy machine was not the cause. The script's seed is fixed, because the twelve programs that it draws decide how many chains fit: seeds 2 and 3
 fill the plant before 8,000, as does `generate --programs 12`, and a failure then revokes hundreds.
+
+## Cameras that are triggered together
+
+**Problem.** On one lane behind one link, with `release_us` 0 for all cameras, a list of 16 times admitted 36 where a list of 6 admitted 68. The first frame opened a batch that
+started as soon as it had come. The next frames were behind it on the link, and opened batches of their own.
+
+A new batch in a fixed phase now starts when the frames for its other seats can have crossed the slowest shared link. If that takes longer than the batch itself, it does not
+also wait for a tidy place. The times are made up. The batcher is a simulated one that starts a batch with whatever has come, and proves nothing.
+
+| Cameras, with a list of 16 | Batcher, free phases | Planner | Batcher, triggered | 0.4.0 | Now |
+|---|---|---|---|---|---|
+| Light: 100 Hz, 600 µs and 45 for each further frame | 112 | 103 | 112 | 36 | 103 |
+| Medium: 50 Hz, 1,300 and 420 | 42 | 41 | 41 | 24 | 41 |
+| Heavy: 40 Hz, 2,200 and 1,000 | 23 | 22 | 22 | 14 | 22 |
+| Two light for each heavy | 42 | **30** | 27 | 30 | 30 |
+
+**The mix with free phases stays at 71%, and no timetable can do better.** A grant repeats in every period, and periods of 10 and 25 ms meet every 5 ms. So a heavy and a light batch
+must fit in 5 ms together. An eleventh heavy camera needs a batch of three, or 4.2 ms. That leaves time for 5 light frames twice in 10 ms, and 22 would be needed.
+
+With times that are 20% longer, the mix held 24 with a list of 8 and 15 with one of 16, and the later start did not change that. One batch of 16 light frames leaves no gap for
+a heavy batch of two, where two batches of 8 do. A single put cannot know that. So a changeover repeats its search with shorter lists, and now holds 24. Trying only one order for
+each length was not enough. One by one, a longer list can still admit fewer of that mix: 20 with a list of 16, and 33 with one of 12.

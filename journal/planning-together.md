@@ -29,3 +29,31 @@ carries its grants. A new command with partial results would have needed its own
 **Refusals.** Naming the holders needs a view of all chains, and an honest "make_room would help" needs the search. A queue for that
 would slow every refusal in a flood, and an index by resource would cost every booking. So a refusal is planned a second time with a
 view, out of a budget that shrinks with the size of the ledger.
+
+## Never worse than one by one
+
+**Problem.** Large changeovers did worse than their own file's order. Three orders used up the 6,000 plans before the order by period had its turn, which admitted 1 of 471
+chains that all fit. And the score paid any price for a higher priority: on `rings` 1 it took 4 more chains of priority 7 for 491 of lower ones.
+
+| Option | `rings` 1 |
+|---|---|
+| 0.4.0 | 794 |
+| By priority, with [levelled messages](mixed-periods.md) | 1,187 |
+| One by one, levelled | 1,256 |
+| The order with the most chains, whatever their priority | 1,283 |
+| That order, and then each that is left over is planned as if no lower priority were there; those that it displaces are planned again | 1,273 |
+| The same, but with only the slowest quarter of the lower ones out of the way at first, and then half (kept) | 1,274 |
+
+The last step gained 5 and 4 on seeds 2 and 3. The most chains alone would let two of priority 0 shut out one of priority 9 again.
+
+Taking room from lower priorities is not enough for the old promise, since two chains of one priority can be in each other's way. So where another order placed more of a
+priority, its grants are copied, and what they displace is planned again. Copied grants never displace each other, so that ends.
+
+**The count can still fall below that of one by one, where priority asks for it.** With half as much again as `rings` 1 is built for, one by one holds 1,794 and together 1,670.
+Together holds about 40 more of priorities 6 to 9. Most are large pictures, and each is in the way of about four small streams. The order that it started from held 1,866.
+
+| Tried against that | Result |
+|---|---|
+| Starting from the file's order, which has more of the large chains already | 1,656 and 1,679 on two plants, against 1,668 and 1,739 |
+| Taking the lower priorities out of the way in sixteenths | 2,761 on two plants, against 2,779 |
+| The same, and copying no grants from another order | 2,830, but then a chain of a high priority can be refused though an order holds it |
