@@ -91,6 +91,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [formats](formats.md): stored formats that can grow.
 - [rolling-upgrade](rolling-upgrade.md): when the feature version rises, and what keeps old entries' meaning.
 - [converter](converter.md): how the data of 0.4.0 and earlier opens, with none of their rules in the ledger.
+- [effects-log](effects-log.md): why the log holds effects and no commands, and what that costs.
 - [revoked-tokens](revoked-tokens.md): a token at a controller that has not heard of its revocation.
 - [overload](overload.md): shedding by waiting time, advice that delays nobody, and controllers that stand aside.
 

@@ -43,11 +43,13 @@ undo that 0.4.0 promised, which an interrupting change would not. The "sequels" 
 | The 64 recorded logs | Each entry gives its recorded hash. |
 | The 17 stored directories and backups, beside what 0.4.0's own code makes of them, before the life cycle changed | 12 were equal byte for byte. Three lacked only a field that had been removed. The two with unproven grants differ as described above. |
 | Each recorded log cut at 150 places, converted, audited, and its changes ended | Passes. The test uses 8 places. |
+| A log of 100,000 decisions with no snapshot, and 8,092 chains; three controllers on six busy cores | Converted 4.7 s after the start. All chains ran. |
 | Clusters of 1, 3 (with TLS) and 5 controllers, `down` with 0.4.0 and `up` with this release | All ten chains ran. The way back from `before-upgrade-1/` worked with three. |
 
 ## What I got wrong
 
 - I dropped only the grants that the rise to version 3 had marked. The cut logs showed that it marks none that is draining.
-- I mended on the ledger that had replayed the log. The same data then converted differently from a log and from its backup, so two members with different
-  snapshots could have differed. The ledger is now made anew from its tables first.
+- I mended with the wall time of the last replayed entry. A ledger that has replayed none has no wall time, and then writes no history. So the same data
+  converted differently from a log and from its backup, and two members could have differed. The time now comes from the tables. As a precaution the
+  indexes are made anew as well.
 - My copy of the notes' struct held its rows directly, where the original had a pointer. That is another encoding.
