@@ -34,7 +34,9 @@ check() {
         each 'web/*.js' -- .ci/node_modules/.bin/eslint --config .ci/eslint.config.mjs --max-warnings 0
       ;;
     tidy)
-      each '*.cpp' -- -n 1 -P "$jobs" clang-tidy-16 -p "$build" --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 |
+      # The frozen code never changes, and its files have no compile commands of their own.
+      each '*.cpp' ':!converter/frozen' -- \
+        -n 1 -P "$jobs" clang-tidy-16 -p "$build" --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 |
         sed '/^[0-9]* warnings\? generated\.$/d'
       ;;
     *) false ;;
