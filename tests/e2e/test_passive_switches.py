@@ -179,6 +179,18 @@ class Fallbacks(Planned):
         failure = {"at_ms": 1, "op": "fail", "how": "kill", "nodes": [node]}
         self.assertEqual(self.plan(plant, [put, failure])["chains"], 1)
 
+    def test_those_that_start_together_do_not_stop_each_other(self):
+        for seed in (34, 35):
+            plant, events = plant_and_scenario(seed)
+            self.plan(plant, events[:40])
+            statuses = {status["id"]: status for status in self.ledger["chains"] if status.get("fallbacks")}
+            links = {link for one in statuses.values() for way in one["fallbacks"] for link in way["covers"]["links"]}
+            self.assertTrue(links)
+            for link in sorted(links):
+                for chain in self.simulate("--fail", link)["chains"]:
+                    if chain["id"] in statuses and link not in statuses[chain["id"]]["exposed"]["links"]:
+                        self.assertLessEqual(200 - chain["on_time"], statuses[chain["id"]]["gap_us"] / 5_000, link)
+
 
 class Clusters(harness.TestCase):
     def test_none_starts_on_such_a_plant(self):

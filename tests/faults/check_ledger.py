@@ -26,17 +26,17 @@ def _proof_faults(proof, status):
 
 
 def _pacer_faults(plant, cabling, status):
-    """A pacer must have rested from one run before the next. A fallback's runs take the place of its twin's."""
-    by_fallback = defaultdict(list)
+    """A pacer must rest between two runs. A fallback's runs replace only those that lead to a node which it covers."""
+    by_id = defaultdict(list)
     for fallback in fallbacks(status):
-        by_fallback[fallback["id"]].append(fallback)
-    for grants in [present(status), *by_fallback.values()]:
-        busy = defaultdict(set)
-        for grant in grants:
+        by_id[fallback["id"]].append(fallback)
+    for instances in [[], *by_id.values()]:
+        busy, dead = defaultdict(set), instances[0]["covers"]["nodes"] if instances else []
+        for grant in present(status) + instances:
             spec = spec_of(status, grant)
             period = spec.get("period_us", plant["cycle_us"]) // plant["slot_us"]
             for hop, _, message in specs.hops(grant):
-                if "links" in hop:
+                if "links" in hop and cabling.stops(hop)[-1] not in dead:
                     first, count, rate = hop["runs"][0]
                     rest = -(-cabling.frames(spec, hop, message)[1] // rate)
                     busy[hop["from"], message, hop["pacer"], period].add((first % period, count + rest, *hop["links"]))

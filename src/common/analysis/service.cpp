@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "model/pacers.h"
 #include "model/protection.h"
 #include "model/segment.h"
 #include "model/walk.h"
@@ -80,8 +81,8 @@ Fault pacer_fault(const Plant& plant, const Grant& grant, const Grant& twin) {
   const Walk twins = walk(plant, twin);
   for (const Segment& own : segments_of(grant.hops)) {
     const NodeIndex sender = own.sender(plant);
-    if (grant.is_fallback() && !plant.is_hosted(sender)) continue;
     for (const Segment& other : segments_of(twin.hops)) {
+      if (!plant.is_hosted(sender) && yields_its_pacer(plant, other, grant.covers)) continue;
       if (other.sender(plant) == sender && twins[other.first].message == hops[own.first].message &&
           other.hops.front().pacer == own.hops.front().pacer && !std::ranges::equal(own.hops, other.hops))
         return fmt::format("{} would send two segments through one pacer at once", plant.nodes()[sender].id);

@@ -65,7 +65,8 @@ void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, s
   }
   for (const auto& [sending, load] : sendings) {
     for (const NodeIndex agent : agents_at(plant, std::get<0>(sending))) {
-      if ((loads[agent] += sign * load) == 0) loads.erase(agent);
+      loads[agent] += sign * load;
+      if (loads[agent] == 0) loads.erase(agent);
     }
   }
 }

@@ -125,7 +125,8 @@ Queues::Fill Queues::fill_of(ResourceIndex port, const Inputs& inputs) const {
 void Queues::add(const PortDraw& draw, std::int32_t sign) {
   Port& port = ports_[draw.port];
   add_to(port.inputs, draw, sign);
-  if ((port.allowances[draw.queue_us] += sign) == 0) port.allowances.erase(draw.queue_us);
+  port.allowances[draw.queue_us] += sign;
+  if (port.allowances[draw.queue_us] == 0) port.allowances.erase(draw.queue_us);
   const Fill before = std::exchange(port.fill, fill_of(draw.port, port.inputs));
   memory_bytes_[plant_->from(draw.port)] += port.fill.memory_bytes - before.memory_bytes;
   if (port.allowances.empty()) {

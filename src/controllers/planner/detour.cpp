@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "analysis/proof.h"
-#include "analysis/service.h"
+#include "model/pacers.h"
 #include "model/protection.h"
 #include "model/sharing.h"
 #include "model/walk.h"
@@ -19,6 +19,10 @@ namespace hollowmere::planner {
 namespace {
 
 constexpr std::size_t kMostSpares = 3;
+
+// In a fully protected graph, a cut link can start some branches of an edge node's fallback, while the link's own
+// fallback still needs the segments that those would stop.
+bool takes_pacers(const Spec& spec) { return is_line(spec) || spec.protection != Protection::full; }
 
 // Whether the twin has the hop on a way to one of the parts. Only there does the notice of a failure pass.
 bool leads_to_any(const Plant& plant, const Grant& twin, const Hop& hop, Message message,
@@ -225,7 +229,7 @@ std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartI
                                        bool adds_compute) const {
   Spec sooner = sooner_by(pinned, Micros{late} * longest_period_us(spec_));
   sooner.release_us = twin_.release_us;
-  SearchFilter filter{.gives_up_early = !adds_compute, .twin = &twin_};
+  SearchFilter filter{.gives_up_early = !adds_compute, .twin = &twin_, .takes_pacers = takes_pacers(spec_)};
   if (const auto node = std::ranges::find_if_not(covers, is_link_part); node != covers.end())
     filter.away_from_zone = plant_.zone_of(index_of_part(*node));
   const GrantPtr found = is_line(spec_)
@@ -287,6 +291,15 @@ Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::in
   const std::int32_t shift = late * (way.period_us / plant_.timing().slot_us);
   for (Hop& hop : std::span(way.hops).subspan(way.kept_at)) {
     for (Run& run : hop.runs) run.first += shift;
+  }
+  for (const Segment& own : segments_of(way.hops)) {
+    const auto needs_the_pacer = [&](const Segment& other) {
+      return other.sender(plant_) == own.sender(plant_) && other.hops.front().pacer == own.hops.front().pacer &&
+             !std::ranges::equal(own.hops, other.hops) &&
+             !(takes_pacers(spec_) && yields_its_pacer(plant_, other, covers));
+    };
+    if (!plant_.is_hosted(own.sender(plant_)) && std::ranges::any_of(segments_of(twin_.hops), needs_the_pacer))
+      give_own_pacer(way, own, spec_.id);
   }
   return way;
 }

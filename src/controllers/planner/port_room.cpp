@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "model/pacers.h"
 #include "model/passive.h"
 #include "planner/cost_model.h"
 #include "planner/route.h"
@@ -52,21 +53,15 @@ void PortRoom::open(const Spec& spec, SearchFilter filter) {
   if (plant_.has_segments() && !filter.empty) find_shared_pacers(spec, filter);
 }
 
-// A hosted device has one pacer. A fallback takes over the pacers of the segments that it replaces: in a line that is
-// any of its twin's, and in a graph those that pass the failed part.
+// A hosted device has one pacer, and a fallback takes over some of its twin's.
 void PortRoom::find_shared_pacers(const Spec& spec, SearchFilter filter) {
   const std::span<const PartIndex> covers =
       bookings_.borrowing() != nullptr ? bookings_.borrowing()->covers() : std::span<const PartIndex>();
-  const auto is_covered = [&](const Hop& hop) {
-    return std::ranges::count(covers, part_of(hop.resource)) +
-               std::ranges::count(covers, node_part(plant_.to(hop.resource))) >
-           0;
-  };
   std::vector<const Grant*> own;
   std::vector<std::pair<NodeIndex, std::uint16_t>> pacers;
   const Grant* twin = filter.twin;
   for (const Segment& segment : segments_of(twin != nullptr ? twin->hops : std::span<const Hop>())) {
-    if (!covers.empty() && (!filter.is_branch || std::ranges::any_of(segment.hops, is_covered)))
+    if (filter.takes_pacers && yields_its_pacer(plant_, segment, covers))
       pacers.emplace_back(segment.sender(plant_), segment.hops.front().pacer);
   }
   if (pacers.empty() && !plant_.is_hosted(spec.source)) return;
