@@ -31,6 +31,9 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [real-hardware](real-hardware.md): GPUs that differ, loaded programs, and a chain in its own way.
 - [graphs](graphs.md): several cameras and sinks, planned as a series of lines.
 - [same-message](same-message.md): slots shared only by one message, and three wrong refusals.
+- [segments](segments.md): ordinary switches and hosted devices in the same planner and ledger.
+- [queue-bound](queue-bound.md): how long a passive switch's queue can get, and why a rate counts at all times.
+- [carry-limit](carry-limit.md): booking the real frames that an agent can carry.
 - [simulator](simulator.md): a simulator that can contradict the proof.
 - [export](export.md): timetables, and a check by TSNKit's simulator.
 

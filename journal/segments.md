@@ -1,0 +1,61 @@
+# Segments: one planner and one ledger for both kinds of switch
+
+**The problem.** Every switch had to run our agent and store whole pictures, which no real switch can. Across ordinary switches a grant must be a rate and
+a share of each queue ([the manual](../docs/switches.md)). The planner has 9,000 lines and the ledger as many, and all of them assumed one link for each hop.
+[queue-bound](queue-bound.md) has the rule for the queues and its figures. This page has how segments were fitted in.
+
+## What a segment is in memory
+
+| Option | Why, or why not |
+|---|---|
+| One `Hop` with a list of links, as in JSON | Everything that asks which parts a grant uses would change: health, repairs, exposure, drains, what-ifs. Not built. |
+| A virtual link for each pair of agents | A campus has a thousand servers and tens of thousands of devices. Not built. |
+| **One `Hop` for each link, marked as paced** | Only the code that books or times a hop knows about it. The reader and the writer join and split them. |
+
+Repairs, standbys, drains and `what-if` then worked with no change. The placer needed five lines, since a segment holds no slots and is only a time
+that passes. The proof needed no new arithmetic: a segment is a job of its sending time, then the stall as its jitter, then one chance at the end of the run.
+
+On plants with agents everywhere, `schedule` gave the same grants as 0.4.0 on three workloads. Planning the steelworks first took 5% more
+instructions, mostly in two wrappers around the router's innermost calls. With those behind one flag it takes 3.3% more than 0.4.0, of which about one point is other work of this release.
+
+## Who may share a pacer
+
+A fallback that is booked in full loads its camera's cable twice. These rules were considered for letting it replace its twin instead:
+
+| Rule | Fault |
+|---|---|
+| Work out from `covers` which segment a fallback replaces | Releasing the twin could raise a sum, and the result depended on the order of booking. |
+| Take the most of "all grants" and "each fallback" | A promoted fallback is a grant, so it would add to its dead twin, and its promotion could be refused. |
+| **Each segment names a `pacer`, and equal ones count once** | None found. One pacer bounds whatever goes through it, so other chains need not trust that only one segment is in use. |
+
+At first any fallback took over its twin's pacers. We then failed every covered part of 60 random plants in `simulate`, and 3 of 2,245 chains lost more than their
+`gap_us`, two of them for good. A sender cannot tell which part of a silent segment has failed, so two fallbacks started, and each stopped the other. Now only the
+fallback for the edge node at the segment's end takes the pacer. Neither `verify` nor the outside checker had seen this, since both had the same wrong rule.
+
+## Limits that are not resources
+
+A switch's shared memory, and an agent's [`carry_mbps`](carry-limit.md), are shared by grants that have no link or lane in common. Two places assumed that
+only a common resource puts one grant in another's way. After the loss of a server room, 3 chains stayed displaced for ever, since the repair that they
+needed to take back was not listed. Reading for the same assumption found a changeover that overloaded an agent. `model/rivals` now answers that question.
+
+## Hosted devices
+
+A stage of no length on the host would have needed no change to the router, but a job of zero slots means "may not run here" throughout the planner. So the host and the
+stretch are chosen first, and the router plans from host to host. A standby repeats its twin's stretch exactly. With exponential jitter the twin could spend
+nearly all of the chain's risk there, so the standby could not be proven. Each of them now plans with half.
+
+We planned 1,600 small random chains with loose deadlines, each alone on a random plant with large buffers. 32 were refused at first, nearly all standbys of hosted cameras. 8 are now, all graphs with
+protection or a standby, and 5 of those are refused with agents on every switch too.
+
+## The simulator
+
+It plays single packets through pacers and finite queues. Each sender starts a whole window ahead, stalls at a random frame and bursts again. On random plants the longest stay in
+a queue comes to 99.97% of its bound, and never passes it. So the bound is tight for some ports, and the simulator can reach it. The controls in `test_passive_switches` lose
+more than half their packets without pacing, and some with too small a memory.
+
+## Left for the agents
+
+- **Paths are not pinned.** The planner takes any path, while switches that are configured once offer only a few trees or routes. Coloured greedily afterwards, the full ledgers of the steelworks, `rooms`,
+  `rings` and `campus` need 10, 10, 5 and 7 VLANs, or at most 3 addresses for a receiver. But those must be chosen before the chains are known, and the planner held to them. That will cost some capacity.
+- **`gap_us` across a segment is an estimate.** It takes the way back for as long as the way there, and assumes that the sender starts the right fallback.
+- **Keep-alives book nothing yet,** and freed room is given away at once.
