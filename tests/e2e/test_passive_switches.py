@@ -106,7 +106,7 @@ class Queues(Planned):
 
     def test_random_plants_keep_every_rule_and_every_bound(self):
         held = 0
-        for seed in range(8):
+        for seed in [*range(8), 20]:  # the last one mends a protected graph that has hosted ends
             with self.subTest(seed=seed):
                 held += self.plan(*plant_and_scenario(seed))["chains"]
                 self.assertNotIn("displaced", [status["state"] for status in self.ledger["chains"]])

@@ -338,6 +338,8 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, Se
 }  // namespace
 
 Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
+  // A mended graph may have kept other stretches than those that were chosen for it.
+  if (search.plant().has_segments()) search.stretches() = stretches_of(search.plant(), *grants.front());
   search.allow_effort(spec, 1 + static_cast<int>(ends_of(spec).size()) / 2);
   const Parts unavoidable = unavoidable_parts(search, spec, *grants.front());
   Grants marked;
