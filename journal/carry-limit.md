@@ -4,7 +4,7 @@
 4 to 8 Gbit/s at 99.9%. The proof counted links and lanes, but not the one thread that opens and copies every frame.
 
 **The rule.** Each node has a `carry_mbps`. A message that passes between two agents costs each of them its bytes, and 32,768 more, in each period. That plant now
-admits one such camera by default, and the refusal of the second names the field.
+admits one such camera by default, and the refusal of the second names the field. In three runs on a loaded machine, 1,498 of its 1,500 frames were on time.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -43,6 +43,7 @@ needed to take back was not listed. Reading for the same assumption found a chan
 A stage of no length on the host would have needed no change to the router, but a job of zero slots means "may not run here" throughout the planner. So the host and the
 stretch are chosen first, and the router plans from host to host. A standby repeats its twin's stretch exactly. With exponential jitter the twin could spend
 nearly all of the chain's risk there, so the standby could not be proven. Each of them now plans with half.
+A mended graph keeps its old stretches, whichever were chosen. The planner at first judged it by the chosen ones, so it left a link unprotected without saying so. Both checkers found that on a random plant.
 
 We planned 1,600 small random chains with loose deadlines, each alone on a random plant with large buffers. 32 were refused at first, nearly all standbys of hosted cameras. 8 are now, all graphs with
 protection or a standby, and 5 of those are refused with agents on every switch too.
