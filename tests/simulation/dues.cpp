@@ -31,6 +31,9 @@ void Dues::note(const ledger::StatusChange& change, Micros now) {
     // A sink counts from when it has a grant, which it may never have had. An end that lies ahead may yet
     // come sooner.
     if (was_installed) due.least += cycles_ended_by(duty, std::min(after.duty_ended_us, after.changed_us));
+    // An interruption gives up the frames that are on their way, though they are of the duty before an abort.
+    if (after.duty_ended_us < std::min(duty.from_us, after.changed_us))
+      due.least -= ceil_div(std::min(duty.from_us, after.changed_us) - after.duty_ended_us, duty.period_us);
     // The last period may be cut short.
     due.most += cycles_ended_by(duty, after.duty_ended_us) + 1;
   }
