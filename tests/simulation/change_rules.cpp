@@ -160,7 +160,8 @@ void ChangeRules::follow(OpenChange& change, const ledger::ChangePtr& told, cons
   const auto* by_operator = action_of<ledger::Commit>(cause);
   for (const auto& [id, wish] : change.wishes) {
     touched_.insert(id);
-    if (told->state == ChangeState::aborted && wish.spec)
+    // An interrupted chain has no way back, and keeps its new spec.
+    if (told->state == ChangeState::aborted && wish.spec && !is_same(wish.spec, accounts_[id].committed))
       terms_.end_as_aborted(wish.spec, record_.tables(), world_.now());
     if (told->state != ChangeState::committed) continue;
     if (by_operator == nullptr || by_operator->change != told->id) require_tried(id, wish);

@@ -215,6 +215,7 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
   const auto lacks_an_end = [](const Version* version) { return version->source_missing || version->sink_missing; };
   if (chain.state == State::revoked || lacks_an_end(&chain) || lacks_an_end(&chain.leading())) return false;
   if (has_switched(chain) && !is_ready_to_switch(chain)) return false;
+  if (!chain.leading().has_run && !chain.unconfirmed.empty()) return false;  // its source has yet to hear of its start
   if (chain.duty_ended_us > record_.plant_now()) return false;  // a spec that has been aborted is still due
   return std::ranges::all_of(generations_of(chain), [&](Revision generation) {
     if (chain.timed && chain.next().spec && chain.next().generation == generation && !has_switched(chain)) return true;
