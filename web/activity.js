@@ -9,7 +9,7 @@ export const PREVIEWED = 4;
 const SHOWN_FAILOVERS = 3;
 const SHOWN_DECISIONS = 14;
 const SHOWN_ROWS = 100;
-const OUTCOMES = { displaced: "being re-placed", admitted: "changed", running: "running again", revoked: "revoked", retired: "retired" };
+const OUTCOMES = { displaced: "being re-placed", admitted: "changed", running: "running again", reduced: "without some ends", revoked: "revoked", retired: "retired" };
 
 const since = (us, plantUs) => (plantUs === null ? "" : ago(plantUs - us));
 const dated = ({ age_us: age, ...rest }) => ({ ...rest, when: `${clock(rest.at)}, ${ago(age)}` });
@@ -18,14 +18,15 @@ const nodesOf = (ids) => (ids.length > 0 ? listed([...new Set(ids)].map((id) => 
 const gapText = (us, measured) => `${measured ? "" : "≈ "}${duration(us)}`;
 
 function gapOf({ state, gap_us: gap, measured, switched, sink, sinks, out_us: out, still_out: stillOut }) {
-  if (state === "revoked") return stillOut ? `${gapText(out)} so far` : gapText(out);
+  if (out !== undefined) return stillOut ? `${gapText(out)} so far` : gapText(out);
   if (sinks && gap > 0) return measured ? [gapText(gap, true), " at ", link("node", sink)] : `${gapText(gap)} or more`;
   if (gap !== null) return gap === 0 && measured ? "none" : gapText(gap, measured);
   if (state !== "running") return "–";
   return switched ? "not measured" : "kept its path";
 }
 
-function wentTo({ state, went_to: nodes, carried_by: carrier, via, error }, inFull) {
+function wentTo({ state, went_to: nodes, carried_by: carrier, via, error, without }, inFull) {
+  if (without) return [html("span", { class: "badge reduced" }, "without"), " ", nodesOf(without)];
   if (state !== "running") {
     return [badge(state), error && (inFull ? note(`${error.reason}: ${error.message}`) : [" ", html("small", { title: error.message }, error.reason)])];
   }
@@ -65,7 +66,7 @@ export const failoverView = {
     failover ? [
       html("div", { class: "chips" }, drawCause(failover, Infinity), drawOutcomes(failover)),
       note("A gap is the cycles that the sink missed, or the worst sink of a graph. One with ≈ has not been measured, and is estimated from the ledger. " +
-        "A revoked chain's lasts until it is applied again or retired."),
+        "A revoked chain's lasts until it is applied again or retired. That of a graph without some ends is how long it has lacked them."),
       drawOutages(failover.longest),
       more("outages", failover.chains - failover.longest.length),
     ] : note("It is not among the last ones. The command history tells of older failovers."),

@@ -104,18 +104,20 @@ function drawProblem(chain, { kind, message }) {
   if (kind === "without_standby") return warning("It lacks the standby that it asked for.");
   if (kind === "without_some_ends") return warning("It runs without ", listed(chain.without.map(nodeLink)), ".");
   const end = { without_source: "source", without_sink: "sink" }[kind];
-  if (!end) return warning("Needs attention: ", link("problem", kind, message), ".");
+  if (!end) return warning("It needs attention, as a chain ", link("problem", kind, message), ".");
   const nodes = chain[`${end}s`];
   return warning(`No program is attached as its ${end} on ${nodes.length > 1 ? "one or more of " : ""}`, listed(nodes.map(nodeLink)), ".");
 }
 
 const isRunning = ({ state }) => state === "running";
+const hasSecondPath = ({ grants, fallbacks = [] }) => fallbacks.length > 0 || grants.some(({ role }) => role !== "first");
 
 export const chainView = {
   load: (id) => get(`chains/${encodeURIComponent(id)}/explain`),
   draw: (chain) => [
     heading("Chain", chain.id, badge(chain.state)),
     chain.message && warning(chain.message),
+    chain.waits_for && note(`It waits for ${chain.waits_for}.`),
     chain.failed_change && warning("Its last change was taken back: ", chain.failed_change.message),
     chain.problems.map((problem) => drawProblem(chain, problem)),
     chain.grants.flatMap(breachesOf).map(drawBreach),
@@ -130,7 +132,7 @@ export const chainView = {
       chain.next && ["Next", nextOf(chain.next)],
       chain.applied && ["Applied", appliedOf(chain.applied)],
       ...(chain.exposed && isRunning(chain)
-        ? [["Exposed to", partsOf(chain.exposed)], ["Longest gap otherwise", duration(chain.gap_us)]] : []),
+        ? [["Exposed to", partsOf(chain.exposed)], hasSecondPath(chain) && ["Longest gap otherwise", duration(chain.gap_us)]] : []),
     ].filter(Boolean)),
     chain.grants.map((grant) => drawGrant(chain, grant, [ROLES[grant.role], grant.upcoming && " for the next change"], stateOf(grant))),
     chain.fallbacks?.map((fallback) => drawGrant(chain, fallback, html("span", {}, "Fallback for ", partsOf(fallback.covers)), stateOf(fallback))),

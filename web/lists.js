@@ -77,7 +77,7 @@ export const searchView = {
   draw: ({ text, labelled, found, parts, zones, refusals }) => [
     heading("Search for", text),
     labelled.total + found.total + parts.length + zones.length + refusals.length === 0 && [
-      note("No chain, node, link, zone or refusal."),
+      note("No chain, node, link, zone or refusal. To find chains by a label's value, type key=value."),
       labelled.fault && html("p", { class: "bad" }, `As a selector: ${labelled.fault}.`),
     ],
     chips("zone", zones, (name) => link("zone", name)),

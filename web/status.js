@@ -1,6 +1,6 @@
 // The header, the row of figures, and what needs attention.
 
-import { showChangeovers } from "./changeovers.js";
+import { showChanges } from "./changes.js";
 import { address, badge, byId, html, link, note, partLink, show } from "./dom.js";
 import { count, plural } from "./words.js";
 
@@ -48,7 +48,7 @@ export function showSilence(ageMs, refusal) {
 
 const drawFigure = ([name, value, level, href]) =>
   html(href ? "a" : "div", { class: `card figure ${value > 0 ? (level ?? "") : ""}`, ...(href && { href }) },
-    html("b", {}, count(value)), name);
+    html("b", { class: value >= 1e7 ? "long" : "" }, count(value)), name);
 
 export function showStatus(cluster) {
   showVerdict(verdictOn(cluster));
@@ -58,7 +58,7 @@ export function showStatus(cluster) {
   byId("problems").hidden = cluster.attention.length === 0;
   show(byId("problems"), cluster.attention, (all) => [html("h2", {}, "Needs attention"), html("ul", {}, all.map(drawProblem))]);
   if (cluster.plant === null) return;
-  showChangeovers(cluster);
+  showChanges(cluster);
   const { name, description = "", nodes, links } = cluster.plant;
   show(byId("plant-name"), [name, plural(nodes, "node"), plural(links, "link")].filter(Boolean).join(" · "), (text) => text);
   show(byId("plant-description"), description, (text) => text);

@@ -40,7 +40,7 @@ function drawZone(zone) {
   const trouble = troubleOf(zone);
   const hasEdges = zone.edge_percent.length > 0;
   return html("a", { class: `zone ${level} ${zone.fullest ? "fullest" : ""}`, href: address("zone", zone.name) },
-    html("h3", {}, html("bdi", {}, zone.name || "no zone"), html("small", {}, trouble || plural(zone.chains, "chain"))),
+    html("h3", {}, html("bdi", {}, zone.name || "no zone"), html("small", {}, trouble || (zone.chains > 0 && `source of ${plural(zone.chains, "chain")}`))),
     zone.fullest && html("span", { class: "badge admitted" }, zone.lanes >= zone.fullest_link ? "fullest lanes" : "fullest link"),
     hasEdges ? drawEdges(zone) : note("No edge nodes"),
     hasEdges && gauge("lanes", zone.lanes),

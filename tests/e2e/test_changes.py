@@ -57,7 +57,7 @@ class Changes(harness.TestCase):
         return child
 
 
-class Trials(Changes):
+class TwoLines(Changes):
     """Two lines, `one` and `two`, run the model v1. The model v2 is sound, and `bad` fails every frame."""
 
     def setUp(self):
@@ -106,6 +106,8 @@ class Trials(Changes):
         self.await_change(number, "trial", untested=[model], unconfirmed=[])
         return number
 
+
+class Trials(TwoLines):
     def test_a_trial_on_a_stopped_line_says_everywhere_what_it_waits_for_until_it_is_committed(self):
         self.stop_line_two()
         done = self.apply(line("two", "v2", "cam-2"), "--timeout", "3s", expect=5)

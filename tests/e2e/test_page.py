@@ -92,7 +92,7 @@ class PageTest(harness.TestCase):
         cluster.put(chain("weld-1", labels={"line": "4"}), wait="running")
         cluster.cli("apply", "-f", self.write("next.json", chain("weld-1", 2000, labels={"line": "4"})), "--at", "+1h")
         browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
-        browser.wait_text("#changeovers", "1 to move")
+        browser.wait_text("#changes", "1 to move")
         browser.type("#search input", "line=4" + ENTER)
         browser.click("#detail td a")
         for words in ("Labelsline=4", "Nextmoves at ", "Grant for the next change"):

@@ -12,10 +12,10 @@ class Restore(test_page_truth.Page):
         cluster.cli("backup", backup)
         browser = self.open(cluster)
         cluster.cli("apply", "-f", self.write("c.json", chain("later")), "--at", "+1h")
-        browser.wait_text("#changeovers", "later")
+        browser.wait_text("#changes", "later")
         cluster.down()
         directory = cluster.controller(0)["data_dir"]
         shutil.rmtree(directory)
         harness.run("init", "--data-dir", directory, "--backup", backup)
         cluster.up()
-        wait_for(lambda: browser.run("return document.getElementById('changeovers').hidden"), "the card to go")
+        wait_for(lambda: browser.run("return document.getElementById('changes').hidden"), "the card to go")

@@ -266,23 +266,13 @@ class Controllers(Page):
         set_for(30, "right", leader)
         cluster.put(chain("tight", deadline_us=500), expect=409)
         browser = self.open(cluster, controller=wrong)
-        browser.wait_text("#changeovers", "rightAll are ready")
+        browser.wait_text("#changes", "rightAll are ready")
         browser.wait_text("#verdict", "All is well")
         wait_for(lambda: re.search(r", \d+ s ago", browser.text("#refusals")), "the refusal's true age")
         set_for(40, "late", wrong if leader != wrong else (wrong + 1) % 3)
         browser.wait_text("#verdict", "would miss its time of day")
-        browser.wait_text("#changeovers .changeover:last-child", "It would miss its time of day")
-        self.assertNotIn("All are ready", browser.text("#changeovers .changeover:last-child"))
-
-    def test_a_timed_changeover_says_who_set_it_and_how_it_ended(self):
-        cluster = self.start(traffic=0, controllers=1)
-        browser = self.open(cluster)
-        cluster.cli("apply", "-f", self.write("a.json", chain("never")), "--at", "+1h", "-m", "wider coil")
-        browser.wait_text("#changeovers", "set by admin: wider coil1 to add: never")
-        cluster.cli("cancel", "-m", "no coil")
-        browser.wait_text("#changeovers", "neverCancelled by admin at ")
-        cluster.cli("apply", "-f", self.write("b.json", chain("soon")), "--at", "+15s" if harness.SANITIZED else "+5s")
-        browser.wait_text("#changeovers", "soonSwitched at ")
+        browser.wait_text("#changes .change:last-child", "It would miss its time of day")
+        self.assertNotIn("All are ready", browser.text("#changes .change:last-child"))
 
     def test_it_works_over_tls_and_warns_of_certificates(self):
         cluster = self.start(traffic=0, controllers=1, agents=1, tls=True)

@@ -47,6 +47,8 @@ std::string course_of(const json::value& entry) {
   if (state == "revoked") return "revoked (" + error_text(entry) + ")";
   if (state == "displaced") return "has no place yet";
   if (state != "running") return state == "retired" ? "retired meanwhile" : "changed meanwhile";
+  if (const json::array& without = list_of(entry, "without"); !without.empty())
+    return "runs on without " + some_of(without);
   const json::array& was_on = list_of(entry, "was_on");
   const json::array& went_to = list_of(entry, "went_to");
   std::string text = went_to.empty() ? "runs on" : (was_on == went_to ? "stayed on " : "to ") + some_of(went_to);

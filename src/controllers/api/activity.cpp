@@ -7,6 +7,7 @@
 #include <set>
 #include <tuple>
 
+#include "api/changes.h"
 #include "api/cluster.h"
 #include "api/routes.h"
 #include "api/timed.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Revision kShownEvents = 40;
 constexpr std::size_t kShownFailovers = 20;
+constexpr std::size_t kShownEndedChanges = 4;
 constexpr std::size_t kShownParts = 20;
 constexpr Micros kFailoverGap = 2 * kSecond;
 
@@ -65,7 +67,7 @@ void add_outage(Object& out, const Outage& outage, const Plant& plant, const Ins
       .add("to_us", outage.to_us == kNever ? std::nullopt : std::optional(outage.to_us));
   add_course(out, outage, plant);
   if (outage.why) write_error(out.key("error"), *outage.why, &plant);
-  if (outage.outcome != State::revoked) return;
+  if (outage.outcome != State::revoked && outage.without.empty()) return;
   out.add("out_us", std::min(outage.back_us, std::max(now.plant_us, outage.to_us)) - outage.silent_us)
       .add("still_out", outage.back_us == kNever);
 }
@@ -74,15 +76,18 @@ void add_failover(Object& out, Failover failover, const Plant& plant, std::size_
   out.add("began_us", failover.front()->from_us).add("chains", failover.size());
   add_when(out, failover.front()->stamp, now);
   for (const State state : {State::displaced, State::admitted, State::running, State::revoked, State::retired}) {
-    out.add(name_of(state), std::ranges::count(failover, state, &Outage::outcome));
+    out.add(name_of(state), std::ranges::count_if(failover, [&](const Outage* outage) {
+              return outage->outcome == state && outage->without.empty();
+            }));
   }
+  out.add("reduced", std::ranges::count_if(failover, [](const Outage* outage) { return !outage->without.empty(); }));
   const Outage& longest = *std::ranges::max(failover, {}, &Outage::gap_us);
   out.add("longest_gap_us", longest.gap_us).add("measured", longest.measured);
   add_causes(out, failover, plant);
   const auto shown = std::span(failover).first(std::min(limit, failover.size()));
   std::ranges::partial_sort(failover, failover.begin() + std::ssize(shown), std::greater(), [](const Outage* outage) {
-    return std::tuple(outage->outcome != State::running, outage->gap_us, outage->to_us - outage->from_us,
-                      outage->number);
+    return std::tuple(outage->outcome != State::running, !outage->without.empty(), outage->gap_us,
+                      outage->to_us - outage->from_us, outage->number);
   });
   out.objects("longest", shown, [&](Object& entry, const Outage* outage) { add_outage(entry, *outage, plant, now); });
 }
@@ -134,6 +139,7 @@ void get_activity(Call& call) {
       format::write_time(out.key("now"), now.wall_us);
       call.context.activity.with_refusals(*reply.view,
                                           [&](const Refusals& all) { add_refusals(out, all, limit, now); });
+      add_ended_changes(out, *reply.view, kShownEndedChanges);
       add_events(out, call.context.service, reply.view->revision);
       call.context.activity.with_outages(*reply.view, [&](const Outages& outages) {
         std::vector<Failover> failovers = last_failovers(outages);

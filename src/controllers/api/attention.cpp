@@ -23,8 +23,8 @@ namespace {
 constexpr Micros kUsualWait = 2 * kSecond;
 
 void judge_controllers(std::vector<Problem>& problems, const controller::Cluster& cluster) {
-  problems.push_back(
-      {"cluster", "no_leader", true, "no controller leads, so nothing can be decided", cluster.role.leader ? 0U : 1U});
+  problems.push_back({"cluster", "no_leader", true, "this controller knows of no leader, so it can decide nothing",
+                      cluster.role.leader ? 0U : 1U});
   constexpr std::pair<std::string_view, std::string_view> kWords[]{{"unreachable", "unreachable"},
                                                                    {"quarantined", "catching up"},
                                                                    {"starved", "short of processor time"},

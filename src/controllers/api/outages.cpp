@@ -76,6 +76,7 @@ void note_end(Outage& outage, HistoryEntry& entry) {
   } else {
     outage.outcome = State::running;
     outage.went_to = std::move(entry.went_to);
+    outage.without = std::move(entry.without);
     outage.on_fallback = entry.on_fallback;
     if (outage.displaced && entry.until_us >= outage.silent_us) outage.gap_us = entry.until_us - outage.silent_us;
   }
@@ -111,7 +112,7 @@ void Outages::catch_up(const ledger::Tables& tables) {
   if (tables.history.count <= taken_) return;
   const std::uint64_t oldest = Cursor(tables.history, ledger::History::outages, 0).number();
   for (; !outages_.empty() && outages_.front().number < oldest; outages_.pop_front()) {
-    for (auto* index : {&last_of_, &revoked_}) {
+    for (auto* index : {&last_of_, &still_out_}) {
       const auto last = index->find(outages_.front().spec->id);
       if (last != index->end() && last->second == &outages_.front()) index->erase(last);
     }
@@ -126,7 +127,7 @@ void Outages::catch_up(const ledger::Tables& tables) {
     } else if (next == verdicts.number()) {
       take_verdict(verdicts.take(), *tables.plant);
     } else {
-      revoked_.empty() ? requests.skip() : take_request(requests.take());
+      still_out_.empty() ? requests.skip() : take_request(requests.take());
     }
   }
   taken_ = tables.history.count;
@@ -159,7 +160,27 @@ void Outages::take_verdict(const HistoryEntry& verdict, const Plant& plant) {
 
 void Outages::take_request(const HistoryEntry& request) {
   if (request.kind == HistoryEntry::timed || request.kind == HistoryEntry::cancelled) return;
-  if (const auto ended = revoked_.extract(request.subject())) ended.mapped()->back_us = request.plant_us;
+  if (const auto ended = still_out_.extract(request.subject())) ended.mapped()->back_us = request.plant_us;
+}
+
+// A graph's outage lasts until it has its ends back. True if the entry says no more than how that goes on.
+bool Outages::take_regrowth(HistoryEntry& entry) {
+  const auto found = still_out_.find(entry.subject());
+  if (found == still_out_.end() || found->second->without.empty()) return false;
+  Outage& outage = *found->second;
+  const bool is_another = entry.purpose != Purpose::none ||
+                          (!entry.parts.empty() && (!is_silent(entry.condition) || entry.since_us > outage.to_us));
+  if (entry.kind != HistoryEntry::moved || (is_another && !entry.without.empty())) {
+    // The next outage tells of what it still lacks.
+    outage.back_us = entry.plant_us;
+    still_out_.erase(found);
+    return false;
+  }
+  const auto is_lacking = [&](const Sink& sink) { return std::ranges::count(outage.without, sink.node) > 0; };
+  if (std::ranges::any_of(sinks_of(*outage.spec), is_lacking)) outage.gap_us = entry.plant_us - outage.silent_us;
+  note_end(outage, entry);
+  if (outage.without.empty()) still_out_.erase(found);
+  return true;
 }
 
 void Outages::take(std::uint64_t number, HistoryEntry entry, const Plant& plant) {
@@ -171,6 +192,7 @@ void Outages::take(std::uint64_t number, HistoryEntry entry, const Plant& plant)
     if (!entry.parts.empty()) outage->worst_sink = index_of_part(entry.parts.front());
     return;
   }
+  if (take_regrowth(entry)) return;
   const auto found = last_of_.find(entry.subject());
   Outage* outage = found == last_of_.end() ? nullptr : found->second;
   if (outage != nullptr && leaves_fallback(*outage, entry)) {
@@ -185,7 +207,7 @@ void Outages::take(std::uint64_t number, HistoryEntry entry, const Plant& plant)
   }
   if (is_better_cause(*outage, entry, plant)) note_cause(*outage, entry);
   if (entry.kind != HistoryEntry::displaced) note_end(*outage, entry);
-  if (entry.kind == HistoryEntry::revoked) revoked_[outage->spec->id] = outage;
+  if (entry.kind == HistoryEntry::revoked || !outage->without.empty()) still_out_[outage->spec->id] = outage;
 }
 
 Outage& Outages::begin(std::uint64_t number, const HistoryEntry& entry, Outage* last) {
@@ -210,7 +232,8 @@ ledger::NoteGaps Outages::measure(const RecentMisses& misses, Micros offset_us, 
                                   absl::FunctionRef<bool(const std::string&)> is_counted) const {
   ledger::NoteGaps note;
   for (const Outage& outage : outages_) {
-    if (outage.measured || !outage.is_failure() || outage.outcome != State::running || outage.to_us > until_us)
+    if (outage.measured || !outage.is_failure() || outage.outcome != State::running || outage.to_us > until_us ||
+        !outage.without.empty())
       continue;
     const Spec& spec = *outage.spec;
     const std::optional<Worst> missed = worst_of(outage, misses, offset_us);
@@ -238,6 +261,7 @@ void add_course(Object& out, const Outage& outage, const Plant& plant) {
   };
   add_nodes("was_on", outage.was_on);
   add_nodes("went_to", outage.went_to);
+  if (!outage.without.empty()) add_nodes("without", outage.without);
   if (outage.on_fallback) {
     out.add("carried_by", "fallback");
   } else if (outage.is_failure() && !outage.displaced && outage.spec->standby) {

@@ -29,13 +29,14 @@ struct Outage {
   RefusalPtr why;                   // it was revoked
   std::vector<NodeIndex> was_on;
   std::vector<NodeIndex> went_to;
+  std::vector<NodeIndex> without;             // of a graph that runs on: the sources and sinks that it has not got back
   bool on_fallback = false;                   // a fallback carried it at first
   std::optional<std::vector<NodeIndex>> via;  // the fallback's nodes, if it has taken a grant on others right after
   // In plant time.
   Micros silent_us = 0;  // when the part that failed was last heard
   Micros from_us = 0;
   Micros to_us = kNever;
-  Micros back_us = kNever;       // when it was admitted again or retired, if it was revoked
+  Micros back_us = kNever;       // when it was admitted again or retired, if it was revoked or lacked an end
   Micros previous_us = -kNever;  // when the chain's outage before this one ended
   Micros next_us = kNever;       // when the one after it began
   std::optional<Micros> gap_us;  // from the silence until the first release on a new grant, unless it is measured
@@ -60,6 +61,7 @@ class Outages {
 
  private:
   void take(std::uint64_t number, ledger::HistoryEntry entry, const Plant& plant);
+  bool take_regrowth(ledger::HistoryEntry& entry);
   void take_verdict(const ledger::HistoryEntry& verdict, const Plant& plant);
   void take_request(const ledger::HistoryEntry& request);
   Outage& begin(std::uint64_t number, const ledger::HistoryEntry& entry, Outage* last);
@@ -68,10 +70,10 @@ class Outages {
   std::uint64_t taken_ = 0;  // the number of the last entry
   std::deque<Outage> outages_;
   absl::flat_hash_map<std::string, Outage*> last_of_;
-  absl::flat_hash_map<std::string, Outage*> revoked_;  // and not back yet
+  absl::flat_hash_map<std::string, Outage*> still_out_;  // revoked or without an end, and not back yet
 };
 
-// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured"; of a graph also "sink" and "sinks".
+// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured"; of a graph also "without", "sink" and "sinks".
 void add_course(Object& out, const Outage& outage, const Plant& plant);
 // A plant that is older than the entry may lack the part. One that is removed keeps its id.
 bool can_name(const Plant& plant, PartIndex part);

@@ -85,7 +85,7 @@ std::optional<HistoryEntry::Kind> upset_in(const Tables& tables, const Chain& be
     const bool has_moved = carrier_of(before)->id != carrier_of(after)->id
                                ? stood_in == nullptr || edge_nodes_of(stood_in) != edge_nodes_of(carrier_of(after))
                                : stood_in == nullptr && stand_in_of(tables, after) != nullptr;
-    return has_moved ? std::optional(HistoryEntry::moved) : std::nullopt;
+    return has_moved || before.without != after.without ? std::optional(HistoryEntry::moved) : std::nullopt;
   }
   if (after.state == State::displaced) return HistoryEntry::displaced;
   if (after.state == State::revoked) return HistoryEntry::revoked;
@@ -154,7 +154,8 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
   if (!cause && left != nullptr) cause = worst_on(tables_, *left->grant);
   if (cause) {
     entry.parts = {cause->cause};
-    entry.since_us = cause->since_us;
+    // A spec that was set for a time lost nothing before then.
+    entry.since_us = std::max(cause->since_us, std::min(after.leading().from_us, tables_.time_us));
     entry.program = program_of(*after.spec, *cause);
     entry.condition = tables_.health_of(*cause).condition;
     entry.mode = tables_.health_of(*cause).mode;
@@ -163,6 +164,7 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
   if (carrier != nullptr) {
     const Holding* stand_in = stand_in_of(tables_, after);
     entry.went_to = edge_nodes_of(stand_in != nullptr ? stand_in : carrier);
+    entry.without = after.without;
     entry.on_fallback = stand_in != nullptr;
     entry.until_us = carrier->start_us;
     if (!cause) entry.purpose = carrier->purpose;

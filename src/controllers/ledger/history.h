@@ -56,6 +56,7 @@ struct HistoryEntry {
   std::vector<PartIndex> parts;    // those that it is about, or the one that the chain had to leave
   std::vector<NodeIndex> was_on;   // edge nodes
   std::vector<NodeIndex> went_to;  // edge nodes
+  std::vector<NodeIndex> without;  // the sources and sinks that a graph lacks there
   Micros since_us = 0;             // the plant time at which that part fell silent
   Micros until_us = 0;             // the plant time of the first release on the grant that carries it now
   Micros gap_us = 0;
@@ -72,7 +73,8 @@ struct HistoryEntry {
 
   TAGS(kind = 1, condition = 2, mode = 3, stamp = 4, plant_us = 5, revision = 6, name = 7, spec = 8, previous = 9,
        why = 10, parts = 11, was_on = 12, went_to = 13, since_us = 14, until_us = 15, gap_us = 16, due_us = 17,
-       program = 25, role = 40, ailment = 41, on_fallback = 60, purpose = 61, change_id = 62, change_state = 63);
+       program = 25, role = 40, ailment = 41, on_fallback = 60, purpose = 61, change_id = 62, change_state = 63,
+       without = 64);
 };
 
 // Each topic forgets its own oldest entries, so a flood of requests pushes out no failure.
