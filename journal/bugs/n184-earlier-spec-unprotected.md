@@ -11,3 +11,5 @@
 **Test.** `WaitingMove.TheSpecThatHasTheFramesIsProtectedAgain`.
 
 **What is left.** The earlier spec is not moved for its protection. `WaitingMove.N184TheSpecThatHasTheFramesIsMovedForItsStandby` shows that. It no longer waits while another spec of its chain lacks something (`NorDoTheProtectionsOfItsTwoSpecs`).
+
+**Ended in 0.5.0.** Every version is protected by the same code, so the one that has the frames is moved for its standby too. The test passes.

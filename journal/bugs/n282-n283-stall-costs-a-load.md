@@ -15,3 +15,5 @@ Within 10 s of a pause of the controllers, a running chain lost its grant in the
 
 **What is left.** A drain still replaces a timed change's ready grants before the new ones are ready, if there is time to load. An agent that loses touch just then makes that a case of K28.
 No fix was tried. `OpenRepairs.ADrainLeavesATimedChange…` is expected to fail.
+
+**Ended in 0.5.0.** A timed version is drained by the same code as any other, which lets go of a grant only when the next is ready. The test passes.

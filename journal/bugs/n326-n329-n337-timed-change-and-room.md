@@ -19,3 +19,5 @@ and `WiderLoss.AProtectedTimedChangeTakesOneRepair…`, in `repair_test`.
 **What is left.** A chain that is set to be retired by then keeps the room, which is [meant](n307-successor-revokes-its-line.md). If only that retire is cancelled later, the timed change has no place.
 So does one whose timed put may need less or other room, even if it then frees too little ([N358](n358-line-revoked-for-room-it-leaves.md)).
 `LostReservation.ButThatOfOneWhoseTimedRetireIsCancelled` shows the cancelled retire, and is expected to fail.
+
+**Ended in 0.5.0.** [A timed change now evicts nobody](../one-change.md), so the right that this was about is withdrawn. It says what hinders it, and needs attention. The test is `LostReservation.EvictsNoRunningChainAndSaysWhatHindersIt`.

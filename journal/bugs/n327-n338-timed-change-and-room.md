@@ -12,3 +12,5 @@ The marked test and 300 seeds passed. But a graph whose standby was whole then c
 Each needs one more special case in rules whose last fixes caused regressions, so it was dropped.
 
 **Tests.** `WiderLoss.NoRequestTakesTheRoom…` and `LostReservation.OfAGraphThatKeepsOneSink…` in `repair_test` are expected to fail.
+
+**Ended in 0.5.0.** [A timed change now evicts nobody](../one-change.md), so the right that this was about is withdrawn. It says what hinders it, and needs attention. The test is `LostReservation.EvictsNoRunningChainAndSaysWhatHindersIt`.

@@ -15,3 +15,5 @@ the chains that the node does still run. The rule reads only the tables, and the
 
 **What is left.** A chain that has no other place stays, and says `running` though it may deliver nothing. That includes one whose source or sink belongs to the unreachable agent, and any chain before an upgrade has ended.
 `Restored.ItWaitsForRoomAndTakesNobodys` has the first case as an expected failure.
+
+**Ended in 0.5.0.** Such a chain says `admitted`, and names the node as `unconfirmed`, until its agent is heard. The test now demands that.

@@ -12,3 +12,5 @@
 A fix has to count only the time in which controllers work, and the ledger does not record that.
 
 **Test.** `LostReservation.AndWhenTheyStandStillBeforeTheVerdict` in `repair_test` is expected to fail.
+
+**Ended in 0.5.0.** [A timed change now evicts nobody](../one-change.md), so the right that this was about is withdrawn. It says what hinders it, and needs attention. The test is `LostReservation.EvictsNoRunningChainAndSaysWhatHindersIt`.
