@@ -76,7 +76,8 @@ def main():
                         help="in place of the usual faults, those of silences.py; best with five controllers")
     parser.add_argument("--protection", dest="stages", action="store_const", const=single_stages,
                         help="in place of the usual plant and faults, those of ring.py and single_failures.py")
-    parser.add_argument("--changeovers", action="store_true", help="also set changes for a time, and ask for readmit")
+    parser.add_argument("--changeovers", action="store_true",
+                        help="also set changes for a time, cancel and commit open ones, and ask for readmit")
     parser.add_argument("--timed", action="store_true", help="as in check.py")
     parser.add_argument("--keep", action="store_true", help="keep the folders of good runs too")
     options = parser.parse_args()

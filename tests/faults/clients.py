@@ -179,6 +179,20 @@ class Foreman(Client):
             self.request("POST", "/v1/changeovers", {"at": self.at, "changes": changes}, keyed=True, attempts=3)
 
 
+class Meddler(Client):
+    """Cancels or commits the others' changes, in whatever state it finds them."""
+
+    pause = 0.1
+
+    def step(self):
+        seen = self.request("GET", "/v1/changes?limit=0")
+        if seen.code == 200 and seen.body["changes"]:
+            change = self.rng.choice(seen.body["changes"])
+            if self.rng.random() < (0.03 if "at" in change else 0.5):  # a timed one is seen much more often
+                method, verb = self.rng.choice([("DELETE", ""), ("DELETE", ""), ("POST", "/commit")])
+                self.request(method, f"/v1/changes/{change['id']}{verb}", keyed=True, attempts=3)
+
+
 class Warden(Client):
     """Keeps the plant full of protected chains, and now and then edits, moves or retires one."""
 

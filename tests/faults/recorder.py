@@ -22,8 +22,8 @@ import ring
 from checker.record import Record, now
 from checker.rules.room import PROBE, waits_for_room
 from checker.specs import is_doomed
-from clients import (PATIENCE_S, Auditor, Ballast, Client, Foreman, Keeper, Maintainer, Meter, Mover, Prober, Pusher,
-                     Racer, Warden)
+from clients import (PATIENCE_S, Auditor, Ballast, Client, Foreman, Keeper, Maintainer, Meddler, Meter, Mover, Prober,
+                     Pusher, Racer, Warden)
 from endpoint import Access, wait_for
 from local_cluster import BINARY
 
@@ -71,7 +71,7 @@ class Recorder:
             clients += [Meter(self, self._seed), Auditor(self, self._seed)]
         clients += [Prober(self, self._seed, index) for index in range(len(self.access.urls))]
         clients += [Ballast(self, self._seed)] * self._ballast
-        clients += [Foreman(self, self._seed)] * self._timed_changes
+        clients += [Foreman(self, self._seed), Meddler(self, self._seed)] * self._timed_changes
         self._threads = ThreadPoolExecutor(len(clients) + len(self.access.urls))
         self.record.add("begin", plant=plant, controllers=len(self.access.urls), ledger=ledger.body,
                         traffic=self._traffic,
