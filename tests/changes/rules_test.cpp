@@ -289,6 +289,37 @@ TEST_F(Changes, ARevokedChainIsAdmittedAsSoonAsAChangeoverPutsItAgain) {
   EXPECT_EQ(chain("b")->state, State::revoked);
 }
 
+TEST_F(Changes, ARetireStopsASpecOnTrialAtOnce) {
+  ask({put_of("a", "v1")});
+  switch_on_stopped_lines();
+  ask({Retire{"a"}});
+  ASSERT_EQ(chain("a")->grants.size(), 2U);
+  for (const Holding& holding : chain("a")->grants) EXPECT_LE(holding.stop_us, ledger.tables().time_us);
+}
+
+TEST_F(Changes, AChainSaysSoWhenATimedChangeOfAnotherHasAbortedItsOwn) {
+  ask({put_of("a", "v2")}, kLater);
+  ask({put_of("a", "v1"), put_of("b", "v1")});
+  switch_on_stopped_lines();
+  ledger.advance(kLater.plant_us);
+  EXPECT_EQ(model_of(*chain("b")), "v0");
+  ASSERT_TRUE(chain("b")->failed_change);
+  EXPECT_EQ((*chain("b")->failed_change)->why->reason, Reason::superseded);
+}
+
+TEST_F(Changes, AnAbortLeavesTimedChangesAsTheyWere) {
+  const ChangeId timed = ask({put_of("b", "v2"), put_of("c", "v2")}, kLater);
+  const ChangeId id = ask({put_of("a", "v1"), Retire{"b"}, put_of("c", "v2")});
+  switch_on_stopped_lines();
+  find("a", Check::stage, Finding::failed);
+  switch_on_stopped_lines();
+  ASSERT_EQ(state(id), ChangeState::aborted);
+  EXPECT_EQ(state(timed), ChangeState::armed);
+  EXPECT_EQ(chain("b")->state, State::running);
+  EXPECT_EQ(chain("b")->change_id(), timed);
+  EXPECT_TRUE(chain("c")->is_waiting());
+}
+
 TEST_F(Changes, APutOnPartOfAnOpenChangeIsRefusedByName) {
   const ChangeId id = ask({put_of("a", "v1"), put_of("b", "v1")});
   const Outcome outcome = ledger.apply(request({put_of("a", "v2")}));

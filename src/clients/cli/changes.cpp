@@ -66,7 +66,7 @@ int commit(const Arguments& arguments) {
   const json::value change = client::body_of(client.call({"POST", path + "/commit"}));
   arguments.json() ? print_json(change) : say("Committed change {}.", text_of(change, "id"));
   if (const json::array& untested = list_of(before, "untested"); !untested.empty())
-    remark(fmt::format("It is kept with no real frame tried on {}.", some_of(untested)));
+    remark(fmt::format("It is kept with no good answer to a real frame from {}.", some_of(untested)));
   if (const json::array& sources = list_of(before, "unconfirmed"); !sources.empty())
     remark(fmt::format("Not confirmed by {}, which may still send for the old spec.", some_of(sources)));
   return kOk;

@@ -121,11 +121,11 @@ void undo_edit(const Tables& tables, Draft& chain, const SpecPtr& previous) {
   }
 }
 
-RefusalPtr why_aborted(const Change& change, const std::string& id) {
+RefusalPtr why_aborted(const Change& change, const Version& committed) {
   const Refusal& why = **change.reason;
-  if (why.reason == Reason::superseded) return nullptr;
   if (why.chains.empty()) return make_refusal(why.reason, fmt::format("change {}: {}", change.id, why.message));
-  if (why.chains.front() == id) return make_refusal(why.reason, why.message + "; so the old one keeps the chain");
+  if (why.chains.front() == committed.id())
+    return make_refusal(why.reason, why.message + (committed.over() ? "" : "; so the old one keeps the chain"));
   return make_refusal(Reason::undone, fmt::format("its changeover is undone, since {} failed its trial: {}",
                                                   why.chains.front(), why.message));
 }
@@ -134,8 +134,8 @@ void abort(const Tables& tables, Draft& chain, std::optional<Candidate>& candida
   const Revision put = candidate->version ? candidate->version->spec_revision : chain.committed.spec_revision;
   // A timed change that is cancelled in time has never been the status's spec.
   const bool is_unseen = &candidate == &chain.timed && (*change.reason)->reason == Reason::cancelled;
-  if (RefusalPtr why = is_unseen ? nullptr : why_aborted(change, chain.committed.id()))
-    chain.failed_change = std::make_shared<const FailedChange>(FailedChange{put, std::move(why)});
+  if (!is_unseen)
+    chain.failed_change = std::make_shared<const FailedChange>(FailedChange{put, why_aborted(change, chain.committed)});
   withdraw(tables, chain, candidate);
   chain.aborting.push_back(change.id);
 }
@@ -331,6 +331,8 @@ void stop(const Tables& tables, Draft& chain) {
     // The status keeps the spec that it has.
     const Revision shown = (chain.immediate->version ? *chain.immediate->version : chain.committed).spec_revision;
     chain.immediate->previous.reset();
+    // Nothing takes the frames back, so it does not go on until an instant for that.
+    if (chain.immediate->version) drain_all(*chain.immediate->version, tables.time_us);
     withdraw(tables, chain, chain.immediate);
     chain.committed.spec_revision = shown;
   }
