@@ -1,0 +1,19 @@
+# N550 (open), N551, N552, N553: what the first outside check of the new life cycle found
+
+**Found by** a tester that is a model and did not write the code, on real processes. [checking-the-life-cycle](../checking-the-life-cycle.md) has the rest of that check.
+
+**N550: an abort revoked a chain for a put that came during the change.** A changeover retired a simulated chain of priority 9 that had 60% of a lane, and put one of 32% there.
+While it was on trial, a put of priority 0 took 31%. The trial failed, and the retired chain was revoked. Release 0.4.0 refused that put, and brought the chain back, though it kept
+the room only for some seconds. The cause is that a grant which is in the changeover's way is freed whole. Keeping the rest of it needs a booking for "the old grant or the new one", which the ledger
+does not have. Attached chains are not hit, since their room takes `interrupt`. The marked test is in `tests/known/test_open_changes.py`.
+
+**N551: a chain that was retired during its trial sent two more frames.** Its sink heard `no_grant` for one frame, and then got results for two later ones.
+The retire withdrew the new spec as an abort does, which lets it run until the instant at which the old one would take over. Its grants now drain at once, and the sink hears what it
+hears after any retire. In the scene, `retire` took 255 ms before and 23 ms after. The test is `Changes.ARetireStopsASpecOnTrialAtOnce`.
+
+**N552: nothing said so when a timed change aborted an immediate one.** A changeover of two chains was on trial when a timed change of the first came due. The second chain went back to its
+old spec with no `failed_change`, and the changeover's `wait=running` answered with two statuses and no error. The reason `superseded` had been left out of `failed_change`, though a request
+that supersedes a change never comes that way. Both results are now the error `superseded`. The test is `Changes.AChainSaysSoWhenATimedChangeOfAnotherHasAbortedItsOwn`.
+
+**N553: after an abort, a sink heard `lost` for the periods in which it had no duty.** It showed if the spec on trial had another sink, was simulated, or belonged to a successor with a new id.
+After a trial of two seconds the PLC's program got 20 such words, 17 of them at once. The counts were right.
