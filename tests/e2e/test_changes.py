@@ -2,6 +2,7 @@
 import json
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import harness
@@ -301,3 +302,20 @@ class Confirmations(Changes):
         said = command.communicate(timeout=harness.PATIENCE_S)[0]
         self.assertEqual(command.returncode, 3)
         self.assertRegex(said, r"(?s)cancelled.*Not set for")
+
+
+class Aborts(Changes):
+    def test_the_history_tells_of_a_retired_chain_that_an_abort_finds_revoked(self):
+        self.cluster = self.start(harness.plant(edges=2), controllers=1, traffic=0)
+        for name, edge in ("weld", "edge-1"), ("old", "edge-2"):
+            self.cluster.put(chain(name, on=[edge]), wait="running")
+        slow = chain("weld", 2000, on=["edge-1"])
+        slow["stages"][0]["startup_us"] = 60_000_000
+        number = self.send(put(slow), retire("old"))
+        self.cluster.kill(self.cluster.agent("edge-2"))
+        wait_for(lambda: "failed" in self.attention() and not self.cluster.status("old")["grants"], "its place to go")
+        time.sleep(2)  # nothing shows when it has had its last try
+        self.cluster.cli("cancel", "--id", number)
+        self.cluster.wait_state("old", "revoked")
+        told = self.cluster.get("/v1/history?chain=old")["entries"]
+        self.assertEqual([entry["state"] for entry in told if "state" in entry], ["revoked"])

@@ -119,7 +119,9 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
           telling == Telling::as_changed ? HistoryEntry::changed : request_in(before, after, tables_.time_us)) {
     const bool is_new = before == nullptr || (stamp_.author && request != HistoryEntry::cancelled);
     after.applied = is_new ? stamp_ : before->applied;
-    if (before != nullptr && before->state == State::displaced && after.state != State::displaced)
+    // An abort can leave the chain with a spec that has lost its place meanwhile.
+    const bool is_revocation = before != nullptr && before->state != State::revoked && after.state == State::revoked;
+    if (before != nullptr && before->state == State::displaced && after.state != State::displaced && !is_revocation)
       record({.kind = HistoryEntry::overtaken,
               .name = after.id(),
               .spec = after.over() ? std::nullopt : std::optional(after.spec)});
@@ -135,7 +137,8 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
     if (after.failed_change && (before == nullptr || after.failed_change != before->failed_change))
       entry.why = (*after.failed_change)->why;
     if (!entry.spec) entry.name = after.id();
-    return record(std::move(entry));
+    record(std::move(entry));
+    if (!is_revocation) return;
   }
   if (before->state == State::displaced && after.state == State::retired)
     return record({.kind = HistoryEntry::overtaken, .name = after.id()});
