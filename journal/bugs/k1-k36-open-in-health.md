@@ -1,7 +1,7 @@
 # K1, K2, K23 to K27, K30, K31, K35, K36, K46 and K49: older bugs of judging failures
 
 The simulation and the runs on separate machines found these before 0.3.0. No code was changed for them. The tests are in `tests/known/test_open_health.py`, and are expected to fail.
-K30 and K31 are limits, which `docs/promises.md` states. `tests/e2e/test_clock_limits.py` checks what it says of them.
+K31 is a limit for a lone controller. With several, it and K30 are open. `tests/e2e/test_clock_limits.py` checks that the plant recovers.
 
 | Bug | What was seen now | Why it is open |
 |---|---|---|

@@ -11,7 +11,7 @@
 **Wrong guess.** Windows that hold exactly the frames that end in each slot would keep to the share. But jitter decides in which slot a message begins, and so where its
 frames end. Its last, short frame could then miss the slot that the proof counts on.
 
-**What is left is a limit.** The gates can take up to one frame in each slot from the share of others, though the chain's bytes do not. If that share is less than a frame, the window stays unbroken.
+**What is left.** The gates can take up to one frame in each slot from the share of others, though the chain's bytes do not. If that share is less than a frame, the window stays unbroken.
 `export` says on how many ports that is so, and the same test checks it. `export` alone cannot mend that. With a share of 1,875 bytes a slot, the proof counts on five slots for six full frames, and a gate that keeps to
 the share passes one in each. The planner would have to book only whole frames on such links, which changes what fits. That was not tried.
 

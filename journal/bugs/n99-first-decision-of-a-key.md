@@ -16,7 +16,7 @@ makes room, and from feature version 3 its profiles are sorted for the key. A re
 
 **Zones.** The retry of a maintenance call got `key_reused` if its zone's parts had changed. From feature version 3 its key goes with the zone's name.
 
-**What is left is a limit.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. Its answer has `"outdated": true`, which `test_retries.py` checks.
+**What is left.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. Its answer has `"outdated": true`, which `test_retries.py` checks.
 A key's decision never changes once it is stored, so I tried keeping each replaced spec's last status in its entry of the history. The retry then said `running` after a restart.
 But after 90,000 puts the backup had 16.4 MB instead of 11.2, and the retry took 160 ms instead of 3, since it reads the whole history. It also changes what every put stores.
 That was too much to add untested to a release, so it was dropped.

@@ -1,4 +1,4 @@
-"""What the manual's limits say of a controller whose monotonic clock jumps."""
+"""The plant recovers when a controller's monotonic clock jumps."""
 import os
 import struct
 import time
@@ -10,7 +10,7 @@ from harness import wait_for
 from test_agent import ask
 
 
-class SteppedControllers(harness.TestCase):
+class SteppedClock(harness.TestCase):
     def clock_of(self, cluster, index):
         """Restarts a controller, and gives a function that puts its monotonic clock so many seconds ahead."""
         file = self.folder / "clock-step"
@@ -26,6 +26,8 @@ class SteppedControllers(harness.TestCase):
                 opened.write(struct.pack("q", round(seconds * 1e9)))
         return step
 
+
+class SteppedControllers(SteppedClock):
     def plant_time_s(self, cluster):
         return wait_for(lambda: cluster.get("/v1/cluster")["plant_us"], "plant time") / 1e6
 
