@@ -1,7 +1,6 @@
 // On a ring a standby has to share some part with its twin.
 
 #include "bench.h"
-#include "support/known.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -49,7 +48,7 @@ std::ptrdiff_t newly_missing(std::size_t first) {
 TEST(FullRing, AnUnrelatedChangeOfThePlantCostsNoChainItsStandby) {
   std::ptrdiff_t more = 0;
   for (std::size_t first = 0; first < 12; ++first) more += newly_missing(first);
-  expected_failure("N236", more <= 0);
+  EXPECT_LE(more, 0);
 }
 
 }  // namespace

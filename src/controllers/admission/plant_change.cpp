@@ -12,6 +12,7 @@
 #include "model/plant_change.h"
 #include "model/protection.h"
 #include "model/timers.h"
+#include "repair/protect_again.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -186,10 +187,15 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
     refusal.chains.push_back(chain->id());
   }
   if (refusal.chains.empty()) {
+    std::optional<planner::Planner> empty;
+    const auto can_part = [&](const Chain& /*chain*/, const Holding& standby) {
+      if (!empty) empty.emplace(std::make_shared<const Plant>(*layout));
+      return repair::can_be_apart(*empty, next, *standby.spec);
+    };
     return ledger::SetPlant{.layout = layout,
                             .plant_version = tables.plant_version,
                             .proven_below = tables.next_grant,
-                            .ways_around = ledger::changed_ways_around(tables, next),
+                            .ways_around = ledger::changed_ways_around(tables, next, can_part),
                             .proven_at = tables.revision,
                             .ways_at = tables.revision};
   }

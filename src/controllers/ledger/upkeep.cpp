@@ -138,10 +138,16 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
   std::ranges::sort(chains, {}, [](const ChainPtr& chain) { return chain->revision; });
   chains.erase(std::ranges::unique(chains).begin(), chains.end());
   Ways ways(plant());
+  Ways former_ways(previous);
+  // The ledger plans nothing. So a standby that the planner has not seen is marked only for a way that is new.
+  const auto can_part = [&](const Chain& chain, const Holding& standby) {
+    const auto marks_it = [&](const SetPlant::WaysAround& one) { return one.grant == standby.id && one.is_too_close; };
+    return std::ranges::any_of(known[chain.id()], marks_it) || !former_ways.is_too_close(chain, standby);
+  };
   for (const ChainPtr& before : chains) {
     Draft chain(*before);
     for (const SetPlant::WaysAround& change :
-         before->revision > set.ways_at ? ways.changes_for(*before) : known[before->id()]) {
+         before->revision > set.ways_at ? ways.changes_for(*before, can_part) : known[before->id()]) {
       for (Version* version : chain.all_versions()) mark_ways(*version, change);
     }
     publish(before, std::move(chain));

@@ -36,7 +36,7 @@ bool Ways::are_too_close(const Spec& spec, const Grant& standby, const Grant& tw
          any_part(plant_, standby, [&](PartIndex part) { return uses(plant_, twin, part) && exist(spec, part); });
 }
 
-std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain) {
+std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain, CanPart can_part) {
   std::vector<SetPlant::WaysAround> changes;
   for (const Holding& holding : chain.grants) {
     const Spec& spec = *holding.spec;
@@ -45,19 +45,20 @@ std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain) {
     std::ranges::copy_if(holding.grant->unavoidable, std::back_inserter(parts), [&](PartIndex part) {
       return is_named_by(spec.protection, plant_, part) && exist(spec, part);
     });
-    const bool too_close = is_too_close(chain, holding);
+    const bool too_close =
+        is_too_close(chain, holding) && (holding.flaw == Flaw::too_close || can_part(chain, holding));
     if (parts != holding.avoidable || too_close != (holding.flaw == Flaw::too_close))
       changes.push_back({chain.id(), std::move(parts), holding.id, too_close});
   }
   return changes;
 }
 
-std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, const Plant& next) {
+std::vector<SetPlant::WaysAround> changed_ways_around(const Tables& tables, const Plant& next, Ways::CanPart can_part) {
   std::vector<SetPlant::WaysAround> changed;
   Ways ways(next);
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
-    for (SetPlant::WaysAround& change : ways.changes_for(*chain)) changed.push_back(std::move(change));
+    for (SetPlant::WaysAround& change : ways.changes_for(*chain, can_part)) changed.push_back(std::move(change));
   });
   return changed;
 }
