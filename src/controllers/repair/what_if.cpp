@@ -54,11 +54,18 @@ Micros in_whole_periods(const Grant& grant, Micros us) {
   return cycles.start_of(cycles.containing(us - 1) + 1);
 }
 
+// Whether that much of the chain has no way, wherever its stages run. In doubt, a loss is put down to room.
+bool rules_out(const Wiring& wiring, const Spec& spec, std::span<const NodeIndex> without,
+               absl::FunctionRef<bool(const Remnant&)> is_enough) {
+  const auto any = [](const Spec& /*bound*/, const Remnant& /*left*/) { return true; };
+  return wiring.bind_stages(spec, without, is_enough, any) == Wiring::Found::none;
+}
+
 // Each of the two sees obstacles that the other overlooks.
 bool is_unavoidable(const Forecast::Loss& loss, const Connectivity& left, const Wiring& wiring) {
   const Spec& spec = *loss.chain->spec;
   return (is_line(spec) ? left.why_cut_off(spec).has_value() : left.remnants_of(spec, {}).empty()) ||
-         wiring.most_of(spec, {}).sinks.empty();
+         rules_out(wiring, spec, {}, [](const Remnant& rest) { return !rest.sinks.empty(); });
 }
 
 // How many of the ends that `lacked` lists count for a result in `other`. A source that leads to none is no gain.
@@ -74,7 +81,7 @@ bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left, co
   const Remnant kept = remnant_of(*chain.spec, graph.without);
   const auto is_more = [&](const Remnant& other) { return gains(other, graph.without) > gains(kept, other.without); };
   return std::ranges::none_of(left.remnants_of(*chain.spec, chain.without), is_more) ||
-         gains(wiring.most_of(*chain.spec, chain.without), graph.without) == 0;
+         rules_out(wiring, *chain.spec, chain.without, is_more);
 }
 
 void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, Forecast& forecast) {

@@ -1,12 +1,20 @@
 #include "repair/wiring.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "base/sorted.h"
 
 namespace hollowmere::repair {
+namespace {
+
+// Of binding one chain's stages, in pairs of a stage and a node that are looked at.
+constexpr std::size_t kMostEffort = 200'000;
+
+}  // namespace
 
 // Of one message.
 struct Wiring::Spread {
@@ -21,7 +29,9 @@ Wiring::Wiring(const Plant& plant, std::span<const PartIndex> silent)
   };
   for (NodeIndex start = 0; start < plant.nodes().size(); ++start) {
     if (!is_open(node_part(start))) continue;
-    if (plant.nodes()[start].kind == NodeKind::edge) edges_.push_back(start);
+    const auto has_cable = [&](const Plant::Port& port) { return is_open(port); };
+    if (plant.nodes()[start].kind == NodeKind::edge && std::ranges::any_of(plant.ports(start), has_cable))
+      edges_.push_back(start);
     if (!is_new_switch(start)) continue;
     fabric_of_[start] = start;
     for (std::vector<NodeIndex> reached{start}; !reached.empty();) {
@@ -34,6 +44,50 @@ Wiring::Wiring(const Plant& plant, std::span<const PartIndex> silent)
       }
     }
   }
+  const auto differ = [&](NodeIndex one, NodeIndex other) { return wiring_of(one) != wiring_of(other); };
+  has_choices_ = std::ranges::adjacent_find(edges_, differ) != edges_.end();
+}
+
+// The fabrics that it is joined to. A node with a cable to anything but a switch is like no other.
+std::vector<NodeIndex> Wiring::wiring_of(NodeIndex edge) const {
+  std::vector<NodeIndex> joined;
+  for (const Plant::Port& port : plant_.ports(edge)) {
+    if (is_open(port)) joined.push_back(fabric_of_[port.to] != kNone ? fabric_of_[port.to] : edge);
+  }
+  sort_and_drop_repeats(joined);
+  return joined;
+}
+
+std::vector<std::vector<NodeIndex>> Wiring::choices_for(const Stage& stage) const {
+  absl::btree_map<std::vector<NodeIndex>, std::vector<NodeIndex>> alike;
+  for (const NodeIndex node : edges_) {
+    if (analysis::may_run(plant_, stage, node)) alike[wiring_of(node)].push_back(node);
+  }
+  std::vector<std::vector<NodeIndex>> choices;
+  for (auto& [wiring, nodes] : alike) choices.push_back(std::move(nodes));
+  return choices;
+}
+
+Wiring::Found Wiring::bind_stages(const Spec& spec, std::span<const NodeIndex> without,
+                                  absl::FunctionRef<bool(const Remnant&)> is_enough,
+                                  absl::FunctionRef<bool(const Spec&, const Remnant&)> take) const {
+  Spec bound = spec;
+  std::size_t effort = 0;
+  const auto bind_from = [&](const auto& self, std::size_t stage) -> Found {
+    effort += (spec.stages.size() + 1) * edges_.size();
+    const Remnant most = most_of(bound, without);
+    if (!is_enough(most)) return Found::none;
+    while (stage < spec.stages.size() && (!has_choices_ || !most.has(made_by(stage)))) ++stage;
+    if (stage == spec.stages.size()) return take(bound, most) ? Found::one : Found::none;
+    for (std::vector<NodeIndex>& nodes : choices_for(spec.stages[stage])) {
+      if (effort > kMostEffort) return Found::gave_up;
+      bound.stages[stage].on = std::move(nodes);
+      if (const Found found = self(self, stage + 1); found != Found::none) return found;
+    }
+    bound.stages[stage].on = spec.stages[stage].on;
+    return Found::none;
+  };
+  return bind_from(bind_from, 0);
 }
 
 bool Wiring::is_open(PartIndex part) const { return !std::ranges::binary_search(silent_, part); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -20,6 +21,16 @@ class Wiring {
   // each taker of a stage's result may count on another node for that stage.
   [[nodiscard]] Remnant most_of(const Spec& spec, std::span<const NodeIndex> without) const;
 
+  // Whether it can matter to the wiring on which edge node a stage runs.
+  [[nodiscard]] bool has_choices() const { return has_choices_; }
+
+  enum class Found : std::uint8_t { none, one, gave_up };
+  // Goes through the ways to bind each stage to nodes that are wired alike, for which most_of() is exact. It offers
+  // `take` each bound spec of which enough is left, until that returns true.
+  Found bind_stages(const Spec& spec, std::span<const NodeIndex> without,
+                    absl::FunctionRef<bool(const Remnant&)> is_enough,
+                    absl::FunctionRef<bool(const Spec&, const Remnant&)> take) const;
+
  private:
   struct Spread;
   static constexpr NodeIndex kNone = UINT32_MAX;
@@ -29,11 +40,14 @@ class Wiring {
   [[nodiscard]] std::vector<NodeIndex> agents_of(NodeIndex device) const;
   void send_from(NodeIndex node, Spread& spread) const;
   [[nodiscard]] bool arrives(const Spread& spread, NodeIndex node) const;
+  [[nodiscard]] std::vector<NodeIndex> wiring_of(NodeIndex edge) const;
+  [[nodiscard]] std::vector<std::vector<NodeIndex>> choices_for(const Stage& stage) const;
 
   const Plant& plant_;
   std::span<const PartIndex> silent_;
   std::vector<NodeIndex> fabric_of_;  // by node: the first of the open switches that it reaches, or kNone for others
   std::vector<NodeIndex> edges_;      // that are open
+  bool has_choices_ = false;
 };
 
 }  // namespace hollowmere::repair
