@@ -63,6 +63,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
+- [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
 - [one-kind-of-twin](one-kind-of-twin.md): a missing standby as missing protection.

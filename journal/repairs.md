@@ -1,5 +1,7 @@
 # Repairs that preempt
 
+The pairwise rights have since given way to [one ordered solve](final-solve.md).
+
 ## The problem
 
 [Earmarks](who-is-revoked.md) kept room for chains that were about to be reported. They needed the judge's doubts, lived only in

@@ -13,3 +13,6 @@ and with it in `verify`, the filters, the counts and `apply`.
 Such a chain is moved if there is another place. Otherwise it stays `displaced` until that agent is back, since revoking it was [N195](n195-stranded-timed-change-revoked.md).
 It could be revoked soundly where all its sources are in touch and have their programs, because they would have reported a start. That trades an outage that ends by itself for one that does not.
 So does a new chain, or one on its fallback, whose start cannot be reported. Two tests of `OpenRepairs` in `repair_test` show that.
+
+**K28 in 0.5.0.** A timed change that is not ready is no longer made. A chain that has yet to run, and waits only for unreachable agents, now stays `admitted` and names them in `unconfirmed`.
+Nobody can know whether it runs, so neither `displaced` nor a revocation would be true.

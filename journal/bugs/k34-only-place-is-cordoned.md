@@ -9,10 +9,13 @@ The manual promises that a cordoned part takes no new grant, so that it can be s
 
 **Test.** `TimedTest.AChainWhoseOnlyOtherPlaceIsCordonedIsRevokedAndCanComeBack`. It replaces a test that was expected to fail, and asked for the opposite.
 
-## A mute node beside a starved neighbour (open)
+## A mute node beside a starved neighbour
 
 This is K34's other part, [found by a reader](../who-is-revoked.md) with the simulation. It still shows: with that fault added to the contests, 7 of 600 revoked the higher priority.
 I traced one of them to its end. The lower priority was displaced by a false alarm on another link of the starved switch, and gave up its old grant before that alarm passed.
 So nothing tied its repair to the node's failure, and a repair after a false alarm never gives way.
 
 No fix was tried. `MuteNode.AlsoBesideAStarvedNeighbour` in `repair_test` plays verdicts like that run's to the ledger, and is expected to fail.
+
+**Fix, in 0.5.0.** A flagged repair remembers the whole path that its chain left, and gives way if any part of that has failed ([the final solve](../final-solve.md)). That test now passes.
+The 600 contests were not run again, since the simulation does not have that fault.

@@ -29,3 +29,5 @@ such a grant gives way like any other chain.
 
 **What is left.** An attached graph that has lost both a sink and an input of a join gets no such grant, since a sink would take its results for the whole ones. It gives way only to a chain that is out,
 and its spared sinks then lose a few cycles. So do those of a graph whose old grant cannot be pruned. A test in `TornGraph` that is expected to fail shows the first case.
+
+**In 0.5.0** such a graph is mended only in [the final solve](../final-solve.md), and that repair is never taken back. Requests wait for it meanwhile. It gets its sink back after 0.9 s instead of 0.1 s.

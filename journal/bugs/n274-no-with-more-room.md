@@ -13,3 +13,6 @@ Here it found no place with that room, and one without. The search for the revoc
 And a revocation stands if room opens while it is planned, from 1.5 s after the failure on. `LastTry.AlsoAmongManyChains` and `OpenRepairs.AChainGetsRoomThatOpensLate…` are expected to fail.
 
 **What it cost.** Four rounds of prints. I first suspected a worker that lagged behind the ledger.
+
+**In 0.5.0** a chain that finds no place with others' room is drafted once more without it, however many there are. The other part is now a stated limit, since any last plan can be overtaken by a retire.
+Its cut-off has moved from 1.5 s to 1.6 s, the last moment that leaves a repair its 0.4 s. So a chain that has waited for a doubt until 1.5 s is still planned again. Both tests pass.

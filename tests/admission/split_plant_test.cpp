@@ -1,12 +1,11 @@
 // A graph on a plant that a failure has split into islands.
 
 #include "bench.h"
-#include "support/known.h"
 
 namespace hollowmere::admission {
 namespace {
 
-// Without its trunk, only the station has a cable to both sides. The graph is repaired if no node has a label.
+// Without its trunk, only the station has a cable to both sides. The label steers the search to the wrong side.
 constexpr std::string_view kPlant = R"({
   "name": "split", "cycle_us": 20000, "slot_us": 125, "hyperperiod_us": 20000, "clock_error_us": 0,
   "nodes": [
@@ -42,7 +41,7 @@ TEST(SplitPlant, AGraphKeepsTheSinkThatItsStagesStillReach) {
   spec.other_sinks.clear();
   for (Stage& stage : spec.stages) stage.on = spec.stages[1].on;
   ASSERT_FALSE(bench.put(spec));
-  expected_failure("N332", state == State::running);
+  EXPECT_EQ(state, State::running);
 }
 
 }  // namespace

@@ -301,7 +301,7 @@ TEST_F(Verdicts, NorIsItsFirstVerdictFinal) {
 }
 
 // K69. They have lost their controller, and the others have just restarted. A chain that has yet to start on such a
-// node is displaced.
+// node is then moved if it can be.
 TEST_F(Verdicts, IsExpectedToFailToAwaitAgentsThatStandInLineForSlowHandshakes) {
   out_of_touch = {edge(0), edge(1), edge(2)};
   std::size_t blamed = 0;

@@ -77,7 +77,8 @@ TEST_F(Failure, AnUnreachableAgentKeepsItsChainsButCannotStartOne) {
   apply(request(put_on("new", kEdgeB)));
   apply({SetHealth{{{node_part(kEdgeA), Condition::unreachable}, {node_part(kEdgeB), Condition::unreachable}}}});
   EXPECT_EQ(state("c"), State::running);
-  EXPECT_EQ(state("new"), State::displaced);
+  EXPECT_EQ(state("new"), State::admitted);
+  EXPECT_EQ(unconfirmed_of(*ledger.find("new")), std::vector{kEdgeB});
   EXPECT_FALSE(need("new")->is_final());
 }
 

@@ -6,7 +6,6 @@
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "repair/what_if.h"
-#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -473,7 +472,7 @@ TEST_F(MendedFork, HoldsOneGrantOnceItsRepairStands) {
   EXPECT_THAT(ledger.find("other")->without, IsEmpty());
 }
 
-TEST_F(TornGraph, WithRealProgramsAndAJoinThatLacksAnInputAlsoKeepsWhatServesItsSparedSink) {
+TEST_F(TornGraph, WithRealProgramsAndAJoinThatLacksAnInputGetsARepairThatIsNeverTakenBack) {
   Spec spec = chain_spec("strip", 3'000);
   spec.attached = true;
   spec.stages[0].program = "model";
@@ -485,9 +484,12 @@ TEST_F(TornGraph, WithRealProgramsAndAJoinThatLacksAnInputAlsoKeepsWhatServesIts
   run(spec, placed);
   judge_all({kEdgeA}, Condition::down);
   leader.pass(300 * kMillisecond);
-  ASSERT_THAT(without(), IsEmpty());
-  ASSERT_TRUE(ledger.find("strip")->grants.front().repairs);
-  expected_failure("N251", ledger.find("strip")->grants.size() > 1);
+  EXPECT_EQ(state("strip"), State::running);
+  EXPECT_TRUE(is_on(kEdgeA));
+  EXPECT_TRUE(put_on(kEdgeC, "newcomer", 9).waits);
+  judge_all({kEdgeA}, Condition::failed);
+  EXPECT_THAT(without(), IsEmpty());
+  EXPECT_FALSE(ledger.find("strip")->grants.front().is_flagged);
 }
 
 TEST_F(TornGraph, IsAsItWasAfterAFalseAlarm) {

@@ -2,7 +2,6 @@
 
 #include "fixture.h"
 #include "repair/round.h"
-#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -31,6 +30,7 @@ class LastTry : public RepairTest {
     Spec spec = chain_spec(id, wcet_us);
     spec.deadline_us = deadline_us;
     spec.bytes = bytes;
+    spec.priority = id == "c0" ? 0 : 5;
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     for (const NodeIndex edge : closed) planner.set_open(node_part(edge), false);
     const Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
@@ -41,7 +41,7 @@ class LastTry : public RepairTest {
     const ChainPtr chain = ledger.find("c3");
     const ChainPtr victim = ledger.find("c0");
     Round round(ledger.tables(), {Task{chain, need_of(ledger.tables(), *chain).value()}},
-                {.explains = explains, .victims = {{victim, victim->grants.at(0).id, victim->grants.at(0).grant}}});
+                {.explains = explains, .hit = {{victim, {victim->grants.at(0).id}}}});
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     job_pool::Progress progress;
     job_pool::Workspace workspace{planner, ledger.view(), progress};
@@ -57,7 +57,7 @@ TEST_F(LastTry, GivesAChainThePlaceThatTheSearchForItsReasonFinds) {
 }
 
 // With more than 16 on their last try, a round does not look for reasons.
-TEST_F(LastTry, AlsoAmongManyChains) { expected_failure("N274", after_its_round(false) != State::revoked); }
+TEST_F(LastTry, AlsoAmongManyChains) { EXPECT_EQ(after_its_round(false), State::admitted); }
 
 }  // namespace
 }  // namespace hollowmere::repair

@@ -4,6 +4,7 @@
 
 #include "admission/other_plant.h"
 #include "fixture.h"
+#include "ledger/hit.h"
 #include "repair/what_if.h"
 
 namespace hollowmere::repair {
@@ -87,6 +88,65 @@ TEST_F(Order, WithinOnePriorityTheTighterDeadlineTakesOverARepair) {
   fail_in_turn(kEdgeA, kEdgeB);
   EXPECT_EQ(grants("tight"), (Grants{{kEdgeC, Phase::installing}}));
   EXPECT_EQ(state("loose"), State::revoked);
+}
+
+TEST_F(Order, OneEntryPlacesTheWinnerAndItsLoserAndRevokesTheLast) {
+  run(spec_of("high", {kEdgeA, kEdgeD}, 9));
+  run(spec_of("middle", {kWide, kEdgeC, kEdgeD}, 5));
+  run(spec_of("low", {kEdgeB, kEdgeC}, 0));
+  for (const NodeIndex edge : {kEdgeB, kWide, kEdgeA}) judge_and_mend(edge, Condition::suspect);
+  ASSERT_EQ(grants("middle").front().first, kEdgeD);
+  for (const NodeIndex edge : {kEdgeB, kWide, kEdgeA}) judge(edge, Condition::failed);
+  leader.pass(900 * kMillisecond);
+  ASSERT_TRUE(leader.plan());
+  leader.commit();
+  EXPECT_EQ(grants("high"), (Grants{{kEdgeD, Phase::installing}}));
+  EXPECT_EQ(grants("middle"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(state("low"), State::revoked);
+  EXPECT_THAT(reason("low"), ::testing::HasSubstr("middle, of a higher priority, needed its new place"));
+}
+
+TEST_F(Order, ALoserTakesFreeRoomBeforeTheRepairOfALowerPriority) {
+  run(spec_of("high", {kWide, kEdgeA}, 9));
+  run(spec_of("middle", {kEdgeD, kEdgeA, kEdgeB, kEdgeC}, 5));
+  leader.apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
+  judge_and_mend(kEdgeD, Condition::suspect);
+  start("middle");
+  leader.apply({SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::open}});
+  run(spec_of("low", {kWide, kEdgeB}, 0));
+  fail_in_turn(kEdgeD, kWide);
+  EXPECT_EQ(grants("high").at(0).first, kEdgeA);
+  EXPECT_EQ(grants("middle").at(0).first, kEdgeC);
+  EXPECT_EQ(grants("low").at(0).first, kEdgeB);
+}
+
+TEST_F(Order, AChainThatLosesTwoRepairsCountsItsTwoSecondsFromTheFirstFailure) {
+  run(spec_of("low", {kEdgeA, kEdgeB, kEdgeC}, 0));
+  judge_and_mend(kEdgeA, Condition::down);
+  start("low");
+  leader.pass(700 * kMillisecond);
+  judge_and_mend(grants("low").front().first, Condition::suspect, 700 * kMillisecond);
+  std::vector<GrantId> repairs;
+  for (const Holding& holding : ledger.find("low")->grants) {
+    if (holding.is_flagged) repairs.push_back(holding.id);
+  }
+  ASSERT_EQ(repairs.size(), 2U);
+  for (int order = 0; order < 2; ++order, std::ranges::reverse(repairs)) {
+    Draft chain(*ledger.find("low"));
+    give_way(ledger.tables(), chain, repairs, spec_of("high", {}, 9));
+    settle(ledger.tables(), ledger.find("low").get(), chain);
+    EXPECT_EQ(chain.committed.displacement.value().since_us, 0);
+  }
+}
+
+TEST_F(Order, AChainThatOnlyMetAFalseAlarmDoesNotGiveWay) {
+  run(spec_of("high", {kEdgeA, kEdgeC}, 9));
+  run(spec_of("low", {kEdgeB, kEdgeC}, 0));
+  judge_and_mend(kEdgeB, Condition::down);
+  start("low");
+  judge_and_mend(kEdgeB, Condition::healthy);
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::active}}));
 }
 
 TEST_F(Order, ARequestWaitsForAChainThatLacksMemoryBesideIdleLanes) {
@@ -251,14 +311,14 @@ TEST_F(OutOfTouch, WhatIfAnswers) {
 }
 
 TEST_F(Order, NoRequestWaitsForAVerdictThatNobodyCanGive) {
-  const PartIndex cable = link_part(link_to(kCamera));
+  const PartIndex cable = link_part(link_to(kEdgeA));
   run(spec_of("stuck", {kEdgeA, kEdgeB}));
   Spec other = spec_of("other", {kEdgeB});
   other.source = kOtherCamera;
   planner::Planner planner = job_pool::planner_for(ledger.tables());
   const Put step{.spec = share(other), .grants = std::get<job_pool::Grants>(planner.plan(other))};
   const Decide decide{.steps = {step}, .plant_version = 1};
-  leader.apply({SetHealth{{{cable, Condition::suspect}, {node_part(kCamera), Condition::suspect}}}});
+  leader.apply({SetHealth{{{cable, Condition::suspect}, {node_part(kEdgeA), Condition::suspect}}}});
   EXPECT_TRUE(ledger.must_wait(decide));
   leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable}}}});
   EXPECT_FALSE(ledger.must_wait(decide));

@@ -110,15 +110,18 @@ TEST_F(Repairs, AChainThatOnlyLeftAnAgentOutOfTouchDoesNotGiveWay) {
   EXPECT_EQ(state("high"), State::revoked);
 }
 
-TEST_F(Repairs, K28ANewChainWhoseOnlyPathHasAnAgentOutOfTouchIsDecidedInTwoSeconds) {
+TEST_F(Repairs, ANewChainWhoseOnlyPathHasAnAgentOutOfTouchIsAdmittedAndNamesIt) {
   put_on(kEdgeA, "c", 5);
   leader.apply({SetHealth{{{node_part(kCamera), Condition::unreachable}}}});
-  ASSERT_EQ(state("c"), State::displaced);
   for (int step = 0; step < 30; ++step) {
+    ASSERT_EQ(state("c"), State::admitted);
+    ASSERT_EQ(unconfirmed_of(*ledger.find("c")), std::vector{kCamera});
     leader.pass(100 * kMillisecond);
     leader.mend();
   }
-  expected_failure("K28", state("c") != State::displaced);
+  leader.apply({SetHealth{{{node_part(kCamera), Condition::failed, ledger.tables().time_us}}}});
+  leader.mend();
+  EXPECT_EQ(state("c"), State::revoked);
 }
 
 TEST_F(Repairs, TheLedgerLetsNoUntouchedChainGiveWay) {
@@ -129,7 +132,7 @@ TEST_F(Repairs, TheLedgerLetsNoUntouchedChainGiveWay) {
   leader.apply({Repair{{{.id = "high",
                          .spec_revision = ledger.find("high")->spec_revision,
                          .grants = {grant_on(kEdgeB)},
-                         .preempts = {{"untouched", untouched->grants[0].id}}}},
+                         .preempts = {{"untouched", {untouched->grants[0].id}}}}},
                        1}});
   EXPECT_EQ(ledger.find("untouched"), untouched);
   EXPECT_EQ(grants("high"), Grants{});

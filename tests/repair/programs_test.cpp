@@ -11,6 +11,7 @@
 
 #include "fixture.h"
 #include "repair/what_if.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -293,6 +294,27 @@ TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
   leader.apply({SetHealth{.programs = {doubted}}});
   leader.mend();
   EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing), std::pair(kEdgeA, Phase::active)));
+}
+
+// The chain with the shorter period is doubted first.
+TEST_F(Programs, TheOnlySoundCopyGoesToTheHigherPriority) {
+  attach(kEdgeA);
+  Spec high = attached("high");
+  high.priority = 9;
+  for (Spec spec : {high, attached("low")}) {
+    spec.stages[0].wcet_us = 6'000;
+    run(spec);
+  }
+  attach(kEdgeB, "find", 1);
+  AttachedProgram sick{kEdgeA, ProgramRole::stage, "find", 3};
+  for (const char* id : {"low", "high"}) {
+    sick.streaks.push_back({.chain = chain_key(id), .goes_on = true, .stage = 1});
+    leader.apply({SetHealth{.programs = {sick}}});
+    leader.mend();
+    start(id);
+  }
+  ASSERT_TRUE(grants("low").front().first == kEdgeB || grants("high").front().first == kEdgeB);
+  expected_failure("N530", grants("high").front().first == kEdgeB);
 }
 
 TEST_F(Programs, ADeadProgramDisplacesOnlyItsOwnChains) {

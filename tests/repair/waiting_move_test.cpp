@@ -306,7 +306,8 @@ TEST_F(WaitingMove, AChainThatIsStrandedIsRevokedOnlyOnceItsPathHasFailed) {
   put(spec_on({kEdgeB}), kEdgeB);
   set(kEdgeB, Condition::unreachable);
   wait(10 * kSecond);
-  EXPECT_EQ(state("c"), State::displaced);
+  EXPECT_EQ(state("c"), State::admitted);
+  EXPECT_EQ(unconfirmed_of(*chain()), std::vector{kEdgeB});
   fail(kEdgeB);
   wait(kSecond);
   EXPECT_EQ(state("c"), State::revoked);
@@ -323,7 +324,7 @@ TEST_F(WaitingMove, AFallbackWhoseStartCannotBeReportedSavesItsChain) {
   const NodeIndex edge = grants("c").at(0).first;
   for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) set(edge, condition);
   for (int second = 0; second < 10; ++second) wait(kSecond);
-  ASSERT_EQ(state("c"), State::displaced);
+  ASSERT_EQ(state("c"), State::admitted);
   EXPECT_EQ(grants("c", true), spare);
   set(kCamera, Condition::healthy);
   start("c");

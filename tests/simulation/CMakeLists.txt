@@ -114,7 +114,8 @@ if(NOT SANITIZE)
             "have begun again" --with link_silent node_silent agent_killed loading)
   plant_bug(endless_need ledger/repair.cpp "has_time && !is_current" "has_time || is_current" "again and again in vain"
             --readmissions)
-  plant_bug(first_served ledger/need.cpp "&& comes_first &&" "&& comes_first && false &&" "it comes before the repair"
+  plant_bug(first_served repair/queue.cpp "if (hit.turn() <= tasks.front().turn())" "if (true)"
+            "it comes before the repair"
             --readmissions)
   plant_bug(unconfirmed_cancel ledger/changes.cpp "tally.aborting == 0" "true" "that is not in force"
             --with attached move cancel hall_cut_off ${plain})

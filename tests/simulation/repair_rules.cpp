@@ -75,7 +75,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
   if (has_place()) {
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
-        tables.time_us >= chain.displacement->began_us() + micros(timers::kRecheckUntil))
+        tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))
       return world_.count("excused: a late revocation beside room that opened while it was planned");
     for (const Revocation& other : revocations_) {
       if (&other != &revocation)

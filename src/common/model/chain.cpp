@@ -108,7 +108,8 @@ std::vector<std::string> untested_names(const Version& version, const Plant& pla
 
 std::vector<NodeIndex> unconfirmed_of(const Chain& chain) {
   std::vector<NodeIndex> nodes = chain.unconfirmed;
-  for (const Version* version : chain.all_versions()) std::ranges::copy(version->unrestored, std::back_inserter(nodes));
+  for (const Version* version : chain.all_versions())
+    std::ranges::copy(version->awaited_agents, std::back_inserter(nodes));
   std::ranges::sort(nodes);
   nodes.erase(std::ranges::unique(nodes).begin(), nodes.end());
   return nodes;

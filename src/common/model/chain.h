@@ -56,6 +56,7 @@ struct Displacement {
   Micros delay_us = 0;                // by which the ledger learned of it later than a working one would have
   // The parts of the lost path that carried the chain though they took no new grants. Its repair may stay on them.
   std::vector<PartIndex> kept;
+  std::vector<PartIndex> path;  // all parts of the lost path, since a false alarm can hide a real failure of another
 
   // Its two seconds run only while controllers work.
   [[nodiscard]] Micros began_us() const { return since_us + delay_us; }
@@ -63,7 +64,7 @@ struct Displacement {
     return cause == other.cause && since_us == other.since_us && program == other.program && kept == other.kept;
   }
 
-  TAGS(cause = 1, since_us = 2, program = 3, delay_us = 4, kept = 5);
+  TAGS(cause = 1, since_us = 2, program = 3, delay_us = 4, kept = 5, path = 6);
 };
 
 // A grant that holds capacity in the ledger.
@@ -95,9 +96,11 @@ struct Holding {
   bool yields_turn = false;  // see ledger/turns.h
   // It serves the sinks that a failure has spared, beside a repair that can be taken back until then.
   Micros stays_until_us = 0;
+  bool is_flagged = false;  // a repair that the final solve of its failure may take back (ledger/hit.h)
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
        superseded = 10, avoidable = 11, is_held = 12, is_candidate = 13, is_reported = 14, stopped_us = 15,
-       checklist = 16, from_us = 18, until_us = 19, purpose = 61, flaw = 70, yields_turn = 79, stays_until_us = 120);
+       checklist = 16, from_us = 18, until_us = 19, purpose = 61, flaw = 70, yields_turn = 79, stays_until_us = 120,
+       is_flagged = 121);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
@@ -154,8 +157,9 @@ struct Version {
   std::optional<Displacement> displacement;  // while it is displaced, or has lost a sink by it
   std::optional<LinkIndex> degraded;         // a link on its path that is worse than it can bear, until it has left
   bool unheard = false;                      // no node of its path is heard, so nobody knows whether it runs
-  // The nodes of its path whose agents have not been heard since a backup was restored, and may lack the grant.
-  std::vector<NodeIndex> unrestored;
+  // The nodes of its path whose agents are out of touch and may lack the grant: it has yet to start, or they have not
+  // been heard since a backup was restored.
+  std::vector<NodeIndex> awaited_agents;
   std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
   bool standby_missing = false;    // it asks for a standby and has no working one
   // Of a protected chain, by the grants and fallbacks that work and are ready.
@@ -178,7 +182,7 @@ struct Version {
   TAGS(spec = 1, state = 2, generation = 4, grants = 6, trouble = 8, standby_missing = 9, spec_revision = 10,
        displacement = 11, degraded = 12, unheard = 13, exposed = 14, gap_us = 15, protection_missing = 16,
        source_missing = 25, sink_missing = 26, former_grants = 40, home = 41, without = 60, from_us = 90, until_us = 91,
-       is_held = 92, is_candidate = 93, has_frames = 94, has_run = 95, has_no_place = 96, unrestored = 97,
+       is_held = 92, is_candidate = 93, has_frames = 94, has_run = 95, has_no_place = 96, awaited_agents = 97,
        is_failing = 150);
 };
 
@@ -318,7 +322,7 @@ std::vector<GrantPtr> grants_of(const Version& version);
 Checks untested_of(const Version& version);
 // The same by name, each once: the programs, or if all of those have answered, the sinks that have heard nothing.
 std::vector<std::string> untested_names(const Version& version, const Plant& plant);
-// Its sources that have yet to confirm their order, and the nodes that are unheard since a restore. Ascending.
+// Its sources that have yet to confirm their order, and its versions' awaited agents. Ascending.
 std::vector<NodeIndex> unconfirmed_of(const Chain& chain);
 bool is_attached_duty(const Chain& chain);
 // Its timed change is armed, and every upcoming grant is installed and loaded, on a path that it can stay on.

@@ -111,12 +111,14 @@ static_assert(kVerdict + kFailover + kRepair <= kPromise);
 
 // --- Repairs. Their times count from the start of the silence.
 
-// A repair is provisional until kPromise. Until this time a revocation is planned again if room has opened meanwhile.
-// Afterwards it stands, so that churn cannot put it off for ever.
+// A chain waits so long for a place that is in doubt, or about to be freed.
 inline constexpr Duration kRecheckUntil = 1500ms;
+// Room that opens later cannot have a chain running in time. Until then, a revocation is planned again if room has
+// opened since it was planned.
+inline constexpr Duration kLastRepair = kPromise - kRepair;
 // One failure's reports come within about an agent's tick of each other. The leader waits so long for the next.
 inline constexpr Duration kGatherFor = 10ms;
 
-static_assert(kFailAfter < kRecheckUntil && kRecheckUntil + kRepair <= kPromise);
+static_assert(kFailAfter < kRecheckUntil && kRecheckUntil < kLastRepair);
 
 }  // namespace hollowmere::timers

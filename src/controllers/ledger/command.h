@@ -159,11 +159,11 @@ struct SetMode {
 
 // One round of repairs. Each item takes effect whole or not at all, and only if its chain still needs it.
 struct Repair {
-  // Another chain's provisional grant.
-  struct Victim {
+  // Flagged repairs of another chain (ledger/hit.h).
+  struct Loser {
     std::string id;
-    GrantId grant = 0;
-    TAGS(id = 1, grant = 2);
+    std::vector<GrantId> repairs;
+    TAGS(id = 1, repairs = 2);
   };
   struct Item {
     std::string id;
@@ -171,14 +171,15 @@ struct Repair {
     std::vector<GrantPtr> grants;
     GrantId twin = 0;               // if they are a standby, a second copy or fallbacks for that grant
     std::vector<GrantId> replaces;  // the chain's own grants that it gives up for the new ones
-    std::vector<Victim> preempts;   // they give way if the new ones do not fit beside them
+    std::vector<Loser> preempts;    // they give way if the new ones do not fit beside them
     // Instead of grants. For a chain that is revoked already, it is a fuller account of the reason.
     std::optional<RefusalPtr> revocation;
     bool promotes = false;            // failing the grants, the fallback that carries the chain becomes its grant
     Revision generation = 0;          // Need::generation, as it was planned
     std::optional<GrantPtr> remnant;  // what is left of a torn graph's grant
+    bool is_loser = false;            // it counts only if an earlier item has taken this chain's repair
     TAGS(id = 1, spec_revision = 2, grants = 3, twin = 4, replaces = 5, preempts = 6, revocation = 7, promotes = 8,
-         generation = 18, remnant = 120);
+         generation = 18, remnant = 120, is_loser = 121);
   };
   std::vector<Item> items;
   std::uint64_t plant_version = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
+#include <ranges>
 
 #include "analysis/proof.h"
 #include "ledger/need.h"
@@ -33,14 +34,39 @@ bool has_no_witness(const Tables& tables, const Need& need) {
   });
 }
 
+// No room helps a chain without its ends. If the alarm on those is false, it needs none either, unless that alarm has
+// only come on top of the failure of one of its edge nodes.
+bool is_cut_off(const Tables& tables, const Need& need) {
+  const auto is_dead_edge = [&](const Hop& hop) {
+    return !is_link_resource(hop.resource) && is_silent(tables.health[part_of(hop.resource)].condition);
+  };
+  const bool needs_room = need.best == nullptr || std::ranges::any_of(need.best->grant->hops, is_dead_edge);
+  std::vector<NodeIndex> lost;
+  for (const NodeIndex end : ends_of(need.spec())) {
+    if (tables.health[node_part(end)].condition >= (needs_room ? Condition::down : Condition::suspect))
+      lost.push_back(end);
+  }
+  return !lost.empty() && remnant_of(need.spec(), lost).sinks.empty();
+}
+
+// A graph that has lost a sink, until it is mended or has given the sink up.
+Stake stake_of_graph(const Tables& tables, const Version& version) {
+  const auto need = version.displacement ? need_of_version(tables, version) : std::nullopt;
+  const bool waits = need && need->kind == Need::branch && need->has_lost_a_sink && !need->is_final();
+  return waits && !has_no_witness(tables, *need) ? Stake::suspected : Stake::none;
+}
+
 // A repair may lead over a link of the same failure that has yet to be reported. So it counts only once it runs, unless
 // that takes long.
 Stake stake_of(const Tables& tables, const Version& version) {
-  if (version.state != State::displaced || !version.has_frames || version.has_no_place) return Stake::none;
+  if (!version.has_frames || version.has_no_place) return Stake::none;
+  if (version.state != State::displaced) return stake_of_graph(tables, version);
   const auto need = need_of_version(tables, version);
   if (!need || need->kind != Need::path) return startup_of(*version.spec) == 0 ? Stake::starting : Stake::none;
   if (is_loading_unheard(tables, *need) || has_no_witness(tables, *need)) return Stake::none;
-  return !need->is_waiting() ? Stake::none : need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
+  if (!need->is_waiting()) return Stake::none;
+  if (is_cut_off(tables, *need)) return Stake::cut_off;
+  return need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 
 std::optional<PartIndex> distant_cause_of(const Plant& plant, const Version& chain) {
@@ -49,16 +75,39 @@ std::optional<PartIndex> distant_cause_of(const Plant& plant, const Version& cha
   return chain.displacement->cause;
 }
 
-bool has_lost_an_end(const Tables& tables, const Spec& spec) {
-  const auto is_lost = [&](NodeIndex end) { return is_silent(tables.health[node_part(end)].condition); };
-  return is_line(spec) && (is_lost(spec.source) || is_lost(spec.sink));
+// The other edge nodes on its switches that have a lane with nothing booked.
+std::vector<NodeIndex> idle_neighbours_of(const Tables& tables, const Occupancy& occupancy, NodeIndex edge) {
+  const Plant& plant = *tables.plant;
+  const auto is_open = [&](const Plant::Port& port) {
+    return tables.health[link_part(port.link)].takes_grants() && tables.health[node_part(port.to)].takes_grants();
+  };
+  std::vector<NodeIndex> idle;
+  for (const Plant::Port& uplink : plant.ports(edge) | std::views::filter(is_open)) {
+    for (const Plant::Port& port : plant.ports(uplink.to) | std::views::filter(is_open)) {
+      if (port.to == edge || plant.nodes()[port.to].kind != NodeKind::edge) continue;
+      const auto has_room = [&](auto booked) { return booked < plant.nodes()[port.to].lanes; };
+      if (std::ranges::all_of(occupancy.row(node_resource(port.to)), has_room)) idle.push_back(port.to);
+    }
+  }
+  return idle;
+}
+
+// Whether one of those would serve the chain as well as `edge`. Idle lanes say nothing of memory or of processes.
+bool has_substitute(const Plant& plant, const Spec& spec, NodeIndex edge, std::span<const NodeIndex> idle) {
+  return !spec.attached && std::ranges::all_of(spec.stages, [&](const Stage& stage) {
+    const auto may_run = [&](NodeIndex node) { return analysis::may_run(plant, stage, node); };
+    const auto is_alike = [&](NodeIndex node) {
+      return may_run(node) && plant.nodes()[node].labels == plant.nodes()[edge].labels;
+    };
+    return !may_run(edge) || (stage.memory_mb == 0 && std::ranges::any_of(idle, is_alike));
+  });
 }
 
 }  // namespace
 
 bool Contention::update(const Tables& tables, const Chain& chain) {
   const Version& leading = chain.leading();
-  if (leading.state == State::displaced) {
+  if (leading.state == State::displaced || leading.displacement) {
     causes_[chain.id()] = distant_cause_of(*tables.plant, leading);
   } else if (!causes_.empty()) {
     causes_.erase(chain.id());
@@ -79,11 +128,13 @@ void Contention::on_new_plant(const Plant& plant) { displaced.on_new_plant(plant
 
 bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {
   const auto needs_memory = [](const Stage& stage) { return stage.memory_mb > 0; };
-  if (stake == Stake::placeless || (stake == Stake::suspected && std::ranges::any_of(spec->stages, needs_memory))) {
-    placeless_[spec->id] = spec;
-  } else if (!placeless_.empty()) {
-    placeless_.erase(spec->id);
-  }
+  const auto list_if = [&](Specs& specs, bool belongs) {
+    if (belongs) specs[spec->id] = spec;
+    if (!belongs && !specs.empty()) specs.erase(spec->id);
+  };
+  list_if(connected_, stake > Stake::cut_off);
+  list_if(placeless_,
+          stake == Stake::placeless || (stake == Stake::suspected && std::ranges::any_of(spec->stages, needs_memory)));
   const bool waits = stake != Stake::none;
   const auto known = waiting_.empty() ? waiting_.end() : waiting_.find(spec->id);
   const bool waited = known != waiting_.end();
@@ -96,17 +147,25 @@ bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {
     count(plant, *spec, 1);
     waiting_.emplace(spec->id, spec);
   }
+  if (waiting_.empty() && waited) reach_ = {};
   return waited && !waits;
 }
 
-bool Contenders::is_claimed(const Tables& tables, const Grant& grant) const {
-  if (placeless_.empty()) return false;
+bool Contenders::is_contested(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
+  return std::ranges::any_of(grant.hops,
+                             [&](const Hop& hop) { return scarcity_.is_scarce(tables, occupancy, hop.resource); });
+}
+
+bool Contenders::want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
+  if (connected_.empty()) return false;
   return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
-    const auto may_run = [&](const Stage& stage) {
-      return analysis::may_run(*tables.plant, stage, index_of_resource(hop.resource));
-    };
-    return !is_link_resource(hop.resource) && std::ranges::any_of(placeless_, [&](const auto& one) {
-      return !has_lost_an_end(tables, *one.second) && std::ranges::any_of(one.second->stages, may_run);
+    const auto can_use = [&](const auto& one) { return reach_.can_use(*tables.plant, *one.second, hop.resource); };
+    if (scarcity_.is_scarce(tables, occupancy, hop.resource)) return std::ranges::any_of(connected_, can_use);
+    if (is_link_resource(hop.resource) || placeless_.empty()) return false;
+    const NodeIndex edge = index_of_resource(hop.resource);
+    const std::vector<NodeIndex> idle = idle_neighbours_of(tables, occupancy, edge);
+    return std::ranges::any_of(placeless_, [&](const auto& one) {
+      return !has_substitute(*tables.plant, *one.second, edge, idle) && can_use(one);
     });
   });
 }
@@ -114,6 +173,7 @@ bool Contenders::is_claimed(const Tables& tables, const Grant& grant) const {
 // A device may have another home now.
 void Contenders::on_new_plant(const Plant& plant) {
   scarcity_ = {};
+  reach_ = {};
   for (const auto& [id, spec] : waiting_) scarcity_.count(plant, *spec, 1);
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "ledger/reach.h"
 #include "ledger/scarcity.h"
 
 namespace hollowmere::ledger {
@@ -14,7 +15,13 @@ namespace hollowmere::ledger {
 // Specs that wait for a place or a verdict. Room that is scarce for them is contested, and only a repair may take it.
 class Contenders {
  public:
-  enum class Stake : std::uint8_t { none, starting, suspected, placeless };
+  enum class Stake : std::uint8_t {
+    none,
+    cut_off,    // it has lost its ends, so no room is kept for it
+    starting,   // it has a place, which may yet turn out to have failed too
+    suspected,  // it has none, and its alarm may be false
+    placeless,  // it has none, and its path is down
+  };
 
   // True if it has stopped waiting.
   bool update(const Plant& plant, const SpecPtr& spec, Stake stake);
@@ -24,24 +31,24 @@ class Contenders {
   [[nodiscard]] bool has_priority_above(int priority) const {
     return priorities_.upper_bound(priority) != priorities_.end();
   }
-  [[nodiscard]] bool is_contested(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
-    return scarcity_.is_scarce(tables, occupancy, grant);
-  }
-  // Whether it has a job on a node that a chain with no place may run on. Idle lanes say nothing of memory. Nor do
-  // they help a chain that has found no place by the time that its path is down: it lacks a cable, a process or one
-  // long gap.
-  [[nodiscard]] bool is_claimed(const Tables& tables, const Grant& grant) const;
-  [[nodiscard]] bool want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
-    return is_contested(tables, occupancy, grant) || is_claimed(tables, grant);
-  }
+  [[nodiscard]] bool is_contested(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const;
+  // Whether the grant takes room that one of them could use, and has no plenty of.
+  [[nodiscard]] bool want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const;
 
  private:
+  using Specs = absl::flat_hash_map<std::string, SpecPtr>;
+
   void count(const Plant& plant, const Spec& spec, std::int64_t sign);
 
-  absl::flat_hash_map<std::string, SpecPtr> waiting_;
-  absl::flat_hash_map<std::string, SpecPtr> placeless_;  // those of them that claim every node
-  absl::btree_map<int, std::int64_t> priorities_;        // how many have each
+  Specs waiting_;
+  Specs connected_;  // those of them that are not cut off
+  // Those that may want a node though there are plenty of idle lanes around it. That says nothing of memory. Nor does
+  // it help a chain that has found no place by the time that its path is down, which may lack a process or one long
+  // gap.
+  Specs placeless_;
+  absl::btree_map<int, std::int64_t> priorities_;  // how many have each
   Scarcity scarcity_;
+  mutable Reach reach_;
 };
 
 // This is an index over the tables, so every replica gives the same answers.

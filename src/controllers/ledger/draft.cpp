@@ -51,7 +51,7 @@ std::optional<PartIndex> hindrance_of(const Tables& tables, const Version& versi
     if (ranked.own_grade > Grade::held) return ranked.worst_part;
   }
   if (!version.without.empty()) return node_part(version.without.front());
-  if (!version.unrestored.empty()) return node_part(version.unrestored.front());
+  if (!version.awaited_agents.empty()) return node_part(version.awaited_agents.front());
   if (roster.kept == 0 || !(version.protection_missing || version.standby_missing)) return std::nullopt;
   const auto works = [](const Ranked& ranked) { return ranked.works(); };
   const Exposure left = exposure_of(tables, version, family_of(tables, version, roster.kept_grants(), works));

@@ -164,8 +164,8 @@ class Ledger {
   void free_lost_grants(std::span<ChainPtr> chains);
   void revoke(const ChainPtr& before, const Repair::Item& item, bool is_current);
   [[nodiscard]] bool place(const ChainPtr& before, const Need& need, const Repair::Item& item);
-  void keep_spared_sinks(Draft& chain, Version& version, const Need& need, const Repair::Item& item);
-  [[nodiscard]] bool preempt(const Right& right, const Repair::Item& item, std::vector<GrantPtr> yielding);
+  [[nodiscard]] bool keep_spared_sinks(Draft& chain, Version& version, const Need& need, const Repair::Item& item);
+  [[nodiscard]] bool preempt(const Spec& winner, const Repair::Item& item, std::vector<GrantPtr> yielding);
   void promote(const ChainPtr& before, const Need& need);
   [[nodiscard]] bool book_from_reserve(const Standing& claim, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);

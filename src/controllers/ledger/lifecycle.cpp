@@ -7,7 +7,7 @@
 #include "ledger/checks.h"
 #include "ledger/exposure.h"
 #include "ledger/failing.h"
-#include "ledger/need.h"
+#include "ledger/hit.h"
 #include "ledger/roster.h"
 #include "ledger/turns.h"
 #include "model/hosts.h"
@@ -23,6 +23,7 @@ Displacement failure_of(const Tables& tables, const Ranked& ranked) {
                        std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
   any_part(*tables.plant, *ranked.holding->grant, [&](PartIndex part) {
     if (part != failure.cause && tables.health[part].only_keeps_chains()) failure.kept.push_back(part);
+    failure.path.push_back(part);
     return false;
   });
   return failure;
@@ -56,9 +57,7 @@ bool may_end_outage(const Roster& roster, const Ranked& ranked) {
 
 // If the best grant is taken back, the sinks that this one serves lose no cycle.
 bool stands_by_a_repair(const Tables& tables, const Roster& roster, const Ranked& ranked) {
-  const Holding& best = *roster.grants[0].holding;
-  return ranked.holding->stays_until_us != 0 && ranked.is_sound() && is_provisional(tables, best) &&
-         lasts(tables, *best.repairs);
+  return ranked.holding->stays_until_us != 0 && ranked.is_sound() && hit_by(tables, *roster.grants[0].holding);
 }
 
 // Whether a stranded fallback or twin of this grant waits for its agent. It does as long as the grant does, while
@@ -208,10 +207,28 @@ void explain_displacement(const Tables& tables, const Roster& roster, Version& v
   version.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 
+// The agents that are out of touch, if they alone keep a version from running for the first time. No verdict comes on
+// them, and they may well be running it. So it is not displaced, though it moves if there is another place.
+std::vector<NodeIndex> agents_before_start(const Tables& tables, const Version& version, const Roster& roster) {
+  const auto is_stranded = [](const Ranked& ranked) { return ranked.grade == Grade::stranded; };
+  if (version.has_run || !version.has_frames || version.is_candidate || roster.grants.empty() ||
+      !std::ranges::all_of(roster.grants, is_stranded))
+    return {};
+  const Holding& best = *roster.grants[0].holding;
+  const bool has_failed = version.trouble && (*version.trouble)->reason == Reason::path_failed;
+  if (has_failed && (best.repairs || !version.displacement || lasts(tables, *version.displacement))) return {};
+  std::vector<NodeIndex> nodes;
+  for (const PartIndex part : parts_on(*tables.plant, *best.grant)) {
+    if (!is_link_part(part) && tables.health[part].condition == Condition::unreachable)
+      nodes.push_back(index_of_part(part));
+  }
+  return nodes;
+}
+
 State state_of(const Version& version, const Roster& roster) {
-  if (!roster.works()) return State::displaced;
+  if (!roster.works()) return version.awaited_agents.empty() ? State::displaced : State::admitted;
   if (!is_in_service(version)) return State::admitted;
-  if (roster.delivers()) return version.unrestored.empty() ? State::running : State::admitted;
+  if (roster.delivers()) return version.awaited_agents.empty() ? State::running : State::admitted;
   // An attached chain may have been given this grant while it was idle.
   return version.spec->attached && version.state == State::admitted ? State::admitted : State::displaced;
 }
@@ -281,20 +298,6 @@ void explain_lost_sink(const Tables& tables, const Roster& roster, Version& vers
     version.displacement = failure_of(tables, best);
 }
 
-// A false alarm may have hidden a real failure on the same path, which the chain's repairs then belong to.
-void correct_causes(const Tables& tables, const Roster& roster, std::vector<Holding>& grants) {
-  if (roster.grants.empty()) return;
-  const Ranked& worst = roster.grants.back();
-  if (worst.works() || !lasts(tables, failure_of(tables, worst))) return;
-  for (Holding& holding : grants) {
-    // One that ran well before that failure took no room from its victims.
-    const bool is_older = holding.phase == Phase::active &&
-                          holding.start_us + micros(timers::kMostPatience) < failure_of(tables, worst).since_us;
-    if (holding.repairs && holding.id > worst.holding->id && !lasts(tables, *holding.repairs) && !is_older)
-      holding.repairs = failure_of(tables, worst);
-  }
-}
-
 bool stays(const Holding& holding) { return holding.phase != Phase::draining; }
 
 std::vector<GrantPtr> staying_grants(const Version& version) {
@@ -357,7 +360,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
   version.sink_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::sink);
   version.exposed.clear();
   version.gap_us = 0;
-  version.unrestored.clear();
+  version.awaited_agents.clear();
   if (version.over()) {
     version.displacement.reset();
     version.standby_missing = version.has_run = version.has_no_place = false;
@@ -366,7 +369,8 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     const Roster roster(tables, version);
     version.has_run = version.has_run || begins_to_run(version, roster, is_confirmed);
     version.has_no_place &= !roster.works();
-    version.unrestored = unrestored_nodes(tables, roster);
+    version.awaited_agents =
+        roster.works() ? unrestored_nodes(tables, roster) : agents_before_start(tables, version, roster);
     version.state = state_of(version, roster);
     const bool is_starting = version.state == State::admitted && !version.has_run;
     version.is_failing = (version.state == State::running || is_starting) && gives_no_results(tables, version);
@@ -382,7 +386,6 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     if (was_protected && version.protection_missing) version.former_grants = staying_grants(version);
     version.standby_missing = lacks_its_standby(version, roster);
     keep_grants(tables, version, roster, grants);
-    correct_causes(tables, roster, grants);
   }
   if (!version.protection_missing) version.former_grants.clear();
   keep_draining_grants(tables, version, grants);
@@ -470,7 +473,7 @@ bool same_version(const Version& a, const Version& b) {
   const auto look = [](const Version& one) {
     return std::tie(one.state, one.generation, one.spec_revision, one.from_us, one.until_us, one.is_held,
                     one.is_candidate, one.has_frames, one.has_run, one.has_no_place, one.trouble, one.displacement,
-                    one.degraded, one.unheard, one.unrestored, one.without, one.standby_missing, one.exposed,
+                    one.degraded, one.unheard, one.awaited_agents, one.without, one.standby_missing, one.exposed,
                     one.gap_us, one.protection_missing, one.source_missing, one.sink_missing, one.is_failing);
   };
   return look(a) == look(b) && std::ranges::equal(a.grants, b.grants, {}, of_holding, of_holding);

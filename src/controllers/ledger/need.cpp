@@ -64,25 +64,6 @@ Condition verdict_on(const Ranked& ranked) {
                                             : Condition::failed;
 }
 
-bool touches(const Plant& plant, PartIndex part, NodeIndex node) {
-  if (!is_link_part(part)) return index_of_part(part) == node;
-  const Link& link = plant.links()[index_of_part(part)];
-  return link.a == node || link.b == node;
-}
-
-// Whether the first is the same failure as the second, or came before it. One failure's silences are dated apart by at
-// most the agents' patience, unless they are those of one node that was dying for longer.
-bool came_no_later(const Tables& tables, const Displacement& first, const Displacement& second) {
-  if (first.since_us <= second.since_us + micros(timers::kMostPatience)) return true;
-  const Plant& plant = *tables.plant;
-  const auto is_common = [&](NodeIndex node) {
-    return is_silent(tables.health[node_part(node)].condition) && touches(plant, second.cause, node);
-  };
-  if (!is_link_part(first.cause)) return is_common(index_of_part(first.cause));
-  const Link& link = plant.links()[index_of_part(first.cause)];
-  return is_common(link.a) || is_common(link.b);
-}
-
 Need need_of_graph(const Tables& tables, const Version& version, Need::Kind kind, const Holding* best) {
   const std::optional<Displacement>& failure = version.displacement;
   if (!failure || !version.has_frames || !lasts(tables, *failure) ||
@@ -247,23 +228,6 @@ bool is_forfeit(const Tables& tables, const Version& version, const Holding& hol
   // A chain whose stages are slow to start would be out for long if it gave up its own grant for a false alarm.
   return grade == Grade::failed ||
          (grade == Grade::down && startup_of(*version.spec) == 0 && !version.over() && Roster(tables, version).works());
-}
-
-bool is_provisional(const Tables& tables, const Holding& holding) {
-  return holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
-         tables.time_us < holding.repairs->began_us() + micros(timers::kPromise);
-}
-
-bool may_preempt(const Tables& tables, const Right& right, const Chain& other, const Holding& holding) {
-  // A chain that has only met a false alarm, or an agent out of touch, has not been touched by any failure.
-  if (!holding.repairs || !lasts(tables, *holding.repairs) || other.id() == right.version->id()) return false;
-  const Version& leading = other.leading();
-  // The failure may have spared some of its sinks, and those lose no cycle.
-  if (!leading.spec->other_sinks.empty() && right.version->state != State::displaced &&
-      std::ranges::none_of(leading.grants, &Holding::stays_until_us))
-    return false;
-  return right.failure && right.turn < turn_of(other) && is_provisional(tables, holding) &&
-         came_no_later(tables, *right.failure, *holding.repairs);
 }
 
 }  // namespace hollowmere::ledger

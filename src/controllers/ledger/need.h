@@ -93,22 +93,10 @@ bool gives_up(const Tables& tables, const Need& need, const Holding& holding, bo
 // Whether a lost grant is freed as soon as any chain is waiting for room.
 bool is_forfeit(const Tables& tables, const Version& version, const Holding& holding);
 
-// Whether the grant is a repair that is still within its own two seconds.
-bool is_provisional(const Tables& tables, const Holding& holding);
 // The one order for scarce room, lowest first: by priority, and then by the tighter deadline.
 using Turn = std::pair<int, std::int32_t>;
 inline Turn turn_of(const Spec& spec) { return {-spec.priority, spec.deadline_us}; }
 inline Turn turn_of(const Chain& chain) { return turn_of(*chain.leading().spec); }
 inline int priority_of(const Chain& chain) { return chain.leading().spec->priority; }
-
-// What a need brings to a contest for room.
-struct Right {
-  const Version* version = nullptr;
-  Turn turn;
-  std::optional<Displacement> failure;
-};
-inline Right right_of(const Version& version) { return {&version, turn_of(*version.spec), version.displacement}; }
-// Whether its chain, rather than be revoked, may take the room of that grant of `other`.
-bool may_preempt(const Tables& tables, const Right& right, const Chain& other, const Holding& holding);
 
 }  // namespace hollowmere::ledger

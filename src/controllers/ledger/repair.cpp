@@ -1,9 +1,9 @@
-// The ledger's rules for displaced chains: who gets room first, who gives way, and when a revocation stands.
+// How the ledger checks and applies a round of repairs. Who gets scarce room has been decided by the leader.
 
-#include <fmt/core.h>
 #include <algorithm>
 
 #include "ledger/candidate.h"
+#include "ledger/hit.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
@@ -12,19 +12,6 @@
 
 namespace hollowmere::ledger {
 namespace {
-
-// The version is displaced by its own failure again, and is then placed or revoked like any other.
-void take_repair(const Plant& plant, Version& version, GrantId grant, const Right& winner) {
-  const auto holding = std::ranges::find(version.grants, grant, &Holding::id);
-  Refusal trouble{.reason = Reason::path_failed, .part = holding->repairs->cause};
-  trouble.message = fmt::format(
-      "{} on its path has failed, and {}, {}, needed its new place", describe(plant, *version.spec, *holding->repairs),
-      winner.version->id(),
-      winner.turn.first < turn_of(*version.spec).first ? "of a higher priority" : "with a tighter deadline");
-  version.trouble = std::make_shared<const Refusal>(std::move(trouble));
-  version.displacement = holding->repairs;
-  version.grants.erase(holding);
-}
 
 // Whether a graph's new grants have no hop but those that it holds already.
 bool is_what_is_left(const Version& version, const std::vector<GrantPtr>& grants) {
@@ -37,9 +24,11 @@ bool is_what_is_left(const Version& version, const std::vector<GrantPtr>& grants
   });
 }
 
-// A real sink takes the first copy, which must not be one that lacks an input.
-bool may_run_beside_a_repair(const Tables& tables, const Holding& rest) {
-  return !rest.spec->attached || remnant_of(tables, rest).spared.empty();
+// Whether what is left of a graph's grant can serve its spared sinks beside a repair. A real sink takes the first copy,
+// which must not be one that lacks an input.
+bool can_keep_spared_sinks(const Tables& tables, const Need& need, const Repair::Item& item) {
+  if (need.spec().attached && !remnant_of(tables, *need.best).spared.empty()) return false;
+  return need.kind != Need::branch || (item.remnant && is_what_is_left(*need.version, {*item.remnant}));
 }
 
 // Its new spec waits for nothing but its own stages, so it is displaced until that runs.
@@ -117,7 +106,7 @@ Outcome Ledger::run(const Repair& repair) {
       for (const Need& later : later_needs_of(tables_, *before)) {
         if (is_planned_for(later.version)) need = later;
       }
-      if (!is_planned_for(need->version)) continue;
+      if (!is_planned_for(need->version) || (item.is_loser && !need->is_outage())) continue;
       if (item.twin != 0) need = need_while_stuck(tables_, *need).value_or(*need);
       const bool waits = !place(before, *need, item);
       if (item.promotes && need->may_promote() && find(item.id) == before) {
@@ -138,7 +127,7 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
     const auto need = need_of(tables_, *before);
     if (!need || !need->is_last_chance() || need->version->generation != item.generation) return;
     const bool has_time =
-        version.displacement && tables_.time_us < version.displacement->began_us() + micros(timers::kRecheckUntil);
+        version.displacement && tables_.time_us < version.displacement->began_us() + micros(timers::kLastRepair);
     if (has_time && !is_current) return;
   }
   if (chain.immediate && chain.immediate->version && &version == &*chain.immediate->version) {
@@ -183,6 +172,11 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     return true;
   }
 
+  const bool is_pruned = need.mends_a_graph() && is_what_is_left(*need.version, item.grants);
+  const bool regains_a_sink = need.has_lost_a_sink && !is_pruned;
+  // Taking such a repair back would stop the spared sinks too, so it is made only in the final solve.
+  if (regains_a_sink && !need.is_final() && !can_keep_spared_sinks(tables_, need, item)) return false;
+
   Draft chain(*before);
   Version& version = *chain.version_of(need.version->generation);
   std::vector<GrantPtr> replaced;
@@ -192,62 +186,65 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
-  if (!book_instead(item.grants, replaced) &&
-      !(need.has_last_resort() && preempt(right_of(*need.version), item, replaced)))
+  if (!book_instead(item.grants, replaced) && !(need.has_last_resort() && preempt(need.spec(), item, replaced)))
     return true;
-  const bool is_pruned = need.mends_a_graph() && is_what_is_left(*need.version, item.grants);
   const bool comes_first = (need.kind == Need::path && version.has_frames) || is_pruned ||
                            (need.has_lost_a_sink && !contention_.displaced.has_priority_above(priority_of(*before)));
   if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : version.grants) holding.superseded |= moves_whole && !holding.grant->is_fallback();
-  const bool regains_a_sink = need.has_lost_a_sink && !is_pruned;
-  if (regains_a_sink) keep_spared_sinks(chain, version, need, item);
+  const bool can_give_way = !regains_a_sink || keep_spared_sinks(chain, version, need, item);
   add_grants(chain, version, item.grants, item.twin);
   if (moves_whole) version.grants[version.grants.size() - item.grants.size()].purpose = Purpose::heal;
-  // What stands in for a provisional grant, or beside it, is provisional too.
+  // What stands in for a flagged repair, or beside it, is flagged too.
   const bool ends_outage = need.is_outage() && !is_pruned;
   const bool inherits =
-      need.best != nullptr && (is_provisional(tables_, *need.best) || need.best->phase == Phase::installing);
+      need.best != nullptr && (is_flagged(tables_, *need.best) || need.best->phase == Phase::installing);
   for (Holding& added : std::span(version.grants).last(item.grants.size())) {
     added.repairs = ends_outage ? need.version->displacement : inherits ? need.best->repairs : std::nullopt;
+    added.is_flagged =
+        added.repairs && !added.grant->is_fallback() && (ends_outage ? can_give_way : need.best->is_flagged);
   }
   publish(before, std::move(chain));
   return true;
 }
 
-// The graph's repair can be taken back, so what is left of its old grant runs beside that for so long.
-void Ledger::keep_spared_sinks(Draft& chain, Version& version, const Need& need, const Repair::Item& item) {
+// What is left of the graph's old grant runs beside its repair for as long as that can be taken back. False if nothing
+// does.
+bool Ledger::keep_spared_sinks(Draft& chain, Version& version, const Need& need, const Repair::Item& item) {
+  if (!can_keep_spared_sinks(tables_, need, item)) return false;
   auto rest = std::ranges::find(version.grants, need.best->id, &Holding::id);
   if (need.kind == Need::branch) {
-    if (!item.remnant || !is_what_is_left(version, {*item.remnant}) || !book_all({*item.remnant})) return;
+    if (!book_all({*item.remnant})) return false;
     add_grants(chain, version, {*item.remnant});
     rest = version.grants.end() - 1;
   }
-  if (rest != version.grants.end() && may_run_beside_a_repair(tables_, *rest))
-    rest->stays_until_us = version.displacement->began_us() + micros(timers::kPromise);
+  if (rest == version.grants.end()) return false;
+  rest->stays_until_us = version.displacement->began_us() + micros(timers::kPromise);
+  return true;
 }
 
-// Books the item's grants if they fit without the yielding ones and without its victims, which then lose theirs.
-bool Ledger::preempt(const Right& right, const Repair::Item& item, std::vector<GrantPtr> yielding) {
-  std::vector<const Repair::Victim*> victims;
-  for (const Repair::Victim& victim : item.preempts) {
-    const ChainPtr other = find(victim.id);
-    if (!other) continue;
-    const auto holding = std::ranges::find(other->grants, victim.grant, &Holding::id);
-    if (holding == other->grants.end() || !may_preempt(tables_, right, *other, *holding)) continue;
-    if (std::ranges::count(yielding, holding->grant) > 0) continue;
-    yielding.push_back(holding->grant);
-    victims.push_back(&victim);
+// Books the item's grants if they fit without the yielding ones and without its losers' repairs, which are then taken
+// back. Each must be flagged.
+bool Ledger::preempt(const Spec& winner, const Repair::Item& item, std::vector<GrantPtr> yielding) {
+  std::vector<Repair::Loser> losers;
+  for (const Repair::Loser& named : item.preempts) {
+    const ChainPtr other = find(named.id);
+    if (!other || named.id == item.id || std::ranges::count(losers, named.id, &Repair::Loser::id) > 0) continue;
+    Repair::Loser loser{named.id};
+    for (const Holding& holding : other->grants) {
+      if (std::ranges::count(named.repairs, holding.id) == 0 || !hit_by(tables_, holding)) continue;
+      loser.repairs.push_back(holding.id);
+      yielding.push_back(holding.grant);
+    }
+    if (!loser.repairs.empty()) losers.push_back(std::move(loser));
   }
-  if (victims.empty() || !book_instead(item.grants, yielding)) return false;
+  if (losers.empty() || !book_instead(item.grants, yielding)) return false;
   // Those that free come first, so that no revision is overbooked.
-  for (const Repair::Victim* victim : victims) {
-    const ChainPtr other = find(victim->id);
-    Draft loser(*other);
-    Version* version = loser.find_grant(victim->grant).version;
-    if (version == nullptr) continue;  // it went with its twin
-    take_repair(plant(), *version, victim->grant, right);
-    publish(other, std::move(loser));
+  for (const Repair::Loser& loser : losers) {
+    const ChainPtr before = find(loser.id);
+    Draft chain(*before);
+    give_way(tables_, chain, loser.repairs, winner);
+    publish(before, std::move(chain));
   }
   return true;
 }

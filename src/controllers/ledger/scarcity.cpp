@@ -81,15 +81,13 @@ void Scarcity::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
   for (const Sink& sink : sinks_of(spec)) count_end(sink.node);
 }
 
-bool Scarcity::is_scarce(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
+bool Scarcity::is_scarce(const Tables& tables, const Occupancy& occupancy, ResourceIndex resource) const {
   if (sizes_.empty()) return false;
   const Plant& plant = *tables.plant;
-  return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
-    if (is_link_resource(hop.resource)) return is_link_scarce(plant, occupancy, hop.resource);
-    const NodeIndex edge = index_of_resource(hop.resource);
-    return std::ranges::any_of(pools_, [&](const auto& keyed) {
-      return analysis::may_run(plant, keyed.second.stage, edge) && is_short(tables, occupancy, keyed.second, edge);
-    });
+  if (is_link_resource(resource)) return is_link_scarce(plant, occupancy, resource);
+  const NodeIndex edge = index_of_resource(resource);
+  return std::ranges::any_of(pools_, [&](const auto& keyed) {
+    return analysis::may_run(plant, keyed.second.stage, edge) && is_short(tables, occupancy, keyed.second, edge);
   });
 }
 

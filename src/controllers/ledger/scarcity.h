@@ -19,8 +19,7 @@ class Scarcity {
   // Adds a chain's needs, or with a sign of -1 takes them away.
   void count(const Plant& plant, const Spec& spec, std::int64_t sign);
 
-  // On any of its hops.
-  [[nodiscard]] bool is_scarce(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const;
+  [[nodiscard]] bool is_scarce(const Tables& tables, const Occupancy& occupancy, ResourceIndex resource) const;
 
  private:
   // Amounts are summed over the hyperperiod: bytes, or slots of one lane.

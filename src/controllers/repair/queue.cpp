@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "ledger/hit.h"
 #include "model/timers.h"
 
 namespace hollowmere::repair {
@@ -43,16 +44,8 @@ std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
   return parts;
 }
 
-// What ended when a version got the frames may still be draining, and its room is worth a wait.
-bool awaits_drains(const ledger::Ledger& ledger, const Need& need) {
-  const Version& version = *need.version;
-  if (!need.is_last_chance() || !version.has_frames) return false;
-  Micros since_us = version.from_us;
-  const auto is_older = [&](const Holding& holding) { return holding.generation != version.generation; };
-  const bool has_own = std::ranges::any_of(version.grants, is_older);
-  if (has_own && version.displacement) since_us = std::max(since_us, version.displacement->began_us());
-  const Micros until_us = since_us + micros(timers::kRecheckUntil);
-  return since_us != 0 && ledger.tables().time_us < until_us && (has_own || ledger.next_drained() < until_us);
+bool has_flagged_repair(const ledger::Tables& tables, const Chain& chain) {
+  return std::ranges::any_of(chain.grants, [&](const Holding& holding) { return is_flagged(tables, holding); });
 }
 
 // As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
@@ -102,10 +95,10 @@ void Queue::remove(const std::string& id) {
 }
 
 void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
-  if (std::ranges::any_of(chain.grants, [&](const Holding& holding) { return is_provisional(tables, holding); })) {
-    repaired_.insert(chain.id());
-  } else if (!repaired_.empty()) {
-    repaired_.erase(chain.id());
+  if (has_flagged_repair(tables, chain)) {
+    flagged_.insert(chain.id());
+  } else if (!flagged_.empty()) {
+    flagged_.erase(chain.id());
   }
 
   if (lacks_explanation(tables, chain) && (explanations_left_ > 0 || unexplained_.contains(chain.id()))) {
@@ -258,24 +251,28 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
   }
 }
 
-std::vector<Victim> Queue::provisional_grants(const ledger::Ledger& ledger, const ledger::Right& first) {
-  // Each deadline makes a round of its own, for which a chain near the end of its two seconds has no time.
-  const bool has_time =
-      first.failure && ledger.tables().time_us < first.failure->began_us() + micros(timers::kRecheckUntil);
-  std::vector<Victim> found;
-  absl::erase_if(repaired_, [&](const std::string& id) {
-    const ChainPtr chain = ledger.find(id);
-    bool is_over = true;
-    for (const Holding& holding : chain->grants) {
-      if (!is_provisional(ledger.tables(), holding)) continue;
-      is_over = false;
-      if (has_time ? first.turn < ledger::turn_of(*chain) : first.turn.first < ledger::turn_of(*chain).first)
-        found.push_back({chain, holding.id, holding.grant});
+// The repaired chains that take part in the final solve for these tasks. Those of earlier failures do not. One
+// failure's silences are dated apart by at most the agents' patience.
+std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks) {
+  const ledger::Tables& tables = ledger.tables();
+  Micros onset_us = kNever;
+  for (const Task& task : tasks) {
+    if (const auto& failure = task.need.version->displacement)
+      onset_us = std::min(onset_us, onset_of(tables, *failure));
+  }
+  std::vector<HitChain> found;
+  absl::erase_if(flagged_, [&](const std::string& id) {
+    HitChain hit{ledger.find(id)};
+    if (!hit.chain || !has_flagged_repair(tables, *hit.chain)) return true;
+    if (hit.turn() <= tasks.front().turn()) return false;
+    for (const Holding& holding : hit.chain->grants) {
+      const std::optional<Displacement> failure = hit_by(tables, holding);
+      if (failure && failure->since_us + micros(timers::kMostPatience) >= onset_us) hit.repairs.push_back(holding.id);
     }
-    return is_over;
+    if (!hit.repairs.empty()) found.push_back(std::move(hit));
+    return false;
   });
-  std::ranges::sort(found, {},
-                    [](const Victim& victim) { return std::pair(ledger::turn_of(*victim.chain), victim.id); });
+  std::ranges::sort(found, {}, [](const HitChain& hit) { return std::pair(hit.turn(), hit.repairs.front()); });
   return found;
 }
 
@@ -288,32 +285,10 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   const auto or_committed = [](const std::optional<Need>& need, const Chain& chain) {
     return need.value_or(Need{.version = &chain.committed()});
   };
-  const ledger::Right first_right = ledger::right_of(*or_committed(need_in_turn(*first), *first).version);
-  std::vector<Victim> candidates;
-  if (rank == Class::last_chance) {
-    candidates = provisional_grants(ledger, first_right);
-    options.held = parts_where(tables, &Health::is_last_resort);
-  }
+  if (rank == Class::last_chance) options.held = parts_where(tables, &Health::is_last_resort);
   if (time_passes_ && (rank == Class::last_chance || rank == Class::candidate))
     options.doubted = parts_where(tables, is_in_doubt);
-  const auto spares = [&](const ledger::Right& right) {
-    return [&](const Victim& victim) {
-      return !may_preempt(tables, right, *victim.chain,
-                          *std::ranges::find(victim.chain->grants, victim.id, &Holding::id));
-    };
-  };
-  options.victims = candidates;
-  const auto spared = static_cast<std::ptrdiff_t>(std::erase_if(options.victims, spares(first_right)));
-  // The chains of a round share their last resorts, so they must have the same right to them.
-  absl::flat_hash_map<std::tuple<PartIndex, Micros, std::int32_t>, bool> alike;
-  const auto is_alike = [&](const ledger::Right& right) {
-    if (candidates.empty() || right.version == first_right.version) return true;
-    const Displacement cause = right.failure.value_or(Displacement{});
-    const auto [known, is_new] = alike.try_emplace({cause.cause, cause.since_us, right.turn.second});
-    if (is_new) known->second = std::ranges::count_if(candidates, spares(right)) == spared;
-    return known->second;
-  };
-  const bool one_priority = !candidates.empty() || !options.held.empty();
+  if (time_passes_) options.next_drained_us = ledger.next_drained();
 
   options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
@@ -328,15 +303,13 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     const std::optional<Need> need = need_in_turn(*chain);
-    const ledger::Right right = ledger::right_of(*or_committed(need, *chain).version);
-    if (one_priority && right.turn.first != first_right.turn.first) break;
+    // A chain that is out may have a flagged repair too. It must first be known whether it keeps that.
+    if (rank == Class::last_chance && !tasks.empty() && tasks.front().turn() < ledger::turn_of(*chain) &&
+        has_flagged_repair(tables, *chain))
+      break;
     stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
     const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
     if (!options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages) break;
-    if (!is_alike(right)) {
-      ++next;
-      continue;
-    }
     if (rank == Class::explanation ? !chain->over() : !need) {
       ++next;
       remove(chain->id());
@@ -345,11 +318,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     Entry& entry = entries_.at(chain->id());
     if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
       entry.waits_until = now + patience_with_doubt(tables, *need);
-    Task& task = tasks.emplace_back(Task{chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
-    task.awaits_drains = time_passes_ && awaits_drains(ledger, task.need);
+    tasks.push_back({chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
   }
+  if (rank == Class::last_chance && !tasks.empty()) options.hit = hit_chains(ledger, tasks);
   return tasks;
 }
 

@@ -102,7 +102,7 @@ class Queue {
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
-  [[nodiscard]] std::vector<Victim> provisional_grants(const ledger::Ledger& ledger, const ledger::Right& first);
+  [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
                                              Round::Options& options);
 
@@ -114,7 +114,7 @@ class Queue {
   absl::flat_hash_set<PartIndex> closed_;      // the parts that take no grants
   absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time
   HostTime doubts_end_ = host_time(kNever);
-  absl::flat_hash_set<std::string> repaired_;  // every chain with a provisional grant, and some that had one
+  absl::flat_hash_set<std::string> flagged_;  // every chain with a flagged repair, and some that had one
 
   // The revoked chains that have yet to say what was short, and what has opened since the first of them.
   absl::flat_hash_set<std::string> unexplained_;

@@ -8,7 +8,7 @@
 
 #include "ledger/drained_hosts.h"
 #include "model/protection.h"
-#include "model/rivals.h"
+#include "model/timers.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
 
@@ -18,8 +18,6 @@ namespace {
 using ledger::Need;
 using Result = Task::Result;
 
-// A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in parallel.
-constexpr std::size_t kMostRefusals = 16;
 // With more, a group's share of the nodes is soon full, and it takes the others' gaps after all.
 constexpr std::size_t kMostShares = 6;
 constexpr std::string_view kNoOtherPlace = ", and there is no other place";
@@ -97,11 +95,16 @@ bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, cons
   return ends_to_spare(tables, task.need).empty() && !planner.fits_when_empty(least);
 }
 
-// Healing readmits the revoked ones, since it alone knows whether a higher priority needs their homes.
-bool waits_for_home(const ledger::Tables& tables, planner::Planner& planner, const Task& task) {
-  const Chain& chain = *task.chain;
-  if (!ledger::can_be_healed(tables, chain)) return false;
-  return chain.over() || (may_go_home(task.need) && free_home(tables, planner, chain).empty());
+// What ended when a version got the frames may still be draining, and its room is worth a wait.
+bool awaits_drains(const Need& need, Micros now_us, Micros next_drained_us) {
+  const Version& version = *need.version;
+  if (!need.is_last_chance() || !version.has_frames) return false;
+  Micros since_us = version.from_us;
+  const auto is_older = [&](const Holding& holding) { return holding.generation != version.generation; };
+  const bool has_own = std::ranges::any_of(version.grants, is_older);
+  if (has_own && version.displacement) since_us = std::max(since_us, version.displacement->began_us());
+  const Micros until_us = since_us + micros(timers::kRecheckUntil);
+  return since_us != 0 && now_us < until_us && (has_own || next_drained_us < until_us);
 }
 
 RefusalPtr revocation_of(const Task& task) {
@@ -130,11 +133,6 @@ bool can_promote(const ledger::Tables& tables, const Need& need) {
 
 bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.grants, grant, &Holding::id) > 0; }
 
-void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) {
-  for (const PartIndex part : parts)
-    workspace.planner.set_open(part, open || workspace.view->health[part].takes_grants());
-}
-
 }  // namespace
 
 bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
@@ -158,6 +156,7 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
       options_(std::move(options)),
       group_of_(tasks_.size()),
       stale_(tasks_.size()),
+      time_us_(tables.time_us),
       command_{.plant_version = tables.plant_version, .basis = tables.reliefs} {
   absl::flat_hash_map<std::size_t, std::size_t> numbers;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
@@ -182,11 +181,20 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
   }
 }
 
-bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
-  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, *task.need.version, holding); };
-  return task.need.has_last_resort() && (!options_.victims.empty() || !options_.held.empty() ||
-                                         !ledger::parts_to_stay_on(tables, *task.need.version).empty() ||
-                                         std::ranges::any_of(task.need.version->grants, is_kept));
+std::span<const HitChain> Round::hit_behind(const Task& task) const {
+  return {std::ranges::upper_bound(options_.hit, task.turn(), {}, &HitChain::turn), options_.hit.end()};
+}
+
+// Healing readmits the revoked ones, since it alone knows whether a higher priority needs their homes.
+bool Round::waits_for_home(job_pool::Workspace& workspace, const Task& task) const {
+  const Chain& chain = *task.chain;
+  if (!options_.is_homecoming || !ledger::can_be_healed(*workspace.view, chain)) return false;
+  return chain.over() || (may_go_home(task.need) && free_home(*workspace.view, workspace.planner, chain).empty());
+}
+
+void Round::set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) {
+  for (const PartIndex part : parts)
+    workspace.planner.set_open(part, open || workspace.view->health[part].takes_grants());
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
@@ -211,6 +219,8 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
       means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
   for (const PartIndex part : kept) trial.planner().set_open(part, true);
   planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share);
+  if (!is_line(task.need.spec()))
+    split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false), plan);
   for (const PartIndex part : kept) trial.planner().set_open(part, false);
   auto* grants = std::get_if<job_pool::Grants>(&plan);
   // The ledger would refuse what does not fit here, and the chain would then be neither placed nor revoked.
@@ -235,7 +245,12 @@ void Round::draft(job_pool::Workspace& workspace) {
   std::vector<PartIndex> opened = options_.held;
   opened.insert(opened.end(), options_.doubted.begin(), options_.doubted.end());
   std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, opened); });
-  std::optional<Trial> without_victims;
+  set_open(workspace, opened, true);
+  // The repairs are released from the last, so that those which an earlier task may take are the only ones to come
+  // back.
+  Trial without_repairs(workspace.planner);
+  std::vector<std::size_t> marks{0};  // of that trial, by the number of hit chains that it lacks
+  std::vector<std::size_t> with_more_room;
   for (std::size_t group = next_group_++; group < groups_.size(); group = next_group_++) {
     bool searches = false;
     for (const std::size_t index : groups_[group]) {
@@ -250,14 +265,26 @@ void Round::draft(job_pool::Workspace& workspace) {
       task.why = make_refusal(Reason::path_unhealthy, std::move(*why));
     }
     if (!searches) continue;
-    if (!without_victims) {
-      without_victims.emplace(workspace.planner);
-      for (const Victim& victim : options_.victims) without_victims->release(victim.grant);
-      set_open(workspace, opened, true);
+    const std::span<const HitChain> behind = hit_behind(tasks_[groups_[group].front()]);
+    marks.resize(std::min(marks.size(), behind.size() + 1));
+    for (without_repairs.undo_to(marks.back()); marks.size() <= behind.size();) {
+      const HitChain& hit = behind[behind.size() - marks.size()];
+      for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
+      marks.push_back(without_repairs.mark());
     }
     draft_group(workspace, groups_[group]);
+    if (!behind.empty()) with_more_room.insert(with_more_room.end(), groups_[group].begin(), groups_[group].end());
   }
-  if (without_victims) set_open(workspace, opened, false);
+  without_repairs.undo_to(0);
+  for (const std::size_t index : with_more_room) draft_in_free_room(workspace, tasks_[index]);
+  set_open(workspace, opened, false);
+}
+
+// The search is a heuristic. It can fail with the room of others' repairs, and succeed without.
+void Round::draft_in_free_room(job_pool::Workspace& workspace, Task& task) {
+  if (task.result != Result::no_room || workspace.progress.abandoned) return;
+  Trial trial(workspace.planner);
+  if (place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
 }
 
 void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group) {
@@ -268,7 +295,7 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
     Task& task = tasks_[index];
     if (refusals == kMostRefusals || workspace.progress.abandoned) return;
     if (task.result == Result::cut_off) continue;
-    if (options_.is_homecoming && waits_for_home(*workspace.view, workspace.planner, task)) {
+    if (waits_for_home(workspace, task)) {
       task.result = Result::no_room;
       continue;
     }
@@ -284,23 +311,25 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
 void Round::refresh(const ledger::Ledger& ledger) {
   for (std::size_t index = 0; index < tasks_.size(); ++index)
     stale_[index] = ledger.find(tasks_[index].chain->id()) != tasks_[index].chain;
-  std::erase_if(options_.victims, [&](const Victim& victim) {
-    const ChainPtr chain = ledger.find(victim.chain->id());
-    return !chain || !holds(*chain, victim.id);
-  });
+  for (HitChain& hit : options_.hit) {
+    const ChainPtr chain = ledger.find(hit.chain->id());
+    const bool is_same = chain && ledger::turn_of(*chain) == hit.turn();
+    std::erase_if(hit.repairs, [&](GrantId repair) { return !is_same || !holds(*chain, repair); });
+    hit.chain = chain;
+  }
+  std::erase_if(options_.hit, [](const HitChain& hit) { return hit.repairs.empty(); });
 }
 
 void Round::merge(job_pool::Workspace& workspace) {
   Trial trial(workspace.planner);
-  const std::vector<Task*> desperate = merge_drafts(workspace, trial);
-  if (!desperate.empty()) use_last_resort(workspace, trial, desperate);
-  if (options_.explains) explain_or_place(workspace, trial);
+  const std::vector<Task*> order = solve(workspace, trial);
+  for (Task* task : order) explain_or_place(workspace, trial, *task);
   for (const GrantPtr& grant : options_.opened.grants) {
     if (const std::size_t before = trial.mark(); !workspace.view->takes_grant(*grant) || !trial.book(grant))
       trial.undo_to(before);
   }
   for (const PartIndex part : options_.opened.parts) workspace.planner.set_open(part, false);
-  write_command(workspace);
+  for (Task* task : order) write_item(workspace, *task);
   set_open(workspace, options_.opened.parts, false);
 }
 
@@ -308,98 +337,43 @@ void Round::discard() {
   for (Task& task : tasks_) task.result = Result::untried;
 }
 
-// Returns the tasks that only a last resort can help.
-std::vector<Task*> Round::merge_drafts(job_pool::Workspace& workspace, Trial& trial) {
-  const ledger::Tables& tables = *workspace.view;
-  std::vector<Task*> desperate;
-  // A drafted "no" stands as long as the drafts before it in its group do.
-  std::vector<bool> upset(groups_.size());
-  std::size_t refusals = 0;
-  bool stopped = false;
-  for (std::size_t index = 0; index < tasks_.size(); ++index) {
-    Task& task = tasks_[index];
-    const bool stands = task.only_explains() || task.result == Result::cut_off ||
-                        (task.result == Result::no_room && !upset[group_of_[index]]);
-    if (stands && !stale_[index]) continue;
-    // No chain is placed before an earlier one has been tried.
-    stopped |= task.result == Result::untried || refusals == kMostRefusals || workspace.progress.abandoned;
-    const job_pool::Grants drafted = task.grants;
-    if (stopped || stale_[index]) {
-      task.result = Result::untried;
-    } else if (options_.is_homecoming && waits_for_home(tables, workspace.planner, task)) {
-      task.result = Result::no_room;
-    } else if (place(tables, trial, task, Means::usual)) {
-      task.result = Result::placed;
-    } else {
-      const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(options_.doubted, part); };
-      const bool waits = task.may_wait && std::ranges::any_of(drafted, [&](const GrantPtr& grant) {
-                           return any_part(*tables.plant, *grant, is_doubted);
-                         });
-      task.result = waits ? Result::in_doubt : Result::no_room;
-      ++refusals;
-      if (has_last_resort(tables, task)) desperate.push_back(&task);
+// The search for the reason may come upon a place, now that the others have theirs.
+void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task& task) {
+  if (!options_.explains || task.result != Result::no_room || task.only_explains() || !task.need.is_last_chance())
+    return;
+  task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
+  if (!task.why && place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
+}
+
+void Round::write_item(job_pool::Workspace& workspace, Task& task) {
+  task.awaits_drains = options_.next_drained_us && awaits_drains(task.need, time_us_, *options_.next_drained_us);
+  if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
+  if (task.result == Result::in_doubt) return;
+  const Version& version = *task.need.version;
+  ledger::Repair::Item item{.id = version.id(),
+                            .spec_revision = version.spec_revision,
+                            .generation = version.generation,
+                            .is_loser = task.is_loser};
+  item.promotes = task.promotes = task.result != Result::untried && can_promote(*workspace.view, task.need);
+  if (task.result == Result::placed) {
+    item.grants = task.grants;
+    item.replaces = task.replaces;
+    item.twin = task.twin;
+    item.preempts = task.preempts;
+    if (task.need.has_lost_a_sink && task.need.kind == Need::branch) {
+      if (GrantPtr rest = remnant_for(*workspace.view, version, task.need)) item.remnant = std::move(rest);
     }
-    if (!drafted.empty() && (task.result != Result::placed || task.grants != drafted)) upset[group_of_[index]] = true;
+  } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
+    if (version.over() && workspace.progress.abandoned) task.result = Result::untried;
+    if (task.result == Result::no_room && options_.explains && task.only_explains())
+      task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
+    if (version.over() && task.result == Result::untried) return;
+    if (version.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
+    item.revocation = revocation_of(task);
+  } else if (!item.promotes) {
+    return;
   }
-  return desperate;
-}
-
-void Round::use_last_resort(job_pool::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks) {
-  for (const Victim& victim : options_.victims) trial.release(victim.grant);
-  set_open(workspace, options_.held, true);
-  for (Task* task : tasks) {
-    if (!place(*workspace.view, trial, *task, Means::last_resort)) continue;
-    task->result = Result::placed;
-  }
-  set_open(workspace, options_.held, false);
-  for (const Victim& victim : options_.victims) {
-    const std::size_t before = trial.mark();
-    if (trial.book(victim.grant)) continue;
-    trial.undo_to(before);
-    preempted_.push_back(&victim);
-  }
-}
-
-// The search is a heuristic. It can fail with the victims' room, as the draft had it, and succeed without.
-void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial) {
-  for (Task& task : tasks_) {
-    if (task.result != Result::no_room || task.only_explains() || !task.need.is_last_chance()) continue;
-    task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
-    if (!task.why && place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
-  }
-}
-
-void Round::write_command(job_pool::Workspace& workspace) {
-  for (Task& task : tasks_) {
-    if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
-    if (task.result == Result::in_doubt) continue;
-    const Version& version = *task.need.version;
-    ledger::Repair::Item item{
-        .id = version.id(), .spec_revision = version.spec_revision, .generation = version.generation};
-    item.promotes = task.promotes = task.result != Result::untried && can_promote(*workspace.view, task.need);
-    if (task.result == Result::placed) {
-      item.grants = task.grants;
-      item.replaces = task.replaces;
-      item.twin = task.twin;
-      if (task.need.has_lost_a_sink && task.need.kind == Need::branch) {
-        if (GrantPtr rest = remnant_for(*workspace.view, version, task.need)) item.remnant = std::move(rest);
-      }
-      for (const Victim* victim : preempted_) {
-        if (are_rivals(*workspace.view->plant, *task.grants.front(), *victim->grant))
-          item.preempts.push_back({victim->chain->id(), victim->id});
-      }
-    } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
-      if (version.over() && workspace.progress.abandoned) task.result = Result::untried;
-      if (task.result == Result::no_room && options_.explains && task.only_explains())
-        task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
-      if (version.over() && task.result == Result::untried) continue;
-      if (version.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
-      item.revocation = revocation_of(task);
-    } else if (!item.promotes) {
-      continue;
-    }
-    command_.items.push_back(std::move(item));
-  }
+  command_.items.push_back(std::move(item));
 }
 
 }  // namespace hollowmere::repair

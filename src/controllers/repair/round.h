@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 #include "job_pool/job.h"
 #include "ledger/ledger.h"
 #include "repair/connectivity.h"
+#include "repair/split_plant.h"
 #include "repair/trial.h"
 
 namespace hollowmere::repair {
@@ -25,32 +27,40 @@ struct Task {
   };
 
   ChainPtr chain;
-  ledger::Need need;           // if the task is to explain a revocation, it has only its version
-  bool may_wait = false;       // for a doubt to be settled, rather than be revoked
-  bool awaits_drains = false;  // or for grants that are about to be freed
+  ledger::Need need;      // if the task is to explain a revocation, it has only its version
+  bool may_wait = false;  // for a doubt to be settled, rather than be revoked
+  bool is_loser = false;  // this round takes its repair, and `chain` is its status after that
 
   Result result = Result::untried;
   job_pool::Grants grants;
   GrantId twin = 0;
   std::vector<GrantId> replaces;
-  bool promotes = false;  // failing the grants, its fallback becomes its grant
-  RefusalPtr why;         // it has no place, if that is known
+  std::vector<ledger::Repair::Loser> preempts;
+  bool awaits_drains = false;  // it is `in_doubt` for grants that are about to be freed
+  bool promotes = false;       // failing the grants, its fallback becomes its grant
+  RefusalPtr why;              // it has no place, if that is known
 
   [[nodiscard]] bool only_explains() const { return need.version->over() && need.kind != ledger::Need::readmission; }
+  [[nodiscard]] ledger::Turn turn() const { return ledger::turn_of(*chain); }
 };
 
-// A provisional grant that gives way if a chain of the round would otherwise be revoked.
-struct Victim {
+// A chain whose flagged repairs give way if one that comes before it would otherwise be revoked.
+struct HitChain {
   ChainPtr chain;
-  GrantId id = 0;
-  GrantPtr grant;
+  std::vector<GrantId> repairs;
+
+  [[nodiscard]] ledger::Turn turn() const { return ledger::turn_of(*chain); }
+  [[nodiscard]] const GrantPtr& grant(GrantId id) const {
+    return std::ranges::find(chain->grants, id, &Holding::id)->grant;
+  }
 };
 
 // The planning of one Repair command, in two steps.
 //
 // First any number of threads draft plans for groups of chains, each group as if it were alone. Then one thread merges
 // the drafts in the order of the tasks, and plans again those that collide. So an earlier task never loses room to a
-// later one, and the result does not depend on the number of threads.
+// later one, and the result does not depend on the number of threads. At a final verdict, the chains that the failure
+// has hit and that have a repair take part in the merge too.
 //
 // Each step leaves its planner as it found it. That planner must have booked just what the ledger held when the round
 // was made, or last refreshed.
@@ -69,10 +79,11 @@ class Round {
     bool explains = false;       // a chain without room gets the numbers, at the cost of several more searches
     bool is_homecoming = false;  // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
-    std::vector<Victim> victims;  // the last to give way first
+    std::vector<HitChain> hit;  // by their turns
     std::vector<PartIndex> held;
-    std::vector<PartIndex> doubted;  // it cannot use these, but may wait for them
-    Opened opened;                   // it is left out of their explanations
+    std::vector<PartIndex> doubted;         // it cannot use these, but may wait for them
+    std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
+    Opened opened;                          // it is left out of their explanations
   };
 
   using Share = std::pair<std::uint32_t, std::uint32_t>;  // `shares` and `share` of planner::PlanOptions
@@ -95,13 +106,23 @@ class Round {
  private:
   enum class Means : std::uint8_t { usual, last_resort };
 
-  [[nodiscard]] bool has_last_resort(const ledger::Tables& tables, const Task& task) const;
+  // A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in
+  // parallel.
+  static constexpr std::size_t kMostRefusals = 16;
+
+  class Solve;  // the merge itself
+
+  // Those of Options::hit that come after the task.
+  [[nodiscard]] std::span<const HitChain> hit_behind(const Task& task) const;
   void draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group);
-  std::vector<Task*> merge_drafts(job_pool::Workspace& workspace, Trial& trial);
-  void use_last_resort(job_pool::Workspace& workspace, Trial& trial, const std::vector<Task*>& tasks);
-  static bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
-  void explain_or_place(job_pool::Workspace& workspace, Trial& trial);
-  void write_command(job_pool::Workspace& workspace);
+  void draft_in_free_room(job_pool::Workspace& workspace, Task& task);
+  bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
+  [[nodiscard]] bool waits_for_home(job_pool::Workspace& workspace, const Task& task) const;
+  static void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open);
+  // Returns the tasks and the losers, in the order in which they have had their turns.
+  std::vector<Task*> solve(job_pool::Workspace& workspace, Trial& trial);
+  void explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task& task);
+  void write_item(job_pool::Workspace& workspace, Task& task);
 
   std::vector<Task> tasks_;
   Options options_;
@@ -111,7 +132,9 @@ class Round {
   std::atomic<std::size_t> next_group_ = 0;
   std::once_flag surveyed_;
   std::optional<Connectivity> connectivity_;
-  std::vector<const Victim*> preempted_;
+  SplitPlant split_plant_;
+  std::deque<Task> losers_;
+  Micros time_us_;  // of the ledger, when the round was made
   ledger::Repair command_;
 };
 

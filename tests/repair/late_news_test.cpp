@@ -1,12 +1,11 @@
-// Repairs that the README's known issues tell of. Their marked checks are expected to fail.
+// Repairs when news comes late, or from agents that are out of touch.
 
 #include "fixture.h"
-#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
 
-class OpenRepairs : public RepairTest {
+class LateNews : public RepairTest {
  protected:
   static Spec spec_on(std::vector<NodeIndex> on, std::int32_t startup_us = 0) {
     Spec spec = chain_spec("c");
@@ -30,11 +29,13 @@ class OpenRepairs : public RepairTest {
       leader.mend();
     }
   }
-  // Promise 6, once its two seconds are over.
-  bool is_settled() { return state("c") != State::displaced; }
+  void expect_it_to_await(NodeIndex agent) {
+    EXPECT_EQ(state("c"), State::admitted);
+    EXPECT_EQ(unconfirmed_of(*ledger.find("c")), std::vector{agent});
+  }
 };
 
-TEST_F(OpenRepairs, AChainGetsRoomThatOpensLateInItsTwoSeconds) {
+TEST_F(LateNews, AChainGetsRoomThatOpensLateInItsTwoSeconds) {
   run_on(kEdgeA, "c", 5);
   run_on(kEdgeB, "stays", 5);
   run_on(kEdgeC, "leaves", 5);
@@ -45,10 +46,10 @@ TEST_F(OpenRepairs, AChainGetsRoomThatOpensLateInItsTwoSeconds) {
   ASSERT_TRUE(ledger.find("leaves")->grants.empty());
   leader.commit();
   leader.mend();
-  expected_failure("N274", state("c") != State::revoked);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
-TEST_F(OpenRepairs, ADrainLeavesATimedChangeItsReadyGrantUntilTheNextIsReady) {
+TEST_F(LateNews, ADrainLeavesATimedChangeItsReadyGrantUntilTheNextIsReady) {
   put(spec_on({kEdgeA, kEdgeB}, 6 * kSecond), Instant{100 * kSecond, 6});
   start("c");
   const auto [drained, phase] = grants("c").at(0);
@@ -60,17 +61,17 @@ TEST_F(OpenRepairs, ADrainLeavesATimedChangeItsReadyGrantUntilTheNextIsReady) {
   EXPECT_EQ(std::ranges::count(held, std::pair(drained, Phase::active)), 1);
 }
 
-TEST_F(OpenRepairs, ANewChainWhoseStartCannotBeReportedIsNotDisplacedForLong) {
+TEST_F(LateNews, ANewChainWhoseStartCannotBeReportedIsNotDisplacedForLong) {
   put(spec_on({kEdgeA}));
   set(kCamera, Condition::unreachable);
   wait(10);
-  expected_failure("K28", is_settled());
+  expect_it_to_await(kCamera);
   set(kCamera, Condition::healthy);
   start("c");
   EXPECT_EQ(state("c"), State::running);
 }
 
-TEST_F(OpenRepairs, NorIsOneWhoseFallbackCannotReportItsStart) {
+TEST_F(LateNews, NorIsOneWhoseFallbackCannotReportItsStart) {
   Spec spec = spec_on({kEdgeA, kEdgeB}, 2 * kSecond);
   spec.protection = Protection::edge;
   put(spec);
@@ -80,7 +81,7 @@ TEST_F(OpenRepairs, NorIsOneWhoseFallbackCannotReportItsStart) {
   for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) set(edge, condition);
   wait(10);
   ASSERT_EQ(grants("c", true).size(), 1U);
-  expected_failure("K28", is_settled());
+  expect_it_to_await(kCamera);
 }
 
 // kEdgeA has two lanes and two cables, the second by way of another switch. Only kEdgeB is beside it.
@@ -139,7 +140,10 @@ TEST_F(MuteNode, LeavesTheOnlyRoomToTheHigherPriority) {
   EXPECT_EQ(state("low"), State::revoked);
 }
 
-TEST_F(MuteNode, AlsoBesideAStarvedNeighbour) { expected_failure("K34", of_the_higher(true) != State::revoked); }
+TEST_F(MuteNode, AlsoBesideAStarvedNeighbour) {
+  EXPECT_NE(of_the_higher(true), State::revoked);
+  EXPECT_EQ(state("low"), State::revoked);
+}
 
 }  // namespace
 }  // namespace hollowmere::repair

@@ -1,0 +1,25 @@
+#pragma once
+
+// The chains that a failure has hit. Their repairs are flagged, and only a flagged repair can be taken back. Which of
+// them are is for the leader's final solve to say (repair/solve.cpp).
+
+#include <optional>
+#include <span>
+
+#include "ledger/draft.h"
+
+namespace hollowmere::ledger {
+
+// A flag lapses with the two seconds in which its chain must run again.
+bool is_flagged(const Tables& tables, const Holding& holding);
+
+// The failure that a flagged repair has escaped. Nothing if its chain has only met a false alarm.
+std::optional<Displacement> hit_by(const Tables& tables, const Holding& holding);
+
+// When the failure began. The links of a dying node can fall silent one after another, so that is the first of those.
+Micros onset_of(const Tables& tables, const Displacement& failure);
+
+// Takes those repairs from the chain, for the sake of `winner`. It is then displaced by its own failure again.
+void give_way(const Tables& tables, Draft& chain, std::span<const GrantId> repairs, const Spec& winner);
+
+}  // namespace hollowmere::ledger

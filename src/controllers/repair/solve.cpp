@@ -1,0 +1,195 @@
+// The merge of a round: one pass over its chains, by priority and then by deadline.
+//
+// Each chain that is out takes free room if there is any. At its final verdict it may also take the room of the flagged
+// repairs that come after it. A hit chain keeps its repair if that still fits when its own turn comes. Otherwise it is
+// a loser, and has its turn as one more chain that is out.
+
+#include <algorithm>
+
+#include "ledger/hit.h"
+#include "model/rivals.h"
+#include "repair/round.h"
+
+namespace hollowmere::repair {
+
+using Result = Task::Result;
+
+class Round::Solve {
+ public:
+  Solve(Round& round, job_pool::Workspace& workspace, Trial& trial)
+      : round_(round), workspace_(workspace), tables_(*workspace.view), trial_(trial), upset_(round.groups_.size()) {
+    for (Task& task : round.tasks_) order_.push_back(&task);
+  }
+
+  std::vector<Task*> run() {
+    while (next_ < order_.size()) {
+      if (const std::optional<std::size_t> first = use_free_room()) use_last_resort(*first);
+    }
+    for (Task* task : order_) leave_to_next_round_if_in_doubt(*task);
+    return std::move(order_);
+  }
+
+ private:
+  [[nodiscard]] std::size_t index_of(const Task& task) const { return &task - round_.tasks_.data(); }
+  [[nodiscard]] bool is_stale(const Task& task) const { return !task.is_loser && round_.stale_[index_of(task)]; }
+
+  // A drafted "no" stands as long as the drafts before it in its group do, and the repairs that come before it.
+  [[nodiscard]] bool stands(const Task& task) const {
+    if (task.is_loser || is_stale(task)) return false;
+    return task.only_explains() || task.result == Result::cut_off ||
+           (task.result == Result::no_room && task.grants.empty() && !upset_[round_.group_of_[index_of(task)]] &&
+            (!first_loser_ || task.turn() < *first_loser_));
+  }
+
+  [[nodiscard]] bool has_last_resort(const Task& task) const {
+    const Version& version = *task.need.version;
+    const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables_, version, holding); };
+    return task.need.has_last_resort() &&
+           (!round_.hit_behind(task).empty() || !round_.options_.held.empty() ||
+            !ledger::parts_to_stay_on(tables_, version).empty() || std::ranges::any_of(version.grants, is_kept));
+  }
+
+  // Releasing the hit chains' repairs is slow, so it is done once for each series of tasks that find no free room. This
+  // goes on to the end of the next such series, and returns where that began.
+  std::optional<std::size_t> use_free_room() {
+    std::optional<std::size_t> first;
+    for (desperate_.clear(); next_ < order_.size(); ++next_) {
+      Task& task = *order_[next_];
+      if (stands(task)) continue;
+      const std::size_t before = trial_.mark();
+      try_free_room(task);
+      if (task.result == Result::placed && first) {
+        // An earlier task may need a part of that room.
+        trial_.undo_to(before);
+        break;
+      }
+      if (task.result == Result::placed || task.result == Result::untried || !has_last_resort(task)) continue;
+      desperate_.push_back(&task);
+      if (!first) first = next_;
+    }
+    return first;
+  }
+
+  void try_free_room(Task& task) {
+    // No chain is placed before an earlier one has been tried.
+    has_stopped_ |= task.result == Result::untried || refusals_ == kMostRefusals || workspace_.progress.abandoned;
+    const job_pool::Grants drafted = task.grants;
+    if (has_stopped_ || is_stale(task)) {
+      task.result = Result::untried;
+    } else if (round_.waits_for_home(workspace_, task)) {
+      task.result = Result::no_room;
+    } else if (round_.place(tables_, trial_, task, Means::usual)) {
+      task.result = Result::placed;
+    } else {
+      const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(round_.options_.doubted, part); };
+      const bool waits = task.may_wait && std::ranges::any_of(drafted, [&](const GrantPtr& grant) {
+                           return any_part(*tables_.plant, *grant, is_doubted);
+                         });
+      task.result = waits ? Result::in_doubt : Result::no_room;
+      ++refusals_;
+    }
+    if (!task.is_loser && !drafted.empty() && (task.result != Result::placed || task.grants != drafted))
+      upset_[round_.group_of_[index_of(task)]] = true;
+  }
+
+  // For the series from `first` up to `next_`. It ends early if a loser comes before the rest of it.
+  void use_last_resort(std::size_t first) {
+    std::vector<HitChain>& all = round_.options_.hit;
+    auto hit = all.end() - std::ssize(round_.hit_behind(*order_[first]));
+    for (const HitChain& one : std::span(hit, all.end())) {
+      for (const GrantId repair : one.repairs) trial_.release(one.grant(repair));
+    }
+    const std::size_t known_losers = round_.losers_.size();
+    bool has_loser = false;
+    set_open(workspace_, round_.options_.held, true);
+    for (const std::size_t end = std::exchange(next_, first); next_ < end; ++next_) {
+      Task& task = *order_[next_];
+      for (; hit != all.end() && hit->turn() <= task.turn(); ++hit) has_loser |= !keeps_its_repairs(*hit);
+      if (has_loser) break;
+      if (std::ranges::count(desperate_, &task) > 0 && round_.place(tables_, trial_, task, Means::last_resort))
+        task.result = Result::placed;
+    }
+    set_open(workspace_, round_.options_.held, false);
+    for (; hit != all.end(); ++hit) keeps_its_repairs(*hit);
+    std::erase_if(all, [](const HitChain& one) { return one.repairs.empty(); });
+    for (std::size_t index = known_losers; index < round_.losers_.size(); ++index) {
+      Task& loser = round_.losers_[index];
+      const auto comes_later = [&](const Task* other) { return loser.turn() <= other->turn(); };
+      order_.insert(std::find_if(order_.begin() + static_cast<std::ptrdiff_t>(next_), order_.end(), comes_later),
+                    &loser);
+    }
+  }
+
+  // Books those that still fit. The others go to the tasks of this series that have been placed.
+  bool keeps_its_repairs(HitChain& hit) {
+    ledger::Repair::Loser loser{hit.chain->id()};
+    for (const GrantId repair : hit.repairs) {
+      const std::size_t before = trial_.mark();
+      if (trial_.book(hit.grant(repair))) continue;
+      trial_.undo_to(before);
+      loser.repairs.push_back(repair);
+    }
+    if (loser.repairs.empty()) return true;
+    const Task* winner = nullptr;
+    for (Task* task : desperate_) {
+      if (task->result != Result::placed) continue;
+      const auto is_in_the_way = [&](GrantId repair) {
+        return std::ranges::any_of(task->grants, [&](const GrantPtr& grant) {
+          return are_rivals(*tables_.plant, *grant, *hit.grant(repair));
+        });
+      };
+      if (std::ranges::none_of(loser.repairs, is_in_the_way)) continue;
+      task->preempts.push_back(loser);
+      if (winner == nullptr) winner = task;
+    }
+    first_loser_ = std::min(first_loser_.value_or(hit.turn()), hit.turn());
+    give_way(hit, loser.repairs, (winner != nullptr ? winner : desperate_.front())->need.spec());
+    return false;
+  }
+
+  // As the ledger will. A chain that has other flagged repairs may yet lose those, so it is left to the next round.
+  void give_way(HitChain& hit, const std::vector<GrantId>& lost, const Spec& winner) {
+    ledger::Draft draft(*hit.chain);
+    ledger::give_way(tables_, draft, lost, winner);
+    ledger::settle(tables_, hit.chain.get(), draft);
+    const auto has_gone = [&](GrantId grant) { return draft.find_grant(grant).holding == nullptr; };
+    for (const Holding& holding : hit.chain->grants) {
+      if (has_gone(holding.id) && std::ranges::count(lost, holding.id) == 0) trial_.release(holding.grant);
+    }
+    std::erase_if(hit.repairs, has_gone);
+    hit.chain = std::make_shared<const Chain>(ledger::status_of(tables_, std::move(draft)));
+    const std::optional<ledger::Need> need = need_of(tables_, *hit.chain);
+    if (need && need->is_outage() && hit.repairs.empty())
+      round_.losers_.push_back({hit.chain, *need, true, true, Result::no_room});
+  }
+
+  // Only a draft searches the parts that are in doubt. A chain that has lost its place to an earlier one of this round
+  // may have another there, and is not revoked before that is known.
+  void leave_to_next_round_if_in_doubt(Task& task) {
+    const bool had_a_place = task.is_loser || !task.grants.empty();
+    if (task.result == Result::no_room && task.may_wait && had_a_place && has_placed_ &&
+        !round_.options_.doubted.empty())
+      task.result = Result::untried;
+    has_placed_ |= task.result == Result::placed;
+  }
+
+  Round& round_;
+  job_pool::Workspace& workspace_;
+  const ledger::Tables& tables_;
+  Trial& trial_;
+
+  std::vector<Task*> order_;
+  std::size_t next_ = 0;          // in that order
+  std::vector<Task*> desperate_;  // those of the present series that have a last resort
+  std::vector<bool> upset_;       // by group: one of its drafts has not been kept
+  std::optional<ledger::Turn> first_loser_;
+  std::size_t refusals_ = 0;
+  bool has_stopped_ = false;  // the rest are left to the next round
+  bool has_placed_ = false;
+};
+
+std::vector<Task*> Round::solve(job_pool::Workspace& workspace, Trial& trial) {
+  return Solve(*this, workspace, trial).run();
+}
+
+}  // namespace hollowmere::repair
