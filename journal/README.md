@@ -61,6 +61,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [health](health.md): health as one function of the heartbeats, which replaced the earlier judge.
 - [roll-call](roll-call.md): why a pause or restart of the controllers is no evidence, and counts that never fall.
 - [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
+- [reserve-claims](reserve-claims.md): claims that travel ahead of a fallback's frames, and what no arbiter can know.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.

@@ -56,4 +56,4 @@ I had expected the old estimate to beat the gate. It did in one cell, and was wo
 The estimate is now nowhere worse than the gate in the other areas, so it stays, and the gate is only in the benchmark. In the failed switch's own area it holds more than the gate would on the roomy plant: 42% against about 22%.
 
 On a full plant whose areas reach each other, both stop all admissions until the verdict. That follows from promise 6: any room that opens there is the displaced chains'.
-In the last row they cannot use the far nodes, so some other part must count as contested. I did not trace which.
+In the last row, deadlines of 150 and 200 ms still reach the other areas, which is the likely reason. I did not trace it.

@@ -35,3 +35,8 @@ Nor did it in 1,536 more scenes in which they share a node of one lane, and the 
 
 One camera's agent was cut off before it heard when a graph's trial begins, so the two cameras ran two specs for a second. That is what is left of K10. A sink
 that heard a good result in each of those periods still had them counted as lost, under the old spec.
+
+## In 0.5.0
+
+K70 is mended by [claims that travel ahead of the frames](../reserve-claims.md). `Reserve.IsKeptForAFallbackWhoseFirstFrameHasYetToCome` uses real frames, which take their slots at the start and not at the end.
+K69's chain now stays `admitted`, and names the agent that it waits for. It may still be moved.

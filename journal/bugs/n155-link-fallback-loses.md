@@ -17,3 +17,5 @@ Marking the unrecognizable fallback as having no reserve also kept it from sendi
 **What is left.** Priority 9 still lost 2 to 4 cycles in the tester's scene, since priorities do not count until a silence is confirmed. It also still
 yields if it passes a live node that the rival's fallback covers beside the dead one.
 The two tests of `TwoFailures` show these, and are expected to fail.
+
+**In 0.5.0** a [claim](../reserve-claims.md) names the node that its fallback takes for dead, and when its silence began. Both tests pass, and priority 9 loses no cycle in them.

@@ -14,3 +14,6 @@
 
 **What is left.** On a full ring a pair can be too close, though one on the empty plant is not. Any change of the plant notices that, and the chain then says `standby_missing`.
 No fix was tried. `FullRing` in `admission_test` is expected to fail.
+
+**In 0.5.0** a change of the plant marks a standby by the planner's own rule: only if the empty plant has a pair that is apart. It had marked every pair that shares a part with a way around,
+and only a new standby cleared the mark, for which a full ring has no room. `FullRing` passes.

@@ -26,3 +26,6 @@ In 7,300 rehearsed repairs, none served more sinks than the wiring was said to a
 
 **Not chosen.** The planner could be asked on an empty plant, with a chain that needs next to nothing. Then each miss of its search would be called unavoidable, with exit code 0.
 That is the worse way to err. It was not built.
+
+**In 0.5.0** `repair/wiring` tries each way to bind the stages to nodes that are wired alike, so one stage can no longer be on two islands. Repairs use the same bindings, which ends the second case.
+If that search passes its limit of effort, the loss is still put down to room. The test has moved to `test_planning`.

@@ -18,3 +18,6 @@ protected and with a standby, each followed by a drain, a second death and the n
 **What is left.** On a plant that a failure has split, the search can miss a place that there is. `SplitPlant.AGraphKeepsTheSinkThatItsStagesStillReach` in `admission_test` is one of the random plants' cases, and is expected to fail:
 the graph is revoked, and the same stages are then admitted for one sink. It takes a label on the node that the stages need: with no labels, the graph is repaired.
 The cause was traced no further, and no fix was tried. One plant with only a cable between edge nodes was tried too. It had no labels, and did not show the bug, so that form has no test.
+
+**In 0.5.0** a graph that is refused, or lacks an end, on a plant whose edge nodes are wired differently gets up to four more searches. `repair/wiring` first binds each stage to an island that can serve more of it.
+The search places one branch at a time, so by itself it can put a stage where a later branch has no way. That test passes.

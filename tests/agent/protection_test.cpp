@@ -382,8 +382,7 @@ TEST_P(Fallbacks, WhereTheReserveIsTooSmallTheHigherPriorityGetsIt) {
     protect(one, fallback_for(one, 4));
     protect(other, fallback_for(other, 4));
     silence("edge1", kSecond);
-    // The frames of one may say a moment earlier that the failure is confirmed.
-    EXPECT_LE(missed(rig.delivery(first_is_higher ? "c" : "d")), 1);
+    EXPECT_EQ(missed(rig.delivery(first_is_higher ? "c" : "d")), 0);
     EXPECT_NEAR(missed(rig.delivery(first_is_higher ? "d" : "c")), 100, 3);
   }
 }
@@ -398,7 +397,7 @@ TEST_P(Fallbacks, AlsoIfItsFallbackIsAroundALinkAndTheOtherAroundANodeElsewhere)
   rig.fault(kSw2, {.links = {"l2", "l5"}});
   rig.run(1'300 * kMs);
   EXPECT_GT(switched(), 220);
-  EXPECT_LE(missed(rig.delivery("c")), 1);  // until the failures are confirmed, the priorities do not count
+  EXPECT_EQ(missed(rig.delivery("c")), 0);
 }
 
 // One dead node would explain both silences, and its reserve holds only the fallback that covers it.
@@ -526,8 +525,7 @@ TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
   EXPECT_EQ(missed(rig.delivery("c")), 0);
 }
 
-// Bugs that are still open. The check that a promise asks for is expected to fail.
-class OpenBugs : public Fallbacks {
+class Reserve : public Fallbacks {
  protected:
   Micros gap_of(const Way& way, const Install& fallback) {
     const Grant& grant = *fallback.holding.grant;
@@ -535,6 +533,10 @@ class OpenBugs : public Fallbacks {
   }
   Micros lost_us(const std::string& chain) { return static_cast<Micros>(missed(rig.delivery(chain))) * kPeriod; }
 };
+INSTANTIATE_TEST_SUITE_P(Processes, Reserve, testing::Values(false));
+
+// Bugs that are still open. The check that a promise asks for is expected to fail.
+class OpenBugs : public Reserve {};
 INSTANTIATE_TEST_SUITE_P(Processes, OpenBugs, testing::Values(false));
 
 TEST_P(OpenBugs, K18AnAgentThatIsBusyAsItsLinkDiesKeepsTheStatedGap) {
@@ -558,7 +560,8 @@ TEST_P(OpenBugs, K18AnAgentThatIsBusyAsItsLinkDiesKeepsTheStatedGap) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_us("c"), gap_of(way, fallback)), "gap_of");
 }
 
-TEST_P(OpenBugs, K40AFalseSwitchLeavesTheReserveToARealFailure) {
+// While a link is not heard, nobody can tell it from a second failure.
+TEST_P(Reserve, AFalseSwitchLeavesItToARealFailureAsSoonAsItsLinkIsHeard) {
   const Way needy = protected_way(1, "c");
   const Way mistaken = protected_way(2, "d", 125);
   const Install fallback = fallback_for(needy, 4, 0, link_part(2));
@@ -575,18 +578,17 @@ TEST_P(OpenBugs, K40AFalseSwitchLeavesTheReserveToARealFailure) {
     rig.run(kSecond);
     return lost_us("c");
   };
-  Micros excess_us = 0;
-  for (const Micros after_us : {0 * kMs, 10 * kMs, 20 * kMs, 30 * kMs}) {
-    for (const Micros held_us : {25 * kMs, 40 * kMs, 60 * kMs}) {
-      const Micros allowed_us = std::max(gap_of(needy, fallback), lost_with(false, held_us, after_us));
-      excess_us = std::max(excess_us, lost_with(true, held_us, after_us) - allowed_us);
+  for (const Micros after_us : {0 * kMs, 10 * kMs, 20 * kMs, 30 * kMs, 100 * kMs}) {
+    for (const Micros held_us : {25 * kMs, 40 * kMs, 60 * kMs, 90 * kMs}) {
+      const Micros both_silent_us = ceil_div(std::max<Micros>(0, held_us - after_us), kPeriod) * kPeriod;
+      EXPECT_LE(lost_with(true, held_us, after_us), lost_with(false, held_us, after_us) + both_silent_us)
+          << after_us << " " << held_us;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_us, 0), "excess_us");
 }
 
 // A link under priority 9 fails together with a cable elsewhere, under priority 0. Their fallbacks want one slot.
-class TwoFailures : public OpenBugs {
+class TwoFailures : public Reserve {
  protected:
   std::uint64_t missed_by_the_higher(bool has_rival, std::vector<PartIndex> rival_covers) {
     rig = Rig();
@@ -609,19 +611,19 @@ class TwoFailures : public OpenBugs {
 };
 INSTANTIATE_TEST_SUITE_P(Processes, TwoFailures, testing::Values(false));
 
-TEST_P(TwoFailures, N155TheHigherPriorityHasTheReserveBeforeTheyAreConfirmed) {
+TEST_P(TwoFailures, TheHigherPriorityHasTheReserveBeforeTheyAreConfirmed) {
   ASSERT_EQ(missed_by_the_higher(false, {node_part(kPlc)}), 0);
   const std::uint64_t lost = missed_by_the_higher(true, {node_part(kPlc)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+  EXPECT_EQ(lost, 0);
 }
 
-TEST_P(TwoFailures, N155AndKeepsItIfItPassesALiveNodeThatTheRivalCovers) {
+TEST_P(TwoFailures, AndKeepsItIfItPassesALiveNodeThatTheRivalCovers) {
   ASSERT_EQ(missed_by_the_higher(false, {node_part(kSw2), node_part(kPlc)}), 0);
   const std::uint64_t lost = missed_by_the_higher(true, {node_part(kSw2), node_part(kPlc)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, 1), "lost");
+  EXPECT_EQ(lost, 0);
 }
 
-TEST_P(OpenBugs, K41ASimulatedFallbackLeavesTheReserveToARealOneOfAHigherPriority) {
+TEST_P(Reserve, ASimulatedFallbackLeavesItToARealOneOfAHigherPriority) {
   rig = Rig();
   Carriers carriers(rig);
   rig.run(50 * kMs);
@@ -633,7 +635,40 @@ TEST_P(OpenBugs, K41ASimulatedFallbackLeavesTheReserveToARealOneOfAHigherPriorit
   rig.run(300 * kMs);
   silence("edge1", kSecond);
   ASSERT_LE(missed(rig.delivery("c")), 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(missed(rig.delivery("d")), 90), "missed");
+  EXPECT_GT(missed(rig.delivery("d")), 90);
+}
+
+// Both fallbacks have a job of two milliseconds on a node with one lane. That of the fallback around the link begins
+// before the other's frame has left for the node.
+TEST_P(Reserve, IsKeptForAFallbackWhoseFirstFrameHasYetToCome) {
+  const auto with_job = [](Install fallback, std::int32_t later) {
+    Grant grant = *fallback.holding.grant;
+    grant.hops[2].runs.front().count = 16;
+    grant.hops[2].runs.front().first += later;
+    grant.hops[1].runs.front().first = grant.hops[2].runs.front().first - 8;
+    for (const std::size_t hop : {3, 4}) grant.hops[hop].runs.front().first += 16 + later;
+    Spec spec = *fallback.holding.spec;
+    spec.stages[0].wcet_us = 2 * kMs;
+    fallback.holding.grant = std::make_shared<Grant>(grant);
+    fallback.holding.spec = std::make_shared<Spec>(spec);
+    return fallback;
+  };
+  const auto missed_with = [&](bool has_rival, Micros failure_after_us) {
+    rig = Rig(false, 1, {}, 1);
+    Carriers carriers(rig);
+    rig.run(50 * kMs);
+    const Way covered = attached(protected_way(1, "c", 0, 0));
+    const Way rival = attached(protected_way(2, "d", 125, 9));
+    for (const Way& way : {covered, rival}) rig.admit(way);
+    rig.send(with_job(fallback_for(covered, 4), 13));
+    if (has_rival) rig.send(with_job(fallback_for(rival, 4, 0, link_part(1)), 0));
+    rig.run(300 * kMs + failure_after_us);
+    silence("edge1", 300 * kMs);
+    EXPECT_GT(rig.delivery("c").on_time, 70);
+    return missed(rig.delivery("c"));
+  };
+  for (const Micros after_us : {0 * kMs, 3 * kMs, 7 * kMs})
+    EXPECT_EQ(missed_with(true, after_us), missed_with(false, after_us)) << after_us;
 }
 
 }  // namespace

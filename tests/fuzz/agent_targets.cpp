@@ -63,7 +63,7 @@ std::vector<std::string> agent_seeds() {
                                                         ToAgent(Update{7, Phase::active, 10'000}),
                                                         ToAgent(BeginDuty{"chain", duty}),
                                                         tick,
-                                                        Record(Frame{7, 4, Fate::on_time, 0, 12'000, 700}),
+                                                        Record(Frame{7, 4, Fate::on_time, false, 12'000, 700}),
                                                         Record(Resend{1, 2}),
                                                         Record(DefectNotice{7, 2, 1, {5, 9}, 1}),
                                                         tick,

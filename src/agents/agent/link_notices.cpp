@@ -33,16 +33,20 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
       !is_instant(notice.heard_us) || !is_instant(notice.defect.until_us) ||
       std::abs(notice.defect.until_us - now.plant) > micros(timers::kMaxLag))
     return;
+  // Most lateness passes before anybody has been told of it.
+  if (notice.defect.was_only_late && !failures_.contains(notice.failed)) return;
   Failure& failure = failure_of(notice.failed);
-  failure.told_local = now.local;
+  if (!notice.defect.was_only_late) failure.told_local = now.local;
   const auto found = failure.responses.find(notice.towards);
   if (found == failure.responses.end() || is_repeat(notice.defect, found->second.last, now)) return;
   Response& response = found->second;
+  if (notice.defect.was_only_late && response.last.ended) return;
   response.last = notice.defect;
   absl::erase_if(response.switches, [&](auto& each) {
     auto& [one, clearance, made_up_for_us] = each.second;
     if (!one.apply(grants_, dataplane_, notice.defect, now)) return true;
-    if (one.has_reserve && std::exchange(made_up_for_us, notice.heard_us) != notice.heard_us)
+    if (one.bypass.reserve != protocol::Bypass::none && !notice.defect.was_only_late &&
+        std::exchange(made_up_for_us, notice.heard_us) != notice.heard_us)
       dataplane_.make_up(one.fallback, clearance, notice.heard_us, now);
     return false;
   });

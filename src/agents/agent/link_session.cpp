@@ -271,7 +271,12 @@ std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& 
     defect_from_ = std::min(defect_from_, missed);
     defect_until_ = now.local;
   }
-  if (defect_from_ == kNever) return std::nullopt;
+  const bool went_on = std::exchange(defect_goes_on_, goes_on);
+  if (defect_from_ == kNever) {
+    if (!went_on) return std::nullopt;
+    const Micros end_us = defect_until_ + now.correction_us;
+    return protocol::Defect{.from_us = end_us, .until_us = end_us, .ended = true, .was_only_late = true};
+  }
   // A simulated link's own delay does not hold up a keep-alive, but a real one's would.
   return protocol::Defect{std::exchange(defect_from_, kNever) + now.correction_us + link_delay_us_,
                           defect_until_ + now.correction_us, state_ == LinkState::silent, !goes_on};

@@ -115,6 +115,7 @@ class LinkSession {
   Micros far_missed_local_ = kNever;      // since when the other end says that it misses this one
   Micros defect_from_ = kNever;           // these two by the local clock, for one that has ended
   Micros defect_until_ = 0;
+  bool defect_goes_on_ = false;  // the last one that was taken had not ended
   Micros lateness_us_ = 0;       // the most by which keep-alives were late of late, either way, with none lost
   Micros late_local_ = -kNever;  // when the last one came that was overdue,
   Micros lost_local_ = -kNever;  // and the last that followed a loss

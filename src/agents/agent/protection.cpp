@@ -48,7 +48,10 @@ void ProtectionSwitch::receive(const DefectNotice& notice, const Moment& now) {
 
 void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice, const Moment& now) {
   const Switching switching = FailedHop(grants_, entry, notice.hop).switching_at(notice.place);
-  for (const Switch& each : switching.switches) each.apply(grants_, dataplane_, notice.defect, now);
+  for (Switch each : switching.switches) {
+    each.bypass.far_node.reset();  // it has sent the notice
+    each.apply(grants_, dataplane_, notice.defect, now);
+  }
   for (const auto& [link, place] : switching.upstream) {
     notice.link = index_of_resource(link);
     notice.place = place;

@@ -6,6 +6,7 @@
 
 namespace hollowmere::agent {
 
+using protocol::Bypass;
 using protocol::PlaceIndex;
 
 bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, protocol::Defect defect,
@@ -13,8 +14,7 @@ bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, pr
   const GrantTable::Entry* entry = grants.find(fallback);
   if (entry == nullptr || entry->holding.twin != twin) return false;
   defect.from_us = std::max(defect.from_us, entry->at_us);
-  defect.confirmed &= may_claim;
-  dataplane.switch_over(fallback, defect, avoids_far_node, now);
+  dataplane.switch_over(fallback, defect, bypass, now);
   return true;
 }
 
@@ -47,17 +47,14 @@ PlaceIndex FailedHop::near_place() const {
 // Nobody can tell a dead link from a dead node beyond it. A fallback that avoids that node serves in both cases.
 // Returns whether that settles it.
 bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
-  const auto switch_to = [&](const Ways& ways, bool avoids_far_node, bool has_reserve) {
+  const auto switch_to = [&](const Ways& ways, Bypass::Reserve reserve) {
     bool found = false;
     for (const auto& [fallback, keepings] : ways) {
       const auto is_here = [&](const protocol::Keeping& one) { return one.needs_notice && one.twin_place == place; };
       if (std::ranges::none_of(keepings, is_here)) continue;
-      // If the far node is dead, its reserve is for others. Further on, only a way that leads through it shows that.
-      const bool may_claim =
-          has_reserve && (avoids_far_node || std::ranges::count(fallback->path, entry_.path[failed_ + 1]) > 0);
       // A second reason must not take the place of the better one.
       if (std::ranges::count(out.switches, fallback->holding.id, &Switch::fallback) == 0)
-        out.switches.push_back({fallback->holding.id, entry_.holding.id, avoids_far_node, has_reserve, may_claim});
+        out.switches.push_back({fallback->holding.id, entry_.holding.id, {reserve, entry_.path[failed_ + 1]}});
       // One that is still loading, or is being replaced, may have a counterpart further upstream.
       // And a graph's may be kept at further places.
       const bool is_replaced = fallback->holding.phase == Phase::draining && entry_.holding.phase != Phase::draining;
@@ -65,9 +62,9 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
     }
     return found;
   };
-  if (switch_to(around_far_node_, true, true)) return true;
+  if (switch_to(around_far_node_, Bypass::for_node)) return true;
   // The way around an edge node also avoids the link out of it. No reserve is kept for that, so it comes last.
-  if (!switch_to(around_link_, false, true)) switch_to(around_near_node_, false, false);
+  if (!switch_to(around_link_, Bypass::for_link)) switch_to(around_near_node_, Bypass::none);
   return false;
 }
 

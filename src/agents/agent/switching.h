@@ -12,9 +12,7 @@ namespace hollowmere::agent {
 struct Switch {
   GrantId fallback = 0;
   GrantId twin = 0;
-  bool avoids_far_node = false;
-  bool has_reserve = true;
-  bool may_claim = true;  // the rank of a confirmed failure, where fallbacks compete
+  protocol::Bypass bypass;
 
   // Returns false if the fallback is no longer that twin's.
   bool apply(const GrantTable& grants, dataplane::Dataplane& dataplane, protocol::Defect defect,

@@ -183,7 +183,12 @@ void Carrier::take(Stop stop) {
 }
 
 void Carrier::take(const SwitchOver& order) {
-  if (clock_.serving) forwarder_.switch_over(order.fallback, order.defect, order.avoids_far_node, now_);
+  if (clock_.serving) forwarder_.switch_over(order.fallback, order.defect, now_);
+}
+
+void Carrier::take(const ClaimReserve& order) {
+  if (const Flow* flow = flows_.find(order.claim.grant); flow != nullptr && order.hop < flow->hops())
+    forwarder_.arbiter().learn(*flow, order.hop, order.claim, now_.plant);
 }
 
 // It is of no grant. A link may lose only large packets, so it is as long as the first packet of the last parcel.

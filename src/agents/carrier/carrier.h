@@ -99,6 +99,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(Stop stop);
   void take(const Pause& pause) { flows_.pause(pause.grant, pause.pause_us); }
   void take(const SwitchOver& order);
+  void take(const ClaimReserve& order);
   void take(const SendTest& order);
   void take(const protocol::Remove& remove);
   void take(const protocol::BeginDuty& begin) { outlets_.begin(begin, now_); }

@@ -46,10 +46,15 @@ void MixedDataplane::pause(GrantId grant, Micros pause_us) {
   orders_.emplace_back(Pause{grant, pause_us});
 }
 
-void MixedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
+void MixedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
                                  const Moment& now) {
-  if (!grants_.contains(fallback)) return SimulatedDataplane::switch_over(fallback, defect, avoids_far_node, now);
-  orders_.emplace_back(SwitchOver{fallback, defect, avoids_far_node});
+  SimulatedDataplane::switch_over(fallback, defect, bypass, now);
+  if (grants_.contains(fallback) && !defect.was_only_late) orders_.emplace_back(SwitchOver{fallback, defect});
+}
+
+// Simulated frames yield to the claims of real ones. They occupy no wire, so the carrier need not know of theirs.
+void MixedDataplane::on_claim(const protocol::ReserveClaim& claim, std::uint32_t hop) {
+  if (grants_.contains(claim.grant)) orders_.emplace_back(ClaimReserve{claim, hop});
 }
 
 void MixedDataplane::remove(GrantId grant, Micros at_us, const Moment& now) {

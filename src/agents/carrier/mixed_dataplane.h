@@ -25,7 +25,8 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void start(GrantId grant, Micros first_release_us) override;
   void stop(GrantId grant, Micros stop_us) override;
   void pause(GrantId grant, Micros pause_us) override;
-  void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) override;
+  void switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
+                   const Moment& now) override;
   void remove(GrantId grant, Micros at_us, const Moment& now) override;
 
   void begin_duty(const protocol::BeginDuty& begin, const Moment& now) override;
@@ -54,6 +55,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   // Without such a grant, no carrier may be running to read them.
   [[nodiscard]] bool may_ask_for_test_parcels() const override { return !grants_.empty(); }
   void send_test_parcel(ResourceIndex link) override { orders_.emplace_back(SendTest{link}); }
+  void on_claim(const protocol::ReserveClaim& claim, std::uint32_t hop) override;
 
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;

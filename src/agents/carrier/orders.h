@@ -41,7 +41,11 @@ struct Pause {
 struct SwitchOver {
   GrantId fallback = 0;
   protocol::Defect defect;
-  bool avoids_far_node = false;
+};
+
+struct ClaimReserve {
+  protocol::ReserveClaim claim;
+  std::uint32_t hop = 0;
 };
 
 // The far end has missed a parcel, and wants to know whether the link carries any.
@@ -49,8 +53,9 @@ struct SendTest {
   ResourceIndex link = 0;
 };
 
-using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
-                           SwitchOver, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
+using Order =
+    std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause, SwitchOver,
+                 ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {

@@ -8,7 +8,6 @@
 #include <span>
 
 #include "dataplane/frame_slots.h"
-#include "dataplane/reserve_arbiter.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::dataplane {
@@ -98,14 +97,13 @@ inline Turn turn_of(const Flow& flow, const protocol::Frame& frame, Micros slot_
 }
 
 // Notices of one failure may come from several links.
-inline void learn_of(Flow& fallback, const protocol::Defect& defect, bool avoids_far_node) {
+inline void learn_of(Flow& fallback, const protocol::Defect& defect) {
   protocol::Defect& known = fallback.defect;
   if (defect.from_us > known.until_us) known = defect;
   known.from_us = std::min(known.from_us, defect.from_us);
   known.until_us = std::max(known.until_us, defect.until_us);
   known.confirmed |= defect.confirmed;
   known.ended = defect.ended;
-  fallback.urgency = ReserveArbiter::urgency_of(known, avoids_far_node);
 }
 
 }  // namespace hollowmere::dataplane

@@ -98,7 +98,8 @@ class Dataplane {
   virtual void pause(GrantId grant, Micros pause_us) = 0;
   // A fallback has no source: the node before its first own hop keeps its twin's frames. This sends on those whose
   // turn on the fallback lies within the defect. If that has ended, it also sends those that came before its end.
-  virtual void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
+  // The fallback claims the reserve on all its hops for so long.
+  virtual void switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
                            const Moment& now) = 0;
   // A simulated frame can die in a part that it had left behind by its own time. This sends on the kept copies of those
   // that had done so while the part was still heard, in the turns that they would have had.

@@ -123,8 +123,7 @@ struct Flow {
   absl::InlinedVector<std::pair<Flow*, protocol::Keeping>, 1> fallbacks;  // whose frames are kept here
   // Of a fallback, where its twin's frames are kept.
   protocol::Defect defect{kNever, -kNever};  // the latest that it stands in for
-  std::uint8_t urgency = 0;
-  std::size_t place = 0;  // in Flows::all
+  std::size_t place = 0;                     // in Flows::all
 
   // After a step of the clock.
   void restart(Micros now_plant);

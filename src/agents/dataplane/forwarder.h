@@ -69,8 +69,6 @@ class Forwarder {
   // Capacity is spent only now, when it is known that the slots are still the grant's. `frame` is the one that goes on.
   Passage take_slots(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
     if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
-    // A real frame was sent on at the first notice. By now it is better known whether the defect lasts.
-    if (pace_ == Pace::real && frame.release_us <= flow.defect.until_us) frame.urgency = flow.urgency;
     if (!host_is_late && held.due_us <= flow.until_us) {
       const FrameSlots slots(flow, frame, timing_.slot_us);
       const bool may_pass = !flow.is_fallback || arbiter_.admits(flow, held, slots);
@@ -78,18 +76,19 @@ class Forwarder {
       if (spent) return *spent > 0 ? Passage::own : Passage::shared;
     }
     frame.fate = host_is_late ? protocol::Fate::host_lag : protocol::Fate::no_grant;
-    if (flow.is_fallback && arbiter_.is_outranked(flow, held)) frame.urgency = 0;
+    frame.is_outranked = flow.is_fallback && arbiter_.is_outranked(flow, held);
     return Passage::dropped;
   }
 
   // A real frame takes its inputs from these.
   Joins<Message>& joins() { return joins_; }
+  ReserveArbiter& arbiter() { return arbiter_; }
 
   // As Dataplane's calls of the same names.
-  void switch_over(GrantId grant, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) {
+  void switch_over(GrantId grant, const protocol::Defect& defect, const Moment& now) {
     Flow* fallback = flows_.find(grant);
     if (fallback == nullptr) return;
-    learn_of(*fallback, defect, avoids_far_node);
+    learn_of(*fallback, defect);
     const auto found = kept_.find(grant);
     if (found != kept_.end()) std::erase_if(found->second, [&](Kept& kept) { return send_on(*fallback, kept, now); });
   }
@@ -160,8 +159,7 @@ class Forwarder {
       }
       frame.fate = protocol::Fate::jitter;
     }
-    // A lost frame still clears the way for the next, or each hop in turn could cost another cycle.
-    if (flow.is_fallback && frame.urgency > 0) arbiter_.claim(flow, {.due_us = now.plant, .frame = frame});
+    if (flow.is_fallback) arbiter_.note_loss(flow, {.due_us = now.plant, .frame = frame});
     driver_.pass_news(flow, std::move(message));
   }
 
@@ -203,7 +201,6 @@ class Forwarder {
     if (is_stopped(node) || known_us + node->skew_us > kept.turn.until_us ||
         !place_in_budget(fallback, on_hop(frame, kept.hop), known_us, timing_.slot_us))
       return false;
-    frame.urgency = fallback.urgency;
     ++switched_;
     offer(fallback, kept.hop, {std::move(kept.input.message), std::max(kept.input.at_us, known_us)}, now);
     return true;

@@ -93,10 +93,8 @@ class Joins {
     Input<Message>* last_good = nullptr;
     Input<Message>* first_bad = nullptr;
     std::size_t good = 0;
-    std::uint8_t urgency = 0;
     for (Input<Message>& input : inputs) {
       const protocol::Frame& frame = frame_in(input.message);
-      urgency = std::max(urgency, frame.urgency);
       if (frame.fate == protocol::Fate::on_time) {
         ++good;
         if (last_good == nullptr || input.at_us > last_good->at_us) last_good = &input;
@@ -107,9 +105,7 @@ class Joins {
     const bool has_too_few = leg.inputs - (inputs.size() - good) < leg.needed;
     const Input<Message>* chosen = good >= leg.needed ? last_good : has_too_few ? first_bad : nullptr;
     if (chosen == nullptr || std::ranges::none_of(inputs, &Input<Message>::is_own)) return std::nullopt;
-    Input<Message> decided = *chosen;
-    frame_in(decided.message).urgency = urgency;
-    return decided;
+    return *chosen;
   }
 
   bool keeps_payloads_;

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <ranges>
 #include <span>
+#include <tuple>
 
-#include "base/sorted.h"
 #include "model/timers.h"
 
 namespace hollowmere::dataplane {
@@ -14,8 +14,22 @@ namespace {
 
 constexpr std::int32_t kMostSlots = 1 << 16;  // more than any hyperperiod has
 constexpr std::int32_t kStretch = 4;          // slots
-constexpr Micros kConfirmed = 128;
-constexpr Micros kAvoidsFarNode = 64;
+constexpr Micros kTick = micros(timers::kTick);
+// A confirmed claim holds for kMaxLag, so it is passed on only now and then.
+constexpr Micros kRenewEvery = micros(timers::kMaxLag) / 4;
+// The claims of one failure have reached all their hops by then, unless a host stalls.
+constexpr Micros kClaimsSpreadIn = 5 * kTick;
+
+using protocol::Bypass;
+
+// Links that fail at one instant are missed up to a tick apart, and the notice is dated later at each hop.
+bool began_together(const protocol::Defect& one, const protocol::Defect& other) {
+  return std::abs(one.from_us - other.from_us) < 2 * kTick;
+}
+
+// How long a claim outlasts the last sign of it. Its frames may come later than a rival's, but what may be a false
+// alarm is soon forgotten.
+Micros grace_us(const protocol::Defect& defect) { return defect.confirmed ? micros(timers::kMaxLag) : 2 * kTick; }
 
 std::int64_t capacity_of(const Flow::Leg& leg, Micros at_us) {
   return leg.is_link ? leg.port->capacity_at(at_us) : leg.node->spec.lanes;
@@ -37,19 +51,12 @@ std::vector<std::int64_t> stretches_of(const Flow& flow, std::span<const Draw> b
 
 }  // namespace
 
-// A silent link may be a dead node. Then the reserve is meant for the fallbacks that avoid that node, and the others
-// are of no use.
-std::uint8_t ReserveArbiter::urgency_of(const protocol::Defect& defect, bool avoids_far_node) {
-  const Micros lasted_ms = std::clamp<Micros>((defect.until_us - defect.from_us) / kMillisecond, 0, kAvoidsFarNode - 1);
-  return static_cast<std::uint8_t>((defect.confirmed ? kConfirmed : lasted_ms) +
-                                   (avoids_far_node ? kAvoidsFarNode : 0));
-}
-
 std::int32_t ReserveArbiter::hyperperiod() const {
   return std::clamp(timing_.hyperperiod_us / timing_.slot_us, 1, kMostSlots);
 }
 
-ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index) {
+ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow::Held& held) {
+  const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
   Resource& resource = resources_[index];
   if (std::abs(held.due_us - resource.swept_us) > kSecond || std::ssize(resource.claimed) != hyperperiod()) {
     resource.swept_us = held.due_us;
@@ -60,7 +67,8 @@ ReserveArbiter::Claim& ReserveArbiter::claim_of(const Flow& fallback, const Flow
     for (const auto& [id, claim] : resource.claims) add_budget(resource, claim);
   }
   const GrantId id = fallback.holding.id;
-  const auto [found, is_new] = resource.claims.try_emplace(id, Claim{.grant = id, .until_us = -kNever});
+  const auto [found, is_new] =
+      resource.claims.try_emplace(id, Claim{.grant = id, .defect = {held.due_us, held.due_us}});
   resource.by_stretch.resize(ceil_div(hyperperiod(), kStretch));
   if (is_new) {
     Claim& claim = found->second;
@@ -91,24 +99,52 @@ void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   claim.need = flow == nullptr ? Footprint() : footprint_on(index, *flow, timing_);
   if (flow == nullptr) return;
   claim.priority = flow->holding.spec->priority;
-  claim.covers = flow->grant().covers;
   claim.path = flow->path;
 }
 
+bool ReserveArbiter::learn(const Flow& fallback, std::uint32_t hop, const protocol::ReserveClaim& told, Micros now_us) {
+  Claim& claim = claim_of(fallback, {.due_us = now_us, .frame = {.hop = hop}});
+  protocol::Defect prolonged = claim.defect;
+  const Micros later_us = told.defect.until_us - std::exchange(prolonged.until_us, told.defect.until_us);
+  if (claim.told_hop == hop && claim.bypass == told.bypass && prolonged == told.defect &&
+      std::abs(later_us) < (told.defect.confirmed ? kRenewEvery : kTick / 2))
+    return false;
+  if (told.defect.from_us > claim.defect.until_us) {
+    claim.outranked = claim.is_stopped_before = false;
+    claim.first_frame_us = kNever;
+  }
+  std::tie(claim.defect, claim.bypass, claim.told_hop) = std::tie(told.defect, told.bypass, hop);
+  // After the end, frames that have been sent already may still be waiting for their slots on earlier hops.
+  const std::span<const Run> runs = fallback.legs[hop].runs;
+  const Micros way_us = runs.empty() ? 0 : Micros{runs.back().first + runs.back().count} * timing_.slot_us;
+  claim.until_us = told.defect.ended ? std::max(claim.last_frame_us, told.defect.until_us + way_us)
+                                     : std::max(claim.until_us, now_us + grace_us(told.defect));
+  return true;
+}
+
 void ReserveArbiter::claim(const Flow& fallback, const Flow::Held& held) {
-  Claim& claim = claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource);
-  if (held.due_us > claim.until_us) claim.since_us = held.due_us;
-  claim.urgency = held.frame.urgency;
-  // Its next frame may come later than a rival's, and at a rate it may also wait for its instance. What may be a false
-  // alarm is soon forgotten.
+  Claim& claim = claim_of(fallback, held);
+  claim.is_stopped_before = false;
+  claim.first_frame_us = std::min(claim.first_frame_us, held.due_us);
+  claim.last_frame_us = std::max(claim.last_frame_us, held.due_us);
+  // At a rate, its next frame may also wait for its instance.
   const Micros length_us = Cycles(fallback).length_us();
-  const Micros late_us = claim.urgency >= kConfirmed ? micros(timers::kMaxLag) : 2 * micros(timers::kTick);
-  const Micros lasts_us = length_us + fallback.rate.wait_us(length_us) + late_us;
-  claim.until_us = std::max(claim.until_us, held.due_us + lasts_us);
+  const Micros lasts_us = length_us + fallback.rate.wait_us(length_us) + grace_us(claim.defect);
+  claim.until_us = std::max(claim.until_us, held.due_us + (claim.defect.ended ? 0 : lasts_us));
+}
+
+void ReserveArbiter::note_loss(const Flow& fallback, const Flow::Held& held) {
+  claim_of(fallback, held).is_stopped_before = held.frame.is_outranked;
+}
+
+bool ReserveArbiter::may_be_overruled(const Flow& fallback, const Flow::Held& held, Micros now_us) {
+  const Claim& claim = claim_of(fallback, held);
+  return claim.bypass.reserve != Bypass::for_node && !claim.defect.ended &&
+         std::abs(now_us - claim.defect.from_us) < kClaimsSpreadIn;
 }
 
 bool ReserveArbiter::is_outranked(const Flow& fallback, const Flow::Held& held) {
-  return claim_of(fallback, held, fallback.grant().hops[held.frame.hop].resource).outranked;
+  return claim_of(fallback, held).outranked;
 }
 
 const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) {
@@ -136,12 +172,25 @@ bool ReserveArbiter::Claim::meets(Slots slots) const {
   });
 }
 
-// A way around a link yields to the ways around a node only if it leads through that node, which may be the one failure
-// behind both silences. Otherwise they are two failures, and the priorities decide.
-std::tuple<int, std::int32_t, Micros, GrantId> ReserveArbiter::Claim::rank(std::span<const PartIndex> avoided) const {
-  const auto is_avoided = [&](NodeIndex node) { return std::ranges::binary_search(avoided, node_part(node)); };
-  const bool is_of_use = urgency == kConfirmed && std::ranges::none_of(path, is_avoided);
-  return {is_of_use ? kConfirmed + kAvoidsFarNode : urgency, priority, -since_us, grant};
+// If a node is dead, no reserve was kept for a way around only one of its links, and a way through it is of no use.
+bool ReserveArbiter::Claim::has_reserve(std::span<const Claim* const> around_nodes) const {
+  if (defect.was_only_late || bypass.reserve == Bypass::none) return false;
+  return bypass.reserve == Bypass::for_node || std::ranges::none_of(around_nodes, [&](const Claim* other) {
+           const NodeIndex node = *other->bypass.far_node;
+           return (other->defect.confirmed || began_together(defect, other->defect)) &&
+                  (bypass.far_node == node || std::ranges::count(path, node) > 0);
+         });
+}
+
+bool ReserveArbiter::Claim::goes_before(const Claim& other) const {
+  const auto was_brief = [](const protocol::Defect& one) { return one.ended && !one.confirmed; };
+  if (was_brief(defect) != was_brief(other.defect)) return !was_brief(defect);
+  if (!began_together(defect, other.defect) && !(defect.confirmed && other.defect.confirmed))
+    return std::pair(defect.confirmed, -defect.from_us) > std::pair(other.defect.confirmed, -other.defect.from_us);
+  const auto rank = [](const Claim& one) {
+    return std::tuple(one.priority, -one.defect.from_us, -one.first_frame_us, one.grant);
+  };
+  return rank(*this) > rank(other);
 }
 
 absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Claim& own, ResourceIndex index,
@@ -158,20 +207,27 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
     }
   }
   std::erase_if(nearby, [&](const Claim* claim) { return claim != &own && !claim->meets(wanted); });
-  std::vector<PartIndex> avoided;
+  std::vector<const Claim*> around_nodes;
   for (Claim* claim : nearby) {
     update(*claim, index);
-    if (claim->urgency > kConfirmed && wanted.first * timing_.slot_us < claim->until_us)
-      avoided.insert(avoided.end(), claim->covers.begin(), claim->covers.end());
+    const auto says_the_same = [&](const Claim* known) {
+      return known->bypass == claim->bypass && known->defect.confirmed >= claim->defect.confirmed;
+    };
+    if (claim->bypass.reserve == Bypass::for_node && claim->bypass.far_node && !claim->defect.was_only_late &&
+        wanted.first * timing_.slot_us < claim->until_us && std::ranges::none_of(around_nodes, says_the_same))
+      around_nodes.push_back(claim);
   }
-  sort_and_drop_repeats(avoided);
-  const auto own_rank = own.rank(avoided);
+  const bool has_reserve = own.has_reserve(around_nodes);
+  const auto goes_first = [&](const Claim& other) {
+    if (other.outranked || other.is_stopped_before) return false;
+    return other.has_reserve(around_nodes) == has_reserve ? other.goes_before(own) : !has_reserve;
+  };
   absl::InlinedVector<Rival, 8> rivals;
   for (Claim* claim : nearby) {
     Claim& other = *claim;
     if (&other == &own) continue;
     Rival rival{&other};
-    const Flow* flow = !other.outranked && other.rank(avoided) > own_rank ? flows_.find(other.grant) : nullptr;
+    const Flow* flow = goes_first(other) ? flows_.find(other.grant) : nullptr;
     if (flow != nullptr) rival.first_until_us = std::min(other.until_us, flow->until_us);
     for (const Slots& used : other.used) {
       if (used.first < wanted.end && wanted.first < used.end) rival.used.push_back(used);
@@ -186,7 +242,7 @@ bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const 
   const Flow::Leg& leg = fallback.legs[held.frame.hop];
   const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
   const std::vector<std::int64_t>& booked = booked_on(index);
-  Claim& own = claim_of(fallback, held, index);
+  Claim& own = claim_of(fallback, held);
   const Resource& resource = resources_[index];
   const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - held.work;
   const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "dataplane/demand.h"
@@ -14,16 +13,25 @@
 namespace hollowmere::dataplane {
 
 // Decides which fallbacks' frames pass a hop. They get only what the grants' budgets leave free, so no grant is harmed.
-// The ledger keeps enough free for any one failure. When there are several, or false alarms, confirmed failures come
-// first, by priority and then by who has carried for longer. Of the others, the longer silence is the likelier failure.
+// The ledger keeps enough free for any one failure. When there are several, or false alarms, the order is:
+//
+// 1. A fallback for which reserve was kept goes before one for which none was. If one node's death explains both their
+//    silences, that is the fallback around the node.
+// 2. Of silences that began apart, the older goes first until the newer is confirmed, since most are false alarms.
+//    One that has ended unconfirmed goes after those that last.
+// 3. The higher priority goes first, then the older silence, and then whoever has carried here for longer.
 class ReserveArbiter {
  public:
   ReserveArbiter(Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
 
-  [[nodiscard]] static std::uint8_t urgency_of(const protocol::Defect& defect, bool avoids_far_node);
-
+  // The fallback is going to send frames over that hop, or has stopped. False if that is no news for the next hops.
+  bool learn(const Flow& fallback, std::uint32_t hop, const protocol::ReserveClaim& told, Micros now_us);
   // The frame has reached its hop, so its fallback wants its budget there in this period and the next.
   void claim(const Flow& fallback, const Flow::Held& held);
+  // The news of a dropped frame has reached its hop. A fallback that was outranked before it needs nothing here.
+  void note_loss(const Flow& fallback, const Flow::Held& held);
+  // Whether its silence is so new that the claims of the fallbacks around the far node may still be on their way.
+  [[nodiscard]] bool may_be_overruled(const Flow& fallback, const Flow::Held& held, Micros now_us);
   bool admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
   // Whether the frame that was just refused lost to a higher rank, and not to a lower one that came first.
   [[nodiscard]] bool is_outranked(const Flow& fallback, const Flow::Held& held);
@@ -37,21 +45,26 @@ class ReserveArbiter {
   struct Claim {
     // Whether it may need any of them.
     [[nodiscard]] bool meets(Slots slots) const;
-    // The greater comes first. `avoided` has the parts that confirmed rivals take for dead.
-    [[nodiscard]] std::tuple<int, std::int32_t, Micros, GrantId> rank(std::span<const PartIndex> avoided) const;
+    // Rule 1. `around_nodes` are the claims that take a node for dead.
+    [[nodiscard]] bool has_reserve(std::span<const Claim* const> around_nodes) const;
+    // Rules 2 and 3.
+    [[nodiscard]] bool goes_before(const Claim& other) const;
 
     GrantId grant = 0;
-    std::uint8_t urgency = 0;
-    bool outranked = false;  // at its last frame
+    protocol::Defect defect;
+    protocol::Bypass bypass;
+    std::uint32_t told_hop = UINT32_MAX;  // the last for which those two were told
+    bool outranked = false;               // at its last frame
+    bool is_stopped_before = false;       // its last frame was outranked on an earlier hop
     std::int32_t priority = 0;
-    Micros since_us = 0;
-    Micros until_us = 0;
+    Micros first_frame_us = kNever;  // since this silence began
+    Micros last_frame_us = -kNever;
+    Micros until_us = -kNever;
     std::vector<Draw> budget;   // all that its fallback has here
     std::vector<Slots> used;    // by its recent frames, which need only a part of its budget
     std::uint64_t search = 0;   // the last that has found it
     std::uint64_t version = 0;  // of the flows, for `need`
     Footprint need;
-    std::vector<PartIndex> covers;
     std::vector<NodeIndex> path;
   };
 
@@ -77,7 +90,7 @@ class ReserveArbiter {
   // Whether the frame's slots are free of higher ranks, and of what lower ones have taken.
   bool wins(Claim& own, const Flow::Leg& leg, ResourceIndex index, Slots wanted);
   void add_budget(Resource& resource, const Claim& claim) const;
-  Claim& claim_of(const Flow& fallback, const Flow::Held& held, ResourceIndex index);
+  Claim& claim_of(const Flow& fallback, const Flow::Held& held);
   void update(Claim& claim, ResourceIndex index);
   [[nodiscard]] std::int32_t hyperperiod() const;
   const std::vector<std::int64_t>& booked_on(ResourceIndex index);

@@ -13,6 +13,13 @@ namespace {
 
 constexpr Micros kSweepEvery = kSecond;
 
+// Whether frames of that grant can be on their way, or about to be.
+bool has_frames(const Flow& flow, Micros now_us) {
+  const protocol::HoldingView& holding = flow.holding;
+  return !holding.is_held && holding.from_us <= now_us + micros(timers::kTick) &&
+         (holding.until_us == 0 || now_us < holding.until_us + flow.deadline_us);
+}
+
 }  // namespace
 
 SimulatedDataplane::SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener)
@@ -122,9 +129,42 @@ void SimulatedDataplane::stop(GrantId grant, Micros stop_us) { flows_.stop(grant
 
 void SimulatedDataplane::pause(GrantId grant, Micros pause_us) { flows_.pause(grant, pause_us); }
 
-void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node,
+void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
                                      const Moment& now) {
-  driver_.forwarder().switch_over(fallback, defect, avoids_far_node, now);
+  if (!defect.was_only_late) driver_.forwarder().switch_over(fallback, defect, now);
+  const Flow* flow = flows_.find(fallback);
+  const Flow* twin = flow != nullptr ? flows_.find(flow->holding.twin) : nullptr;
+  if (twin == nullptr || !has_frames(*twin, now.plant)) return;
+  // It may also stand in for another link, which is still silent.
+  if (defect.was_only_late && flow->defect.until_us > defect.until_us) return;
+  const protocol::ReserveClaim claim{fallback, 0, defect.was_only_late ? defect : flow->defect, bypass};
+  for (const auto& [other, keeping] : twin->fallbacks) {
+    if (other == flow) pass_claim(*flow, keeping.hop, claim, now);
+  }
+}
+
+void SimulatedDataplane::hand_over(const Port& port, const protocol::ReserveClaim& claim, Micros /*arrived_local*/,
+                                   const Moment& now) {
+  const Flow* flow = flows_.find(claim.grant);
+  if (flow == nullptr || !flow->is_fallback || claim.place > flow->hops() || flow->places[claim.place].entry != &port ||
+      !is_instant(claim.defect.from_us) || !is_instant(claim.defect.until_us))
+    return;
+  for (const std::uint32_t hop : flow->places[claim.place].next) pass_claim(*flow, hop, claim, now);
+}
+
+void SimulatedDataplane::pass_claim(const Flow& fallback, std::uint32_t hop, protocol::ReserveClaim claim,
+                                    const Moment& now) {
+  const Flow::Leg& leg = fallback.legs[hop];
+  if (is_stopped(leg.node) || !driver_.forwarder().arbiter().learn(fallback, hop, claim, now.plant)) return;
+  on_claim(claim, hop);
+  claim.place = hop + 1;
+  if (!leg.is_link) {
+    for (const std::uint32_t next : fallback.places[claim.place].next) pass_claim(fallback, next, claim, now);
+  } else if (leg.port != nullptr) {
+    claim.link = index_of_resource(leg.port->out);
+    if (leg.port->channel != nullptr) leg.port->channel->hurry();
+    if (fabric_.send(*leg.port, claim, now.local)) hand_over(*leg.port->twin, claim, now.local, now);
+  }
 }
 
 void SimulatedDataplane::make_up(GrantId fallback, const Clearance& clearance, Micros heard_us, const Moment& now) {

@@ -26,7 +26,8 @@ class SimulatedDataplane : public Dataplane {
   void start(GrantId grant, Micros first_release_us) override;
   void stop(GrantId grant, Micros stop_us) override;
   void pause(GrantId grant, Micros pause_us) override;
-  void switch_over(GrantId fallback, const protocol::Defect& defect, bool avoids_far_node, const Moment& now) override;
+  void switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
+                   const Moment& now) override;
   void make_up(GrantId fallback, const Clearance& clearance, Micros heard_us, const Moment& now) override;
   void remove(GrantId grant, Micros at_us, const Moment& now) override;
 
@@ -52,9 +53,10 @@ class SimulatedDataplane : public Dataplane {
  protected:
   [[nodiscard]] Sinks& sinks() { return sinks_; }
   [[nodiscard]] Fabric& fabric() { return fabric_; }
-  // These two are for real frames, which something else carries.
+  // These three are for real frames, which something else carries.
   [[nodiscard]] virtual bool may_ask_for_test_parcels() const { return false; }
   virtual void send_test_parcel(ResourceIndex /*link*/) {}
+  virtual void on_claim(const protocol::ReserveClaim& /*claim*/, std::uint32_t /*hop*/) {}
 
  private:
   // The record has crossed the link to this port.
@@ -67,6 +69,8 @@ class SimulatedDataplane : public Dataplane {
   void hand_over(Port& port, const protocol::ParcelsSent& sent, Micros arrived_local, const Moment& now);
   void hand_over(Port& port, const protocol::Terms& terms, Micros arrived_local, const Moment& now);
   void hand_over(Port& port, const protocol::ParcelsMissed& missed, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, const protocol::ReserveClaim& claim, Micros arrived_local, const Moment& now);
+  void pass_claim(const Flow& fallback, std::uint32_t hop, protocol::ReserveClaim claim, const Moment& now);
   // Frames that were read wait to be taken in together, but only until anything else happens.
   void take_in() { driver_.take_in(read_at_); }
 

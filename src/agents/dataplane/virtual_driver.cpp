@@ -181,6 +181,10 @@ void VirtualDriver::depart(Flow& flow, const Flow::Held& held, const Moment& now
   const Flow::Leg& leg = flow.legs[frame.hop];
   Port* port = leg.port;
   if (leg.node == nullptr || (port == nullptr && now.local < flow.loaded_local)) return;
+  // Claims wait for a tick at each agent, as frames do. A simulated frame can wait for those that would have come
+  // first.
+  if (flow.is_fallback && frame.fate == Fate::on_time && forwarder_.arbiter().may_be_overruled(flow, held, now.plant))
+    return flow.held.push_back(held);
   if (frame.fate == Fate::on_time &&
       forwarder_.take_slots(flow, held, lags(held.due_us, now), frame) == Passage::repeated)
     return;

@@ -56,7 +56,7 @@ struct Frame {
   GrantId grant = 0;
   std::uint32_t hop = 0;
   Fate fate = Fate::on_time;
-  std::uint8_t urgency = 0;  // on a fallback: how sure it is that the frame is needed
+  bool is_outranked = false;  // on a fallback: it was dropped since the reserve went to a better claim
   Micros release_us = 0;
   Micros age_us = 0;  // from the release to its virtual arrival there
   PACKED_FIELDS;
@@ -73,12 +73,35 @@ struct Probe {
 };
 
 // A time in which a link was not heard. If that goes on, it is told again at each tick with a later end.
-// Its end is told only if something was lost, and not if a host was only late.
 struct Defect {
   Micros from_us = 0;
   Micros until_us = 0;
   bool confirmed = false;  // for long enough to be reported as silent
   bool ended = false;
+  bool was_only_late = false;  // it has ended and nothing was lost, so no frame is sent for it
+  bool operator==(const Defect&) const = default;
+  PACKED_FIELDS;
+};
+
+// What a fallback has been started for. Nobody can tell a dead link from a dead node beyond it.
+struct Bypass {
+  // The failure of which of the two the ledger has kept reserve for this fallback.
+  enum Reserve : std::uint8_t { none, for_link, for_node };
+
+  Reserve reserve = for_link;
+  std::optional<NodeIndex> far_node;  // unless that is known to live
+  bool operator==(const Bypass&) const = default;
+  PACKED_FIELDS;
+};
+
+// Passes downstream along a fallback that carries. It waits for no slot, so each hop knows of it before its frames
+// come.
+struct ReserveClaim {
+  GrantId grant = 0;
+  std::uint32_t place = 0;  // in the path, that the claim has reached
+  Defect defect;
+  Bypass bypass;
+  LinkIndex link = 0;  // that it is crossing
   PACKED_FIELDS;
 };
 
@@ -136,7 +159,7 @@ struct ParcelsMissed {
   PACKED_FIELDS;
 };
 
-using Record =
-    std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms, ParcelsMissed>;
+using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms,
+                            ParcelsMissed, ReserveClaim>;
 
 }  // namespace hollowmere::protocol
