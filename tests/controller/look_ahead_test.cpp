@@ -135,6 +135,13 @@ TEST_F(LoggedEffects, ThatWereNeverCommittedAreForgottenInTheNextTerm) {
   EXPECT_EQ(follower.ledger.find("b")->revision, 1);
 }
 
+// Among five members, a second leader can overwrite the first one's entry, and a third can send it back.
+TEST_F(LoggedEffects, AreKnownAgainIfTheyComeBackFromAnotherLeader) {
+  const replica::Bytes sent_back = std::make_shared<const std::string>(*leader.decide({put("a")}));
+  EXPECT_FALSE(leader.commit(sent_back).again);
+  EXPECT_EQ(leader.ledger.find("a")->revision, 1);
+}
+
 TEST_F(LoggedEffects, OfTheLastLeaderBindTheNextOne) {
   follower.commit(leader.decide({put("a")}));
   EXPECT_TRUE(follower.commit(follower.decide({put("b")})).again);

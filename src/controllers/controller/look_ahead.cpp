@@ -27,7 +27,8 @@ std::shared_ptr<const LogEntry> LookAhead::read(const replica::Bytes& bytes, con
     return to_follow_.emplace_back(std::make_shared<const LogEntry>(decode_entry(*bytes, committed)));
   const std::shared_ptr<Decided> own = std::move(uncommitted_.front());
   uncommitted_.pop_front();
-  CHECK(own->bytes == bytes);
+  // It comes as a copy if a second leader has overwritten it in this log, and a third has sent it back.
+  CHECK(own->bytes == bytes || (own->bytes && *own->bytes == *bytes));
   return {own, &own->entry};
 }
 
