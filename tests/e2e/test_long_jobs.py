@@ -28,10 +28,16 @@ class LongJobs(harness.TestCase):
             os.waitpid(thread, WAIT_FOR_THREADS)
 
     def test_a_leader_whose_own_thread_is_stuck_is_replaced(self) -> None:
+        self.expect_another_leader_after_freezing("controller")
+
+    def test_a_leader_whose_decider_is_stuck_is_replaced(self) -> None:
+        self.expect_another_leader_after_freezing("decider")
+
+    def expect_another_leader_after_freezing(self, thread: str) -> None:
         cluster = self.start(agents=1)
         leader = cluster.leader()
         other = (leader + 1) % 3
-        self.freeze(cluster.controller(leader)["pid"], "controller")
+        self.freeze(cluster.controller(leader)["pid"], thread)
         wait_for(lambda: cluster.request("GET", "/v1/cluster", controller=other).body["leader"] not in (None, leader),
                  "another leader")
         wait_for(lambda: cluster.request("PUT", "/v1/chains/c", harness.chain("c"), other).status == 200, "a decision")

@@ -69,6 +69,7 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   archiver_.post([] { set_thread_priority(Priority::lower); });
   sessions_.start(on_fatal);
   decider_.start("decider", on_fatal);
+  decider_.post([this] { decider_watch_.set_applying(true); });  // all that it computes is for an entry
   thread_.start("controller", on_fatal, [this] { return round(); });
   const auto on_notices = [this](std::vector<replica::Notice> notices) {
     thread_.post([this, notices = std::move(notices), cluster = status().lineage.cluster] {
@@ -120,9 +121,10 @@ Micros ControllerHost::round() {
   take_calls(monotonic_now());
   const Micros polled = monotonic_now();
   controller::Outbox outbox = core_.poll(polled, wall_now_us());
+  // Without its decider a controller cannot lead, so the replica must take it for stuck then too.
+  if (undecided_ == 0 || decider_watch_.has_run(monotonic_now())) replica_.applier().end_round();
   if (outbox.decide) decide(std::move(outbox.decide));
   if (outbox.hurry) replica_.hurry();
-  replica_.applier().end_round();
   const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
   if (room_left < 0) core_.on_turned_away(-room_left);
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
@@ -155,10 +157,13 @@ void ControllerHost::apply_some() {
 }
 
 void ControllerHost::decide(controller::Outbox::Decide work) {
+  ++undecided_;
   decider_.post([this, work = std::move(work)] {
     controller::Outbox::Decision decision = work();
     if (decision.entry) replica_.submit(decision.term, std::move(decision.entry));
     for (ledger::Chore& chore : decision.chores) archiver_.post(std::move(chore));
+    decider_watch_.end_round();
+    --undecided_;
   });
 }
 

@@ -73,6 +73,9 @@ class ControllerHost final : public Service {
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};
 
+  ApplierWatch decider_watch_;              // the controller's thread asks it about the decider's
+  std::atomic<std::size_t> undecided_ = 0;  // how many pieces of work the decider's thread has yet to finish
+
   // For the controller's thread alone.
   controller::Controller core_;
   std::deque<std::pair<std::uint64_t, replica::Notice>> unapplied_;  // each with its cluster
