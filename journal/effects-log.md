@@ -66,6 +66,9 @@ Each controller still works out two things by itself: what a grant books, and ho
 The simulation's record applies the commands to a plain ledger of its own. Every status that a controller serves must equal the record's, and at the end so must all of
 its tables, byte for byte. No difference showed in 300 seeds. One of them failed another check, on a sink's count.
 
+The fuzz target `entry` decodes damaged entries. A review found two faults that the simulation had not shown: [N580](bugs/n580-own-entry-comes-back.md)
+and [N581](bugs/n581-stuck-decider.md).
+
 ## What I guessed wrong
 
 I expected followers to get much cheaper, since they no longer settle anything. They did not. By the profile most of their time goes to cache misses in the
