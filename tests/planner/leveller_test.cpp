@@ -51,9 +51,10 @@ TEST(Leveller, APictureTooTightToSpareAFrameInEverySlotSparesOneInSome) {
 }
 
 TEST(Leveller, TheSinkKeepsSomeOfTheDeadline) {
-  const Trunk trunk(12'500);
-  Desk desk(trunk.sketch.plant());
-  Spec spec = stream(trunk.camera, trunk.plc, 1'000'000, 60'000, 30'000);
+  const Cell cell(1, 1, kMixed);
+  Desk desk(cell.sketch.plant());
+  Spec spec = chain(cell.camera, cell.plc, 40'000, {1'000}, 60'000);
+  spec.bytes = 100'000;
   const GrantPtr grant = desk.admit(spec).front();
   spec.deadline_us -= 2'000;
   EXPECT_EQ(analysis::proof_fault(*desk.plant, spec, *grant), std::nullopt);
