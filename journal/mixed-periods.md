@@ -6,7 +6,7 @@ named a link, and the median such link was a third booked. A chain of period P n
 gcd(P, Q) in a row, from chains of period Q, close the link to it in every phase. A tenth of those links' slots were full.
 
 Counts below are chains admitted in random order. We tuned on seeds 1 to 6 of `rings` and 1 to 3 of `rooms`. [The figures](../docs/figures.md#pictures-beside-control-loops)
-are from other seeds, and from a generated campus that was written after the design. Any weight moves one plant's count by about 4.
+are from other seeds, and from a generated campus with other tasks. Any weight moves one plant's count by about 4.
 
 ## The choice: place first, then level
 
@@ -67,6 +67,11 @@ slots. The 21 other families of `families.py` hold exactly what they did.
 `rings` is furthest from its bound. A picture of 8 MB crosses ten links of 1 Gb/s with little more time than it needs, so it must take over half of each link for longer than 100 ms.
 If it comes first, a tight chain with a period of 100 ms finds that half gone in every phase. If it comes second, it loses only the 4% that the other takes. No choice of slots removes that
 difference, short of refusing a chain to keep room. Moving chains does: `--make-room` held 1,283, 1,236 and 1,200 where the sorted order held 1,282, 1,234 and 1,207.
+
+On eight further seeds, `rings` held 96.9 to 98.8% of the sorted order, and 98.0% in all.
+
+On passive switches nothing holds slots, and a sorted order gains nothing. With seed 101, `rooms` held 99.5% of the best, `campus` 99.2% and `rings` 93.7%. The best for `rings`
+was the run with 10,000 further changes, at 1,326 against 1,242. We guess that the first chains choose their allowances for queues badly while the ports are idle, and have not tested that.
 
 ## What it costs
 
