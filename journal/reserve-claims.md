@@ -27,6 +27,18 @@ around only a link therefore waits until its silence is five ticks old. Real fra
 | Priority first among all unconfirmed silences | Each late keep-alive under a high priority would then cost a real failure a cycle. It is used only for silences that began within two ticks. |
 | Let real frames yield to simulated ones | That drops a real result to keep a wire free that nothing uses. Not built. |
 
+## What it gains
+
+Cycles that the chain with the better claim lost, in the scenes of `agent_test`.
+
+| Scene | 0.4.0 | Now |
+|---|---|---|
+| K70: a fallback around a link begins its job 1.6 ms earlier | More than alone, in 6 of 12 cases | As many as alone |
+| K40: a rival around a node, whose link is held up for 25, 40, 60 and 90 ms; the worst of five instants | 1, 1, 66, 66 | 0, 1, 3, 6 |
+| K40: the same around a link | 0, 1, 3, 6 | 0, 0, 2, 6 |
+| N155: two failures at once | 1 | 0 |
+| N155: and it passes a live node that the rival covers | 94 | 0 |
+
 ## What no arbiter can do
 
 While a link is silent, a late one and a dead one look alike. If two silences want one slot, one fallback loses it, and that may be the real failure's. The manual now states this as a limit.
@@ -36,6 +48,7 @@ K40's test asked for no loss at all beyond `gap_us`. It now allows the cycles in
 
 - I let a claim lapse when its silence ended. A fallback that starts four periods late still has frames waiting upstream then, and lost 3 or 4 cycles as its node came back.
 - I broke ties by the grant's id alone. Two fallbacks of one chain then gave the last link to the one that was too late to be of use. Whoever has carried on a hop for longer keeps it, as before.
+- My first tests of K40 and K70 passed on 0.4.0 too. In one the false alarm could never count as confirmed. In the other the fallback started so late that its first frames had been delivered already.
 - A brief failure that was over outranked one that lasted, since it had begun earlier. An existing test caught that.
 
 ## Not done

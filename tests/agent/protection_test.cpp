@@ -565,11 +565,11 @@ TEST_P(Reserve, AFalseSwitchLeavesItToARealFailureAsSoonAsItsLinkIsHeard) {
   const Way needy = protected_way(1, "c");
   const Way mistaken = protected_way(2, "d", 125);
   const Install fallback = fallback_for(needy, 4, 0, link_part(2));
-  const auto lost_with = [&](bool has_rival, Micros held_us, Micros failure_after_us) {
+  const auto lost_with = [&](bool has_rival, PartIndex covers, Micros held_us, Micros failure_after_us) {
     rig = Rig();
     rig.run(50 * kMs);
     protect(needy, fallback);
-    protect(mistaken, fallback_for(mistaken, 4, has_rival ? 0 : 2'000, link_part(1)));
+    protect(mistaken, fallback_for(mistaken, 4, has_rival ? 0 : 2'000, covers));
     rig.delay = [this, until_us = rig.now() + held_us](const Datagram& datagram) {
       return std::stoi(datagram.to) == static_cast<int>(kSw1) ? std::max<Micros>(0, until_us - rig.now()) : 0;
     };
@@ -581,8 +581,10 @@ TEST_P(Reserve, AFalseSwitchLeavesItToARealFailureAsSoonAsItsLinkIsHeard) {
   for (const Micros after_us : {0 * kMs, 10 * kMs, 20 * kMs, 30 * kMs, 100 * kMs}) {
     for (const Micros held_us : {25 * kMs, 40 * kMs, 60 * kMs, 90 * kMs}) {
       const Micros both_silent_us = ceil_div(std::max<Micros>(0, held_us - after_us), kPeriod) * kPeriod;
-      EXPECT_LE(lost_with(true, held_us, after_us), lost_with(false, held_us, after_us) + both_silent_us)
-          << after_us << " " << held_us;
+      for (const PartIndex covers : {link_part(1), node_part(kEdge1)}) {
+        const Micros alone_us = lost_with(false, covers, held_us, after_us);
+        EXPECT_LE(lost_with(true, covers, held_us, after_us), alone_us + both_silent_us) << after_us << " " << held_us;
+      }
     }
   }
 }
@@ -653,22 +655,24 @@ TEST_P(Reserve, IsKeptForAFallbackWhoseFirstFrameHasYetToCome) {
     fallback.holding.spec = std::make_shared<Spec>(spec);
     return fallback;
   };
-  const auto missed_with = [&](bool has_rival, Micros failure_after_us) {
+  const auto missed_with = [&](bool has_rival, std::int32_t late, Micros failure_after_us) {
     rig = Rig(false, 1, {}, 1);
     Carriers carriers(rig);
     rig.run(50 * kMs);
     const Way covered = attached(protected_way(1, "c", 0, 0));
     const Way rival = attached(protected_way(2, "d", 125, 9));
     for (const Way& way : {covered, rival}) rig.admit(way);
-    rig.send(with_job(fallback_for(covered, 4), 13));
-    if (has_rival) rig.send(with_job(fallback_for(rival, 4, 0, link_part(1)), 0));
+    rig.send(with_job(fallback_for(covered, late), 13));
+    if (has_rival) rig.send(with_job(fallback_for(rival, late, 0, link_part(1)), 0));
     rig.run(300 * kMs + failure_after_us);
     silence("edge1", 300 * kMs);
     EXPECT_GT(rig.delivery("c").on_time, 70);
     return missed(rig.delivery("c"));
   };
-  for (const Micros after_us : {0 * kMs, 3 * kMs, 7 * kMs})
-    EXPECT_EQ(missed_with(true, after_us), missed_with(false, after_us)) << after_us;
+  for (const std::int32_t late : {0, 1, 2, 4}) {
+    for (const Micros after_us : {0 * kMs, 3 * kMs, 7 * kMs})
+      EXPECT_EQ(missed_with(true, late, after_us), missed_with(false, late, after_us)) << late << " " << after_us;
+  }
 }
 
 }  // namespace
