@@ -182,8 +182,10 @@ void ChangeRules::drop_those_that_left(OpenChange& change, const ledger::Command
     const bool has_it_already = (told.at || told.id > revision_) && is_same(wish->second.spec, accounts_[id].committed);
     const bool has_lost_its_place = is_made && would_revoke(cause, id);
     const bool is_interrupted = told.interrupts && !wish->second.spec && told.id > revision_;
+    const bool is_overtaken_alone = told.interrupts && !is_aborted(told) && has_timed_change_due(id, told.id);
     if (has_lost_its_place || is_interrupted) commit(id, wish->second.spec);
-    if (is_retired || has_it_already || has_lost_its_place || is_interrupted) change.wishes.erase(wish);
+    if (is_retired || has_it_already || has_lost_its_place || is_interrupted || is_overtaken_alone)
+      change.wishes.erase(wish);
   }
 }
 
@@ -268,15 +270,12 @@ bool ChangeRules::may_have_failed(const std::string& id, const Wish& wish) const
   return was_harmed(id, wish.asked_at);
 }
 
-// Whether the time has come of a timed change of one of its chains.
-bool ChangeRules::is_overtaken(const OpenChange& change) const {
-  for (const auto& [id, timed] : changes_) {
-    if (&timed == &change || !timed.told->at || timed.told->at->plant_us > record_.tables().time_us) continue;
-    for (const auto& [chain, wish] : timed.wishes) {
-      if (change.wishes.contains(chain)) return true;
-    }
-  }
-  return false;
+bool ChangeRules::has_timed_change_due(const std::string& id, ChangeId other_than) const {
+  return std::ranges::any_of(changes_, [&](const auto& entry) {
+    const std::optional<Instant>& at = entry.second.told->at;
+    return entry.first != other_than && at && at->plant_us <= record_.tables().time_us &&
+           entry.second.wishes.contains(id);
+  });
 }
 
 void ChangeRules::require_reason_to_abort(const OpenChange& change, const ledger::Change& told,
@@ -284,11 +283,13 @@ void ChangeRules::require_reason_to_abort(const OpenChange& change, const ledger
   world_.require(told.reason.has_value(), "change {} is aborted, and does not say why", told.id);
   const auto* cancel = action_of<ledger::Cancel>(cause);
   const auto has_failed = [&](const auto& entry) { return may_have_failed(entry.first, entry.second); };
+  const auto is_due = [&](const auto& entry) { return has_timed_change_due(entry.first, told.id); };
   const char* why = nullptr;
   if (cancel != nullptr && cancel->change.value_or(told.id) == told.id &&
       (!cancel->wall_us || (told.at && told.at->wall_us == cancel->wall_us))) {
     why = "were cancelled";
-  } else if (change.wishes.empty() || is_overtaken(change)) {
+  } else if (change.wishes.empty() || (told.interrupts ? std::ranges::all_of(change.wishes, is_due)
+                                                       : std::ranges::any_of(change.wishes, is_due))) {
     why = "were superseded";
   } else if (told.at && change.told->state == ChangeState::preparing) {
     if (told.at->plant_us - kNotice <= record_.tables().time_us) why = "were not ready for their time";

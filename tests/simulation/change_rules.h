@@ -52,7 +52,7 @@ class ChangeRules {
   [[nodiscard]] ChainPtr status_of(const std::string& id) const { return record_.status_at(id, record_.revision()); }
   [[nodiscard]] bool was_harmed(const std::string& id, Micros since) const;
   [[nodiscard]] bool may_have_failed(const std::string& id, const Wish& wish) const;
-  [[nodiscard]] bool is_overtaken(const OpenChange& change) const;
+  [[nodiscard]] bool has_timed_change_due(const std::string& id, ChangeId other_than) const;
   void require_reason_to_abort(const OpenChange& change, const ledger::Change& told,
                                const ledger::Command* cause) const;
   void require_tried(const std::string& id, const Wish& wish) const;

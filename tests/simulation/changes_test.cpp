@@ -237,6 +237,41 @@ TEST_P(Changes, ATimedChangeIsMadeWithItsCameraOffAndTriedLater) {
   EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
 }
 
+TEST_P(Changes, ATimedChangeTakesOnlyItsOwnChainOutOfAChangeoverWithNoWayBack) {
+  run_press();
+  plant.start_model("next", edge_of(0));
+  for (const char* model : {"old", "new"}) plant.start_model(model, edge_of(1));
+  plant.admit(lane_filler("gauge", "old", 1));
+  id_in(plant.changeover({plant.step(plant.line("press", "next"))}, plant.instant_in(3 * kSecond)));
+  plant.stop_line(camera_of(1));
+  Spec slower = lane_filler("gauge", "new", 1);
+  slower.period_us *= 2;
+  ledger::Put interruption = plant.step(slower);
+  interruption.interrupt = true;
+  const ChangeId change = id_in(plant.changeover({plant.step(plant.line("press", "new")), interruption}));
+
+  EXPECT_EQ(plant.hears("press", 4 * kSecond), (Words{"old", "new", "next"}));
+  EXPECT_EQ(plant.state_of(change), ChangeState::trial);
+  plant.start_line(camera_of(1));
+  EXPECT_EQ(plant.hears("gauge", kSecond), (Words{"nothing", "new"}));
+  EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+}
+
+TEST_P(Changes, ATimedChangeWaitsForTheFrameOfARateThatWasPutAfterIt) {
+  run_press();
+  const Instant at = plant.instant_in(3 * kSecond);
+  id_in(plant.changeover({plant.step(plant.line("press", "new"))}, at));
+  plant.run(kSecond);
+  Spec spec = plant.line("press", "old");
+  const Timing& timing = plant.plant->timing();
+  spec.rate = Rate::best(29'970, timing.slots(), timing.slot_us);
+  spec.period_us = spec.rate.period() * timing.slot_us;
+  spec.deadline_us *= 2;
+  plant.admit(spec);
+  EXPECT_EQ(plant.status("press")->grants.front().until_us, Cycles(spec).first_release(0, at.plant_us));
+  EXPECT_EQ(plant.hears("press", 3 * kSecond), (Words{"old", "new"}));
+}
+
 TEST_P(Changes, TheOldSpecIsRepairedDuringATrial) {
   plant.start_model("old", edge_of(1));
   plant.start_model("new", edge_of(0), Mood::failing);

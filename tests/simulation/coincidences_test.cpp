@@ -202,7 +202,9 @@ TEST_P(Coincidences, ASourceDoesNotStopOnItsNeighboursWordForASimulatedSpec) {
   plant.start_model("old", edge_of(0));
   plant.admit(plant.line("press", "old"));
   cut_off_when_armed(switch_of(0));
-  ASSERT_FALSE(plant.put(simulated_line("press", 0)).refusal);
+  Spec local = simulated_line("press", 0);
+  local.stages.clear();  // so that no neighbour knows of it
+  ASSERT_FALSE(plant.put(local).refusal);
   plant.run(kSecond);
   EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
   plant.breakdowns.heal();

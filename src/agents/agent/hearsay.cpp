@@ -25,7 +25,7 @@ bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
          std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
 }
 
-// Neighbours tell only of attached grants. So a source would stop for a simulated spec that it is never told to begin.
+// A simulated successor may pass no neighbour that can tell of it, and the source would then never begin it.
 bool would_leave_a_gap(const protocol::Terms& answer, const GrantTable::Entry& entry, const GrantTable& grants) {
   return answer.until_us != 0 && !answer.stop_us && grants.has_held_simulated_grant(entry.holding.spec->id);
 }

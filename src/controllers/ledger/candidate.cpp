@@ -197,6 +197,13 @@ void follow(const Tables& tables, Draft& chain, const Change& change) {
   }
 }
 
+void align_timed_change(const Tables& tables, Draft& chain) {
+  if (!chain.timed || chain.timed->state != ChangeState::armed) return;
+  const Micros instant_us = chain.timed->at->plant_us;
+  const Version& last = chain.immediate && chain.immediate->version ? *chain.immediate->version : chain.committed;
+  if (tables.time_us + kTimeToHear + lead_of(*last.spec) < instant_us) arm(last, *chain.timed, instant_us);
+}
+
 bool is_time_to_switch(const Tables& tables, const Draft& chain) {
   const Candidate& candidate = *chain.immediate;
   return candidate.state == ChangeState::trial && switches(candidate) && !candidate.has_switched &&

@@ -24,6 +24,8 @@ bool is_in(const Chain& chain, ChangeId change);
 // Brings a chain of the change into line with its state. For a timed change that has reached its instant, the chain
 // must have left its immediate change.
 void follow(const Tables& tables, Draft& chain, const Change& change);
+// Keeps an armed timed change out of the cycles of the spec before it, which another put may have replaced.
+void align_timed_change(const Tables& tables, Draft& chain);
 
 // The sources switch by themselves. The ledger follows when they have confirmed, and for a timed change at its instant.
 bool is_time_to_switch(const Tables& tables, const Draft& chain);

@@ -75,7 +75,14 @@ bool Ledger::drive(ChangeId id, Event event) {
   if (event.kind == Event::time && before->at && before->state == ChangeState::armed) {
     const RefusalPtr why = make_refusal(Reason::superseded, fmt::format("the time of change {} has come", id));
     for_each_member([&](const ChainPtr& chain) {
-      if (chain->immediate() != nullptr) drive(chain->immediate()->change, {.kind = Event::cancel, .why = why});
+      if (chain->immediate() == nullptr) return;
+      const ChangePtr overtaken = find_change(chain->immediate()->change);
+      if (!overtaken->interrupts || chains_left_in(overtaken->id) == 1)
+        return void(drive(overtaken->id, {.kind = Event::cancel, .why = why}));
+      // An abort would leave a change that has no way back half made, so only this chain leaves it.
+      Draft draft(*chain);
+      withdraw(tables_, draft, draft.immediate);
+      publish(chain, std::move(draft));
     });
     stamp_ = stamp_of_switch(*before);
   }

@@ -124,6 +124,7 @@ Draft::Held Draft::find_grant(GrantId grant) {
 }
 
 void settle(const Tables& tables, const Chain* before, Draft& chain) {
+  align_timed_change(tables, chain);
   give_orders(tables, before, chain);
   if (chain.immediate) {
     Candidate& candidate = *chain.immediate;

@@ -38,7 +38,8 @@ bool is_carrying(const Tables& tables, const Version& version, const Holding& fa
 inline Micros drained_at(const Holding& holding) {
   if (holding.stopped_us == kNever) return kNever;
   const Micros last_us = std::max(holding.stop_us, holding.stopped_us);
-  return last_us < holding.from_us ? last_us : last_us + latest_deadline_us(*holding.spec);
+  // Only a candidate has sent nothing before its term. A version that an abort has brought back ran until a moment ago.
+  return holding.is_candidate && last_us < holding.from_us ? last_us : last_us + latest_deadline_us(*holding.spec);
 }
 
 // When time alone changes something for that grant, or never. A real chain's repair that stays on a closed part has

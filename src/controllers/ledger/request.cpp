@@ -102,8 +102,10 @@ bool is_worth_keeping(const Version& version) {
   const auto has_failed = [](const Holding& holding) {
     return holding.phase != Phase::draining && holding.checklist.failed != 0;
   };
-  return !version.over() &&
-         (version.has_run || (version.from_us != 0 && std::ranges::none_of(version.grants, has_failed)));
+  // One copy of a simulated chain may deliver long before the other is ready.
+  const bool has_begun = version.from_us != 0 ||
+                         (!version.is_held && std::ranges::count(version.grants, Phase::active, &Holding::phase) > 0);
+  return !version.over() && (version.has_run || (has_begun && std::ranges::none_of(version.grants, has_failed)));
 }
 
 bool has_not_begun(const Chain& chain, const Holding& holding) {
