@@ -69,4 +69,4 @@ These were not timed one by one. Three ways to compile less were tried on single
 | Tests at `-Og` | 13.4, 26.3 | 10.1, 20.7 | The time goes into parsing and templates. The linker could also pick a test's slow copy of a template for the product's code. |
 | Tests at `-O0` | 13.4, 26.3 | 10.8, 23.7 | The same. |
 
-I found no cache for clang-tidy among Debian's packages, so it reads every file each time.
+I found no cache for clang-tidy among Debian's packages. So `scripts/tidy.py` remembers each pass by a hash of the file with its headers, flags and checks. One small file then takes 0.4 s instead of 7.9.

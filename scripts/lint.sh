@@ -35,8 +35,7 @@ check() {
       ;;
     tidy)
       # The frozen code never changes, and its files have no compile commands of their own.
-      each '*.cpp' ':!converter/frozen' -- \
-        -n 1 -P "$jobs" clang-tidy-16 -p "$build" --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 |
+      each '*.cpp' ':!converter/frozen' -- -n 1 -P "$jobs" python3 -B scripts/tidy.py "$build" 2>&1 |
         sed '/^[0-9]* warnings\? generated\.$/d'
       ;;
     *) false ;;
