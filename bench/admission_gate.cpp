@@ -82,7 +82,8 @@ void run(int chains, std::int32_t delay_us) {
   const auto plant = std::make_shared<const Plant>(std::move(layout));
   job_pool::Progress progress;
   repair::Rehearsal filled(ledger::genesis(plant, 1, true), progress);
-  for (const Event& event : works.scenario) filled.apply({lab::plan_put(filled.ledger(), filled.planner(), event.chain)});
+  for (const Event& event : works.scenario)
+    filled.apply({lab::plan_put(filled.ledger(), filled.planner(), event.chain)});
 
   std::array<std::vector<NodeIndex>, 3> nodes;
   for (NodeIndex node = 0; node < plant->nodes().size(); ++node) {
