@@ -24,5 +24,17 @@ TEST_F(CountsOfChanges, ATrialAtAnotherSinkIsNoLossThoughATimedChangeEndsItUnhea
   EXPECT_TRUE(rig.delivery().lost == 0);
 }
 
+TEST_F(CountsOfChanges, TheOldSinkHearsOfNoLossAfterAnAbortedTrialAtAnother) {
+  begin();
+  attach(kCam, ProgramRole::sink, "c");
+  spec.sink = kCam;
+  hears_checks = false;
+  ASSERT_TRUE(put(spec));
+  run(kSecond);
+  ASSERT_FALSE(ledger.apply({ledger::Cancel{.change = ledger.find("c")->change_id()}}).refusal);
+  run(kSecond);
+  expect_every_frame("c");
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

@@ -204,7 +204,13 @@ class CameraAway : public OpenFrames {
   }
 };
 
-TEST_F(CameraAway, AChangedChainFreesItsOldRoom) { expected_failure("N242", ledger.find("c")->grants.size() == 1); }
+TEST_F(CameraAway, AChangedChainKeepsItsOldRoomUntilAnOperatorCommits) {
+  ASSERT_EQ(ledger.find("c")->grants.size(), 2);
+  EXPECT_THAT(untested(), testing::ElementsAre("v2"));
+  ASSERT_FALSE(ledger.apply({ledger::Commit{ledger.find("c")->change_id()}}).refusal);
+  run(kSecond);
+  EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+}
 
 }  // namespace
 }  // namespace hollowmere::agent

@@ -91,6 +91,20 @@ TEST(AbortHeardLate, TheFramesSinceCountForTheNewDuty) {
   EXPECT_EQ(counted.lost, 0);
 }
 
+TEST(EndedDuty, IsNotCountedAgainWhenItsVersionGetsAGrantAndATableRepeatsIt) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  for (const Micros now : {Micros{0}, 3 * kSecond}) {
+    sinks.expect({.generation = 1, .spec = share(chain_spec("c")), .grant = grant_on(kEdgeA)}, 0, now);
+    sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, now);
+    sinks.end({"c", 1, kSecond, 0});
+    sinks.unexpect({1, 0});
+    sinks.sweep(now + 2 * kSecond);
+    EXPECT_EQ(sinks.tallies(now + 2 * kSecond, kNever).at(0).cycles(), 100);
+  }
+}
+
 // Each table is another backup's, and has one duty, whose frames then come for two seconds.
 Delivery after_restores(std::initializer_list<Duty> duties) {
   Sinks sinks;

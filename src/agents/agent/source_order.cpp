@@ -82,8 +82,9 @@ Micros find_start(const OrderedGrant& grant, std::span<OrderedGrant> all, Micros
   if (last == nullptr) {
     // Its first turn is a whole one, unless the chain is without frames until then.
     const Micros fixed_us = fixed_until(grant, now_us);
-    const bool is_awaited = has_other_version || !(grant.holding->spec->attached ? grant.holding->is_unconfirmed
-                                                                                 : grant.holding->is_candidate);
+    const bool is_awaited =
+        has_other_version || !grant.holding->spec->attached ||
+        !(grant.holding->spec->attached ? grant.holding->is_unconfirmed : grant.holding->is_candidate);
     return named_us >= fixed_us || is_awaited ? named_us : cycles.first_release(0, fixed_us);
   }
   const Cycles old_cycles = cycles_of(*last);

@@ -24,7 +24,9 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   if (holding.from_us != 0 && !holding.is_held && term.from_us > std::min(now, holding.from_us))
     term.from_us = holding.from_us;
   // An abort has given it the source back. An agent that hears this from a neighbour is told of no duty.
-  if (term.ended_us && holding.phase != Phase::draining && holding.from_us >= term.until_us) {
+  if (holding.phase != Phase::draining && holding.from_us >= term.until_us) {
+    term.pause_from_us = std::min(term.until_us, term.ended_us.value_or(kNever));
+    term.pause_until_us = holding.from_us;
     term.ended_us.reset();
     for (auto& [generation, other] : terms_) {
       if (other.from_us > term.from_us && other.contains(holding.from_us) && other.from_us < holding.from_us)
@@ -122,6 +124,8 @@ Micros Forecast::first_release(const Term& term, Micros from_us) const {
   from_us = std::max(from_us, term.from_us);
   if (from_us >= term.end_us()) return kNever;
   const Micros release_us = term.release_from(from_us);
+  if (term.pause_from_us <= release_us && release_us < term.pause_until_us)
+    return first_release(term, term.pause_until_us);
   for (const auto& [generation, other] : terms_) {
     if (other.supersedes(term, release_us)) return first_release(term, other.end_us());
   }

@@ -79,6 +79,8 @@ class Forecast {
     std::int32_t period_us = 0;
     Micros from_us = kNever;
     Micros until_us = kNever;
+    Micros pause_from_us = 0;  // a version that was aborted has had the source between these two
+    Micros pause_until_us = 0;
     std::map<GrantId, Held> grants;
     Way way;  // of the grant that is taken to send, or of the last that it had
     std::optional<Micros> heard_phase_us;

@@ -121,6 +121,9 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
   if (message.duty.index && !is_counted && account.arrivals.size() < kMostRuns / 2)
     account.watched_from_us = std::min(account.watched_from_us, watching_since_);
+  // A table repeats recent duties, also those that have been counted to their end.
+  if (is_counted && account.arrivals.empty() && message.duty.from_us <= past->second.last_from_us)
+    account.watched_from_us = std::max(account.watched_from_us, std::min(past->second.closed_us, now));
   open(account, message.duty, now);
 }
 
@@ -221,6 +224,8 @@ void Sinks::step(Micros from_us, Micros to_us) {
 void Sinks::close_oldest(Account& account, Micros now) {
   Past& past = past_[account.row];
   past.delivery.add(account.logs.front().tally(now));
+  past.last_from_us = std::max(past.last_from_us, start_of(account.logs.front()));
+  past.closed_us = now;
   past.delivery.sink_key = account.sink_key;
   past.generation = std::max(past.generation, account.logs.front().duty().generation);
   past_order_.erase(std::exchange(past.stamp, ++stamp_));

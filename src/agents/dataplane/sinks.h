@@ -82,8 +82,10 @@ class Sinks {
 
   struct Past {
     Delivery delivery;
-    Revision generation = 0;  // the latest in it
-    std::uint64_t stamp = 0;  // its key in past_order_
+    Revision generation = 0;        // the latest in it
+    Micros last_from_us = -kNever;  // when the last duty in it began
+    Micros closed_us = -kNever;     // and when that was added
+    std::uint64_t stamp = 0;        // its key in past_order_
   };
 
   Account& account_of(Key key, Micros now);
