@@ -88,6 +88,13 @@ TEST_F(SourceOrder, TheOldVersionEndsWhereALaterOneBeginsThoughItWasToldNoEnd) {
   EXPECT_EQ(old_term(), (Term{0, kInstant}));
 }
 
+TEST_F(SourceOrder, LateNewsOfTheNextVersionGivesNoMoreTimeToOneThatWasInterrupted) {
+  old.until_us = 0;
+  old.phase = Phase::draining;
+  hear_at(kInstant + kSecond);
+  EXPECT_EQ(old_term(), grants[0].ordered);
+}
+
 class SourceOrderOfALongerPeriod : public SourceOrder {
  protected:
   SourceOrderOfALongerPeriod() : SourceOrder(kSecond) {}

@@ -120,7 +120,8 @@ void ChecklistFacts::note_arrival(const GrantTable::Entry& entry, Watch& watch, 
   has_news_ |= seen.kind == Observation::good;
   record->has_passed |= seen.kind == Observation::good;
   if (seen.kind == Observation::bad) note_bad(*record, seen, now_local);
-  record->has_word |= is_word_in_time(seen.fate);
+  // Only words can show that no frame is coming, so a silence does not count towards that.
+  if (now_local - record->silent_since_local > trial_us(*entry.holding.spec)) record->busy_local = now_local;
   (is_word_in_time(seen.fate) ? record->silent_since_local : record->busy_local) = now_local;
 }
 
@@ -147,7 +148,7 @@ bool ChecklistFacts::is_idle(const HoldingView& holding, const Watch& watch, con
   if (record.check.kind != Check::arrival || is_without(holding, record.node)) return true;
   // A line that stops must not be handed to a grant whose frames have failed where another grant's did not.
   const bool is_worse = record.bad_answers >= kBadAnswersToFail && record.is_served_elsewhere;
-  return !is_worse && record.has_word && record.silent_since_local > since_local;
+  return !is_worse && record.silent_since_local > since_local;
 }
 
 void ChecklistFacts::report(const HoldingView& holding, const Watch& watch, Record& record, Micros now_local,

@@ -37,11 +37,10 @@ class ChecklistFacts {
     carrier::Observation first_bad;
     Micros first_bad_local = 0;
     Micros last_bad_local = 0;
-    Micros busy_local = 0;          // it has had no real frame since
-    Micros silent_since_local = 0;  // of an arrival: no word has come in time since
-    bool has_word = false;
-    bool is_served_elsewhere = false;  // the last real frame on another grant has arrived
-    Micros repeat_local = -kNever;     // when `told` is to be told again
+    Micros busy_local = 0;                // it has had no real frame since
+    Micros silent_since_local = -kNever;  // of an arrival: no word has come in time since
+    bool is_served_elsewhere = false;     // the last real frame on another grant has arrived
+    Micros repeat_local = -kNever;        // when `told` is to be told again
     Checklist told;
   };
 

@@ -26,6 +26,7 @@ bool drains(const OrderedGrant& grant) { return grant.holding->phase == Phase::d
 Term term_in_order(const OrderedGrant& grant, std::span<const OrderedGrant> all) {
   const protocol::HoldingView& own = *grant.holding;
   Term term = ordered_term(own);
+  if (drains(grant)) return term;
   for (const OrderedGrant& other : all) {
     const Term later = ordered_term(*other.holding);
     if (other.holding->generation != own.generation && own.spec->attached && !drains(other) &&

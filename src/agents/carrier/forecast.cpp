@@ -145,7 +145,9 @@ std::optional<Forecast::Frame> Forecast::unchanged(const Frame& last, Micros fro
   const auto found = terms_.find(last.generation);
   if (found == terms_.end() || found->second.grants.empty()) return std::nullopt;
   const Term& term = found->second;
-  const Micros release_us = term.release_from(std::max(last.end_us, term.cycles.first_release(0, from_us)));
+  Micros release_us = term.release_from(std::max(last.end_us, term.cycles.first_release(0, from_us)));
+  if (last.name_us < term.pause_from_us && release_us >= term.pause_from_us)
+    release_us = term.release_from(std::max(release_us, term.pause_until_us));
   return frame_after(last, last.generation, term, release_us);
 }
 
