@@ -75,6 +75,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Frames and users' programs
 
+- [orders](orders.md): a source works its turns out from the present order, and confirms it.
+- [checklist-facts](checklist-facts.md): each agent reports on its own programs, and judges no spec.
 - [frames](frames.md): carrying 300,000 simulated frames a second through 524 processes.
 - [real-frames](real-frames.md): carrying real frames in their slots; the next two supersede parts of it.
 - [one-forwarder](one-forwarder.md): one engine for both kinds of frame, with seats and graphs.
@@ -154,6 +156,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [one-checker](one-checker.md): one record and one set of rules for all outside checks, and what a stall may excuse.
 - [outside-check-4](outside-check-4.md): everything together, through an upgrade and on separate machines.
 - [repeated-real-faults](repeated-real-faults.md): one real test run hundreds of times, and the dozen rare faults that it showed.
+- [changed-tests-of-the-agents](changed-tests-of-the-agents.md): the tests that the new life cycle replaced or deleted.
 - [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.
 - [false-alarms-after-the-fixes](false-alarms-after-the-fixes.md): ten minutes of 0.4.0 beside 0.3.0, with no fault.
 - [cost-of-the-fixes](cost-of-the-fixes.md): `bench` on 0.3.0 and 0.4.0, alternately.

@@ -1,5 +1,7 @@
 # K7: a chain that was taken back said `running` while its camera could not hear
 
+**In 0.5.0.** Ended by [orders](../orders.md): the camera and its sink go back on a neighbour's word, and the status says `unconfirmed`. The test is in `test_sick_programs`. The rest of this page tells of 0.4.0.
+
 **Found by** the simulation, as seed 9004677.
 
 **How it showed.** A trial was taken back while the source's agent was out of touch. The source had stopped the old spec, and sent nothing until it heard.

@@ -1,5 +1,7 @@
 # K8, K10, K39 and their kin: a camera that was out of touch went on with what it had last heard
 
+**In 0.5.0.** K9, K10, K15 and K39 are stated limits now. With [orders](../orders.md), the status names a camera that has not heard, and no command says that it is done. The rest of this page tells of 0.4.0.
+
 **Found by** the simulation and the runs with real faults.
 
 **How it showed.** A camera's agent lost the controllers just as something was decided. It made a timed change that had been cancelled (K8), kept a replaced spec (K10), starved a join (K39), sent beside

@@ -1,5 +1,7 @@
 # N181 and N170: what the fixes of N65 and N62 cost a move
 
+**In 0.5.0.** N181 is ended by [checklists](../checklist-facts.md): a migration on a stopped line finishes, and names what is untested. The rest of this page tells of 0.4.0.
+
 An independent tester that is a model found both.
 
 **N181 (open).** `make_room` is refused while a chain that has to move has a camera that skips, and that chain moves once the camera sends. No frame has tried its new

@@ -1,5 +1,7 @@
 # N226: a chain that was pruned for its successor's room did not come back
 
+**In 0.5.0.** Ended: the change stays on trial until the successor has had a frame. Test: `Changeovers.AreTakenBackForATimedSuccessorWhoseSinkComesLate`. The rest of this page tells of 0.4.0.
+
 **Found by** an independent tester that is a model. The successor had a new id and failed every frame, and the old chain stayed retired. 0.3.0 has it too.
 
 **Cause.** A first spec has nothing to go back to, so its failed trial had no consequence.

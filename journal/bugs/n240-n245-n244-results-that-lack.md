@@ -1,5 +1,7 @@
 # N240, N245 and N244: results that lack an input, while two grants run
 
+**In 0.5.0.** N240 and N244 are ended. A message now carries the grant whose stages it has borrowed, so `made_by` names the nodes that really made it. With three grants a node can still be empty. The rest of this page tells of 0.4.0.
+
 An independent tester that is a model found the first two, in the fix of [N218](n216-n217-n218-trials-of-graphs.md). The checker of an earlier tester's load showed the third.
 
 **N240.** A line gained a branch that skips and a join that can spare it. All results were good, and the trial never ended. The old spec's results were whole, since it had no such branch, and the new

@@ -1,5 +1,7 @@
 # N249 and N240: a model that a join can spare passed its trial untried
 
+**In 0.5.0.** Ended by [checklists](../checklist-facts.md): a model that gets no frame stays `untested`, and its trial stays open. The test is no longer marked. The rest of this page tells of 0.4.0.
+
 **Found by** an independent tester that is a model, in the retest of [N240's first fix](n240-n245-n244-results-that-lack.md).
 
 **How it showed.** A join with `min_inputs` got a new model on one input. If that model skipped every frame (N249), or was broken while its camera skipped (N240), `apply` exited 0, and every later result lacked the input.

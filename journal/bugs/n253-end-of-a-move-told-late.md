@@ -1,5 +1,7 @@
 # N253: a move to another phase loses a frame if its end is told late
 
+**In 0.5.0.** Ended by [orders](../orders.md): the old room stays booked until the camera has confirmed, so the frames that it has taken go on. The test is no longer marked. The rest of this page tells of 0.4.0.
+
 **Found by** the simulation (seed 80000102 of a3bfc72d).
 
 **Cause.** When an attached chain's new grant has started, the ledger gives the old one half a second more, counted from the entry's own time. Here the controllers lost their majority for 0.6 s

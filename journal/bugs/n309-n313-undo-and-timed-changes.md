@@ -1,5 +1,7 @@
 # N309, N313: what an undo made of timed changeovers
 
+**In 0.5.0.** N309 is ended: an abort sets nothing again, since the timed change never left. Test: `Changeovers.LeaveAChainWaitingThatTheyHaveStartedShortlyBeforeItsTime`. The rest of this page tells of 0.4.0.
+
 **Found by** an independent tester that is a model, in the retest of [N108](n108-failed-trial-prunes.md)'s third fix.
 
 **N313** was a regression of that fix, and in no release. A timed changeover was to replace one chain by another. An undo could not set the new chain again, but set the retire, so the line would have stopped.

@@ -1,5 +1,7 @@
 # N316: with a dormant old spec, a broken model before a join passed its trial
 
+**In 0.5.0.** N355 is ended by [checklists](../checklist-facts.md): only changed programs are tried. Test: `ATrialWaitsForNoUnchangedModelWhoseCameraSkipsThoughTheOldPathIsDrained`. The rest of this page tells of 0.4.0.
+
 **Found by** an independent tester that is a model, in the retest of the [dormant way back](n167-restart-passes-trial.md). It showed before that fix too.
 
 **How it showed.** The cameras' programs were off, a model before a join with `min_inputs` was replaced by a broken one, and the old node was drained. The chain then ran, and every result lacked that input.

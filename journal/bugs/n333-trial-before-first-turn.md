@@ -1,5 +1,7 @@
 # N333: a trial ended before the camera's first turn
 
+**In 0.5.0.** Ended by [checklists](../checklist-facts.md): a program that has had no turn cannot fail. The test is no longer marked. The rest of this page tells of 0.4.0.
+
 **Found by** an independent tester that is a model. Release 0.3.0 has the second half too.
 
 **How it showed.** A line with a period of 1 s was retired and put again with one of 50 ms. A sound spec was taken back, and a broken one was called `running`.

@@ -1,5 +1,7 @@
 # N340: a trial that a timed change ends unheard is counted as lost
 
+**In 0.5.0.** Ended: a duty passes with the frames, and waits for no verdict. The test is `CountsOfChanges.ATrialAtAnotherSinkIsNoLossThoughATimedChangeEndsItUnheard`. The rest of this page tells of 0.4.0.
+
 **Found by** the simulation, with `--with attached changeover`: seed 2242 with `--controllers 3` and `program_dies`, and seed 857 with `--controllers 5`. It is **open**.
 
 **How it shows.** An attached chain has a timed change, and is given another spec before that. The camera switches to it, and the controllers then have no majority until the timed change is due.

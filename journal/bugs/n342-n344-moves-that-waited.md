@@ -1,5 +1,7 @@
 # N342, N344: two moves of a graph that waited for ever
 
+**In 0.5.0.** N342 is ended by [checklists](../checklist-facts.md): a stage behind a quiet camera is idle, so no grant waits for it. Test: `ANewStandbyDoesNotWaitForAQuietSpareCamera`. The rest of this page tells of 0.4.0.
+
 **Found by** independent testers that are models. Both came with the trials of a join's inputs ([N311](n308-n311-n312-joins-and-cameras.md) and [N218](n216-n217-n218-trials-of-graphs.md)), and were never released.
 
 | Bug | How it showed | Cause | Fix |

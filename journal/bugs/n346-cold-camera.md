@@ -1,5 +1,7 @@
 # N346: one bad frame of a new camera passed the broken model behind it
 
+**In 0.5.0.** Ended by [checklists](../checklist-facts.md): a camera's failure says nothing for the model behind it. The tests are no longer marked. The rest of this page tells of 0.4.0.
+
 **Found by** an independent tester that is a model. A line gained a camera, a model that fails every frame, and a PLC. The camera's first frame was slow, and `apply` said `running`.
 
 **Cause.** A camera that stays broken must not keep the other sinks from a new spec ([N67](n67-no-sink-gets-a-result.md)). That rule took the first failed frame for proof, and the sink's trial was over.

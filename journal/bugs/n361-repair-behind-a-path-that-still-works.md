@@ -1,5 +1,7 @@
 # N361: a graph's repair does not start while its failed path still carries frames
 
+**In 0.5.0.** Ended by [checklists](../checklist-facts.md): a repair is not compared with the grant that it replaces. The test is no longer marked. The rest of this page tells of 0.4.0.
+
 **Found by** the simulation: seed 93500180, `--with attached graphs`. It is **open**.
 
 **How it shows.** A switch's clock is off, so it is called failed, though it passes frames on. A graph with a spare camera behind it gets a new grant without that camera.

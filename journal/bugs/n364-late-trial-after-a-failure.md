@@ -1,5 +1,7 @@
 # N364: a graph that lost its path waited for a trial's notice
 
+**In 0.5.0.** Ended: a put no longer waits for a timed change, and the old version is repaired like any other. The test is no longer marked. The rest of this page tells of 0.4.0.
+
 **Found by** CI. `test_real_programs` failed once in about 20 runs: "graph2 was neither running nor revoked for 2.18 s after the kill of s3".
 
 **How it showed.** An attached graph with two cameras had a timed put for 1.5 s later, and got a plain put 10 ms before a switch died. Its remaining sink had no results from 0.4 to 1.8 s after the failure.

@@ -17,3 +17,4 @@ that supersedes a change never comes that way. Both results are now the error `s
 
 **N553: after an abort, a sink heard `lost` for the periods in which it had no duty.** It showed if the spec on trial had another sink, was simulated, or belonged to a successor with a new id.
 After a trial of two seconds the PLC's program got 20 such words, 17 of them at once. The counts were right.
+The sink's forecast took the old version to have had the source all along. It now leaves out the aborted version's time. Test: `CountsOfChanges.TheOldSinkHearsOfNoLossAfterAnAbortedTrialAtAnother`.

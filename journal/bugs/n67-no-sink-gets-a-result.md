@@ -1,5 +1,7 @@
 # N67: a spec that gave no sink a result passed its trial
 
+**In 0.5.0.** Ended by [checklists](../checklist-facts.md): an unchanged camera is not tried. Tests: `Checklists.AnUnchangedCameraThatFailsBetweenItsSkipsKeepsNoChangeFromAnotherSink` and `AGraphWhoseCamerasAllFailDoesNotRun`. The rest of this page tells of 0.4.0.
+
 An independent tester that is a model found it. A graph with two sinks kept a new spec in which every frame of its only camera was too large.
 
 **Cause.** With several sinks, any failure of a source or a sink counted as flowing, so that one bad camera could not hold up the others.

@@ -1,5 +1,7 @@
 # N71: an outage after a timed switch was not counted
 
+**In 0.5.0.** Ended: a timed spec has a duty from its instant, with or without a grant. The test is no longer marked. The rest of this page tells of 0.4.0.
+
 An independent tester that is a model found it. After a switch to a grant that was not ready, nothing flowed, and the counts stood still at 100% on
 time.
 

@@ -1,5 +1,7 @@
 # N72: an outage was not counted while the controllers were down
 
+**In 0.5.0.** What was left is now shown as `unobserved`, beside the counts. Calling it lost would blame every planned stop. Test: `Counting.ThoseThatNobodyWatchedAreShownAsUnobserved`. The rest of this page tells of 0.4.0.
+
 An independent tester that is a model found it. A sink's agent was restarted while all controllers were down. It waited 8 s for a table, and no miss
 was shown.
 

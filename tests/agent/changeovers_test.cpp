@@ -107,6 +107,19 @@ TEST_F(Changeovers, AreTakenBackWhole) {
   expect_every_frame("c");
 }
 
+TEST_F(Changeovers, LeaveAChainWaitingThatTheyHaveStartedShortlyBeforeItsTime) {
+  Spec added = *other(1).spec;
+  added.id = "added";
+  Spec early = added;
+  ++early.priority;
+  const Instant at = set_for_later({Put{std::make_shared<const Spec>(added)}}, 7);
+  change({Put{std::make_shared<const Spec>(early)}, with("broken")});
+  run(4 * kSecond);
+  ASSERT_EQ(program(), "v1");
+  ASSERT_LT(ledger.tables().time_us, at.plant_us);
+  EXPECT_TRUE(ledger.find("added")->is_waiting());
+}
+
 TEST_F(Changeovers, ThatInterruptAChainSayThatItsModelIsBroken) {
   change({Retire{"c"}, with("broken", true)});
   run(2 * kSecond);
