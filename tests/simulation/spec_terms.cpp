@@ -43,14 +43,14 @@ void SpecTerms::end_as_aborted(const SpecPtr& spec, const ledger::Tables& tables
 void SpecTerms::require_kept(World& world, const Plant& plant, const Programs& programs,
                              const Breakdowns& breakdowns) const {
   // An instance is named by its agent's clock.
-  const bool are_clocks_right = !breakdowns.time_was_bent() && !breakdowns.has_stepped_a_clock(0);
+  const bool are_clocks_right = !breakdowns.has_stepped_a_clock(0);
   for (const auto& [id, terms] : terms_) {
     const auto is_allowed = [&, &all = terms](const Programs::Frame& frame, Micros slack, const auto& is_of) {
-      return std::ranges::any_of(all, [&](const auto& entry) {
-        const Term& term = entry.second;
-        return term.asked_at <= frame.at && frame.at - slack <= term.ended_at && term.spec->attached &&
-               (!are_clocks_right || term.from_plant_us <= frame.instance_us) && is_of(*term.spec);
-      });
+      return frame.at >= breakdowns.straight_until() || std::ranges::any_of(all, [&](const auto& entry) {
+               const Term& term = entry.second;
+               return term.asked_at <= frame.at && frame.at - slack <= term.ended_at && term.spec->attached &&
+                      (!are_clocks_right || term.from_plant_us <= frame.instance_us) && is_of(*term.spec);
+             });
     };
     const Programs::Log& log = programs.log_of(id);
     for (const Programs::Frame& frame : log.sent) {

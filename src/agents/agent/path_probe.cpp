@@ -50,6 +50,9 @@ void PathProbe::schedule(GrantId grant, Launch& launch, Micros at_local) {
 
 void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
+  // It may have been worked out while this agent's clock was far ahead.
+  if (launch.first_release_us)
+    launch.first_release_us = std::min(*launch.first_release_us, entry.release_from(now.plant));
   const auto first_release_us = launch.first_release_us;
   const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
   // A status may promise a new way's protection only once the frames that left before it have arrived.

@@ -157,6 +157,7 @@ void ChainStore::index_by_link(const Plant& plant) {
 std::vector<ChainPtr> ChainStore::unconfirmed(const Tables& tables) const {
   std::vector<ChainPtr> found;
   for (const std::uint32_t position : unconfirmed_) found.push_back(tables.chains[position]);
+  std::ranges::sort(found, {}, &Chain::revision);  // the set's own order differs from run to run
   return found;
 }
 

@@ -31,7 +31,7 @@ class ChainStore {
   void renew_links(const Tables& tables);
   // Makes that quick from now on, at a cost to every change. It pays where failures are many and changes few.
   void index_by_link(const Plant& plant);
-  // The chains that have unconfirmed sources, in no order.
+  // The chains that have unconfirmed sources, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> unconfirmed(const Tables& tables) const;
 
  private:

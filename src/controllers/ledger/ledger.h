@@ -74,7 +74,7 @@ class Ledger {
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }
   // The chains with a grant on any of these parts, or a duty at one, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> chains_on(const std::vector<PartIndex>& parts) const;
-  // The chains whose sources have yet to confirm their order, in no order.
+  // The chains whose sources have yet to confirm their order, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> unconfirmed_chains() const { return store_.unconfirmed(tables_); }
   // Null if the id is unknown, or the change ended long ago.
   [[nodiscard]] ChangePtr find_change(ChangeId id) const;
