@@ -2,6 +2,7 @@
 import itertools
 import json
 import random
+import secrets
 import subprocess
 import tempfile
 import time
@@ -299,15 +300,20 @@ class Maintainer(Client):
 class Ballast(Client):
     """Fills the log by megabytes a second, so that it is compacted, and controllers that were away need a snapshot.
 
-    Refusals go through the log but take no revision. These are not recorded: one that changed anything would show as
-    a change that nobody asked for.
+    A refusal takes no revision, and is logged only as the answer to its key. These are not recorded: one that changed
+    anything would show as a change that nobody asked for.
     """
 
     pause = 0.04
-    REFUSED = json.dumps({"atomic": True, "changes": [{"op": "retire", "id": f"never-{i:0120}"} for i in range(2000)]})
+    REFUSED = json.dumps({"changes": [{"op": "retire", "id": f"never-{i:0120}"} for i in range(2000)]}).encode()
+
+    @classmethod
+    def call(cls):
+        """Its method, path, body and headers."""
+        return "POST", "/v1/changeovers", cls.REFUSED, {"Idempotency-Key": secrets.token_hex(8)}
 
     def step(self):
-        self.rng.choice(self.endpoints).call("POST", "/v1/changeovers", self.REFUSED.encode(), timeout=0.3)
+        self.rng.choice(self.endpoints).call(*self.call(), timeout=0.3)
 
 
 class Prober(Client):

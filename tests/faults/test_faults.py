@@ -22,6 +22,9 @@ class PromisesHoldUnderFaults(unittest.TestCase):
         for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
                          "revisions with fallbacks"]:
             self.assertGreater(counts[happened], 0, happened)
+        if seed % 2:
+            self.assertTrue(any(b"snapshot_taken" in log.read_bytes() for log in folder.glob("cluster/logs/control*")),
+                            "the ballast has not filled the log")
         shutil.rmtree(folder)
 
     def test_three_controllers(self):

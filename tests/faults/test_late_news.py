@@ -24,8 +24,12 @@ class LateNews(CountingTest):
             return [self.expect(200, "GET", "/v1/cluster", to=to)["counters"]["snapshots_taken"] for to in range(3)]
 
         before = taken()
-        while any(now == then for now, then in zip(taken(), before)):
-            self.send("POST", "/v1/changeovers", Ballast.REFUSED.encode())
+        for _ in range(2000):
+            if all(now != then for now, then in zip(taken(), before)):
+                break
+            self.send(*Ballast.call())
+        else:
+            self.fail("the ballast has not filled the log")
         time.sleep(1)  # They are being written.
         with self.controllers_down():
             pass
