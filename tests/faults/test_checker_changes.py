@@ -58,9 +58,22 @@ class OpenChange(ScriptedTest):
             self.cancel()
             self.go_back(B)
             self.go_back(A)
-            self.script.tell(ADDED, "retired", [])
+            self.script.tell(ADDED, "retired", [], failed_change={"reason": "cancelled"})
             self.script.read_change(CHANGE, state, reason="cancelled")
             self.assert_finds(*rules)
+
+    def test_an_abort_does_not_explain_a_retire_that_came_before_it(self):
+        for is_asked in (True, False):
+            self.setUp()
+            self.open_change(NEW_A, ADDED)
+            if is_asked:
+                self.script.retire(ADDED)["if_match"] = CHANGE + 1
+            else:
+                self.script.tell(ADDED, "retired", [])
+            self.cancel()
+            self.go_back(A)
+            self.script.read_change(CHANGE, "aborted", reason="cancelled")
+            self.assert_finds(*["calls_are_linearizable"] * (not is_asked))
 
     def test_a_change_that_stays_half_made(self):
         self.open_change(NEW_A, NEW_B)

@@ -1,4 +1,6 @@
 """Open bugs of changes."""
+import time
+
 import harness
 import test_changes
 from harness import chain, wait_for
@@ -20,5 +22,7 @@ class OldRoom(test_changes.Changes):
         number = self.send(retire("old"), put(filling("new", 3000)), put(slow))
         cluster.request("PUT", "/v1/chains/thief", filling("thief", 3000, priority=0))
         cluster.cli("cancel", "--id", number)
-        wait_for(lambda: cluster.status("old")["state"] in ("running", "revoked"), "the chain's fate")
-        demand(cluster.status("old")["state"] == "running", "it is revoked for a put that came during the change")
+        wait_for(lambda: not cluster.status("new")["grants"], "the changeover's room to be freed")
+        time.sleep(2)
+        state = cluster.status("old")["state"]
+        demand(state == "running", f"it is {state}, for a put that came during the change")

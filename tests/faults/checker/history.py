@@ -96,7 +96,8 @@ class History:
         return self.outcomes.get(change_id, {}).get("state") in ("aborting", "aborted")
 
     def _is_aborted_add(self, status):
-        return any(self.is_aborted(share.change_id) for share in self.shares.ended_adds(status))
+        return "failed_change" in status and any(
+            self.is_aborted(share.change_id) for share in self.shares.ended_adds(status))
 
     def _may_have_led_to(self, operation, status):
         return operation.start < self.told_at[status["revision"]] and (
