@@ -198,7 +198,7 @@ TEST_P(Coincidences, AFormerSinkMissesNothingIfItsSourceHearsLateOfASimulatedSpe
   EXPECT_EQ(missed("press"), 0);
 }
 
-TEST_P(Coincidences, ASourceSwitchesToASimulatedSpecOnItsNeighboursWord) {
+TEST_P(Coincidences, ASourceDoesNotStopOnItsNeighboursWordForASimulatedSpec) {
   plant.start_model("old", edge_of(0));
   plant.admit(plant.line("press", "old"));
   cut_off_when_armed(switch_of(0));
@@ -206,7 +206,7 @@ TEST_P(Coincidences, ASourceSwitchesToASimulatedSpecOnItsNeighboursWord) {
   local.stages.clear();  // so that no neighbour knows of it
   ASSERT_FALSE(plant.put(local).refusal);
   plant.run(kSecond);
-  EXPECT_EQ(plant.hears("press", kSecond), Words{});
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
   plant.breakdowns.heal();
   plant.run(2 * kSecond);
   EXPECT_FALSE(plant.status("press")->spec->attached);
