@@ -110,6 +110,10 @@ class DoubtTrial {
   int without_quorum() {
     const std::vector<std::size_t> paused =
         injector_.apply({.op = Event::Op::fail, .controllers = {"follower", "follower"}}).controllers;
+    const auto has_stopped = [&](std::size_t index) { return cluster::is_paused(manifest_.controllers[index]); };
+    for (const Micros end = monotonic_now() + kRecovery;
+         !std::ranges::all_of(paused, has_stopped) && monotonic_now() < end;)
+      client_.loop().run_for(kMillisecond);
     std::size_t leader = 0;
     while (std::ranges::count(paused, leader) > 0) ++leader;
     client::Settings settings = manifest_.client_settings().only(leader);

@@ -21,11 +21,17 @@ namespace {
 
 constexpr Micros kGrace = 10 * kSecond;
 
+constexpr std::size_t kState = 0, kThreads = 17, kStartTime = 19;
+
+// The fields that follow the process's name. Empty once it is gone.
+std::vector<std::string> stat_of(pid_t pid) {
+  const std::string stat = read_system_file(fmt::format("/proc/{}/stat", pid));
+  return absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
+}
+
 // Empty once it has exited. A zombie counts as exited only when its last thread has.
 std::string birth_of(pid_t pid) {
-  const std::string stat = read_system_file(fmt::format("/proc/{}/stat", pid));
-  const std::vector<std::string> fields = absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
-  constexpr std::size_t kState = 0, kThreads = 17, kStartTime = 19;
+  const std::vector<std::string> fields = stat_of(pid);
   if (fields.size() <= kStartTime) return "";
   const bool dead = fields[kState] == "Z" || fields[kState] == "X";
   return dead && std::stoi(fields[kThreads]) <= 1 ? "" : fields[kStartTime];
@@ -78,6 +84,11 @@ bool end_within_grace(std::vector<Instance>& instances, int number) {
 }
 
 }  // namespace
+
+bool is_paused(const Process& process) {
+  const std::vector<std::string> fields = stat_of(process.pid);
+  return !fields.empty() && fields[kState] == "T";
+}
 
 Instance Instance::of(pid_t pid) { return {pid, birth_of(pid)}; }
 

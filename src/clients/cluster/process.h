@@ -31,6 +31,8 @@ void run_to_end(Process process);
 
 // Whether `pid` is still that process.
 [[nodiscard]] bool is_running(const Process& process);
+// Whether a SIGSTOP has taken effect. Its other threads work on until the one that takes the signal gets a core.
+[[nodiscard]] bool is_paused(const Process& process);
 // Looks through all of the machine's processes for those that were started again, and notes their pids.
 void find_again(std::span<Process> processes);
 // Does nothing if it is not running.
