@@ -67,6 +67,10 @@ It found two faults in the first draft, which 23 scenes written by hand had not:
 
 The rate is 17% lower. Each retire and each move now has a confirmation, which is one more command and one more revision. That is what makes a retire or a cancel true when it is reported.
 
+With [the log of effects](effects-log.md) (a7624e77), the same method gave 24,574; 27,071; 28,517 decisions a second, against 36,550; 37,742; 38,178. That is 28% lower, and misses the aim of 5%.
+The leader's `controller` and `decider` threads are then both full. In a profile of the decider, encoding the effects takes 30%, publishing drafts 35%, and freeing drained grants 13%; no single function stands out.
+Nothing was tried against that, since wrong answers are still open. The first thing to try is fewer revisions: a simulated chain's confirmation could share one with the end of its drain.
+
 ## Tests of the ledger and of repairs that changed
 
 Each of these tested a rule that is withdrawn. [changed-tests-of-changes](changed-tests-of-changes.md) has those of the API and the commands.

@@ -11,6 +11,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
 | Decisions a second with 512 clients fell by a tenth in 0.3.0, and by [2 to 6% more](cost-of-the-fixes.md#on-a-quiet-host) in 0.4.0. | At most 5% | [baseline](baseline.md#030-against-020) |
+| They fell by another 28% with the new life cycle and the log of effects. | At most 5% | [one-change](one-change.md#what-it-costs) |
 | The outage for a switch or 40 nodes is 20 to 30 ms longer than the baseline's. | No longer | [baseline](baseline.md#030-against-the-baseline) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
@@ -28,7 +29,6 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 - Healing's homecoming ends after 2.5 s, which slow programs can pass, and it seeks room for only eight chains ([healing](healing.md#open)).
 - Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 and 12 of 12,492 did at normal priority, and none at real-time priority ([every-frame](every-frame.md#changes-on-full-nodes)).
 - The log goes before event streams only in the host's own queue, and only if that heeds priorities ([overload](overload.md#a-full-link)).
-- The search for contested room [stays among the ledger's rules](tree-by-process.md#the-search-for-contested-room), frozen, since old logs replay by its answers.
 - Plants with passive switches can be planned but not run, and their paths are not held to what a switch can be set up for ([segments](segments.md#left-for-the-agents)).
 - A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
@@ -51,8 +51,6 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | Where | What |
 |---|---|
 | `feed::protects` | It spells out `asks_for_protection`, and should call it. |
-| `Ledger::run(RaiseFeatures)` | It spells out `has_taken_over`, which is private to `lifecycle.cpp`. The simulation never raises the feature version, so this rule meets no other feature there. |
-| `timed_instant`, `begin_trial`, `needs_handover` | Each searches for the old grant that is releasing. One function would do. |
 | `Calls::call` | Each call of a stage allocates `Seating::lengths`, also without a batch. |
 | `has_seat_without_process`, `is_replaced` | The first books and releases an attached plan's seats, and may plan again, where the search should price the call itself. The second computes one exposure again for each part. |
 | `delivery::Checkpoint` | It also carries the learned wait for alarms, which is not a count. |
