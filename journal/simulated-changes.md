@@ -54,7 +54,32 @@ So three of the five faults of the product have a script that tells their story 
 
 ## What it found in the new life cycle
 
-FINDS
+None of these was in a release, but for the last.
+
+| Effect | Cause |
+|---|---|
+| Controllers disagreed | After a snapshot, a status and its versions had separate copies of each grant, and the ledger compares grants by address. |
+| Every controller stopped | An interrupting changeover of one step freed its old grants twice. |
+| An acknowledged chain was retired | A changeover interrupted it before its first result, and was then aborted. |
+| A change said `aborted`, and was half made | A timed change overtook one chain of an interrupting changeover. Now only that chain leaves it. |
+| A retire named no unconfirmed source | The chain had been revoked, so it had no grant whose source could be asked. |
+| A frame of the old spec got the new model | A timed instant was not moved out of the cycle of a frame rate that was put later. |
+| A put stopped a chain that delivered | Its second copy was not ready, so it counted as not begun. |
+| A request never had an answer | Making room counted on the grants of an edit that was allowed to interrupt. |
+| A graph never started | A new grant of a version that was still held waited for a checklist, which no frame could meet. |
+| 231 cycles counted as lost | A chain left an interrupting change before that was armed, and was due from time zero. |
+| A few cycles lost, or counted so, around an abort | Simulated sources had no time to hear. Two cameras did not agree on whether to skip the aborted spec. A second change cut a drain short. The old grant was freed with frames on their way. |
+| The first cycles of a simulated spec counted as lost | Its duty began before its instant, or its source did not report a late start. |
+| Good results counted as lost, or a whole duty twice | An abort gives the same generation a new duty, which a sink that heard late mixed up with the old one. |
+| One seed gave two runs | Probably the order of a hash set, in which sources were asked to confirm. That order is now fixed; I did not see the failure myself. |
+| A fallback never became ready | It was probed while its source's clock was far ahead, and waited for that time. |
+
+The stricter reading paid. It would have been simpler to excuse every miss while a source is `unconfirmed`. That would have hidden the aborts that gave
+simulated sources a microsecond to hear. So a miss is excused only if the source is really out of touch, has had more than the 100 ms that it is given, or an operator has committed without it.
+
+One planted bug showed a hole in the checks. An old spec that was never repaired while its successor loaded passed 300 seeds, since its failed grant was gone by the time of the check.
+
+OPEN
 
 ## Wrong guesses
 

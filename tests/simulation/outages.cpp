@@ -394,12 +394,17 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   const bool inherits_gap = change.before && change.before->state != State::running && after.duty &&
                             after.duty->generation == after.revision && account.out_at == world_.now();
   const bool interrupts = is_new && (inherits_gap || interrupting_.contains(serial_of(*after.spec)));
+  // A change with no way back is made even for a chain whose new spec has lost its place.
+  const bool is_made_without_a_place = change.before && action_of<ledger::Repair>(record_.cause()) != nullptr &&
+                                       leaves_its_change(*change.before, after) &&
+                                       change.before->immediate()->version && after.spec == change.before->spec &&
+                                       after.state != State::running;
   if (interrupts) mix_.note(Feature::interrupt, after.id());
   const bool is_taken_back =
       !account.cover && (loses_a_provisional_repair(change) ||
                          (after.state == State::displaced && account.out_at + kProvisional > world_.now()));
-  if (change.before &&
-      (cuts_a_drain_short(change) || returns_without_its_room(change) || interrupts || is_taken_back)) {
+  if (change.before && (cuts_a_drain_short(change) || returns_without_its_room(change) || is_made_without_a_place ||
+                        interrupts || is_taken_back)) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }

@@ -287,8 +287,6 @@ void commit(const Tables& tables, Draft& chain) {
   }
   chain.committed.is_candidate = false;
   drop_timed_if_done(tables, chain);
-  // The timed instant follows the cycles of the spec that it ends.
-  if (chain.timed && chain.timed->from_us != 0) arm(chain.committed, *chain.timed, chain.timed->at->plant_us);
 }
 
 void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& place) {
