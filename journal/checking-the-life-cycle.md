@@ -1,0 +1,79 @@
+# Checking the life cycle from outside
+
+A tester that had not written [the new life cycle](one-change.md) checked it on the day it landed. The tester is a model. The machine had a load of 55 to 110 on 32 cores,
+so this page says little about timing.
+
+## The history checker
+
+It knew only the rules of 0.4.0, and found violations in most runs of the new code. Each was held against the rules of changes.
+
+| Finding | What was wrong | The rule now |
+|---|---|---|
+| A chain shows its older spec again, so a put "took effect twice". | The checker. | A status may go back only from an open change, and only to the committed spec. Before, any status with `failed_change` could have any spec. |
+| A retire with `If-Match` changes a chain that says `retired`. | The checker. | It makes an open changeover's retire final, and its condition is checked at that revision. |
+| A graph on trial is not `running` within 2 s of a failure. | The checker. | It must have an active grant that is clear of the failure by then. |
+| A changeover puts a revoked chain, which goes on saying `revoked`. | The product, since mended. | As before. |
+| A chain is displaced 6 ms before its fault. | The injector, which noted the time after the agent had answered. | A fault in the plant counts from before it is caused. That also shortens the two seconds. |
+| Two tests wait for a snapshot for ever. | The ballast. The log now holds effects, and a refusal without a key has none, so it no longer filled the log of any run. | Its refusals have keys, and `test_three_controllers` fails if it has taken no snapshot. Snapshots are now 10 MB, where they were under 1 MB. |
+
+Three excuses went with the rules that they served: for a timed change that was made unready, for a broken spec that says `running`, and for frames that an undo interrupts.
+The room that a revoked chain lists as `reserved` is now booked too.
+
+`rules/changes.py` has seven new rules, and `test_checker_changes.py` has a planted record for each:
+
+- A change's state only goes forward.
+- A change is whole or nothing.
+- An aborted spec holds no grant that does not drain.
+- Only a new put brings back a chain that a client has retired.
+- A spec that has ended gets no turn from a source that is not named as `unconfirmed`.
+- Nothing untried is committed, except by an operator.
+- Each abort has the cause that it names.
+
+In one short run with real programs they followed 53 changes to their end, of which 17 were aborted, and 56 ends of attached specs. No client ended a change by its id, so `campaign.py --changeovers`
+now has one that cancels and commits at random. Two runs with it, one of them with real programs, had 66 aborts and no violation. An independent referee of ledgers accepted all 47 that were sampled
+from two runs, at revisions with open changes or reserved room.
+
+**Two wrong guesses.** I first demanded that a revoked chain reserve only what drains or is timed. A run broke that, and I took it for two revisions of one log entry. They were 9 ms apart.
+The ledger revokes the old spec of a chain whose changeover is still preparing, in order to keep the two seconds. That chain says `revoked` with its new spec, and later runs with no further put.
+`apply` waits through this and reports it rightly, but a client that takes `revoked` as final is misled. The checker accepts it for the open change's own grants only.
+I also took any retirement of a newly added chain for its change's abort, which hid a client's retire that came first. It now needs `failed_change`.
+
+## As a user
+
+About 30 scenes ran on real processes, with cameras, models and PLCs as programs. They covered standbys, protection and graphs on trial, drains, dead nodes and dead programs,
+restarts of agents and controllers, stopped lines, other periods and sinks, interruptions, supersession, and cancels around a set instant. A change was also restored from a backup in each open state.
+They found [four bugs](bugs/n550-n553-rests-of-the-new-life-cycle.md), of which N550 is open, and is a loss against 0.4.0.
+
+Two things follow from the rules, and may still surprise:
+
+- `aborted` means that each camera has confirmed the instant at which it goes back. That instant can lie 0.1 s and two periods ahead, so the new model may answer a few frames after `cancel` has returned.
+- Retiring an untested successor commits the rest of its changeover, so its predecessor stays retired. The manual now says so.
+
+Two soaks of 80 s, one of them with faults, gave 43,452 results. No frame was wrong, repeated or untold. In 1.3% and 5.9% of the cycles on healthy paths, a result was missed outside a measured stall.
+Most were models in Python that overran their 2.5 ms, and such overruns also made one protected chain pass its gap. I put that down to the load, and did not run 0.4.0 beside it.
+
+The scripts of 122 earlier bugs ran on a build from before the new settling of scarce room. Of the 12 that did not pass, none is a regression of the life cycle:
+
+| Bugs | Why |
+|---|---|
+| N5, N6, N12, N21, N22, N61, N79, N99 | They do not pass on 0.4.0 either. |
+| N83 | It shows on 0.4.0 too. The slow sink gets its results in time and the chain is `below_promise`, but the script demands another state. |
+| N11, N97 | They need a process of an earlier release in the cluster, or speak its protocol. |
+| N68 | Its chains are now refused, since they need more than an agent's `carry_mbps`. |
+
+## The replaced tests
+
+I read the changed assertions of the end-to-end tests, and of most tests of the ledger, repairs, admission and health. For the agents' tests I read the changed names, and the assertions of about half the files.
+Nearly all changes follow from the rules of changes, or from the end of mixed clusters. These did not:
+
+| Test | What was lost | What became of it |
+|---|---|---|
+| `test_old_room`, spare memory | That no other chain gets room which the changeover has reused in part. | The rules keep the old room, so this is N550. It has a marked test. |
+| `Changeovers`: the tests of timed changes after an undo, with N309's | That an abort leaves timed changes as they were, and makes a chain that it started early wait again. | Restored as `Changes.AnAbortLeavesTimedChangesAsTheyWere`, which passes. |
+| `QuietStages`, `WayBack`: models that only skip | Such a model did not replace one that gave results. Now it does. | It follows from counting a stage's skip as a good answer. The changelog did not name the loss, and now does. |
+| K30, K31, N99, N294 | They had left the list of open bugs, by a stated limit or a warning. | Another reading has listed them again. |
+| K5 in `payload_socket_test` | It demanded that a forged flood be dropped early, and now asserts that it is not. | It is a stated limit, and no fix. I left it so. |
+| K50 | A new place within two seconds for an old stage that fails during a trial. | That stage gets no frames, so nothing can judge it. The manual now states the limit. |
+
+The tests of K9, K10, K11, K15 and K39 no longer demand that a camera which cannot hear does the right thing at once. They demand that it is named as `unconfirmed`, which is the new rule,
+and all but K9's that it follows within 0.4 s. The changes to `test_certificates`, `test_export`, `test_retries` and `SickPrograms`, with K19's, weaken nothing.
