@@ -77,3 +77,45 @@ Nearly all changes follow from the rules of changes, or from the end of mixed cl
 
 The tests of K9, K10, K11, K15 and K39 no longer demand that a camera which cannot hear does the right thing at once. They demand that it is named as `unconfirmed`, which is the new rule,
 and all but K9's that it follows within 0.4 s. The changes to `test_certificates`, `test_export`, `test_retries` and `SickPrograms`, with K19's, weaken nothing.
+
+## A second reading
+
+I am a model too, and wrote none of this code or its tests. I only read, and ran none of these tests.
+
+I compared the 66 numbers that had left the list of open bugs since 0.4.0 with their pages. For those of the agents and of repairs I also read the changes to their tests. I read the changed lines of
+most tests that [the agents' list](changed-tests-of-the-agents.md) names singly, but not the groups that it names with a `*`. I read the changed rules of the history checker with their older tests, `rules/changes.py`,
+all of `tests/converter`, and the changed excuses of the simulation. I did not read the checker's geometry (`ports`, `proof`, `topology`, `walk`), `shares.py`, `test_checker_changes.py` or the simulation's `ChangeRules`.
+
+### Bugs that are on the list again
+
+| Bug | Why |
+|---|---|
+| K5 | Nothing was mended. That a sender could fill the cable does not excuse a smaller flood, which only uses up the agent's time. |
+| K40 | It is much better, but its test now allows what it used to forbid, and [another order of claims](reserve-claims.md) would spare the higher priority its 45 ms. That is a trade, and no limit of every system. |
+| K28 | Its three tests in `tests/repair` are sound. But the simulation's `waits_for_an_agent` now lets a chain stay `displaced` with no bound, which the limits of the two seconds do not. |
+| N314 | Its test was deleted because it no longer holds. 0.4.0 kept the old grant while the new one lacked an input of a join. No rule of changes gives that up. |
+| N360 | The conversion copies the old rows with no sink's name. If it named them once, no later swap could move them. |
+
+K41, K70, N155, N251 and N342 are mended, and K11 and K37 were still listed. K50, N304 and the four bugs of a timed change's priority follow from the rules of changes.
+No system could avoid N72, N339 or the rest of N274. N70 and N350 turn on facts that 0.3.0 did not store.
+
+### Checks that are weaker than the promises justify
+
+| Check | What it lets pass |
+|---|---|
+| Simulation, `waits_for_an_agent` | Any displaced chain that has an end without controllers, for any time. It does not ask whether that end is what the chain waits for. |
+| Simulation, `gave_up_room` and `returns_without_its_room` | A revocation after an abort, whoever took the room. So the simulation cannot find N550. |
+| Simulation, `allow_for_unconfirmed` | Any number of misses once a source has been unconfirmed for 100 ms, even if it is in touch. Only the check at rest bounds that. |
+| Simulation, `has_broken_model` | A chain loses the check of its `gap_us`, and may be displaced, if any of its grants has a broken model. That includes a timed spec that has no frames yet. |
+| Simulation, `may_stay` | A graph stays on a sick program if any of its cameras was stopped, even one that does not feed that program. |
+| Simulation, `looks_failed` | A healthy chain is displaced beside any breakdown next to an agent without controllers. That is wider than K36. |
+| Simulation, `Dues` | It takes the end of a duty from the ledger's own `duty_ended_us`, where it used to work that out. A duty that ends too early hides its misses. |
+| Checker, `_judge_lateness` | A timed change that is never armed, if there was any fault anywhere between its request and its time. |
+| Checker, `_abort_has_a_cause` | An abort after any fault that touches one of its chains, even on the old path alone. |
+| Checker, `nothing_untried_is_committed` | A stage whose node, output size, time or `params` alone have changed, and every sink. Any turn counts as a try, also one that was late. |
+| Converter, `expect_kept` | The state and spec of every chain with `failed_change`, also from a trial that failed long before. It compares no grants; the tests of stored directories do. |
+| `NorIsOneWhoseFallbackCannotReportItsStart` (K28) | Its put is no longer timed, so it does not cover an armed change whose camera then loses the controllers. |
+| `ANewStandbyDoesNotWaitForAQuietSpareCamera` (N342) | The standby comes from a put, and not from a degraded link as in the bug. |
+| `AChainGoesBackOnlyToASpecThatHasRoom` (N304), `DormantSpec.*` | They are deleted, and their page names no other test of an abort to an old spec that has lost its room. |
+
+The tests of K10, K11, K15 and K39 allow 0.4 s, so the manual now says that instead of "about 0.3 s".

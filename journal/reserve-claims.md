@@ -41,7 +41,7 @@ Cycles that the chain with the better claim lost, in the scenes of `agent_test`.
 
 ## What no arbiter can do
 
-While a link is silent, a late one and a dead one look alike. If two silences want one slot, one fallback loses it, and that may be the real failure's. The manual now states this as a limit.
+While a link is silent, a late one and a dead one look alike. If two silences want one slot, one fallback loses it, and that may be the real failure's. That rest of K40 stays among [the known issues](../docs/known-issues.md).
 K40's test asked for no loss at all beyond `gap_us`. It now allows the cycles in which both links are silent, and none after that.
 
 ## Wrong guesses

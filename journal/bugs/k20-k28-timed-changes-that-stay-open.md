@@ -16,3 +16,5 @@ So does a new chain, or one on its fallback, whose start cannot be reported. Two
 
 **K28 in 0.5.0.** A timed change that is not ready is no longer made. A chain that has yet to run, and waits only for unreachable agents, now stays `admitted` and names them in `unconfirmed`.
 Nobody can know whether it runs, so neither `displaced` nor a revocation would be true.
+
+**Still open.** A chain that has run, and whose only repair passes such an agent, can stay `displaced` past its two seconds. The simulation excuses that in `waits_for_an_agent`. It has no marked test.

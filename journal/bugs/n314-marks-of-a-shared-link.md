@@ -9,3 +9,6 @@
 **Fix.** The parcel that names the earlier grant carries its own marks, in a byte that release 0.3.0 ignores there. A skip, which has no bytes, crosses for each grant.
 
 **Test.** `AGrantThatLacksAnInputDoesNotStartOnTheResultsThatItShares` in `agent_test`.
+
+**Partly open again in 0.5.0.** A broken copy of the model is caught by its checklist. But a checklist has no entry for one input of a join, so a new path that loses that input now takes over,
+and that test [was deleted](../changed-tests-of-the-agents.md). This was found by reading, and not reproduced.

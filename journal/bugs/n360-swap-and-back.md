@@ -8,4 +8,4 @@
 
 **Test.** `Rows.N360SinksThatSwapAndSwapBackKeepWhatAnEarlierReleaseCounted`, expected to fail.
 
-**In 0.5.0.** Release 0.3.0 did not store which sink it counted, so this is a stated limit of [the conversion](../converter.md), and its marked test is gone.
+**In 0.5.0.** It is still open, and its marked test is gone. [The conversion](../converter.md) could give each old row its sink once, so that no later swap moves it.
