@@ -36,6 +36,15 @@ class Coincidences : public ::testing::TestWithParam<std::uint64_t> {
     ASSERT_TRUE(plant.world.run_until(2 * kSecond, is_named));
   }
 
+  void expect_each_frame_heard(const std::string& id) {
+    const Programs::Log& log = plant.agents.programs.log_of(id);
+    const std::vector<Programs::Frame> sent = log.sent;
+    EXPECT_EQ(plant.hears(id, kSecond), Words{"old"});
+    for (const Programs::Frame& frame : sent)
+      EXPECT_EQ(std::ranges::count(log.heard, frame.instance_us, &Programs::Frame::instance_us), 1)
+          << frame.instance_us;
+  }
+
   // The news of the instant is the first that the node's agent misses.
   void cut_off_when_armed(NodeIndex node) {
     plant.record.on_revision.emplace_back([this, node](const ledger::StatusChange& change) {
@@ -114,13 +123,24 @@ TEST_P(Coincidences, ASinkHearsOfEachFrameWhenAnotherCameraGivesTheChainBack) {
   plant.run(plant.status("press")->grants.back().until_us - plant.record.plant_now() - shift());
   plant.breakdowns.inflict(Kind::kill, edge_of(1));
   plant.run(3 * kSecond);
+  expect_each_frame_heard("press");
+}
 
-  const Programs::Log log = plant.agents.programs.logs().at("press");
-  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
-  for (const Programs::Frame& sent : log.sent) {
-    const auto& heard = plant.agents.programs.logs().at("press").heard;
-    EXPECT_EQ(std::ranges::count(heard, sent.instance_us, &Programs::Frame::instance_us), 1) << sent.instance_us;
-  }
+TEST_P(Coincidences, ASinkHearsOfTheFramesOfASlowerSpecThatIsCancelledAtItsInstant) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  plant.admit(plant.line("press", "old"));
+  Spec spec = plant.line("press", "new");
+  spec.source = camera_of(2);
+  spec.period_us *= 2;
+  spec.bytes = 60'000;
+  spec.deadline_us = 100'000;
+  const ChangeId change = plant.put(spec).changes.at(0);
+  await_instant("press");
+  plant.run(plant.status("press")->grants.back().until_us - plant.record.plant_now() - 80 * kMillisecond - shift());
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(kSecond);
+  expect_each_frame_heard("press");
 }
 
 TEST_P(Coincidences, TheGapOfAProtectedSpecCoversTheLastFramesOfAQuickerOne) {

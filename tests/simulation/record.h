@@ -17,6 +17,11 @@ namespace hollowmere::simulation {
 // The grants and fallbacks that a change has added.
 std::vector<Holding> new_holdings(const ledger::StatusChange& change);
 
+// An aborted change had taken its room. It has met no failure, so it is displaced until there is room, and not revoked.
+inline bool waits_for_free_room(const Chain& chain) {
+  return chain.state == State::displaced && chain.leading().has_no_place && !chain.leading().displacement;
+}
+
 // Null if there is no command, or it is of another kind.
 template <class Action>
 const Action* action_of(const ledger::Command* command) {

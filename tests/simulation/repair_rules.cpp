@@ -139,6 +139,7 @@ void RepairRules::watch() {
   for (const auto& [id, outage] : outages_) {
     const ChainPtr chain = record_.status_at(id, record_.revision());
     if (!chain || chain->state != State::displaced) continue;
+    if (waits_for_free_room(*chain)) continue;
     const Micros since = std::max(outage.began_at, breakdowns_.unchanged_since());
     const Micros startup_us = std::max(startup_of(*chain->spec), startup_of(*chain->leading().spec));
     world_.require(

@@ -153,7 +153,7 @@ class Run {
     std::optional<planner::Planner> planner;
     for (const ChainPtr& chain : record_.tables().sorted_chains()) {
       const SpecPtr& spec = chain->committed().spec;
-      const bool is_out = spec->readmit && chain->state == State::revoked;
+      const bool is_out = (spec->readmit && chain->state == State::revoked) || waits_for_free_room(*chain);
       const auto is_installing = [](const Holding& holding) { return holding.phase == Phase::installing; };
       if (!is_out && (chain->without.empty() || std::ranges::any_of(chain->grants, is_installing))) continue;
       if (is_out && ledger::drained_host_of(record_.tables(), *spec)) {
@@ -226,7 +226,7 @@ class Run {
       const bool changing =
           std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
       if (changing || !chain->unconfirmed.empty() ||
-          (!chain->over() && !chain->is_waiting() && chain->state != State::running))
+          (!chain->over() && !chain->is_waiting() && !waits_for_free_room(*chain) && chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
     for (const ledger::ChangePtr& change : record_.open_changes()) {

@@ -146,7 +146,12 @@ std::optional<Forecast::Frame> Forecast::unchanged(const Frame& last, Micros fro
   if (found == terms_.end() || found->second.grants.empty()) return std::nullopt;
   const Term& term = found->second;
   Micros release_us = term.release_from(std::max(last.end_us, term.cycles.first_release(0, from_us)));
-  if (last.name_us < term.pause_from_us && release_us >= term.pause_from_us)
+  // If the aborted version sends to this sink too, each cycle of the pause has a frame of one of the two.
+  const auto fills_pause = [&](const auto& other) {
+    return &other.second != &term && first_release(other.second, std::max(last.end_us, from_us)) < term.pause_until_us;
+  };
+  if (last.name_us < term.pause_from_us && release_us >= term.pause_from_us &&
+      std::ranges::none_of(terms_, fills_pause))
     release_us = term.release_from(std::max(release_us, term.pause_until_us));
   return frame_after(last, last.generation, term, release_us);
 }

@@ -300,9 +300,11 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   // A timed change may take the frames before they could go back.
   const Micros timed_us = chain.timed && chain.timed->from_us != 0 ? chain.timed->from_us : kNever;
   if (candidate.has_switched) {
-    // If its own instant is still to come, its sources may never begin it.
+    // If its sources have yet to have their first turn for it, they may never begin it.
+    const Micros lead_us =
+        std::min(lead_of(*committed.spec), candidate.version ? lead_of(*candidate.version->spec) : 0);
     const Micros until_us =
-        candidate.switched_us > tables.time_us ? candidate.switched_us : std::min(back_us, timed_us);
+        candidate.switched_us > tables.time_us + lead_us ? candidate.switched_us : std::min(back_us, timed_us);
     if (candidate.version) end_duty(chain, first_withheld(*candidate.version, until_us));
     if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
