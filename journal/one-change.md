@@ -71,6 +71,20 @@ With [the log of effects](effects-log.md) (a7624e77), the same method gave 24,57
 The leader's `controller` and `decider` threads are then both full. In a profile of the decider, encoding the effects takes 30%, publishing drafts 35%, and freeing drained grants 13%; no single function stands out.
 Nothing was tried against that, since wrong answers are still open. The first thing to try is fewer revisions: a simulated chain's confirmation could share one with the end of its drain.
 
+With the final solve and the planner's changes too (d3d954a7), the whole of `bench --seed 8377` gave this, by the same method:
+
+| Measure | 0.4.0 | d3d954a7 |
+|---|---|---|
+| Chains held on the tree | 4,504; 4,492; 4,493 | 4,498; 4,494; 4,509 |
+| Decisions a second | 35,071; 38,433; 35,795 | 27,794; 25,803; 25,415 |
+| Request to `admitted`, median, ms | 1.74; 1.61; 1.81 | 1.82; 1.90; 1.98 |
+| Outage after the loss of a node, p99 | 80; 80; 80 | 80; 80; 80 |
+| Of eight nodes and the leader | 100; 100; 100 | 120; 100; 120 |
+| Of a switch | 140; 130; 140 | 150; 140; 150 |
+| Of 40 nodes | 160; 150; 150 | 150; 140; 150 |
+
+So the wait is about 10% longer, and two of the four outages by one or two cycles. Neither has been traced.
+
 ## Tests of the ledger and of repairs that changed
 
 Each of these tested a rule that is withdrawn. [changed-tests-of-changes](changed-tests-of-changes.md) has those of the API and the commands.
@@ -86,3 +100,11 @@ Each of these tested a rule that is withdrawn. [changed-tests-of-changes](change
 | `restore_test` | A chain on a node that has not been heard since says `running`. | It says `admitted`, and names the node as `unconfirmed`. |
 | `repair/graph_test`, one cancel | It is refused while any source cannot hear of it. | The change is `aborting` until all sources have confirmed. |
 | `escape_test`, N342 | Expected to fail: a graph leaves a degraded link while a spare camera is quiet. | Deleted with the field that it set. A migration now waits for no idle entry. |
+
+Three of the testers' scenes of 0.4.0 still show what they were written for, since the new rules ask for it.
+
+| Scene | The rule | The test of that rule |
+|---|---|---|
+| A broken model interrupts a stopped line, and `apply` has stopped waiting | An interruption has no way back in the ledger. | `test_an_interruption_that_fails_with_no_command_waiting_is_not_committed_and_says_so` |
+| A timed spec loses its only place, and takes the old one's at the instant | An armed timed change is made. | `Changes.AChainWithNoPlaceLeavesATimedChangeButAbortsAnImmediateOne` |
+| N326 | A timed change evicts nobody. | `LostReservation.EvictsNoRunningChainAndSaysWhatHindersIt` |
