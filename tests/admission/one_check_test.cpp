@@ -10,7 +10,6 @@ namespace hollowmere::admission {
 namespace {
 
 using namespace hollowmere::testing;
-using ::testing::Contains;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 

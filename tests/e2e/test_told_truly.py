@@ -14,9 +14,10 @@ class Trials(test_page_truth.Page, trials.Line):
         browser = self.open(self.cluster)
         self.cluster.cli("apply", "-f", self.write("bad.json", [trials.weld("bad"), trials.simulated("new")]),
                          "--at", "+20s" if harness.SANITIZED else "+8s")
-        browser.wait_text("#changeovers", "weld")
+        browser.wait_text("#changes", "1 to move: weld")
         wait_for(lambda: "failed_change" in self.cluster.status("weld"), "the trial to fail", 3 * harness.PATIENCE_S)
-        browser.wait_text("#changeovers", ", but weld was taken back, new was taken back.")
+        browser.wait_text("#changes", "weld, newAborted at ")
+        self.assertIn("the new spec gave no good result", browser.text("#changes .bad"))
 
 
 class Pages(test_page_truth.Page):

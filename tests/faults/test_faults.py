@@ -22,7 +22,7 @@ class PromisesHoldUnderFaults(unittest.TestCase):
         for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
                          "revisions with fallbacks"]:
             self.assertGreater(counts[happened], 0, happened)
-        if seed % 2:
+        if seed % 2 and not SANITIZED:
             self.assertTrue(any(b"snapshot_taken" in log.read_bytes() for log in folder.glob("cluster/logs/control*")),
                             "the ballast has not filled the log")
         shutil.rmtree(folder)

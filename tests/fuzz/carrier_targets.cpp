@@ -80,7 +80,7 @@ std::vector<std::string> carrier_seeds() {
     news.frame.release_us = 12'000;
     news.frame.fate = protocol::Fate::overran;
     for (const Input& step : std::initializer_list<Input>{Parcel{{label, 5, 3}, "lo"}, Parcel{{label, 5, 0}, "hel"},
-                                                          Parcel{{copy, 5, 0, 7, hop, 20}}, Parcel{{news}},
+                                                          Parcel{{copy, 5, 0, 7, hop, {}, 20}}, Parcel{{news}},
                                                           std::uint8_t{40}, std::uint8_t{30}}) {
       Encoder(script).put(step);
     }

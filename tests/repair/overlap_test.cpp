@@ -10,10 +10,6 @@
 namespace hollowmere::repair {
 namespace {
 
-using ::testing::Contains;
-using ::testing::HasSubstr;
-using ::testing::IsEmpty;
-
 GrantPtr bound(Grant grant, const Spec& spec) {
   bind_to_chain(grant, spec);
   return std::make_shared<const Grant>(std::move(grant));
