@@ -119,3 +119,9 @@ No system could avoid N72, N339 or the rest of N274. N70 and N350 turn on facts 
 | `AChainGoesBackOnlyToASpecThatHasRoom` (N304), `DormantSpec.*` | They are deleted, and their page names no other test of an abort to an old spec that has lost its room. |
 
 The tests of K10, K11, K15 and K39 allow 0.4 s, so the manual now says that instead of "about 0.3 s".
+
+## Two checks that a whole run of CI showed to be wrong
+
+- `controllers_tell_one_history` demanded equal histories at one revision. But a follower adds the gaps that the leader could not measure a minute after the outage, with no revision, and once that fell between two reads.
+  The rule now lets a later read gain a measurement, and nothing else. `test_checker_history` plants six other differences.
+- The new demand that the ballast forces a snapshot within 40 s cannot be met under ThreadSanitizer. It now holds in the release build only.

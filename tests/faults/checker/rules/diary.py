@@ -9,9 +9,17 @@ def _reads(history):
     return [call["reply"] for call in history.reads("/v1/history")]
 
 
+def _with_gaps_of(later, read):
+    """The measurement of a gap takes no revision, so it can come between two reads. It never changes or goes."""
+    entries = [{**entry, **{name: other[name] for name in ("measured", "gap_us", "sink") if name in other}}
+               if entry.get("measured") is False and other.get("measured") else entry
+               for entry, other in zip(read["entries"], later["entries"])]
+    return {**read, "entries": entries + read["entries"][len(entries):]}
+
+
 def controllers_tell_one_history(history):
     for first, other in zip(_reads(history), _reads(history)[1:]):
-        if other["revision"] == first["revision"] and other != first:
+        if other["revision"] == first["revision"] and other != _with_gaps_of(other, first):
             only = [entry for entry in other["entries"] if entry not in first["entries"]]
             yield Violation("history", f"controllers tell different histories: {only[:2]}")
 
