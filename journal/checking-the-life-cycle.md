@@ -124,4 +124,4 @@ The tests of K10, K11, K15 and K39 allow 0.4 s, so the manual now says that inst
 
 - `controllers_tell_one_history` demanded equal histories at one revision. But a follower adds the gaps that the leader could not measure a minute after the outage, with no revision, and once that fell between two reads.
   The rule now lets a later read gain a measurement, and nothing else. `test_checker_history` plants six other differences.
-- The new demand that the ballast forces a snapshot within 40 s cannot be met under ThreadSanitizer. It now holds in the release build only.
+- Under ThreadSanitizer the ballast forced no snapshot within 40 s. The first answer was to drop that demand for sanitized builds, which a second reader, a model, rejected as weaker. The run now sends ballast until there is one.

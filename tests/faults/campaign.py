@@ -10,8 +10,10 @@ import argparse
 import os
 import shutil
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from functools import partial
 from math import inf
 from pathlib import Path
@@ -24,6 +26,7 @@ from checker.faults import WALL_CLOCK
 from checker.history import History
 from checker.record import Record, load
 from checker.rules.repairs import repair_times
+from clients import Ballast
 from injector import inject, mixed_stages
 from local_cluster import LocalCluster
 from recorder import Recorder
@@ -40,6 +43,20 @@ def stall_meter(cluster):
     return StallMeter(cluster.folder / "stalls.jsonl", cluster.folder / "synced", watched)
 
 
+def has_snapshot(folder):
+    return any(b"snapshot_taken" in log.read_bytes() for log in folder.glob("cluster/logs/control*"))
+
+
+def fill_the_log(cluster, folder):
+    """A slow build takes too little ballast while the faults last."""
+    end = time.monotonic() + 180
+    with closing(cluster.access.endpoint(0)) as endpoint:
+        for _ in range(2000):
+            if has_snapshot(folder) or time.monotonic() > end:
+                return
+            endpoint.call(*Ballast.call())
+
+
 def record_run(folder, seed, seconds, controllers=3, tls=True, stages=mixed_stages, timed_changes=False):
     """Wall clocks jump all the time, except with timed changes, which rightly depend on them."""
     plant = ring.plant() if stages is single_stages else arena.plant()
@@ -49,6 +66,8 @@ def record_run(folder, seed, seconds, controllers=3, tls=True, stages=mixed_stag
             if not timed_changes:
                 record.add("fault", how=WALL_CLOCK, controllers=[], nodes=[], links=[], start=0, end=inf)
             inject(stages(cluster, record, seed), record, seconds)
+            if seed % 2:
+                fill_the_log(cluster, folder)
     return History(load(*folder.glob("*.jsonl")))
 
 

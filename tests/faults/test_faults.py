@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 import check
-from campaign import record_run
+from campaign import has_snapshot, record_run
 from checker.coverage import coverage
 
 # Such a build is slow by itself, which no stall shows.
@@ -22,9 +22,8 @@ class PromisesHoldUnderFaults(unittest.TestCase):
         for happened in ["faults", "answers 200", "answers 409", "answers missing", "chains running",
                          "revisions with fallbacks"]:
             self.assertGreater(counts[happened], 0, happened)
-        if seed % 2 and not SANITIZED:
-            self.assertTrue(any(b"snapshot_taken" in log.read_bytes() for log in folder.glob("cluster/logs/control*")),
-                            "the ballast has not filled the log")
+        if seed % 2:
+            self.assertTrue(has_snapshot(folder), "the ballast has not filled the log")
         shutil.rmtree(folder)
 
     def test_three_controllers(self):
