@@ -50,4 +50,4 @@ Tests of mixed releases went with those releases, and are not listed.
 | `OneThatOnlySkipsDoesNotReplaceOneThatHasSkippedItsLastFrames`, `NorOneThatWasQuietLongAgo`, `ItReplacesOneThatIsQuietButForALastResult`, `NorOneThatOnlySkips`, `AModelThatOnlySkipsDoesNotReplaceOneOfAJoinThatNeverDid`, `ItStaysOnTrialIfTheOldOneSkippedNowAndThen`, `ADrainDoesNotHandASharedJoinToAModelThatOnlySkips`, `NorDoesADrainHandASharedJoinToACopyThatSkipsThoseFrames` | No model is compared with the one before it. |
 | `DormantSpec.*`, `AChainGoesBackOnlyToASpecThatHasRoom` (N304), `AnOldSpecHoldsNoDrainWhileTheCameraIsAway` | An old spec is now migrated like any other, and this rig has no planner of repairs. |
 | `AndDoesNotRunIfItsTrialIsEndedEarly`, `SoItDoesWhileAnAgentOnItsWayDropsTheMarkOfWhoSkipped` | That command and those marks are gone. |
-| `AGrantThatLacksAnInputDoesNotStartOnTheResultsThatItShares` | A checklist has no entry for one input of a join. Only the link's own monitor finds that loss now. |
+| `AGrantThatLacksAnInputDoesNotStartOnTheResultsThatItShares` | A checklist has no entry for one input of a join. That was a regression, and the test [is back](bugs/n314-marks-of-a-shared-link.md). |

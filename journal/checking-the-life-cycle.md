@@ -93,7 +93,7 @@ all of `tests/converter`, and the changed excuses of the simulation. I did not r
 | K5 | Nothing was mended. That a sender could fill the cable does not excuse a smaller flood, which only uses up the agent's time. |
 | K40 | It is much better, but its test now allows what it used to forbid, and [another order of claims](reserve-claims.md) would spare the higher priority its 45 ms. That is a trade, and no limit of every system. |
 | K28 | Its three tests in `tests/repair` are sound. But the simulation's `waits_for_an_agent` now lets a chain stay `displaced` with no bound, which the limits of the two seconds do not. |
-| N314 | Its test was deleted because it no longer holds. 0.4.0 kept the old grant while the new one lacked an input of a join. No rule of changes gives that up. |
+| N314 | Its test was deleted because it no longer holds. 0.4.0 kept the old grant while the new one lacked an input of a join. No rule of changes gives that up. It has since been [mended](bugs/n314-marks-of-a-shared-link.md). |
 | N360 | The conversion copies the old rows with no sink's name. If it named them once, no later swap could move them. |
 
 K41, K70, N155, N251 and N342 are mended, and K11 and K37 were still listed. K50, N304 and the four bugs of a timed change's priority follow from the rules of changes.

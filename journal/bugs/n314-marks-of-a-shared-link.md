@@ -10,5 +10,14 @@
 
 **Test.** `AGrantThatLacksAnInputDoesNotStartOnTheResultsThatItShares` in `agent_test`.
 
-**Partly open again in 0.5.0.** A broken copy of the model is caught by its checklist. But a checklist has no entry for one input of a join, so a new path that loses that input now takes over,
-and that test [was deleted](../changed-tests-of-the-agents.md). This was found by reading, and not reproduced.
+**Partly open again during the work on 0.5.0.** A broken copy of the model is caught by its checklist. But a checklist has no entry for one input of a join, so a new path that loses that input took over,
+and that test [was deleted](../changed-tests-of-the-agents.md). This was found by reading. The test, put back unchanged, failed, and so did a whole drain in `DrainToALossyPath.WaitsUntilThatBringsTheInput`.
+
+**The second fix.** A message's label says which inputs of joins its own grant has brought, and which it has lost. For the checklist and for `Started`, a move's word counts as lost
+if it has lost an input that an older grant has brought to that sink within a trial's length. Repairs are exempt. The two sets add two bytes to a parcel of a line or a small graph.
+
+| Option that was not built | Why not |
+|---|---|
+| A checklist entry for each input | A move that keeps its programs' nodes has an empty checklist, and starts on one word. |
+| Wait for a result that has lost nothing | A camera that has gone would hold up the drain for good. |
+| Use the result's `Lineage` | It follows the bytes, so a grant that shares a join would pass on the other's inputs. |

@@ -240,6 +240,28 @@ TEST_P(RealJoins, AJoinThatTwoGrantsShareRunsOnTheInputsThatHaveComeOnEither) {
   EXPECT_THAT(carriers.calls, Each(testing::Field(&Carriers::Called::inputs, Each(Cause::none))));
 }
 
+TEST_P(RealJoins, AGrantThatLacksAnInputDoesNotStartOnTheResultsThatItShares) {
+  admit({.min_inputs = 1});
+  Install move = install({.min_inputs = 1}, kEdge1);
+  Grant grant = *move.holding.grant;
+  ++grant.hops[3].runs[0].first;
+  move.holding.grant = std::make_shared<Grant>(grant);
+  move.holding.id = 3;
+  const auto delays = std::exchange(carriers.delays, [](const Carriers::Sent& parcel) {
+    const Frame& frame = parcel.head.label.frame;
+    return frame.grant == 3 && frame.hop == 4 ? std::vector<Micros>() : std::vector<Micros>{0};
+  });
+  rig.send(move);
+  rig.run(100);
+  // Its branch ends at the join, so it would report whatever the sinks get.
+  rig.fault(kPlc, {Fault::Kind::cut});
+  rig.run(kSecond);
+  EXPECT_EQ(std::ranges::count(rig.started, 3, &Started::grant), 0);
+  carriers.delays = delays;
+  rig.run(kSecond);
+  EXPECT_GT(std::ranges::count(rig.started, 3, &Started::grant), 0);
+}
+
 // As while a graph that has done without a camera gets that back.
 TEST_P(RealJoins, AJoinThatTwoGrantsShareRunsOnTheInputsOfTheWholeOne) {
   Install torn = install({.min_inputs = 1}, kEdge1);

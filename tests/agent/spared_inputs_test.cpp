@@ -44,6 +44,58 @@ TEST_F(SparedInputs, AGrantThatIsOnlyTriedGivesNoResultThatLacksAnInput) {
   expect_no_miss();
 }
 
+// A join can do with either of two cameras. Its node is drained, and the way from the PLC to the other one loses all.
+class DrainToALossyPath : public OneChain {
+ protected:
+  void SetUp() override {
+    add_camera(1);
+    begin();
+    first = edge();
+    carriers.delays = [this, old = ledger.find("c")->grants.at(0).id](const Carriers::Sent& parcel) {
+      const bool is_lost = parcel.from == Rig::address_of(rig.at(kPlc)) &&
+                           (parcel.head.label.frame.grant == old ? old_path_loses : new_path_loses);
+      return is_lost ? std::vector<Micros>() : std::vector<Micros>{0};
+    };
+  }
+  [[nodiscard]] bool has_moved() const { return ledger.find("c")->grants.size() == 1 && edge() != first; }
+
+  NodeIndex first = 0;
+  bool old_path_loses = false;
+  bool new_path_loses = true;
+};
+
+TEST_F(DrainToALossyPath, WaitsUntilThatBringsTheInput) {
+  drain(first);
+  run(3 * kSecond);
+  ASSERT_FALSE(has_moved());
+  old_path_loses = true;
+  run(3 * kPeriod);
+  old_path_loses = false;
+  run(2 * kSecond);
+  ASSERT_FALSE(has_moved()) << "after a stray loss on the old path";
+  new_path_loses = false;
+  run(kSecond);
+  EXPECT_TRUE(has_moved());
+}
+
+TEST_F(DrainToALossyPath, EndsOnceTheOldPathLacksTheInputToo) {
+  drain(first);
+  run(3 * kSecond);
+  old_path_loses = true;
+  run(2 * kSecond);
+  EXPECT_TRUE(has_moved());
+}
+
+TEST_F(DrainToALossyPath, DoesNotWaitForACameraThatIsAway) {
+  carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == "plc" ? Cause::absent : Cause::none};
+  };
+  run(2 * kSecond);
+  drain(first);
+  run(kSecond);
+  EXPECT_TRUE(has_moved());
+}
+
 using SharedLink = OneChain;
 
 // As when the sender's host needs longer for a large frame than its slots last.

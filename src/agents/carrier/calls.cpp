@@ -94,13 +94,38 @@ Lineage lineage_of(const Flow& flow, std::size_t stage, std::span<const Message>
   return lineage;
 }
 
+std::size_t index_of_source(const Spec& spec, hollowmere::Message message) {
+  const auto sources = sources_of(spec);
+  return std::ranges::find(sources, source_of(message), &Source::node) - sources.begin();
+}
+
+// Of a join that has these inputs, and of the joins behind them.
+JoinInputs join_inputs_of(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
+  const Spec& spec = *flow.holding.spec;
+  JoinInputs all;
+  for (const hollowmere::Message wanted : inputs_of(spec, stage)) {
+    if (std::ranges::count(flow.places, wanted, &Flow::Place::message) == 0) continue;
+    const std::size_t index =
+        is_from_source(wanted) ? index_of_source(spec, wanted) : spec.other_sources.size() + 1 + stage_of(wanted);
+    const InputSet bit = InputSet{1} << index;
+    const auto input = std::ranges::find_if(
+        inputs, [&](const Message& one) { return flow.places[one.label.frame.hop].message == wanted; });
+    if (input == inputs.end() || input->cause() == Cause::lost || input->cause() == Cause::late) {
+      all.lost |= bit;
+    } else if (input->is_alive()) {
+      all.brought |= bit | input->label.inputs.brought;
+      all.lost |= input->label.inputs.lost;
+    }
+  }
+  return all;
+}
+
 // Names the checklist's entry for the program that sends or makes the message of that place.
 Observation subject_at(const Flow& flow, std::size_t place) {
   const hollowmere::Message message = flow.places[place].message;
   Check check{Check::source};
   if (is_from_source(message)) {
-    const auto sources = sources_of(*flow.holding.spec);
-    check.index = std::ranges::find(sources, source_of(message), &Source::node) - sources.begin();
+    check.index = index_of_source(*flow.holding.spec, message);
   } else {
     check = {Check::stage, static_cast<std::uint8_t>(stage_of(message))};
   }
@@ -146,7 +171,7 @@ void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
                                    .generation_or_bytes = most_bytes(flow, frame.hop)});
   if (known == by_key_.end()) return;
   Call& call = calls_.at(known->second);
-  call.fate ? answer(call, frame) : call.waiting.push_back(frame);
+  call.fate ? answer(call, {frame}) : call.waiting.push_back({frame});
 }
 
 void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
@@ -156,9 +181,10 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
   }
+  const std::size_t stage = stage_of(flow.places[hop + 1].message);
+  if (inputs_of(*flow.holding.spec, stage).size() > 1) message.label.inputs = join_inputs_of(flow, stage, inputs);
   if (inputs.size() > 1 && keep_one_instance(message, inputs) < flow.legs[hop].needed)
     return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::no_grant);
-  const std::size_t stage = stage_of(flow.places[hop + 1].message);
   std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
   const std::size_t usable = std::ranges::count(origins, Cause::none, &attachment::Origin::cause);
   if (usable < inputs_needed(*flow.holding.spec, stage)) {
@@ -217,7 +243,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
-    return call.fate ? answer(call, frame) : call.waiting.push_back(frame);
+    return call.fate ? answer(call, message.label) : call.waiting.push_back(message.label);
   }
   const Micros for_copies_us = stage == 0                        ? instance.end_us
                                : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
@@ -237,7 +263,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .behind = stages_behind(spec, flow.places[place].message),
                      .lineage = message.lineage,
                      .subject = subject_at(flow, place),
-                     .waiting = {frame}};
+                     .waiting = {message.label}};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
@@ -349,7 +375,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (done.has_died) note_casualty(call, Casualty::dead, now);
   if (done.run_time && !done.has_died && call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   if (done.run_time) note_run_time(call, *done.run_time);
-  for (const protocol::Frame& frame : std::exchange(call.waiting, {})) answer(call, frame);
+  for (const Label& asked : std::exchange(call.waiting, {})) answer(call, asked);
   const Micros overrun_us = done.cause == Cause::overran ? now.plant + kAwaitOverrun : -kNever;
   expiries_.emplace(std::max(call.output_until_us, overrun_us), done.tag);
 }
@@ -386,13 +412,14 @@ void Calls::on_presence(const attachment::Presence& presence) {
                           : void(crews_[presence.program].processes = presence.processes);
 }
 
-void Calls::answer(const Call& call, protocol::Frame frame) {
+void Calls::answer(const Call& call, const Label& asked) {
+  protocol::Frame frame = asked.frame;
   frame.fate = *call.fate;
   const bool is_source = call.key.stage == 0;
   const Content content = is_source && (call.is_nothing || call.fate != Fate::on_time) ? Content::no_frame
                           : call.is_nothing                                            ? Content::stage_skip
                                                                                        : Content::frame;
-  const Label label{frame, call.taken_us, call.key.stage, content};
+  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs};
   answered_.push_back({{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
 }
 

@@ -120,8 +120,8 @@ class Calls {
     GrantId grant = 0;             // whose inputs it got
     StageSet behind = 0;           // its stage, and all that lead to that
     Lineage lineage;
-    Observation subject;                              // names its entry of a checklist
-    absl::InlinedVector<protocol::Frame, 1> waiting;  // one for each grant that shares the turn
+    Observation subject;                    // names its entry of a checklist
+    absl::InlinedVector<Label, 1> waiting;  // one for each grant that shares the turn
     std::optional<Fate> fate;
     bool is_nothing = false;
     attachment::Buffer output;
@@ -137,7 +137,7 @@ class Calls {
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void observe(const Call& call, const attachment::Done& done);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
-  void answer(const Call& call, protocol::Frame frame);
+  void answer(const Call& call, const Label& asked);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   void note_casualty(const Call& call, Casualty::Kind kind, const Moment& now);
   void note_run_time(const Call& call, Duration run_time);

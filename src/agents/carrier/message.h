@@ -25,12 +25,25 @@ enum class Content : std::uint8_t {
   no_frame,    // its source has sent none, or nobody knows whether it has
 };
 
+// A bit for each of a spec's sources, and then one for each of its stages.
+using InputSet = std::uint64_t;
+static_assert(kMaxSources + kMaxGraphStages <= 64);
+
+// What a grant's own path has done for the joins behind a message, also where it shares their turns with another grant.
+// An input whose program is at fault, or that the grant is without, is in neither set.
+struct JoinInputs {
+  InputSet brought = 0;  // in time, as a frame or as a skip
+  InputSet lost = 0;     // or late
+  PACKED_FIELDS;
+};
+
 struct Label {
   protocol::Frame frame;  // its `age_us` is the end of the slots that it has just used
   // The release that its source was called for. In a move that may be the other grant's, in the same cycle.
   Micros taken_us = 0;
   std::uint8_t culprit = 0;  // if its fate is a program's fault: 0 for the source, 1 for the first stage
   Content content = Content::frame;
+  JoinInputs inputs;
   PACKED_FIELDS;
 };
 
@@ -87,7 +100,7 @@ struct ParcelHead {
 
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
-inline constexpr std::size_t kMostParcelHead = 127;
+inline constexpr std::size_t kMostParcelHead = 147;
 inline constexpr std::size_t kUsualParcelHead = 64;  // the most with any numbers that a plant reaches
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }

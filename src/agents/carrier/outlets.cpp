@@ -67,17 +67,16 @@ bool is_cut_off(const protocol::HoldingView& holding, Micros release_us) {
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
 // None for bad news that says nothing of the path, and is not known to be of a real frame.
-std::optional<Observation> arrival_of(const Flow& flow, const Message& message) {
-  const Label& label = message.label;
+std::optional<Observation> arrival_of(const Flow& flow, const Label& label) {
   const bool is_real = label.content != Content::no_frame;
   if (!is_real && label.frame.fate < Fate::absent) return std::nullopt;
   return Observation{.chain = flow.grant().chain,
                      .generation = flow.holding.generation,
                      .node = flow.path[label.frame.hop],
                      .check = {Check::arrival, static_cast<std::uint8_t>(flow.places[label.frame.hop].sink)},
-                     .kind = !is_real             ? Observation::no_frame
-                             : message.is_alive() ? Observation::good
-                                                  : Observation::bad,
+                     .kind = !is_real                            ? Observation::no_frame
+                             : label.frame.fate == Fate::on_time ? Observation::good
+                                                                 : Observation::bad,
                      .fate = label.frame.fate,
                      .culprit = label.culprit,
                      .grant = label.frame.grant};
@@ -140,6 +139,7 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
     if (found == outlets_.end()) continue;
     found->second.forecast.remove(flow.holding, now.plant);
     found->second.givers.erase(flow.holding.id);
+    found->second.brought.forget(flow.holding.id);
     wake(found->second, now.plant);
   }
 }
@@ -205,8 +205,13 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
-  const std::optional<Observation> arrival = arrival_of(flow, message);
-  if (arrival) report_.observations.push_back(*arrival);
+  // The sink may still get a result that lacks an input, but a move must not end on it.
+  Label judged = label;
+  if (found != outlets_.end()) {
+    found->second.brought.note(flow, message, now.local);
+    if (found->second.brought.is_worse(flow, label, now.local)) judged.frame.fate = Fate::lost;
+  }
+  if (const auto arrival = arrival_of(flow, judged)) report_.observations.push_back(*arrival);
   const Outcome outcome{.generation = generation,
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),
                         .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
@@ -225,7 +230,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   Word word{frame, message, origins_of(flow, message)};
   if (is_stale) word.receipt->fate = Fate::no_grant;
   word.used = stages_passed(flow, message);
-  if (message.cause() == Cause::none) (word.subject = arrival)->check.kind = Check::sink;
+  if (message.cause() == Cause::none) (word.subject = arrival_of(flow, label))->check.kind = Check::sink;
   if (message.is_alive() && label.content != Content::no_frame) word.held_until_us = held_until(outlet, word, now);
   if (!flow.removed() && (message.cause() == Cause::none || outlet.givers.contains(frame.grant))) {
     Giver& giver = outlet.givers[frame.grant];

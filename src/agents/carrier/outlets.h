@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "carrier/brought_inputs.h"
 #include "carrier/forecast.h"
 #include "carrier/host.h"
 #include "carrier/message.h"
@@ -77,6 +78,7 @@ class Outlets {
     absl::btree_map<Micros, Word> waiting;
     absl::btree_map<Micros, ReceiptPtr> receipts;  // of the words for which a good copy can still come
     absl::btree_map<GrantId, Giver> givers;
+    BroughtInputs brought;
     Micros timer_us = kNever;
   };
 
