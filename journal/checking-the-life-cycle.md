@@ -42,7 +42,7 @@ I also took any retirement of a newly added chain for its change's abort, which 
 
 About 30 scenes ran on real processes, with cameras, models and PLCs as programs. They covered standbys, protection and graphs on trial, drains, dead nodes and dead programs,
 restarts of agents and controllers, stopped lines, other periods and sinks, interruptions, supersession, and cancels around a set instant. A change was also restored from a backup in each open state.
-They found [four bugs](bugs/n550-n553-rests-of-the-new-life-cycle.md), of which N550 is open, and is a loss against 0.4.0.
+They found [four bugs](bugs/n550-n553-rests-of-the-new-life-cycle.md), of which N550 was a loss against 0.4.0.
 
 Two things follow from the rules, and may still surprise:
 
@@ -68,7 +68,7 @@ Nearly all changes follow from the rules of changes, or from the end of mixed cl
 
 | Test | What was lost | What became of it |
 |---|---|---|
-| `test_old_room`, spare memory | That no other chain gets room which the changeover has reused in part. | The rules keep the old room, so this is N550. It has a marked test. |
+| `test_old_room`, spare memory | That no other chain gets room which the changeover has reused in part. | The rules keep the old room, so this was N550, which is mended. |
 | `Changeovers`: the tests of timed changes after an undo, with N309's | That an abort leaves timed changes as they were, and makes a chain that it started early wait again. | Restored as `Changes.AnAbortLeavesTimedChangesAsTheyWere`, which passes. |
 | `QuietStages`, `WayBack`: models that only skip | Such a model did not replace one that gave results. Now it does. | It follows from counting a stage's skip as a good answer. The changelog did not name the loss, and now does. |
 | K30, K31, N99, N294 | They had left the list of open bugs, by a stated limit or a warning. | Another reading has listed them again. |

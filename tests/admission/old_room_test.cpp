@@ -53,6 +53,7 @@ class KeptRoom : public ::testing::Test, protected Bench {
     Request request{.decide = std::move(asked)};
     read_ledger(ledger, request);
     planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (const GrantPtr& grant : ledger::grants_of(ledger.tables().nominations)) planner.book(grant);
     job_pool::Progress progress;
     plan_request(planner, request, progress);
     const ledger::Outcome outcome = leader.apply({std::move(request.decide)});
@@ -104,7 +105,50 @@ class KeptRoom : public ::testing::Test, protected Bench {
     settle_without_frames();
     return ledger.find("old")->state == State::running;
   }
+
+  // The changeover reuses 3,000 of the 6,000 MB of the chain that it retires.
+  void reuse_half_of_the_memory() {
+    run_attached("c");
+    ASSERT_TRUE(admits({{simulated("old", 1'000, {kEdgeA}, 6'000)}}));
+    begin_trial("c", {Retire{"old"}, simulated("new", 1'000, {kEdgeA}, 3'000)});
+  }
+  bool admits_memory(int memory_mb) { return admits({{simulated("other", 1'000, {kEdgeA}, memory_mb)}}); }
 };
+
+TEST_F(KeptRoom, WhatTheChangeoverHasNotReusedIsKeptUntilTheCommit) {
+  reuse_half_of_the_memory();
+  EXPECT_FALSE(admits_memory(2'001));
+  leader.apply({ledger::Commit{ledger.find("c")->last_change}});
+  EXPECT_TRUE(admits_memory(5'000));
+}
+
+TEST_F(KeptRoom, WhatTheChangeoverHasNotReusedIsThereAfterAnAbort) {
+  reuse_half_of_the_memory();
+  EXPECT_FALSE(admits({{simulated("old", 1'000, {kEdgeA}, 7'000)}}));
+  EXPECT_FALSE(admits_memory(2'001));
+  EXPECT_TRUE(admits_memory(2'000));
+  leader.apply({ledger::Cancel{.change = ledger.find("c")->last_change}});
+  settle_without_frames();
+  leader.mend();
+  settle_without_frames();
+  EXPECT_EQ(ledger.find("old")->state, State::running);
+  EXPECT_TRUE(ledger.tables().nominations.empty());
+}
+
+TEST_F(KeptRoom, ASupersedingChangeGetsTheRestAndKeepsWhatItLeaves) {
+  reuse_half_of_the_memory();
+  begin_trial("c",
+              {Retire{"old"}, simulated("new", 1'000, {kEdgeA}, 3'000), simulated("more", 1'000, {kEdgeA}, 2'500)});
+  EXPECT_FALSE(admits_memory(2'001));
+  EXPECT_TRUE(admits_memory(2'000));
+}
+
+TEST_F(KeptRoom, ARetireThatHoldsFreesTheRest) {
+  reuse_half_of_the_memory();
+  EXPECT_FALSE(admits_memory(5'000));
+  EXPECT_TRUE(admits({{Retire{"old"}}}));
+  EXPECT_TRUE(admits_memory(5'000));
+}
 
 TEST_F(KeptRoom, LetsARetiredChainComeBack) { EXPECT_TRUE(is_taken_back(false)); }
 

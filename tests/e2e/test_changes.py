@@ -26,6 +26,10 @@ def large(program):
     return spec
 
 
+def filling(name, wcet_us, **fields):
+    return chain(name, wcet_us=wcet_us, on=["edge-1"], deadline_us=100_000, **fields)
+
+
 def put(spec, **options):
     return {"op": "put", "chain": spec, **options}
 
@@ -56,6 +60,14 @@ class Changes(harness.TestCase):
                                                    stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
         self.addCleanup(child.kill)
         return child
+
+    def reuse_a_part_of_a_lane(self):
+        """Opens a changeover in which `new` takes about half of the room of `old`."""
+        self.cluster = cluster = self.start(harness.plant(lanes=1), controllers=1, agents=1, traffic=0)
+        for spec in filling("old", 8000, priority=9), chain("slow", on=["edge-2"]):
+            cluster.put(spec, wait="running")
+        slow = chain("slow", stages=[{"wcet_us": 1000, "out_bytes": 64, "on": ["edge-3"], "startup_us": 50_000_000}])
+        return self.send(retire("old"), put(filling("new", 3000)), put(slow))
 
 
 class TwoLines(Changes):
@@ -319,3 +331,11 @@ class Aborts(Changes):
         self.cluster.wait_state("old", "revoked")
         told = self.cluster.get("/v1/history?chain=old")["entries"]
         self.assertEqual([entry["state"] for entry in told if "state" in entry], ["revoked"])
+
+    def test_an_abort_brings_back_a_chain_whose_room_the_changeover_had_reused_in_part(self):
+        number = self.reuse_a_part_of_a_lane()
+        thief = self.cluster.request("PUT", "/v1/chains/thief", filling("thief", 3000, priority=0))
+        self.assertEqual((thief.status, thief.body.get("reason")), (409, "no_room"))
+        self.cluster.cli("cancel", "--id", number)
+        self.cluster.wait_state("old", "running")
+        self.cluster.verify()

@@ -186,6 +186,7 @@ void Admissions::plan(Iterator entry) {
   if (request.decide.if_ledger && ledger.tables().is_past_its_condition(pending.write.command.claim))
     hold_to_present_specs(request.decide, ledger);
   ++counters_.plans;
+  nominated_.follow(ledger.tables());  // any report can end a change, and so free its old room
   read_ledger(ledger, request);
   request.decide.basis = pending.caught_up ? std::nullopt : std::optional(ledger.tables().openings);
   if (pending.puts == 1 && (pending_.size() > kCrowd || pending.races > 0)) {

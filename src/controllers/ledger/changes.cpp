@@ -5,6 +5,7 @@
 
 #include "ledger/candidate.h"
 #include "ledger/ledger.h"
+#include "ledger/old_room.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -131,9 +132,13 @@ void Ledger::advance_changes() {
       const ChangePtr change = change_store_.find_open(tables_, *id);
       if (auto event = next_event(*change, change_store_.tally(*id), tables_.time_us)) drive(*id, std::move(*event));
     } else {
-      return;
+      break;
     }
   }
+  end_nominations([&](const Nomination& nomination) {
+    return is_old_room(nomination) &&
+           std::ranges::none_of(nomination.later, [&](const Move& lost) { return needs_old_room(find(lost.id)); });
+  });
 }
 
 // A change of one chain moves on within that chain's revision, which halves the revisions of a plain move.

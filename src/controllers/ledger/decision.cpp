@@ -1,5 +1,6 @@
 // How a request takes effect, once its new grants are booked.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include "ledger/candidate.h"
 #include "ledger/duty.h"
 #include "ledger/ledger.h"
+#include "ledger/old_room.h"
 
 namespace hollowmere::ledger {
 
@@ -31,6 +33,7 @@ class Ledger::Decision {
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
       if (wishes_[index].put != nullptr && takes_part(wishes_[index])) outcome.statuses[index] = put(wishes_[index]);
     }
+    keep_old_room();
     if (const ChangeId id = finish_change(); id != 0) outcome.changes = {id};
     return outcome;
   }
@@ -157,7 +160,7 @@ class Ledger::Decision {
       if (chain.timed && !wish.keeps_timed) withdraw(tables_, chain, chain.timed);
     } else {
       if (!is_carried_over) place_in(chain) = candidate(Candidate::retire);
-      // An abort would give it only free room.
+      // After an abort it is placed again, in the room that the new grants free and that keep_old_room has kept.
       if (is_in_the_way(wish)) {
         if (!chain.immediate->has_switched) {
           chain.immediate->from_us = tables_.time_us;
@@ -170,6 +173,37 @@ class Ledger::Decision {
     }
     clear_the_way(*before, chain);
     return ledger_.publish(before, std::move(chain));
+  }
+
+  // For the chains that have lost their place to this change, or to one that it supersedes.
+  void keep_old_room() {
+    // Without agents no change waits for anything, and no planner keeps off nominations.
+    if (tables_.programs->assumed || (in_the_way_.empty() && tables_.nominations.empty())) return;
+    absl::flat_hash_map<std::string, std::vector<GrantPtr>> lost_earlier;
+    for (Move& one : take_old_room(tables_.nominations, decide_)) lost_earlier[one.id] = std::move(one.grants);
+    std::vector<Put> lost;
+    std::vector<GrantPtr> successors;
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      const Wish& wish = wishes_[index];
+      const ChainPtr chain = ledger_.find(id_of(decide_.steps[index]));
+      if (!chain || wish.is_paired) continue;
+      if (const Candidate* own = chain->immediate(); own != nullptr && own->version) {
+        for (const Holding& holding : own->version->grants) successors.push_back(holding.grant);
+      }
+      if (!wish.chain || !needs_old_room(chain)) continue;
+      Put old{.spec = chain->committed().spec};
+      for (const Holding& holding : wish.chain->committed().grants) {
+        if (holding.phase != Phase::draining && in_the_way_.contains(holding.grant))
+          old.grants.push_back(holding.grant);
+      }
+      if (old.grants.empty() && lost_earlier.contains(chain->id())) old.grants = lost_earlier.at(chain->id());
+      if (!old.grants.empty()) lost.push_back(std::move(old));
+    }
+    if (lost.empty() && lost_earlier.empty()) return;
+    if (!lost.empty())
+      tables_.nominations.push_back(nominate_old_room(ledger_.occupancy_, tables_.plant->timing(), lost, successors));
+    ledger_.nominated_ = NominationIndex(tables_.nominations);
+    ++tables_.openings;
   }
 
   // In a changeover, another chain's new grant may be what needs its room.
