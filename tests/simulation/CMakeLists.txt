@@ -54,14 +54,14 @@ add_test(NAME simulation.priorities
          COMMAND simulation --contests --runs ${drills} --threads 4 --reach "contests won by the higher priorities")
 set_tests_properties(simulation.priorities PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.bad_links
-         COMMAND simulation --bad-links --runs ${scenes} --reach "chains that left a bad link"
+         COMMAND simulation --bad-links --runs ${scenes} --threads 4 --reach "chains that left a bad link"
                  "chains that could not leave a bad link" "chains revoked for a link that carries nothing on time"
                  "links that were a little worse than perfect")
 add_test(NAME simulation.regions
-         COMMAND simulation --regions --runs ${scenes} --reach "regions judged one by one"
+         COMMAND simulation --regions --runs ${scenes} --threads 4 --reach "regions judged one by one"
                  "chains that were kept and said unheard")
 add_test(NAME simulation.clocks
-         COMMAND simulation --clocks --runs ${scenes} --reach "steps of a follower's clock"
+         COMMAND simulation --clocks --runs ${scenes} --threads 4 --reach "steps of a follower's clock"
                  "steps of an agent's clock around a restart of all controllers"
                  "steps of an agent's clock around a restart of one controller")
 add_test(NAME simulation.shifts
@@ -71,7 +71,7 @@ add_test(NAME simulation.readmissions
          COMMAND simulation --readmissions --runs ${scenes} --reach "chains admitted again by themselves"
                  "revoked chains that had no use for a lower priority's room")
 add_test(NAME simulation.attrition
-         COMMAND simulation --attrition --runs ${scenes} --reach "chains revoked" "timed changes made")
+         COMMAND simulation --attrition --runs ${scenes} --threads 4 --reach "chains revoked" "timed changes made")
 add_test(NAME simulation.waiting_moves
          COMMAND simulation --waiting-moves --runs ${scenes} --reach "changes that failed"
                  "moving chains checked two seconds after a failure")
@@ -79,8 +79,10 @@ add_test(NAME simulation.haste
          COMMAND simulation --haste --runs ${scenes} --threads 4 --reach "gaps held against gap_us"
                  "edits that kept their grants" "moves that healed a chain" "timed changes made")
 set_tests_properties(simulation.haste PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1)
-add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice)
+add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 --threads 4)
+add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice --threads 4)
+set_tests_properties(simulation.bad_links simulation.regions simulation.clocks simulation.attrition
+                     simulation.lone_controller simulation.seeds_repeat PROPERTIES PROCESSORS 4)
 
 # The simulation again, with one source file of the product replaced by a copy that has a bug. It must report `symptom`.
 # The linker takes the copy's symbols first, and so never loads the library's own object.
