@@ -72,6 +72,8 @@ None of these was in a release, but for the last.
 | The first cycles of a simulated spec counted as lost | Its duty began before its instant, or its source did not report a late start. |
 | Good results counted as lost, or a whole duty twice | An abort gives the same generation a new duty, which a sink that heard late mixed up with the old one. |
 | One seed gave two runs | Probably the order of a hash set, in which sources were asked to confirm. That order is now fixed; I did not see the failure myself. |
+| Frames of an aborted spec had no word | The sink's agent skipped the old version's pause, though the aborted one sent to the same sink. |
+| The leader stopped | A changeover took the draining room of a retired version, and gave that a reason as if it were displaced (seed 51718). |
 | A fallback never became ready | It was probed while its source's clock was far ahead, and waited for that time. |
 
 The stricter reading paid. It would have been simpler to excuse every miss while a source is `unconfirmed`. That would have hidden the aborts that gave
@@ -79,7 +81,20 @@ simulated sources a microsecond to hear. So a miss is excused only if the source
 
 One planted bug showed a hole in the checks. An old spec that was never repaired while its successor loaded passed 300 seeds, since its failed grant was gone by the time of the check.
 
-OPEN
+## What is open
+
+The aim of 100,000 clean seeds is not met. On b99931bc, 10 of fewer than 2,500 seeds from 50001 broke a rule; the run was stopped by its time limit, after seed 52335 at least.
+On e75b73ed it was 6 of 3,200 from 40001. Of those, 40960 and 41343 are mended, and 41178 was the checker's mistake. That campaign excused 495 counts with backdated cycles,
+46 frames of a former camera, 8 of a camera out of phase, and the rest of 140 runs after plant time was bent.
+
+| Bug | Seeds | What the trace shows |
+|---|---|---|
+| N430 | 50223, 52335 | A put that only edits an armed spec supersedes its change, and the new change commits before that spec's instant. So the old spec has frames for up to a second after the commit, and even after a retire. `earliest_switch` gives the present for a candidate that has an instant, and should give that instant. That fix was not tried. |
+| N431 | 51591; 41811 on e75b73ed | A chain is revoked, though the checker's planner finds it a place. Not traced. |
+| N432 | 50352, 50407, 51225, 51375, 52321, 50387; 41040 on e75b73ed | Cycles lost or uncounted, mostly one and once 57, and one frame with no word. Not traced, so the checker may be at fault. |
+| N433 | 42247 on e75b73ed | A cancel was decided at a stale plant time after all controllers had paused, and one result of the cancelled spec came 11 ms after `aborted`. |
+
+Seen on earlier commits and not mended: after a dozen cold starts a restarted sink was told of old instances again, and two attached chains stayed unprotected on an empty plant.
 
 ## Wrong guesses
 

@@ -166,9 +166,12 @@ class Ledger::Decision {
           chain.immediate->from_us = tables_.time_us;
           pass_frames(tables_, chain);
         }
-        chain.committed.has_no_place = true;
-        chain.committed.trouble =
-            make_refusal(Reason::path_failed, fmt::format("change {} has taken its room", change_.id));
+        // The room may be only the last frames of a version that is over already.
+        if (!chain.committed.over()) {
+          chain.committed.has_no_place = true;
+          chain.committed.trouble =
+              make_refusal(Reason::path_failed, fmt::format("change {} has taken its room", change_.id));
+        }
       }
     }
     clear_the_way(*before, chain);
