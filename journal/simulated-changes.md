@@ -89,7 +89,7 @@ On e75b73ed it was 6 of 3,200 from 40001. Of those, 40960 and 41343 are mended, 
 
 | Bug | Seeds | What the trace shows |
 |---|---|---|
-| N430 | 50223, 52335 | A put that only edits an armed spec supersedes its change, and the new change commits before that spec's instant. So the old spec has frames for up to a second after the commit, and even after a retire. `earliest_switch` gives the present for a candidate that has an instant, and should give that instant. That fix was not tried. |
+| N430 | 50223, 52335 | A put that only edits an armed spec supersedes its change, and the new change commits before that spec's instant. So the old spec has frames for up to a second after the commit, and even after a retire. `earliest_switch` gives the present for a candidate that has an instant, and should give that instant. **Mended since,** with the test `AnEditOfAnArmedSpecWaitsForThatSpecsInstant`, which fails without it. |
 | N431 | 51591; 41811 on e75b73ed | A chain is revoked, though the checker's planner finds it a place. Not traced. |
 | N432 | 50352, 50407, 51225, 51375, 52321, 50387; 41040 on e75b73ed | Cycles lost or uncounted, mostly one and once 57, and one frame with no word. Not traced, so the checker may be at fault. |
 | N433 | 42247 on e75b73ed | A cancel was decided at a stale plant time after all controllers had paused, and one result of the cancelled spec came 11 ms after `aborted`. |

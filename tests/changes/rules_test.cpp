@@ -342,6 +342,22 @@ TEST_F(Changes, ACorrectedChangeoverIsOneWholeAndItsOtherLineDoesNotSwitchBack) 
   for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v0");
 }
 
+TEST_F(Changes, AnEditOfAnArmedSpecWaitsForThatSpecsInstant) {
+  Put put = put_of("a", "v1");
+  ask({put});
+  report("a");
+  confirm("a");
+  const Holding armed = chain("a")->grants.front();
+  Spec spec = *put.spec;
+  ++spec.priority;
+  const ChangeId id = ask({Put{.spec = share(spec), .keeps = {armed.id}}});
+  ledger.advance(armed.from_us - 1);
+  EXPECT_EQ(state(id), ChangeState::armed);
+  EXPECT_EQ(model_of(chain("a")->leading()), "v0");
+  pass(1);
+  EXPECT_EQ(state(id), ChangeState::trial);
+}
+
 TEST_F(Changes, APutOfTheOldSpecTakesAChangeBackWithNoNewGrant) {
   const ChangeId id = ask({put_of("a", "v1")});
   switch_on_stopped_lines();

@@ -151,7 +151,9 @@ Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Mic
 Micros earliest_switch(const Tables& tables, const Versions& chain) {
   const Candidate& candidate = *chain.immediate;
   const Version& old = chain.committed;
-  if (!switches(candidate) || candidate.overlaps || candidate.from_us != 0) return tables.time_us;
+  if (!switches(candidate) || candidate.overlaps) return tables.time_us;
+  // It has come from a superseded change, and keeps the instant that its sources have been told.
+  if (candidate.from_us != 0) return std::max(tables.time_us, candidate.from_us);
   const Spec& spec = candidate.version ? *candidate.version->spec : *old.spec;
   if (old.over()) return next_instant(tables, spec, spec);
   // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
