@@ -14,12 +14,12 @@ def _with_gaps_of(later, read):
     entries = [{**entry, **{name: other[name] for name in ("measured", "gap_us", "sink") if name in other}}
                if entry.get("measured") is False and other.get("measured") else entry
                for entry, other in zip(read["entries"], later["entries"])]
-    return {**read, "entries": entries + read["entries"][len(entries):]}
+    return {**read, "entries": [*entries, *read["entries"][len(entries):]]}
 
 
 def controllers_tell_one_history(history):
     for first, other in zip(_reads(history), _reads(history)[1:]):
-        if other["revision"] == first["revision"] and other != _with_gaps_of(other, first):
+        if other["revision"] == first["revision"] and other not in (first, _with_gaps_of(other, first)):
             only = [entry for entry in other["entries"] if entry not in first["entries"]]
             yield Violation("history", f"controllers tell different histories: {only[:2]}")
 
