@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -231,6 +232,25 @@ TEST_P(Coincidences, ASourceDoesNotStopOnItsNeighboursWordForASimulatedSpec) {
   plant.run(2 * kSecond);
   EXPECT_FALSE(plant.status("press")->spec->attached);
   EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, MovesThatSupersedeEachOtherOnSlowDisksLoseNoCycle) {
+  constexpr std::uint32_t kMoves = 5;
+  Spec spec = simulated_line("press", 0);
+  plant.admit(spec);
+  Group& group = plant.controllers.group;
+  const auto set_sync_time = [&](Micros time) {
+    for (Member member = 0; member < group.size(); ++member) group[member].sync_time = time;
+  };
+  set_sync_time(300 * kMillisecond);
+  for (std::uint32_t move = 1; move <= kMoves; ++move) {
+    spec.stages[0].on = {edge_of(move % 3)};
+    ASSERT_FALSE(plant.put(spec).refusal);
+    plant.run(60 * kMillisecond);  // so the next put follows this one's start in the log
+  }
+  set_sync_time(300);
+  plant.run(4 * kSecond);
+  expected_failure("N369", missed("press") == 0);
 }
 
 TEST_P(Coincidences, ARetireOfARevokedChainNamesASourceThatMayStillRun) {
