@@ -202,7 +202,7 @@ bench/history.py site
 ## Live pages
 
 Twenty open pages on the site's 75,000 chains, with 100 edits a second and one controller. Each figure is the range of three runs of 8 s, on a
-32-core virtual machine that other work kept busy. [`bench/api/pages.py`](../bench/api/pages.py) has the commands.
+32-core virtual machine that other work kept busy. `bench/api/pages.py` has the commands.
 
 | Each page shows | Cores | `/metrics` meanwhile, median | Worst |
 |---|---|---|---|

@@ -5,8 +5,11 @@ install(FILES systemd/hollowmere.sysusers DESTINATION lib/sysusers.d RENAME holl
 install(FILES prometheus/alerts.yml DESTINATION share/hollowmere)
 install(FILES ../sdk/hollowmere.h DESTINATION include)
 install(FILES ../sdk/hollowmere.py DESTINATION lib/python3/dist-packages)
-install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documents})
-install(DIRECTORY ../docs ../examples DESTINATION ${documents} USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+# The pages keep their places relative to each other, so that their links work.
+install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documents} COMPONENT pages)
+install(FILES ../web/openapi.json DESTINATION ${documents}/web COMPONENT pages)
+install(DIRECTORY ../docs ../examples ../journal DESTINATION ${documents} COMPONENT pages USE_SOURCE_PERMISSIONS
+        PATTERN __pycache__ EXCLUDE)
 
 function(install_completion shell name destination)
   set(script ${CMAKE_CURRENT_BINARY_DIR}/${name})

@@ -15,7 +15,17 @@ def anchors(page):
 
 class ManualTest(harness.TestCase):
     def test_every_link_leads_somewhere(self):
-        for page in [ROOT / "README.md", ROOT / "CHANGELOG.md", *(ROOT / "docs").rglob("*.md")]:
+        self.check_links([ROOT / "README.md", ROOT / "CHANGELOG.md", *(ROOT / "docs").rglob("*.md")])
+
+    def test_no_page_of_the_package_links_to_a_file_that_it_lacks(self):
+        subprocess.run(["cmake", "--install", Path(harness.BINARY).parents[1], "--component", "pages",
+                        "--prefix", self.folder], check=True, capture_output=True)
+        pages = list(self.folder.rglob("*.md"))
+        self.assertIn(self.folder / "share/doc/hollowmere/docs/operations.md", pages)
+        self.check_links(pages)
+
+    def check_links(self, pages):
+        for page in pages:
             for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
                 with self.subTest(page=page.name, link=f"{path}#{anchor}"):
                     target = page.parent / path if path else page
