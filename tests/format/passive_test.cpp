@@ -2,6 +2,7 @@
 
 #include "format/samples.h"
 #include "model/plant_change.h"
+#include "model/runnable.h"
 
 namespace hollowmere::format {
 namespace {

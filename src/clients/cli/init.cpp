@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "format/document.h"
 #include "format/read.h"
+#include "model/runnable.h"
 #include "server/seeding.h"
 
 namespace hollowmere::cli {

@@ -18,6 +18,7 @@
 #include "cluster/process.h"
 #include "format/read.h"
 #include "format/write.h"
+#include "model/runnable.h"
 #include "server/backup.h"
 
 namespace hollowmere::cluster {

@@ -103,6 +103,16 @@ struct Holding {
        is_flagged = 121);
 };
 
+// A sink on a hosted device is counted by the agent of its host. A repair or a drain may take it to another.
+struct SinkHost {
+  NodeIndex sink = 0;
+  NodeIndex host = 0;
+  Micros from_us = 0;  // the start of the first cycle that this host counts
+  bool operator==(const SinkHost&) const = default;
+
+  TAGS(sink = 1, host = 2, from_us = 3);
+};
+
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
 struct Duty {
   Revision generation = 0;
@@ -113,9 +123,11 @@ struct Duty {
   Rate rate;
   std::vector<Sink> sinks;            // of a graph, in the ledger; `sink` and `deadline_us` are then the first's
   std::optional<std::uint8_t> index;  // of a graph, in the duty of one of its sinks
+  std::vector<SinkHost> hosts;        // of those of its sinks that are hosted
   bool operator==(const Duty&) const = default;
 
-  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5, rate = 6, sinks = 7, index = 8);
+  TAGS(generation = 1, sink = 2, period_us = 3, deadline_us = 4, from_us = 5, rate = 6, sinks = 7, index = 8,
+       hosts = 9);
 };
 
 // One for each sink.

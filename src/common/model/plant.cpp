@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/sorted.h"
+#include "model/runnable.h"
 
 namespace hollowmere {
 namespace {

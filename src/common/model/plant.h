@@ -224,7 +224,4 @@ class Plant {
 
 using PlantPtr = std::shared_ptr<const Plant>;
 
-// Throws an InputError that names the node, if the plant has one that can be planned for but that agents cannot serve.
-void require_runnable(const Layout& layout);
-
 }  // namespace hollowmere

@@ -13,6 +13,7 @@
 #include "format/write.h"
 #include "health/wall_clocks.h"
 #include "model/plant_change.h"
+#include "model/runnable.h"
 
 namespace hollowmere::api {
 namespace {
