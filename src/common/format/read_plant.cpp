@@ -9,9 +9,11 @@
 
 #include "format/mistakes.h"
 #include "format/read.h"
+#include "format/read_network.h"
 #include "format/sheet.h"
 #include "format/text.h"
 #include "model/passive.h"
+#include "model/ways.h"
 
 namespace hollowmere::format {
 namespace {
@@ -151,11 +153,13 @@ class LayoutReader {
       : folder_(std::move(folder)), remarks_(remarks) {}
 
   Layout read(const Field& field) && {
-    const Fields plant = mistakes_.fields_of(field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us",
-                                                     "jitter_independent", "jitter", "nodes", "links", "description"});
+    const Fields plant = mistakes_.fields_of(
+        field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us", "jitter_independent", "jitter",
+                "nodes", "links", "mtu", "dscp", "pcp", "max_trees", "trees", "description"});
     mistakes_.attempt([&] { layout_.name = plant.find("name") ? plant.get("name").name() : ""; });
     mistakes_.attempt([&] { layout_.description = description_of(plant); });
     layout_.timing = read_timing(plant, mistakes_);
+    read_network(plant, layout_, mistakes_);
     mistakes_.attempt([&] { read_profiles(plant); });
     has_nodes_ = mistakes_.attempt(
         [&] { read_parts(plant, nodes_, kMaxNodes, kNodeColumns, [&](const Field& node) { read_node(node); }); });
@@ -168,10 +172,11 @@ class LayoutReader {
     for_each_hosted([&](const Field& hosts, NodeIndex device) { read_hosts(hosts, device); });
     mistakes_.attempt(
         [&] { read_parts(plant, links_, kMaxLinks, kLinkColumns, [&](const Field& link) { read_link(link); }); });
-    if (!hosted_.empty() && mistakes_.empty()) {
+    if (mistakes_.empty()) mistakes_.attempt([&] { read_stated_trees(plant); });
+    if (mistakes_.empty() && (!hosted_.empty() || std::ranges::any_of(layout_.nodes, &Node::passive))) {
       const Plant cabled(layout_);
-      const PassiveNetworks networks(cabled);
-      for_each_hosted([&](const Field& hosts, NodeIndex device) { check_ways_to_hosts(hosts, device, networks); });
+      mistakes_.attempt([&] { check_trees(cabled); });
+      for_each_hosted([&](const Field& hosts, NodeIndex device) { check_ways_to_hosts(hosts, device, cabled); });
     }
     mistakes_.raise();
     return std::move(layout_);
@@ -339,10 +344,22 @@ class LayoutReader {
     if (hosts.empty()) field.fail("needs at least one node");
   }
 
-  void check_ways_to_hosts(const Field& field, NodeIndex device, const PassiveNetworks& networks) const {
+  void read_stated_trees(const Fields& plant) {
+    const auto trees = plant.find("trees");
+    if (!trees) return;
+    for (const auto& entry : trees->object()) {
+      mistakes_.attempt([&] {
+        const boost::json::value id(entry.key());
+        Link& link = layout_.links[look_up(Field(id, *trees, entry.key()), links_.by_id, "link")];
+        link.trees = read_trees(Field(entry.value(), *trees, entry.key()), layout_, link);
+      });
+    }
+  }
+
+  void check_ways_to_hosts(const Field& field, NodeIndex device, const Plant& cabled) const {
     for (const NodeIndex host : layout_.nodes[device].hosts) {
-      if (networks.joins(device, host)) continue;
-      field.fail(fmt::format("{} reaches {} neither by a cable nor across passive switches alone",
+      if (!ways_between(cabled, device, host).empty()) continue;
+      field.fail(fmt::format("{} reaches {} neither by a cable nor across passive switches alone, on a tree of its own",
                              quote(layout_.nodes[device].id), quote(layout_.nodes[host].id)));
     }
   }
@@ -387,8 +404,9 @@ class LayoutReader {
 
   void read_link(const Field& field) {
     Mistakes mistakes;
-    const Fields fields = mistakes.fields_of(
-        field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "other_bytes", "description"});
+    const Fields fields =
+        mistakes.fields_of(field, {"id", "a", "b", "mbps", "delay_us", "jitter", "reservable", "other_bytes", "a_port",
+                                   "b_port", "address", "mac", "description"});
     Link& link = layout_.links.emplace_back();
     mistakes.attempt([&] { link.id = new_id(fields.get("id"), links_); });
     if (has_nodes_) read_ends(fields, link, mistakes);
@@ -401,6 +419,7 @@ class LayoutReader {
     mistakes.attempt([&] {
       if (const auto bytes = fields.find("other_bytes")) link.other_bytes = bytes->integer<std::int32_t>(0, kMaxBytes);
     });
+    read_ports(fields, link, mistakes);
     mistakes.attempt([&] { link.description = description_of(fields); });
     mistakes.raise_for("link", link.id);
   }

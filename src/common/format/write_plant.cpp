@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <array>
 
 #include "format/put.h"
@@ -47,8 +48,29 @@ void write_link(std::string& out, const Link& link, const Layout& layout) {
   put_jitter(out, link.jitter, layout);
   if (link.reservable != 1) put(out, R"(,"reservable":)", link.reservable);
   if (link.other_bytes) put(out, R"(,"other_bytes":)", *link.other_bytes);
+  if (!link.a_port.empty()) put(out, R"(,"a_port":)", link.a_port);
+  if (!link.b_port.empty()) put(out, R"(,"b_port":)", link.b_port);
+  if (link.address) {
+    const auto [ip, bits] = *link.address;
+    put(out, R"(,"address":)", fmt::format("{}.{}.{}.{}/{}", ip >> 24, ip >> 16 & 255, ip >> 8 & 255, ip & 255, bits));
+  }
+  if (!link.mac.empty()) put(out, R"(,"mac":)", link.mac);
   if (!link.description.empty()) put(out, R"(,"description":)", link.description);
   out += '}';
+}
+
+void put_network(std::string& out, const Layout& layout) {
+  if (layout.packets.mtu != PacketFormat().mtu) put(out, R"(,"mtu":)", layout.packets.mtu);
+  if (layout.packets.dscp != PacketFormat().dscp) put(out, R"(,"dscp":)", layout.packets.dscp);
+  if (layout.packets.pcp != PacketFormat().pcp) put(out, R"(,"pcp":)", layout.packets.pcp);
+  if (layout.max_trees) put(out, R"(,"max_trees":)", *layout.max_trees);
+  bool is_open = false;
+  for (const Link& link : layout.links) {
+    if (link.removed || !link.trees) continue;
+    write_string(out += std::exchange(is_open, true) ? "," : R"(,"trees":{)", link.id);
+    write_list(out += ':', link.trees->numbers, [&](TreeIndex tree) { write_number(out, +tree); });
+  }
+  if (is_open) out += '}';
 }
 
 }  // namespace
@@ -90,6 +112,7 @@ void write_layout(std::string& out, const Layout& layout) {
   write_list(out, present(layout.nodes), [&](const Node* node) { write_node(out, *node, layout); });
   out += R"(,"links":)";
   write_list(out, present(layout.links), [&](const Link* link) { write_link(out, *link, layout); });
+  put_network(out, layout);
   out += '}';
 }
 

@@ -1,7 +1,6 @@
 #include "model/passive.h"
 
 #include <algorithm>
-#include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 
 namespace hollowmere {
@@ -34,22 +33,6 @@ std::int64_t other_bytes(const Plant& plant, ResourceIndex link) {
 
 std::int64_t port_buffer_bytes(const Node& passive_switch) {
   return passive_switch.port_buffer_bytes.value_or(passive_switch.buffer_bytes);
-}
-
-PassiveNetworks::PassiveNetworks(const Plant& plant) : plant_(plant), groups_(plant.nodes().size()) {
-  boost::disjoint_sets_with_storage<> sets(groups_.size());
-  for (const Link& link : plant.links()) {
-    if (!link.removed && plant.is_passive(link.a) && plant.is_passive(link.b))
-      sets.union_set(std::size_t{link.a}, std::size_t{link.b});
-  }
-  for (std::size_t node = 0; node < groups_.size(); ++node) groups_[node] = sets.find_set(node);
-}
-
-bool PassiveNetworks::joins(NodeIndex one, NodeIndex other) const {
-  return std::ranges::any_of(plant_.ports(one), [&](const Plant::Port& near) {
-    const auto is_same_group = [&](const Plant::Port& far) { return groups_[far.to] == groups_[near.to]; };
-    return near.to == other || (plant_.is_passive(near.to) && std::ranges::any_of(plant_.ports(other), is_same_group));
-  });
 }
 
 }  // namespace hollowmere

@@ -3,7 +3,6 @@
 // What a plant declares about its passive switches and about the nodes that send across them, with the defaults.
 
 #include <cstdint>
-#include <vector>
 
 #include "model/frames.h"
 #include "model/plant.h"
@@ -26,19 +25,5 @@ Micros send_window_us(const Plant& plant, NodeIndex sender);
 std::int64_t other_bytes(const Plant& plant, ResourceIndex link);
 // The most memory that one port of a passive switch can use.
 std::int64_t port_buffer_bytes(const Node& passive_switch);
-
-// The groups of passive switches that are cabled to each other with no agent in between.
-class PassiveNetworks {
- public:
-  // The plant must outlive this.
-  explicit PassiveNetworks(const Plant& plant);
-
-  // Whether a cable joins the two nodes, or both have a cable into the same group.
-  [[nodiscard]] bool joins(NodeIndex one, NodeIndex other) const;
-
- private:
-  const Plant& plant_;
-  std::vector<std::size_t> groups_;  // by node
-};
 
 }  // namespace hollowmere

@@ -8,6 +8,8 @@
 #include "base/error.h"
 #include "base/sorted.h"
 #include "model/runnable.h"
+#include "model/tree_choice.h"
+#include "model/trees.h"
 
 namespace hollowmere {
 namespace {
@@ -65,6 +67,7 @@ Plant::Plant(Layout layout)
     ports_[link.a].push_back({link.b, index, forth, back});
     ports_[link.b].push_back({link.a, index, back, forth});
   }
+  if (has_segments()) trees_ = std::make_shared<const Trees>(*this, choose_trees(layout_));
 }
 
 const std::shared_ptr<const Plant>& Plant::with_removed_parts() const {
@@ -72,7 +75,10 @@ const std::shared_ptr<const Plant>& Plant::with_removed_parts() const {
     if (node_by_id_.size() == nodes().size() && link_by_id_.size() == links().size()) return;
     Layout layout = layout_;
     for (Node& node : layout.nodes) node.removed = node.removed && find_node(node.id);
-    for (Link& link : layout.links) link.removed = link.removed && find_link(link.id);
+    for (Link& link : layout.links) {
+      if (link.removed) link.trees.emplace();  // its former trees may have been joined up in another place
+      link.removed = link.removed && find_link(link.id);
+    }
     restored_ = std::make_shared<const Plant>(std::move(layout));
   });
   return restored_;

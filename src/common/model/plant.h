@@ -36,6 +36,8 @@ constexpr ResourceIndex node_resource(NodeIndex node) { return 3 * node; }
 constexpr ResourceIndex link_resource(LinkIndex link, bool from_b) { return 3 * link + (from_b ? 2 : 1); }
 constexpr bool is_link_resource(ResourceIndex resource) { return resource % 3 != 0; }
 constexpr std::uint32_t index_of_resource(ResourceIndex resource) { return resource / 3; }
+// The other direction of the same link.
+constexpr ResourceIndex opposite(ResourceIndex link) { return link_resource(link / 3, link % 3 == 1); }
 constexpr PartIndex part_of(ResourceIndex resource) {
   return is_link_resource(resource) ? link_part(resource / 3) : node_part(resource / 3);
 }
@@ -88,6 +90,25 @@ struct Node {
        carry_mbps = 16);
 };
 
+// The number of one of the trees with which passive switches are configured (model/trees.h).
+using TreeIndex = std::uint8_t;
+
+struct TreeList {
+  std::vector<TreeIndex> numbers;  // ascending
+  bool operator==(const TreeList&) const = default;
+
+  TAGS(numbers = 1);
+};
+
+// The IPv4 address of a network card on tree 0. Each further tree has the next subnet of the same size.
+struct CardAddress {
+  std::uint32_t ip = 0;
+  std::uint8_t prefix_bits = 0;
+  bool operator==(const CardAddress&) const = default;
+
+  TAGS(ip = 1, prefix_bits = 2);
+};
+
 struct Link {
   std::string id;
   NodeIndex a = 0;
@@ -101,10 +122,16 @@ struct Link {
   std::string description;
   // In a segment: the most foreign bytes that can get ahead of a reserved frame in one of its two queues.
   std::optional<std::int32_t> other_bytes;
+  // The trees whose frames it carries. In a Plant, every link between two passive switches has them.
+  std::optional<TreeList> trees;
+  std::optional<CardAddress> address;  // of the end that is no passive switch
+  std::string mac;                     // of a hosted device at one end
+  std::string a_port;                  // the names of the ports or cards, for those who set the network up
+  std::string b_port;
   bool operator==(const Link&) const = default;
 
   TAGS(id = 1, a = 2, b = 3, mbps = 4, reservable = 5, slot_bytes = 6, delay_us = 7, jitter = 8, removed = 9,
-       description = 10, other_bytes = 11);
+       description = 10, other_bytes = 11, trees = 12, address = 13, mac = 14, a_port = 15, b_port = 16);
 };
 
 inline constexpr std::int32_t kMaxSlots = 20'000;  // in a hyperperiod
@@ -122,6 +149,16 @@ struct Timing {
   TAGS(cycle_us = 1, slot_us = 2, hyperperiod_us = 3, clock_error_us = 4, jitter_independent = 5);
 };
 
+// How senders cut and mark the packets of segments.
+struct PacketFormat {
+  std::int32_t mtu = 1'500;  // the most bytes in one IP packet
+  std::int32_t dscp = 46;
+  std::int32_t pcp = 5;
+  bool operator==(const PacketFormat&) const = default;
+
+  TAGS(mtu = 1, dscp = 2, pcp = 3);
+};
+
 // What plant.json says, already checked.
 struct Layout {
   std::string name;
@@ -131,10 +168,15 @@ struct Layout {
   std::vector<Link> links;
   std::string description;
   std::vector<std::int32_t> former_cycles_us;  // newest first; a retried request may have been read with one
+  PacketFormat packets;
+  std::optional<std::int32_t> max_trees;  // that the passive switches can be configured with
   bool operator==(const Layout&) const = default;
 
-  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5, description = 6, former_cycles_us = 20);
+  TAGS(name = 1, timing = 2, profiles = 3, nodes = 4, links = 5, description = 6, packets = 7, max_trees = 8,
+       former_cycles_us = 20);
 };
+
+class Trees;
 
 // A layout with the look-ups that its users share. Immutable, so any thread may read it.
 class Plant {
@@ -147,6 +189,7 @@ class Plant {
     ResourceIndex in;
   };
 
+  // Chooses the trees that the layout leaves open (model/tree_choice.h).
   explicit Plant(Layout layout);
   Plant(const Plant&) = delete;
   Plant& operator=(const Plant&) = delete;
@@ -183,6 +226,8 @@ class Plant {
     return has_segments() && is_link_resource(resource) &&
            (roles_[from(resource)] != Role::plain || roles_[to(resource)] != Role::plain);
   }
+  // Only for a plant that has segments.
+  [[nodiscard]] const Trees& trees() const { return *trees_; }
 
   // The node whose agent hosts this one: a device's first switch, or else its first edge node. For any other node,
   // and for a device with a paced link, it is the node itself.
@@ -214,6 +259,7 @@ class Plant {
   std::vector<Role> roles_;  // by node; empty if all are plain
   std::vector<std::vector<Port>> ports_;
   std::vector<std::int32_t> capacity_;
+  std::shared_ptr<const Trees> trees_;
   absl::flat_hash_map<std::string_view, NodeIndex> node_by_id_;
   absl::flat_hash_map<std::string_view, LinkIndex> link_by_id_;
   std::vector<std::string_view> edge_labels_;

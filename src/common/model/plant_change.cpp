@@ -46,6 +46,8 @@ Layout renumber(const Plant& present, const Layout& wanted) {
   Layout next{
       wanted.name,       wanted.timing, wanted.profiles, all_removed(present.nodes()), all_removed(present.links()),
       wanted.description};
+  next.packets = wanted.packets;
+  next.max_trees = wanted.max_trees;
   next.former_cycles_us = former_cycles(present.layout(), wanted.timing.cycle_us);
   // A node that was removed gets its place back, since specs that allow it still name that place.
   absl::flat_hash_map<std::pair<std::string_view, NodeKind>, NodeIndex> known;
@@ -64,7 +66,10 @@ Layout renumber(const Plant& present, const Layout& wanted) {
     link.a = moved[link.a];
     link.b = moved[link.b];
     std::optional<LinkIndex> index = present.find_link(link.id);
-    if (index && present.links()[*index].a == link.b) std::swap(link.a, link.b);
+    if (index && present.links()[*index].a == link.b) {
+      std::swap(link.a, link.b);
+      std::swap(link.a_port, link.b_port);
+    }
     if (index && (present.links()[*index].a != link.a || present.links()[*index].b != link.b)) index.reset();
     place(next.links, index, std::move(link));
   }
@@ -72,7 +77,7 @@ Layout renumber(const Plant& present, const Layout& wanted) {
 }
 
 std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next) {
-  const bool retimed = present.timing() != next.timing();
+  const bool retimed = present.timing() != next.timing() || present.layout().packets != next.layout().packets;
   std::vector<PartIndex> altered;
   for (NodeIndex index = 0; index < present.nodes().size(); ++index) {
     if (is_altered(present, present.nodes()[index], next, next.nodes()[index])) altered.push_back(node_part(index));

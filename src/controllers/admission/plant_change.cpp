@@ -161,8 +161,8 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
     refusal.field = wanted.timing.slot_us != present.timing().slot_us ? "slot_us" : "hyperperiod_us";
     return std::make_shared<const Refusal>(std::move(refusal));
   }
-  const auto layout = std::make_shared<const Layout>(renumber(present, wanted));
-  const Plant next(*layout);
+  const Plant next(renumber(present, wanted));
+  const auto layout = std::make_shared<const Layout>(next.layout());
   const std::vector<PartIndex> altered = sorted_alterations(present, next);
 
   Occupancy booked(tables.plant);
