@@ -107,10 +107,9 @@ struct Holding {
 struct SinkHost {
   NodeIndex sink = 0;
   NodeIndex host = 0;
-  Micros from_us = 0;  // the start of the first cycle that this host counts
   bool operator==(const SinkHost&) const = default;
 
-  TAGS(sink = 1, host = 2, from_us = 3);
+  TAGS(sink = 1, host = 2);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
