@@ -1,5 +1,6 @@
 #include "converter/import.h"
 
+#include <array>
 #include <utility>
 
 #include "converter/by_tags.h"
@@ -15,16 +16,40 @@ void pack(ledger::Tables& tables) {
   for (const ledger::Chore& chore : tables.take_chores()) chore();
 }
 
+// Conditions are numbered from the best to the worst, and today's have two more among them.
+Condition import_condition(frozen::Condition old) {
+  static constexpr std::array kByOldNumber{Condition::healthy, Condition::held,     Condition::unreachable,
+                                           Condition::unheard, Condition::degraded, Condition::suspect,
+                                           Condition::down,    Condition::failed};
+  const auto number = static_cast<std::size_t>(old);
+  if (number >= kByOldNumber.size()) throw DecodeError("a condition is unknown");
+  return kByOldNumber[number];
+}
+
+template <class Today>
+Today import_with_condition(const auto& old) {
+  auto today = by_tags<Today>(old);
+  today.condition = import_condition(old.condition);
+  return today;
+}
+
+AttachedProgramsPtr import_programs(const frozen::AttachedPrograms& old) {
+  auto programs = by_tags<AttachedPrograms>(old);
+  for (std::size_t index = 0; index < old.all.size(); ++index)
+    programs.all[index].condition = import_condition(old.all[index].condition);
+  return std::make_shared<const AttachedPrograms>(std::move(programs));
+}
+
 void import_plant(const OldTables& old, ledger::Tables& tables) {
   tables.plant = std::make_shared<const Plant>(by_tags<Layout>(old.plant->layout()));
   tables.plant_version = old.plant_version;
   tables.health.grow(old.health.size());
   for (std::size_t part = 0; part < old.health.size(); ++part)
-    tables.set_health(part, by_tags<Health>(old.health[part]));
+    tables.set_health(part, import_with_condition<Health>(old.health[part]));
   old.addresses.for_each([&](const std::string& address) { tables.addresses.push_back(address); });
   old.agent_keys.for_each([&](ledger::ShortKey key) { tables.agent_keys.push_back(key); });
   copy_by_tags(old.inherited, tables.inherited);
-  copy_by_tags(old.programs, tables.programs);
+  tables.programs = import_programs(*old.programs);
 }
 
 void import_keys(const OldTables& old, ledger::Tables& tables) {
@@ -47,7 +72,7 @@ void import_history(const frozen::ledger::History& old, ledger::Tables& tables) 
     tables.history.forgotten_us[topic] = old.forgotten_us[topic];
     for (std::size_t at = entries.begin_position(); at < entries.end_position(); ++at) {
       tables.history.topics[topic].push_back({entries.label(at).number, entries.label(at).wall_us},
-                                             by_tags<ledger::HistoryEntry>(entries.item(at)));
+                                             import_with_condition<ledger::HistoryEntry>(entries.item(at)));
       pack(tables);
     }
   }

@@ -12,6 +12,10 @@
 namespace hollowmere::repair {
 namespace {
 
+// Those that a plant without passive switches can have.
+constexpr std::array kConditions{Condition::healthy,  Condition::held,    Condition::unreachable, Condition::unheard,
+                                 Condition::degraded, Condition::suspect, Condition::down,        Condition::failed};
+
 // Real planners make the commands, and some are applied long after they were planned, or twice.
 class AnyLog {
  public:
@@ -135,14 +139,14 @@ class AnyLog {
   void set_program() {
     AttachedProgram program{any_edge(), ProgramRole::stage, kPrograms.at(below(kPrograms.size())), below(4), now()};
     if (below(4) == 0) program = {kCamera, ProgramRole::source, any_id(), std::min(below(4), 1), now()};
-    if (program.processes == 0) program.condition = static_cast<Condition>(4 + below(4));
+    if (program.processes == 0) program.condition = kConditions.at(4 + below(4));
     send({SetHealth{.programs = {program}}});
   }
 
   void judge() {
     const NodeIndex node = below(8) == 0 ? NodeIndex(below(3)) : any_edge();
     const PartIndex part = node == kSwitch || below(2) == 0 ? node_part(node) : link_part(link_to(node));
-    send({SetHealth{{{part, static_cast<Condition>(std::max(0, below(24) - 16)), now()}}}});
+    send({SetHealth{{{part, kConditions.at(std::max(0, below(24) - 16)), now()}}}});
   }
 
   // A round may be committed after other entries have overtaken it.

@@ -5,8 +5,8 @@
 namespace hollowmere {
 
 std::string_view name_of(Condition condition) {
-  static constexpr std::array<std::string_view, 8> kNames{"healthy",  "held",    "unreachable", "unheard",
-                                                          "degraded", "suspect", "down",        "failed"};
+  static constexpr std::array<std::string_view, 10> kNames{"healthy",  "unwatched", "held",    "unreachable", "unheard",
+                                                           "degraded", "doubted",   "suspect", "down",        "failed"};
   return kNames.at(static_cast<std::size_t>(condition));
 }
 

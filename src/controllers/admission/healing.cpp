@@ -144,7 +144,7 @@ class Search {
   // While its failure lasts, the repairs have done for it what can be done.
   [[nodiscard]] bool awaits_a_part(const Chain& chain) const {
     const auto is_awaited = [&](PartIndex part) {
-      return tables_.health[part].condition != Condition::healthy && tables_.health[part].mode == Mode::open;
+      return !is_well(tables_.health[part].condition) && tables_.health[part].mode == Mode::open;
     };
     return std::ranges::any_of(chain.home,
                                [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_awaited); });

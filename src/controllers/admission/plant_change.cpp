@@ -113,7 +113,7 @@ std::vector<NodeIndex> ends_changing_agents(const ledger::Tables& tables, const 
 }
 
 bool is_heard(const ledger::Tables& tables, NodeIndex node) {
-  return tables.plant->has_part(node_part(node)) && tables.health[node_part(node)].condition == Condition::healthy;
+  return tables.plant->has_part(node_part(node)) && is_well(tables.health[node_part(node)].condition);
 }
 
 // A device's program attaches to the agent in which the device lives, and cannot follow it to another. A simulated

@@ -123,7 +123,7 @@ void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& table
 
 void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
   const std::vector<PartIndex> parts = parts_of_note(tables);
-  for (auto condition = Condition::failed; condition != Condition::healthy;
+  for (auto condition = Condition::failed; !is_well(condition);
        condition = static_cast<Condition>(static_cast<int>(condition) - 1)) {
     Problem nodes{"node", name_of(condition), false, name_of(condition)};
     Problem links{"link", name_of(condition), false, name_of(condition)};
@@ -260,7 +260,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
 }
 
 bool is_at_fault(const ledger::Tables& tables, PartIndex part) {
-  if (tables.health[part].condition == Condition::healthy) return false;
+  if (is_well(tables.health[part].condition)) return false;
   if (!is_link_part(part)) return true;
   const Link& link = tables.plant->links()[index_of_part(part)];
   return !is_silent(tables.health[node_part(link.a)].condition) &&

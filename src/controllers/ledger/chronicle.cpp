@@ -96,8 +96,8 @@ std::optional<HistoryEntry::Kind> upset_in(const Tables& tables, const Chain& be
 // A silence is no news until it is final, since each chain that it displaces has an entry of its own.
 bool is_news(const Health& health) {
   const bool never_heard = health.condition == Condition::unreachable && health.since_us == 0;
-  return health.condition != Condition::healthy && health.condition != Condition::suspect &&
-         health.condition != Condition::down && !never_heard;
+  return !is_well(health.condition) && health.condition != Condition::suspect && health.condition != Condition::down &&
+         !never_heard;
 }
 
 }  // namespace
@@ -202,7 +202,7 @@ void Chronicle::record_verdicts(const SetHealth& set) const {
   for (const auto& [part, condition, since_us] : set.verdicts) {
     if (!tables_.plant->has_part(part) || tables_.health[part].condition == condition || condition > Condition::failed)
       continue;
-    if (is_news(condition == Condition::healthy ? tables_.health[part] : Health{condition, Mode::open, since_us}))
+    if (is_news(is_well(condition) ? tables_.health[part] : Health{condition, Mode::open, since_us}))
       by_condition[static_cast<std::size_t>(condition)].push_back(part);
   }
   for (std::size_t condition = 0; condition < by_condition.size(); ++condition) {

@@ -40,7 +40,7 @@ bool is_movable(const Tables& tables, const Chain& chain) {
 }
 
 bool can_make_way(const Tables& tables, const Chain& chain) {
-  const auto is_unwell = [&](PartIndex part) { return tables.health[part].condition != Condition::healthy; };
+  const auto is_unwell = [&](PartIndex part) { return !hollowmere::is_well(tables.health[part].condition); };
   const auto is_well = [&](const Holding& holding) {
     return tables.programs->can_run(*holding.grant) && !any_part(*tables.plant, *holding.grant, is_unwell);
   };
