@@ -1,5 +1,5 @@
 # Each source file here is a program of its own. They are built with the tests, so that they keep compiling.
-file(GLOB programs CONFIGURE_DEPENDS *.cpp)
+file(GLOB programs CONFIGURE_DEPENDS *.cpp scale/*.cpp)
 foreach(program IN LISTS programs)
   cmake_path(GET program STEM name)
   add_executable(${name} EXCLUDE_FROM_ALL ${program})

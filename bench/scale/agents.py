@@ -1,0 +1,281 @@
+#!/usr/bin/env python3
+"""Real controllers with TLS, and an agent for each of a site's 15,000 machines. Each step prints a line of JSON.
+
+    cmake --build build --target hollowmere swarm
+    bench/scale/agents.py DIR [OPTIONS] STEP...
+    bench/scale/agents.py /tmp/site up load cost fail:edges=40:follower-power cost heal roll:edges=10
+
+Run it as root, since it takes a network namespace. DIR keeps the site, the certificates and the last run's logs.
+A step is a method of `Steps`, with its arguments after colons. `Deployment.pick` tells how to name nodes.
+"""
+from __future__ import annotations
+
+import argparse
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
+from pathlib import Path
+from typing import Any
+
+from deployment import Deployment
+from failure_trial import FailureTrial
+from rig import Json, Workload, harness
+from swarm import CONNECTIONS, RUN, TABLES
+
+
+def thread_seconds(pid: int, waiting: bool = False) -> dict[str, float]:
+    """On a core, or else waiting for one, by the threads' names."""
+    seconds: dict[str, float] = defaultdict(float)
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        try:
+            seconds[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[waiting]) / 1e9
+        except OSError:  # the thread has ended
+            continue
+    return seconds
+
+
+def memory_mib(pid: int, field: str = "VmRSS") -> int:
+    return int(re.findall(field + r":\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
+
+
+class Steps:
+    def __init__(self, site: Deployment):
+        self.site = site
+        self.dice = random.Random(site.options.seed)
+
+    def up(self, patience_s: str = "60") -> Json:
+        """All agents start together."""
+        began = time.monotonic()
+        self.site.swarm.order(range(self.site.swarm.size), RUN)
+        return self.site.watch_connecting(began, float(patience_s)) | {
+            "handshake_core_s": [round(thread_seconds(pid)["handshakes"], 1) for pid in self.site.pids()],
+            "mib": [memory_mib(pid) for pid in self.site.pids()]}
+
+    def sleep(self, seconds: str) -> Json:
+        time.sleep(float(seconds))
+        return {}
+
+    def load(self) -> Json:
+        return {"load": self.site.replay(self.site.puts)["load"]} | self.site.summary()
+
+    def fill(self, count: str) -> Json:
+        """Puts copies of random chains, as far as they fit."""
+        copies = [put | {"chain": put["chain"] | {"id": f"fill-{count}-{number}"}}
+                  for number, put in enumerate(self.dice.choices(self.site.puts, k=int(count)))]
+        return {"load": self.site.replay(copies)["load"]} | self.site.summary()
+
+    def cost(self, seconds: str = "4", changes_per_second: str = "0") -> Json:
+        """Percent of a core for each kind of thread in each controller. A change retires a chain, or puts it back."""
+        rate, events = int(changes_per_second), []
+        for number, put in enumerate(self.dice.sample(self.site.puts, int((float(seconds) + 1) * rate / 2))):
+            at_ms = 1 + 2000 * number / rate
+            events += [{"at_ms": at_ms, "op": "retire", "id": put["chain"]["id"]},
+                       put | {"at_ms": at_ms + 1000 + 1000 / rate}]
+        with ThreadPoolExecutor() as aside:
+            replay = aside.submit(self.site.replay, sorted(events, key=itemgetter("at_ms"))) if events else None
+            time.sleep(1.5 if replay else 0)
+            result = self._processor_shares(float(seconds))
+        return result | ({"waits_ms": replay.result()["waits_ms"]} if replay else {}) | self.site.summary()
+
+    def _processor_shares(self, seconds: float) -> Json:
+        controllers, swarm = self.site.pids(), self.site.swarm.pids()
+
+        def read() -> dict[tuple[int, bool], dict[str, float]]:
+            return {(pid, waiting): thread_seconds(pid, waiting)
+                    for pid in controllers + swarm for waiting in (False, True)}
+
+        began, before = time.monotonic(), read()
+        time.sleep(seconds)
+        took, after = time.monotonic() - began, read()
+
+        def percent(pids: list[int], name: str, waiting: bool = False) -> list[int]:
+            return [round(100 * (after[pid, waiting][name] - before[pid, waiting][name]) / took) for pid in pids]
+
+        shares = {name: percent(controllers, name) for name in list(after[controllers[0], False])}
+        return {"cpu": {name: row for name, row in shares.items() if any(row)},
+                "waiting_for_a_core": {name: percent(controllers, name, True) for name in ("controller", "agents")},
+                "mib": [memory_mib(pid) for pid in controllers], "swarm_cpu": sum(percent(swarm, "swarm"))}
+
+    def fail(self, what: str, also: str = "", seconds: str = "4") -> Json:
+        """`also` kills the `leader` or a `follower` at that instant. With `-power`, it closes no connection."""
+        trial = FailureTrial(self.site, what)
+        trial.strike()
+        if also:
+            victim = self.site.controllers[(trial.leader + also.startswith("follower")) % len(self.site.controllers)]
+            if also.endswith("-power"):
+                victim.send_signal(signal.SIGSTOP)
+                time.sleep(float(seconds))
+            victim.kill()
+            victim.wait()
+        return trial.outcome(float(seconds))
+
+    def restart(self, what: str, who: str = "all", patience_s: str = "60") -> Json:
+        """Kills `all` controllers, the `leader` or a `follower` as the nodes fail, and starts them again."""
+        site, trial = self.site, FailureTrial(self.site, what)
+        which = {"all": list(site.controllers), "leader": [trial.leader],
+                 "follower": [(trial.leader + 1) % len(site.controllers)]}[who]
+        tables = site.swarm.column(TABLES) if who == "all" else None
+        trial.strike()
+        began = time.monotonic()
+        for index in which:
+            site.controllers[index].kill()
+        for index in which:
+            site.controllers[index].wait()
+            site.start_controller(index)
+        started_s = round(time.monotonic() - began, 2)
+
+        def first_decision_s() -> float:
+            harness.wait_for(lambda: site.call(site.live()[0], "/v1/chains/nobody", "DELETE", 5)[0] == 404)
+            return round(time.monotonic() - began, 2)
+
+        with ThreadPoolExecutor() as aside:
+            decision = aside.submit(first_decision_s)
+            time.sleep(0.3)  # until the agents have seen their connections close
+            marks = site.watch_connecting(began, float(patience_s), tables)
+        return {"started_s": started_s, "first_decision_s": decision.result()} | marks | trial.outcome(6)
+
+    def roll(self, what: str, seconds: str = "4") -> Json:
+        """Restarts the controllers in turn, as docs/operations.md says. The nodes fail once the last is ready."""
+        site, trial, restarts = self.site, FailureTrial(self.site, what), []
+        for index in site.controllers:
+            began = time.monotonic()
+            site.controllers[index].terminate()
+            site.controllers[index].wait()
+            site.start_controller(index)
+            time.sleep(0.3)  # until the agents have seen their connections close
+            alone = site.swarm.column(CONNECTIONS).count(0)
+            harness.wait_for(lambda: site.is_ready(index))
+            restarts.append({"agents_without_a_controller": alone, "ready_s": round(time.monotonic() - began, 1)})
+        trial.strike()
+        return {"restarts": restarts} | trial.outcome(float(seconds))
+
+    def renew(self, what: str) -> Json:
+        """Gives all controllers new certificates. The nodes fail 5 s later, while the connections are made anew."""
+        site, trial, fresh = self.site, FailureTrial(self.site, what), self.site.folder / "renewed"
+        names = [f"controller-{index}" for index in site.controllers]
+        for name in ["authority", *names]:
+            shutil.copytree(site.certs / name, fresh / name, dirs_exist_ok=True)
+        site.cli("certs", "--dir", fresh, "--renew")
+        for name in names:
+            shutil.copytree(fresh / name, site.certs / name, dirs_exist_ok=True)
+        alone = []
+        for second in range(15):
+            if second == 5:
+                trial.strike()
+            time.sleep(1)
+            alone.append(site.swarm.column(CONNECTIONS).count(0))
+        return {"most_agents_without_a_controller": max(alone)} | trial.outcome(0)
+
+    def heal(self, patience_s: str = "60") -> Json:
+        """Brings back whatever has been stopped, and puts the revoked chains again."""
+        site, began = self.site, time.monotonic()
+        site.swarm.order(range(site.swarm.size), RUN)
+        for index in set(site.controllers) - set(site.live()):
+            site.start_controller(index)
+        marks = site.watch_connecting(began, float(patience_s))
+        time.sleep(5)  # until the agents have spread over the followers again
+        if revoked := site.get("/v1/chains?state=revoked")["chains"]:
+            site.replay({"at_ms": 0, "op": "put", "chain": chain["spec"] | {"id": chain["id"]}} for chain in revoked)
+        return marks | site.summary()
+
+    def grow(self) -> Json:
+        """Adds one device to the plant."""
+        plant, name = self.site.plant, f"extra-{self.dice.randrange(10 ** 6)}"
+        switch = next(node for node, kind in self.site.kinds.items() if kind == "switch")
+        plant["nodes"].append({"id": name, "kind": "device"})
+        plant["links"].append({"id": name + "-link", "a": name, "b": switch, "mbps": 1000})
+        (self.site.folder / "grown.json").write_text(json.dumps(plant))
+        tables = sum(self.site.swarm.column(TABLES))
+        result = self.command("plant", "-f", self.site.folder / "grown.json")
+        return {"tables_sent": sum(self.site.swarm.column(TABLES)) - tables} | result
+
+    def command(self, *words: Any) -> Json:
+        """Runs it, such as `command:what-if:--all`, while another client asks for one decision after another."""
+        site, waits_s = self.site, []
+        connection = site.connect(site.live()[0])
+        connection.connect()
+        for pid in site.pids():
+            Path(f"/proc/{pid}/clear_refs").write_text("5")  # resets its peak of memory
+        before_mib = [memory_mib(pid) for pid in site.pids()]
+
+        def run() -> Json:
+            began = time.monotonic()
+            code = site.cli(*words, expect=None).returncode
+            took_s = round(time.monotonic() - began, 2)
+            time.sleep(1)  # for what follows it in the controllers
+            return {"command_s": took_s, "exit": code}
+
+        with ThreadPoolExecutor() as aside:
+            running = aside.submit(run)
+            while not running.done():
+                began = time.monotonic()
+                connection.request("DELETE", "/v1/chains/nobody", headers=site.headers)
+                connection.getresponse().read()
+                waits_s.append(time.monotonic() - began)
+                time.sleep(0.005)
+        return running.result() | {"longest_decision_ms": round(1000 * max(waits_s)), "mib_before": before_mib,
+                                   "peak_mib": [memory_mib(pid, "VmHWM") for pid in site.pids()]} | site.summary()
+
+
+def enter_own_network() -> None:
+    """The host's loopback has too few ports for three connections from each agent, and others may be using them."""
+    if "HOLLOWMERE_OWN_NETWORK" not in os.environ:
+        os.environ["HOLLOWMERE_OWN_NETWORK"] = "yes"
+        os.execvp("unshare", ["unshare", "--net", sys.executable, "-B", *sys.argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("8000 65000")
+
+
+def read_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("dir", type=Path)
+    parser.add_argument("steps", nargs="+")
+    parser.add_argument("--edge-nodes", type=int, default=11_500, help="the default makes about 15,000 agents")
+    parser.add_argument("--agents", type=int, help="default: one for each switch and edge node")
+    parser.add_argument("--full", action="store_true", help="real agent cores with frames, in place of light ones")
+    parser.add_argument("--traffic", type=float, default=0.01, help="the share of chains that carry frames")
+    parser.add_argument("--controllers", type=int, default=3)
+    parser.add_argument("--planners", type=int, default=4)
+    parser.add_argument("--processes", type=int, default=8, help="of the swarm")
+    parser.add_argument("--controller-cores", default="", help="as for taskset; 0-7/8-15/16-23 gives each its own")
+    parser.add_argument("--swarm-cores", default="")
+    parser.add_argument("--seed", type=int, default=1)
+    return parser.parse_intermixed_args()
+
+
+def main() -> None:
+    options = read_options()
+    enter_own_network()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    workload = options.dir / f"site-{options.edge_nodes}-{options.seed}"
+    if not workload.exists():
+        options.dir.mkdir(parents=True, exist_ok=True)
+        harness.run("generate", workload, "--edge-nodes", options.edge_nodes, "--seconds", 1,
+                    "--chains", min(75_000, options.edge_nodes * 15 // 2), "--seed", options.seed)
+    calls = [step.split(":") for step in options.steps]
+    site = Deployment(options, Workload(workload),
+                      [call[1] for call in calls if call[0] in ("fail", "restart", "roll", "renew")])
+    steps = Steps(site)
+    try:
+        site.start()
+        for name, *arguments in calls:
+            result = getattr(steps, name)(*arguments)
+            line = {"step": ":".join([name, *arguments]), "agents": site.swarm.size, **result,
+                    "rig": site.swarm.take_lateness(), "host_load": round(os.getloadavg()[0])}
+            if result:
+                print(json.dumps(line, separators=(",", ":")), flush=True)
+    finally:
+        site.stop()
+
+
+if __name__ == "__main__":
+    main()
