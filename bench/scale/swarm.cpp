@@ -17,7 +17,7 @@
 
 #include "agent/agent.h"
 #include "light_agent.h"
-#include "net/connection.h"
+#include "net/handshakes.h"
 
 namespace hollowmere::swarm {
 namespace {
@@ -40,7 +40,7 @@ struct Setup {
   double traffic = 0;
 };
 
-// One process's agents, on one thread.
+// One process's agents, on one thread. Only their handshakes are computed on others, or each would delay all.
 template <class Core>
 class Process {
  public:
@@ -191,7 +191,7 @@ class Process {
         .on_progress = [&member, controller] { member.core->on_controller_progress(controller); }};
     member.connections[controller] =
         net::connect(loop_, setup_.controllers[controller], net::Channel::agent, member.credentials, net::Limits{},
-                     std::move(handlers), member.core->rank_of(controller));
+                     std::move(handlers), member.core->rank_of(controller), &handshakes_);
   }
 
   void hang_up(Member& member, std::uint32_t controller) {
@@ -240,6 +240,7 @@ class Process {
   std::vector<std::uint32_t> places_;  // in members_, by agent
   std::vector<std::string> outgoing_;  // datagrams, by process
   std::string incoming_;
+  net::Handshakes handshakes_{2};
 };
 
 Setup read_setup(std::span<char*> words) {

@@ -250,6 +250,26 @@ TEST_F(Sessions, IsEasyOnAControllerThatIsDownUnlessItHasNoOther) {
   EXPECT_NEAR(controllers[down].hellos, 150, 55);
 }
 
+TEST_F(Sessions, BacksOffFromALineThatDoesNotLetItInUnlessItHasNoController) {
+  const std::uint32_t full = (own() + 1) % 5;
+  controllers[full].offer.reset();
+  const auto pause_after_a_wait = [&] {
+    run(8s);
+    session.failed(full, now);
+    const HostTime failed_at = now;
+    for (const int tries = controllers[full].hellos; controllers[full].hellos == tries && now < failed_at + 9s;)
+      run(1ms);
+    return now - failed_at;
+  };
+  const Duration first = pause_after_a_wait();
+  EXPECT_GE(first, 1s);
+  EXPECT_GE(pause_after_a_wait(), 2 * first - 5ms);
+  EXPECT_LE(pause_after_a_wait(), 4s);
+  for (Controller& controller : controllers)
+    controller.offer = controller.offer ? std::optional(Offer::none) : std::nullopt;
+  EXPECT_LE(pause_after_a_wait(), 101ms);
+}
+
 TEST_F(Sessions, GetsInLineAtOneRestartedControllerBeforeTheNextUntilOneAnswers) {
   const std::uint32_t first = own();
   all_offer(std::nullopt);

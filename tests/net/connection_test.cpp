@@ -1,9 +1,11 @@
 #include "net/connection.h"
 
 #include <gmock/gmock.h>
+#include <deque>
 
 #include "base/error.h"
 #include "net/certificates.h"
+#include "net/handshakes.h"
 #include "support/scratch.h"
 
 namespace hollowmere::net {
@@ -225,36 +227,76 @@ TEST_F(Connections, TellWhichNodesAnAgentSpeaksFor) {
   EXPECT_FALSE(agent.speaks_for("sw") || agent.controller);
 }
 
-TEST_F(Connections, LetAgentsInByRank) {
-  const Credentials agent = with_certificate("agent", {.nodes = {"sw-1"}}, authority_);
-  std::vector<std::string> order;
-  Loop busy;  // until it turns, the line does not move
-  int routed = 0;
-  listener_.emplace(far_loop_, Address{"127.0.0.1", 0}, controller(), [&](Channel) {
-    ++routed;
-    return Route{&busy, far_limits_, [&, place = routed - 1](const ConnectionPtr&) {
-                   return Handlers{.on_frame = [&, place](std::string_view frame) { order.at(place) = frame; }};
-                 }};
-  });
-  const auto dial = [&](Rank rank) {
-    connect(loop_, {"127.0.0.1", listener_->port()}, Channel::agent, agent, limits_, {}, rank)
-        ->send(std::to_string(rank));
-  };
-  dial(3);
-  run_until([&] { return routed == 1; });
-  for (const Rank rank : {2, 0, 1, 0}) dial(rank);
-  for (const Micros until = monotonic_now() + 200 * kMillisecond; monotonic_now() < until;) {
-    for (int turn = 0; turn < 100; ++turn) {
-      loop_.turn(0);
-      far_loop_.turn(0);
-    }
+// The line has no thread, so it moves only when the test serves it.
+class HandshakeLine : public Connections {
+ protected:
+  HandshakeLine() {
+    listener_.emplace(far_loop_, Address{"127.0.0.1", 0}, controller(), [this](Channel) {
+      const auto adopt = [this](const ConnectionPtr&) { return far_.handlers(); };
+      return Route{&far_loop_, far_limits_, adopt, &line_};
+    });
   }
-  order.resize(5);
-  run_until([&] {
-    busy.turn(0);
-    return std::ranges::count(order, "") == 0;
-  });
-  EXPECT_THAT(order, testing::ElementsAre("3", "0", "0", "1", "2"));
+
+  End& get_in_line(Rank rank) {
+    const std::size_t before = line_.waiting();
+    End& agent = agents_.emplace_back();
+    agent.connection =
+        connect(loop_, {"127.0.0.1", listener_->port()}, Channel::agent, agent_, limits_, agent.handlers(), rank);
+    agent.connection->send(std::to_string(rank));
+    run_until([&] { return line_.waiting() > before; });
+    return agent;
+  }
+
+  // A handshake has two steps, and the second must go before all that wait.
+  void let_one_in() {
+    const std::size_t waiting = line_.waiting();
+    const std::size_t heard = far_.frames.size();
+    ASSERT_TRUE(line_.run_next());
+    run_until([&] { return line_.waiting() == waiting; });
+    line_.run_next();
+    run_until([&] { return far_.frames.size() > heard || line_.waiting() == waiting; });
+    ASSERT_GT(far_.frames.size(), heard);
+  }
+
+  Credentials agent_ = with_certificate("agent", {.nodes = {"sw-1"}}, authority_);
+  std::deque<End> agents_;
+  Handshakes line_{0};
+};
+
+TEST_F(HandshakeLine, LetsAgentsInByRank) {
+  get_in_line(3);
+  let_one_in();
+  for (const Rank rank : {2, 0, 1, 0}) get_in_line(rank);
+  for (int agent = 0; agent < 4; ++agent) let_one_in();
+  EXPECT_THAT(far_.frames, testing::ElementsAre("3", "0", "0", "1", "2"));
+}
+
+TEST_F(HandshakeLine, HoldsUpNobodyWhoIsInAlready) {
+  const End& first = get_in_line(0);
+  let_one_in();
+  const End& second = get_in_line(0);
+  first.connection->send("heartbeat");
+  run_until([&] { return far_.frames.size() == 2; });
+  EXPECT_EQ(far_.frames.back(), "heartbeat");
+  EXPECT_FALSE(second.open);
+}
+
+TEST_F(HandshakeLine, BeginsNoHandshakeWithOneWhoIsAboutToGiveUp) {
+  far_limits_.handshake_us = kSecond;
+  const End& late = get_in_line(0);
+  std::this_thread::sleep_for(std::chrono::milliseconds(810));
+  line_.run_next();
+  run_until([&] { return late.closed || line_.waiting() > 0; });
+  EXPECT_EQ(line_.waiting(), 0);
+}
+
+TEST_F(HandshakeLine, LetsGoOfOneWhoHasHungUpBeforeItsTurn) {
+  far_limits_.handshake_us = 600 * kSecond;
+  const auto open_files = [] { return std::distance(fs::directory_iterator("/proc/self/fd"), {}); };
+  const End& gone = get_in_line(0);
+  const auto before = open_files();
+  gone.connection->close();
+  run_until([&] { return open_files() == before - 2; });
 }
 
 TEST_F(Connections, NeverTakeAnAgentForAPeer) {

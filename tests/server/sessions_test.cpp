@@ -45,7 +45,7 @@ class SessionsTest : public testing::Test {
   Cuts cuts_{3};
   controller::SessionId session_ = 0;
   std::vector<std::optional<std::string>> frames_;
-  Sessions sessions_{2, cuts_, loop_, [this](const Sessions::Arrival& arrival) {
+  Sessions sessions_{2, 1, cuts_, loop_, [this](const Sessions::Arrival& arrival) {
                        session_ = arrival.session;
                        frames_.push_back(arrival.frame);
                      }};

@@ -22,6 +22,7 @@ constexpr int kTolerated = timers::kMissedHeartbeats - 1;
 constexpr int kDirect = timers::kDirectEvery / timers::kHeartbeatEvery;
 constexpr int kGivenUp = timers::kConnectionTimeout / timers::kHeartbeatEvery;
 constexpr Duration kHeadStart = timers::kHeartbeatEvery * 6 / 5;
+constexpr int kMostDoublings = 2;  // of the pause between two tries
 
 std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
   CHECK(!settings.nodes.empty());
@@ -106,7 +107,9 @@ bool Session::expects_crowd(HostTime now) const {
 void Session::failed(std::uint32_t controller, HostTime now) {
   Line& line = lines_[controller];
   if (!line.open) return;
-  line = {.connected = line.connected, .closed_at = now};
+  // A host that is off, or has no controller running, ends a try sooner.
+  const bool has_waited = !line.said && now >= line.opened_at + timers::kConnectionTimeout;
+  line = {.connected = line.connected, .waits_in_vain = has_waited ? line.waits_in_vain + 1 : 0, .closed_at = now};
   if (controller != own_) return;
   own_.reset();
   stage_ = Stage::subscribed;
@@ -210,15 +213,20 @@ bool Session::gives_head_start(HostTime now) const {
   return !is_heard() && std::ranges::any_of(lines_, is_new);
 }
 
+// Without a controller it never backs off. A roll call ends once nobody answers, and it would be taken for absent.
+Duration Session::pause_before_dial(const Line& line) const {
+  if (!served_) return stretched(timers::kHeartbeatEvery / 2);
+  return stretched(timers::kRedialAfter * (1 << std::min(line.waits_in_vain, kMostDoublings)));
+}
+
 void Session::dial(HostTime now, Output& output) {
-  const Duration pause = stretched(served_ ? timers::kRedialAfter : timers::kHeartbeatEvery / 2);
   for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];
     if (line.unconfirmed >= kGivenUp) failed(controller, kLongAgo);
     if (line.open) continue;
     if (std::exchange(line.connected, false)) output.hang_up.push_back(controller);
-    if (now - line.closed_at < pause || gives_head_start(now)) continue;
-    line = {.open = true, .connected = true, .opened_at = now};
+    if (now - line.closed_at < pause_before_dial(line) || gives_head_start(now)) continue;
+    line = {.open = true, .connected = true, .waits_in_vain = line.waits_in_vain, .opened_at = now};
     output.connect.push_back(controller);
     tell(controller, protocol::Hello{.nodes = settings_.nodes,
                                      .address = settings_.address,

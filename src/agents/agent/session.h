@@ -66,6 +66,7 @@ class Session {
     int missed = 0;                       // heartbeats since then
     int unconfirmed = 0;                  // those of them that its host may not have got
     bool asked = false;                   // and it has yet to answer
+    int waits_in_vain = 0;                // tries in a row that stood in line for a handshake, and were not let in
     HostTime closed_at = kLongAgo;
     HostTime opened_at = kLongAgo;
     std::string outgoing;
@@ -80,6 +81,7 @@ class Session {
   [[nodiscard]] Duration stretched(Duration duration) const;
   [[nodiscard]] bool is_heard() const;
   [[nodiscard]] bool gives_head_start(HostTime now) const;
+  [[nodiscard]] Duration pause_before_dial(const Line& line) const;
   void dial(HostTime now, Output& output);
   void choose(HostTime now);
   void subscribe(std::uint32_t controller);

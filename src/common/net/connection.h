@@ -21,6 +21,8 @@ enum class Channel : std::uint8_t { agent, replica, bulk, control };
 // When agents stand in line for their handshakes, the lower ranks go first.
 using Rank = std::uint8_t;
 
+class Handshakes;
+
 struct Limits {
   std::size_t frame_bytes = 64 << 20;    // a longer one is sent in parts; a longer part closes the connection
   std::size_t whole_bytes = SIZE_MAX;    // so does a frame whose parts add up to more than this
@@ -56,9 +58,9 @@ class Connection {
 
 using ConnectionPtr = std::shared_ptr<Connection>;
 
-// Returns at once. The caller has checked the address with Credentials::require_safe.
+// Returns at once. The caller has checked the address with Credentials::require_safe. `handshakes` is as in Route.
 ConnectionPtr connect(Loop& loop, const Address& address, Channel channel, const Credentials& credentials,
-                      const Limits& limits, Handlers handlers, Rank rank = 0);
+                      const Limits& limits, Handlers handlers, Rank rank = 0, Handshakes* handshakes = nullptr);
 
 // Where an accepted connection will live.
 struct Route {
@@ -66,6 +68,7 @@ struct Route {
   Limits limits;
   // Called on that loop, once the far end has proven itself.
   std::function<Handlers(const ConnectionPtr&)> adopt;
+  Handshakes* handshakes = nullptr;  // computes its TLS handshake, which the loop does otherwise
 };
 
 // Destroy it on its loop's thread, or once the loop has stopped. Connections that it accepted stay open.

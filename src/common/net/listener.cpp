@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <poll.h>
 #include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/read.hpp>
@@ -32,17 +31,6 @@ struct Newcomer {
   std::string greeting = std::string(kGreetingBytes, '\0');
 };
 
-// A handshake can take milliseconds, on the threads that also serve the agents who are already there. When hundreds
-// come at once, those would miss their answers, leave, and come back as a crowd of their own. Each also waits
-// for that thread, or on a slow one all would be under way together, and none would finish for seconds.
-constexpr std::chrono::microseconds kBetweenHandshakes(3'000);
-constexpr std::size_t kLongestLine = 4'096;
-
-bool has_hung_up(tcp::socket& socket) {
-  pollfd look{socket.native_handle(), POLLRDHUP, 0};
-  return ::poll(&look, 1, 0) != 0;
-}
-
 }  // namespace
 
 class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
@@ -64,7 +52,7 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     });
     asio::async_read(newcomer->socket, asio::buffer(newcomer->greeting),
                      [self = shared_from_this(), newcomer](const error_code& error, std::size_t) {
-                       if (!error && self->socket.is_open()) self->line_up(*newcomer);
+                       if (!error && self->socket.is_open()) self->hand_over(*newcomer);
                        newcomer->patience.cancel();
                      });
   }
@@ -72,43 +60,19 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   tcp::acceptor socket;
 
  private:
-  void line_up(Newcomer& newcomer) {
-    if (!credentials_.tls() || channel_in(newcomer.greeting) != Channel::agent) return hand_over(newcomer);
-    if (line_.size() < kLongestLine) {
-      line_.emplace(rank_in(newcomer.greeting),
-                    Newcomer{std::move(newcomer.socket), asio::steady_timer(socket.get_executor()), newcomer.greeting});
-    }
-    if (!pausing_) admit_next();
-  }
-
-  void admit_next() {
-    while (!line_.empty() && has_hung_up(line_.begin()->second.socket)) line_.erase(line_.begin());
-    pausing_ = !line_.empty() && socket.is_open();
-    if (!pausing_) return;
-    pause_.expires_after(kBetweenHandshakes);
-    hand_over(line_.begin()->second, [self = shared_from_this()] {
-      self->pause_.async_wait([self](const error_code&) { self->admit_next(); });
-    });
-    line_.erase(line_.begin());
-  }
-
-  // `taken` runs here once the connection's own thread has got round to it.
-  void hand_over(
-      Newcomer& newcomer, const std::function<void()>& taken = [] {}) {
+  void hand_over(Newcomer& newcomer) {
     error_code gone;
     const tcp::endpoint far = newcomer.socket.remote_endpoint(gone);
-    if (gone) return taken();
+    if (gone) return;
     const std::string from = far.address().to_string();
     const std::optional<Channel> channel = channel_in(newcomer.greeting);
     if (!channel) return log_refusal(from, "it is neither a controller nor an agent; clients use the API's port");
     const Route route = route_(*channel);
     auto connection = std::make_shared<TcpConnection>(
         tcp::socket(route.loop->context(), far.protocol(), newcomer.socket.release()), credentials_, route.limits,
-        Handlers{.on_close = [from](const std::string& why) { log_refusal(from, why); }});
-    route.loop->post([connection = std::move(connection), greeting = newcomer.greeting, adopt = route.adopt,
-                      here = socket.get_executor(), taken] {
+        Handlers{.on_close = [from](const std::string& why) { log_refusal(from, why); }}, route.handshakes);
+    route.loop->post([connection = std::move(connection), greeting = newcomer.greeting, adopt = route.adopt] {
       connection->answer(greeting, adopt);
-      asio::post(here, taken);
     });
   }
 
@@ -116,9 +80,6 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   std::function<Route(Channel)> route_;
   std::uint64_t arrivals_ = 0;
   std::map<std::uint64_t, std::shared_ptr<Newcomer>> silent_;  // by their arrival
-  std::multimap<Rank, Newcomer> line_;
-  asio::steady_timer pause_{socket.get_executor()};
-  bool pausing_ = false;
 };
 
 Listener::Listener(Loop& loop, const Address& address, const Credentials& credentials,

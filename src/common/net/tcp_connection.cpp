@@ -4,6 +4,7 @@
 #include <linux/pkt_sched.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <algorithm>
 #include <boost/asio/post.hpp>
@@ -13,6 +14,7 @@
 
 #include "net/certificates.h"
 #include "net/greeting.h"
+#include "net/handshakes.h"
 
 namespace hollowmere::net {
 namespace {
@@ -32,22 +34,26 @@ constexpr const char* kIsRevoked = "its certificate is revoked";
 constexpr Micros kReviewEvery = kSecond;
 // Connections that predate a reload end at random within this time, so that their handshakes come one by one.
 constexpr Micros kRenewWithin = 10 * kSecond;
-constexpr std::size_t kFirstBuffer = 4 << 10;  // thousands of quiet agents should cost little
+constexpr std::size_t kFirstBuffer = 1 << 10;  // thousands of quiet agents should cost little
 constexpr std::size_t kBusyBuffer = 256 << 10;
 constexpr std::size_t kKeptBuffer = 2 << 20;
+constexpr const char* kHungUp = "it hung up during the handshake; its log may say why";
 
 }  // namespace
 
 ConnectionPtr connect(Loop& loop, const Address& address, Channel channel, const Credentials& credentials,
-                      const Limits& limits, Handlers handlers, Rank rank) {
-  auto made = std::make_shared<TcpConnection>(tcp::socket(loop.context()), credentials, limits, std::move(handlers));
+                      const Limits& limits, Handlers handlers, Rank rank, Handshakes* handshakes) {
+  auto made = std::make_shared<TcpConnection>(tcp::socket(loop.context()), credentials, limits, std::move(handlers),
+                                              handshakes);
   made->dial(address, channel, rank);
   return made;
 }
 
-TcpConnection::TcpConnection(Socket socket, Credentials credentials, const Limits& limits, Handlers handlers)
+TcpConnection::TcpConnection(Socket socket, Credentials credentials, const Limits& limits, Handlers handlers,
+                             Handshakes* handshakes)
     : socket_(std::move(socket)),
       credentials_(std::move(credentials)),
+      handshakes_(handshakes),
       timer_(socket_.get_executor()),
       limits_(limits),
       handlers_(std::move(handlers)) {}
@@ -56,16 +62,17 @@ TcpConnection::TcpConnection(Socket socket, Credentials credentials, const Limit
 
 void TcpConnection::dial(const Address& address, Channel channel, Rank rank) {
   dialer_ = true;
+  rank_ = rank;
   give_up_after(limits_.connect_us, "it does not answer");
   dial_ = Dial::start(socket_.get_executor(), address,
-                      [self = shared_from_this(), channel, rank](Socket socket, const std::string& failure) {
+                      [self = shared_from_this(), channel](Socket socket, const std::string& failure) {
                         if (!socket.is_open()) return self->fail(failure);
                         self->socket_ = std::move(socket);
-                        self->greet(channel, rank);
+                        self->greet(channel);
                       });
 }
 
-void TcpConnection::greet(Channel channel, Rank rank) {
+void TcpConnection::greet(Channel channel) {
   const Continuation prove = [this] { write_all(proof(true), [this] { check_proof([this] { open(); }); }); };
   const Continuation hear_greeting = [this, prove] {
     if (const auto why = mismatch(transcript_, input_)) return fail(*why);
@@ -73,12 +80,13 @@ void TcpConnection::greet(Channel channel, Rank rank) {
     secure(prove);
   };
   tune(channel);
-  transcript_ = make_greeting(channel, credentials_.tls() != nullptr, rank);
+  transcript_ = make_greeting(channel, credentials_.tls() != nullptr, rank_);
   write_all(transcript_, [this, hear_greeting] { read_exactly(kGreetingBytes, hear_greeting); });
 }
 
 void TcpConnection::answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt) {
   const Channel channel = *channel_in(greeting);
+  rank_ = rank_in(greeting);
   tune(channel);
   const std::string ours = make_greeting(channel, credentials_.tls() != nullptr);
   transcript_ = greeting + ours;
@@ -112,8 +120,8 @@ void TcpConnection::tune(Channel channel) {
 }
 
 void TcpConnection::secure(Continuation next) {
-  context_ = credentials_.tls();
-  if (!context_) {
+  Credentials::Tls context = credentials_.tls();
+  if (!context) {
     // With the ports in the proof, a local user who takes over a stopped controller's port cannot relay it.
     error_code gone;
     const auto near = socket_.local_endpoint(gone).port();
@@ -122,18 +130,60 @@ void TcpConnection::secure(Continuation next) {
     identity_ = {.controller = true, .every_node = true};
     return next();
   }
-  tls_.emplace(socket_, *context_);
-  const Completion identify = then([this, next = std::move(next)] {
-    const X509& shown = *SSL_get0_peer_certificate(tls_->native_handle());
-    identity_ = identity_in(shown);
-    certificate_ = describe(shown);
-    identity_.key_sha256 = certificate_.key_sha256;
-    if (std::ranges::binary_search(credentials_.revoked(), certificate_.key_sha256)) return fail(kIsRevoked);
-    if (dialer_ && !identity_.controller) return fail("its certificate is not a controller's");
-    next();
+  tls_.emplace(std::move(context), dialer_);
+  if (dialer_) return shake_hands(true, std::move(next));
+  read_encrypted([this, next = std::move(next)] { shake_hands(true, next); });
+}
+
+void TcpConnection::shake_hands(bool is_first_step, Continuation next) {
+  if (handshakes_ == nullptr) return end_step(take_step(kNever), next);
+  // The far end gives up when this one would. A line that served those who are about to do so would finish nobody.
+  const Micros left_us = (timer_.expiry() - std::chrono::steady_clock::now()) / std::chrono::microseconds(1);
+  const Micros latest = is_first_step ? monotonic_now() + left_us - limits_.handshake_us / 5 : kNever;
+  if (is_first_step) leave_line_on_hang_up();
+  handshakes_->add({is_first_step, rank_}, [self = shared_from_this(), home = socket_.get_executor(), latest,
+                                            next = std::move(next)]() mutable {
+    if (self->state_ == State::closed) return;
+    Step step = self->take_step(latest);
+    asio::post(
+        home, [self = std::move(self), step = std::move(step), next = std::move(next)] { self->end_step(step, next); });
   });
-  tls_->async_handshake(dialer_ ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
-                        [identify](const error_code& error) { identify(error, 0); });
+}
+
+void TcpConnection::leave_line_on_hang_up() {
+  is_in_line_ = true;
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this()](const error_code& error) {
+    pollfd look{self->socket_.native_handle(), POLLRDHUP, 0};
+    if (!error && self->is_in_line_ && ::poll(&look, 1, 0) > 0) self->fail(kHungUp);
+  });
+}
+
+TcpConnection::Step TcpConnection::take_step(Micros latest) try {
+  if (monotonic_now() > latest) return {.failure = "the line for handshakes was too long"};
+  return {.is_last = tls_->shake_hands(unread_)};
+} catch (const TlsError& error) {
+  return {.failure = error.what()};
+}
+
+void TcpConnection::end_step(const Step& step, const Continuation& next) {
+  is_in_line_ = false;
+  if (state_ == State::closed) return;
+  tls_->take_output(writing_);
+  write_as_it_is([this, step, next] {
+    if (step.failure) return fail(*step.failure);
+    if (step.is_last) return identify(next);
+    read_encrypted([this, next] { shake_hands(false, next); });
+  });
+}
+
+void TcpConnection::identify(const Continuation& next) {
+  const X509& shown = tls_->far_certificate();
+  identity_ = identity_in(shown);
+  certificate_ = describe(shown);
+  identity_.key_sha256 = certificate_.key_sha256;
+  if (std::ranges::binary_search(credentials_.revoked(), certificate_.key_sha256)) return fail(kIsRevoked);
+  if (dialer_ && !identity_.controller) return fail("its certificate is not a controller's");
+  next();
 }
 
 std::string TcpConnection::proof(bool of_dialer) const {
@@ -151,6 +201,7 @@ void TcpConnection::open() {
   state_ = State::open;
   timer_.cancel();
   input_.assign(kFirstBuffer, '\0');
+  filled_ = 0;
   if (tls_) {
     use_ = credentials_.note_use(certificate_);
     review_regularly();
@@ -171,7 +222,7 @@ bool TcpConnection::review() {
     fail(kIsRevoked);
     return false;
   }
-  if (ends_at_ == kNever && context_ != credentials_.tls())
+  if (ends_at_ == kNever && tls_->context() != credentials_.tls())
     ends_at_ = monotonic_now() + static_cast<Micros>(random_number() % kRenewWithin);
   if (credentials_.identity().controller && std::exchange(revocations_told_, revoked.size()) != revoked.size())
     queue(fmt::to_string(fmt::join(revoked, "")), kRevocations);
@@ -180,6 +231,10 @@ bool TcpConnection::review() {
 
 void TcpConnection::review_regularly() {
   if (state_ != State::open || muted_ || !review()) return;
+  // Most connections send one large table, and little ever after.
+  if (writing_.empty()) {
+    for (std::string* buffer : {&queued_, &writing_}) buffer->shrink_to_fit();
+  }
   const Micros left = ends_at_ - monotonic_now();
   if (left <= 0) return fail("it is made anew, since the certificates have changed");
   timer_.expires_after(std::chrono::microseconds(std::min(left, kReviewEvery)));
@@ -198,15 +253,35 @@ void TcpConnection::take_revocations(std::string_view keys) {
 // Frames.
 
 void TcpConnection::read_frames() {
+  while (state_ == State::open && tls_ && decrypt()) deliver();
   if (state_ != State::open) return;
-  auto done = [this, self = shared_from_this()](const error_code& error, std::size_t count) {
+  const auto room = tls_ ? room_for_encrypted() : asio::buffer(input_) + filled_;
+  socket_.async_read_some(room, [this, self = shared_from_this()](const error_code& error, std::size_t count) {
     if (error) return fail(error == asio::error::eof ? "it closed the connection" : error.message());
-    filled_ += count;
-    deliver();
+    if (tls_) {
+      unread_ = {encrypted_.data(), count};
+    } else {
+      filled_ += count;
+      deliver();
+    }
     read_frames();
-  };
-  const auto space = asio::buffer(input_.data() + filled_, input_.size() - filled_);
-  tls_ ? tls_->async_read_some(space, std::move(done)) : socket_.async_read_some(space, std::move(done));
+  });
+}
+
+asio::mutable_buffer TcpConnection::room_for_encrypted() {
+  const bool was_full = encrypted_.empty() || unread_.data() == encrypted_.data() + encrypted_.size();
+  unread_ = {};
+  if (was_full) encrypted_.resize(std::clamp(2 * encrypted_.size(), kFirstBuffer, kBusyBuffer));
+  return asio::buffer(encrypted_);
+}
+
+bool TcpConnection::decrypt() try {
+  const std::size_t count = tls_->decrypt(unread_, std::span(input_).subspan(filled_));
+  filled_ += count;
+  return count > 0;
+} catch (const TlsError& error) {
+  fail(error.what());
+  return false;
 }
 
 void TcpConnection::deliver() {
@@ -273,19 +348,30 @@ void TcpConnection::write_queued() {
   }
   writing_.swap(queued_);
   writing_in_parts_ = std::exchange(queued_in_parts_, 0);
-  auto done = [this, self = shared_from_this()](const error_code& error, std::size_t) {
+  write_from(0);
+}
+
+// A long frame is encrypted a piece at a time, so that the loop's other connections get their turns.
+void TcpConnection::write_from(std::size_t offset) try {
+  std::string_view bytes = std::string_view(writing_).substr(offset, tls_ ? kBusyBuffer : writing_.size());
+  const std::size_t end = offset + bytes.size();
+  if (tls_) {
+    tls_->encrypt(bytes);
+    tls_->take_output(writing_encrypted_);
+    bytes = writing_encrypted_;
+  }
+  const auto whole = [](const error_code& error, std::size_t) { return error ? 0 : kKeptBuffer; };
+  auto done = [this, self = shared_from_this(), end](const error_code& error, std::size_t) {
     if (error) return fail(error.message());
+    if (end < writing_.size()) return write_from(end);
     writing_.clear();
     writing_in_parts_ = 0;
     if (writing_.capacity() > kKeptBuffer) writing_.shrink_to_fit();
     write_queued();
   };
-  const auto whole = [](const error_code& error, std::size_t) { return error ? 0 : kKeptBuffer; };
-  if (tls_) {
-    asio::async_write(*tls_, asio::buffer(writing_), whole, std::move(done));
-  } else {
-    asio::async_write(socket_, asio::buffer(writing_), whole, std::move(done));
-  }
+  asio::async_write(socket_, asio::buffer(bytes), whole, std::move(done));
+} catch (const TlsError& error) {
+  fail(error.what());
 }
 
 bool TcpConnection::is_confirmed() {
@@ -326,35 +412,54 @@ void TcpConnection::fail(const std::string& why) {
 
 TcpConnection::Completion TcpConnection::then(Continuation next) {
   return [self = shared_from_this(), next = std::move(next)](const error_code& error, std::size_t) {
-    if (error == asio::error::eof || error == asio::ssl::error::stream_truncated) {
-      return self->fail("it hung up during the handshake; its log may say why");
-    }
-    if (error) return self->fail(error.message());
+    if (error) return self->fail(error == asio::error::eof ? kHungUp : error.message());
     if (self->state_ != State::closed) next();
   };
 }
 
 void TcpConnection::read_exactly(std::size_t count, Continuation next) {
   input_.resize(count);
-  const Completion done = then(std::move(next));
-  tls_ ? asio::async_read(*tls_, asio::buffer(input_), done) : asio::async_read(socket_, asio::buffer(input_), done);
+  filled_ = 0;
+  tls_ ? decrypt_until_full(next) : asio::async_read(socket_, asio::buffer(input_), then(std::move(next)));
 }
 
-void TcpConnection::write_all(std::string bytes, Continuation next) {
+void TcpConnection::decrypt_until_full(const Continuation& next) {
+  while (filled_ < input_.size() && decrypt()) continue;
+  if (state_ == State::closed) return;
+  filled_ == input_.size() ? next() : read_encrypted([this, next] { decrypt_until_full(next); });
+}
+
+void TcpConnection::read_encrypted(Continuation next) {
+  socket_.async_read_some(room_for_encrypted(),
+                          [this, done = then(std::move(next))](const error_code& error, std::size_t count) {
+                            unread_ = {encrypted_.data(), count};
+                            done(error, count);
+                          });
+}
+
+void TcpConnection::write_all(std::string bytes, Continuation next) try {
   writing_ = std::move(bytes);
-  const Completion done = then([this, next = std::move(next)] {
-    writing_.clear();
-    next();
-  });
-  const auto all = asio::buffer(writing_);
-  tls_ ? asio::async_write(*tls_, all, done) : asio::async_write(socket_, all, done);
+  if (tls_) {
+    tls_->encrypt(writing_);
+    tls_->take_output(writing_);
+  }
+  write_as_it_is(std::move(next));
+} catch (const TlsError& error) {
+  fail(error.what());
+}
+
+void TcpConnection::write_as_it_is(Continuation next) {
+  asio::async_write(socket_, asio::buffer(writing_), then([this, next = std::move(next)] {
+                      writing_.clear();
+                      next();
+                    }));
 }
 
 void TcpConnection::give_up_after(Micros limit, const char* why) {
   timer_.expires_after(std::chrono::microseconds(limit));
   // A wait that has run out can no longer be cancelled, so it checks that nothing has moved on since.
   timer_.async_wait(
-      [self = shared_from_this(), why, state = state_, expiry = timer_.expiry()](const error_code& error) {
+      [self = shared_from_this(), why, state = state_.load(), expiry = timer_.expiry()](const error_code& error) {
         if (error || self->state_ != state || self->timer_.expiry() != expiry) return;
         const auto dial = self->dial_.lock();
         self->fail(dial && !dial->has_address() ? "the name server does not answer" : why);

@@ -2,13 +2,14 @@
 
 // The one kind of Connection. Only this folder includes it, to keep Asio out of the rest.
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <optional>
 
 #include "net/connection.h"
 #include "net/dial.h"
+#include "net/tls.h"
 
 namespace hollowmere::net {
 
@@ -16,7 +17,8 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
  public:
   using Socket = boost::asio::ip::tcp::socket;
 
-  TcpConnection(Socket socket, Credentials credentials, const Limits& limits, Handlers handlers);
+  TcpConnection(Socket socket, Credentials credentials, const Limits& limits, Handlers handlers,
+                Handshakes* handshakes);
 
   // One of these starts it.
   void dial(const Address& address, Channel channel, Rank rank);
@@ -32,10 +34,20 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   enum class State : std::uint8_t { opening, open, closed };
   using Continuation = std::function<void()>;
   using Completion = std::function<void(const boost::system::error_code&, std::size_t)>;
+  // How a step of the TLS handshake has ended.
+  struct Step {
+    bool is_last = false;
+    std::optional<std::string> failure;
+  };
 
-  void greet(Channel channel, Rank rank);
+  void greet(Channel channel);
   void tune(Channel channel);
   void secure(Continuation next);
+  void shake_hands(bool is_first_step, Continuation next);
+  [[nodiscard]] Step take_step(Micros latest);
+  void end_step(const Step& step, const Continuation& next);
+  void leave_line_on_hang_up();
+  void identify(const Continuation& next);
   [[nodiscard]] std::string proof(bool of_dialer) const;
   void check_proof(Continuation next);
   void open();
@@ -50,19 +62,31 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void deliver();
   void take_frame(std::string_view part, bool is_last);
   void write_queued();
+  void write_from(std::size_t offset);
+  // Moves what it can from `unread_` to `input_`. False if that was nothing, or has closed the connection.
+  bool decrypt();
+  [[nodiscard]] boost::asio::mutable_buffer room_for_encrypted();
 
   // Goes on with `next` unless the operation failed or the connection was closed meanwhile.
   Completion then(Continuation next);
   void read_exactly(std::size_t count, Continuation next);
+  void decrypt_until_full(const Continuation& next);
+  void read_encrypted(Continuation next);
   void write_all(std::string bytes, Continuation next);
+  // Writes `writing_`.
+  void write_as_it_is(Continuation next);
   void give_up_after(Micros limit, const char* why);
   void fail(const std::string& why);
 
   Socket socket_;
   std::weak_ptr<Dial> dial_;
   Credentials credentials_;
-  Credentials::Tls context_;
-  std::optional<boost::asio::ssl::stream<Socket&>> tls_;
+  Handshakes* handshakes_;
+  Rank rank_ = 0;
+  // While a step of the handshake waits or runs, these two and `encrypted_` are that step's alone.
+  std::optional<Tls> tls_;
+  std::string_view unread_;  // of encrypted_
+  std::string encrypted_;    // as it came from the socket
   Certificate certificate_;  // of the far end
   std::shared_ptr<void> use_;
   std::uint64_t reviewed_ = 0;  // the credentials' version
@@ -72,9 +96,10 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   Limits limits_;
   Handlers handlers_;
   Identity identity_;
-  State state_ = State::opening;
+  std::atomic<State> state_ = State::opening;
   bool dialer_ = false;
-  bool muted_ = false;  // its owner has let go of it
+  bool is_in_line_ = false;  // for the first step of its handshake
+  bool muted_ = false;       // its owner has let go of it
   std::string transcript_;
   std::string input_;
   std::size_t filled_ = 0;           // of input_
@@ -83,6 +108,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   std::size_t writing_in_parts_ = 0;
   std::string queued_;
   std::string writing_;
+  std::string writing_encrypted_;  // a piece of it
 };
 
 }  // namespace hollowmere::net

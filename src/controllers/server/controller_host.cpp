@@ -37,7 +37,8 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
                if (auto envelope = controller::read_envelope(bytes))
                  core_.on_peer(from, std::move(*envelope), monotonic_now());
              }),
-      sessions_(threads.agents, cuts_, thread_.loop(), [this](const Sessions::Arrival& arrival) { hear(arrival); }),
+      sessions_(threads.agents, threads.handshakes, cuts_, thread_.loop(),
+                [this](const Sessions::Arrival& arrival) { hear(arrival); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
              .boot = net::random_number(),

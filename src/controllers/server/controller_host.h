@@ -16,8 +16,9 @@
 namespace hollowmere::server {
 
 struct Threads {
-  std::uint32_t planners = 0;  // as for job_pool::Pool
-  std::uint32_t agents = 1;    // for their connections
+  std::uint32_t planners = 0;    // as for job_pool::Pool
+  std::uint32_t agents = 1;      // for their connections
+  std::uint32_t handshakes = 1;  // the most that compute their TLS handshakes
 };
 
 // The controller's core on its thread, with every thread that works for it.

@@ -16,6 +16,10 @@ using controller::SessionId;
 // Of frames that the controller has yet to read, for each thread.
 constexpr std::size_t kMostUnreadBytes = 128 << 20;
 
+// Each thread that has agents goes through every change of the ledger, so a small plant uses only two.
+constexpr std::size_t kLeastThreads = 2;
+constexpr std::size_t kAgentsForAnotherThread = 1'000;
+
 // The counts of 100,000 ended graphs with eight sinks and the longest ids take a quarter of this.
 constexpr std::size_t kLongestReport = 1 << 30;
 
@@ -47,7 +51,7 @@ class Sessions::Shard {
   net::Handlers adopt(SessionId session, const net::ConnectionPtr& connection) {
     connections_[session] = connection;
     return {.on_frame = [this, session](std::string_view frame) { hear(session, frame); },
-            .on_close = [this, session](const std::string&) { end(session); }};
+            .on_close = [this, session, seat = seats](const std::string&) { end(session); }};
   }
 
   void take(const feed::Orders& orders) { outlet_.take(orders, host_time(monotonic_now())); }
@@ -67,7 +71,12 @@ class Sessions::Shard {
     return micros(outlet_.next_due());
   }
 
+  [[nodiscard]] std::size_t connections() const { return seats.use_count() - 1; }
+
   LoopThread thread;
+  // Each connection has a copy from when it is accepted, also while it stands in line for its handshake.
+  const std::shared_ptr<const void> seats = std::make_shared<char>();
+  std::atomic<bool> has_been_used = false;
 
  private:
   void send(const feed::Outlet::Output& output) {
@@ -113,7 +122,9 @@ class Sessions::Shard {
   std::atomic<std::size_t> unread_bytes_ = 0;
 };
 
-Sessions::Sessions(std::size_t threads, const Cuts& cuts, net::Loop& consumer, const OnArrival& on_arrival) {
+Sessions::Sessions(std::size_t threads, std::size_t handshake_threads, const Cuts& cuts, net::Loop& consumer,
+                   const OnArrival& on_arrival)
+    : handshakes_(handshake_threads) {
   for (std::size_t index = 0; index < threads; ++index) {
     const auto serves = [=](SessionId session) { return session % threads == index; };
     shards_.push_back(std::make_unique<Shard>(feed::Outlet(serves), cuts, consumer, on_arrival));
@@ -127,26 +138,33 @@ void Sessions::start(const OnFatal& on_fatal) {
 }
 
 void Sessions::stop() {
+  handshakes_.stop();
   for (const auto& shard : shards_) shard->thread.stop();
 }
 
 net::Route Sessions::route() {
-  const SessionId session = next_session_++;
-  Shard& shard = *shards_[session % shards_.size()];
-  return {&shard.thread.loop(), {.whole_bytes = kLongestReport}, [&shard, session](const auto& opened) {
-            return shard.adopt(session, opened);
-          }};
+  std::size_t agents = 0;
+  for (const auto& shard : shards_) agents += shard->connections();
+  const auto in_use =
+      std::span(shards_).first(std::min(kLeastThreads + agents / kAgentsForAnotherThread, shards_.size()));
+  const auto emptiest = std::ranges::min_element(in_use, {}, &Shard::connections);
+  const SessionId session = ++sessions_begun_ * shards_.size() + (emptiest - in_use.begin());
+  Shard& shard = **emptiest;
+  shard.has_been_used = true;
+  auto adopt = [&shard, session, seat = shard.seats](const auto& opened) { return shard.adopt(session, opened); };
+  return {&shard.thread.loop(), {.whole_bytes = kLongestReport}, std::move(adopt), &handshakes_};
 }
 
 void Sessions::send(feed::Orders orders) {
   if (orders.empty()) return;
   const auto shared = std::make_shared<const feed::Orders>(std::move(orders));
   for (std::size_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = *shards_[index];
     const auto concerns_it = [&](const feed::Order& order) {
+      if (std::holds_alternative<ledger::StatusChange>(order)) return shard.has_been_used.load();
       const auto* tell = std::get_if<feed::order::Tell>(&order);
       return tell == nullptr || tell->session % shards_.size() == index;
     };
-    Shard& shard = *shards_[index];
     if (std::ranges::any_of(*shared, concerns_it)) shard.thread.post([&shard, shared] { shard.take(*shared); });
   }
 }

@@ -8,6 +8,7 @@
 
 #include "controller/outbox.h"
 #include "net/connection.h"
+#include "net/handshakes.h"
 #include "server/cuts.h"
 #include "server/loop_thread.h"
 
@@ -24,7 +25,8 @@ class Sessions {
   // Called on `consumer`.
   using OnArrival = std::function<void(const Arrival&)>;
 
-  Sessions(std::size_t threads, const Cuts& cuts, net::Loop& consumer, const OnArrival& on_arrival);
+  Sessions(std::size_t threads, std::size_t handshake_threads, const Cuts& cuts, net::Loop& consumer,
+           const OnArrival& on_arrival);
   ~Sessions();
 
   void start(const OnFatal& on_fatal);
@@ -39,7 +41,8 @@ class Sessions {
   class Shard;
 
   std::vector<std::unique_ptr<Shard>> shards_;
-  std::atomic<controller::SessionId> next_session_ = 1;
+  net::Handshakes handshakes_;
+  std::atomic<controller::SessionId> sessions_begun_ = 0;
 };
 
 }  // namespace hollowmere::server
