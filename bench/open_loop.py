@@ -90,7 +90,7 @@ class Share:
 
     async def balance(self) -> None:
         while self.load.balanced and self.goes_on():
-            probes = [self.exchange(url, "GET /healthz?ready=true", "", 0.5) for url in self.load.urls]
+            probes = [self.exchange(url, "GET /healthz?serving=true", "", 0.5) for url in self.load.urls]
             statuses = await asyncio.gather(*probes)
             self.ready = [url for url, status in zip(self.load.urls, statuses) if status == 200] or self.load.urls
             await asyncio.sleep(0.2)

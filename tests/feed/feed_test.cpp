@@ -231,6 +231,33 @@ TEST_F(Feeds, ANewAgentWaitsForItsPredecessorOnlyWhileThatIsConnectedAndHeard) {
   EXPECT_EQ(told<Table>(), 1);
 }
 
+TEST_F(Feeds, AControllerThatHasStartedAwaitsEachAgentThatIsNotKnownToBeAway) {
+  ledger.apply({ledger::Register{{kEdgeA}, "a"}});
+  ledger.apply({ledger::Register{{kEdgeB, kEdgeC}, "b"}});
+  ReturningAgents returning;
+  returning.count(ledger.tables(), {}, now);
+  EXPECT_EQ(returning.awaited(), 2);
+  returning.count(ledger.tables(), {"b"}, now);
+  EXPECT_EQ(returning.awaited(), 1);
+  ledger.apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}});
+  returning.count(ledger.tables(), {"b"}, now);
+  EXPECT_EQ(returning.awaited(), std::nullopt);
+  returning.count(ledger.tables(), {}, now);
+  EXPECT_EQ(returning.awaited(), std::nullopt);
+}
+
+TEST_F(Feeds, AControllerGivesUpOnAFewAgentsThatCannotReachItButNotOnMost) {
+  for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC})
+    ledger.apply({ledger::Register{{edge}, ledger.plant().nodes()[edge].id}});
+  ReturningAgents returning;
+  for (const Duration wait : {0s, 60s}) returning.count(ledger.tables(), {"edge-a"}, now += wait);
+  EXPECT_EQ(returning.awaited(), 2);
+  for (const Duration wait : {0s, 9s}) returning.count(ledger.tables(), {"edge-a", "edge-b"}, now += wait);
+  EXPECT_EQ(returning.awaited(), 1);
+  returning.count(ledger.tables(), {"edge-a", "edge-b"}, now + 1s);
+  EXPECT_EQ(returning.awaited(), std::nullopt);
+}
+
 TEST_F(Feeds, OnlySoundMeasurementsOfTheAgentsOwnHopsAreKept) {
   analysis::Histogram sound;
   sound.add(50);

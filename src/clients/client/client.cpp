@@ -302,7 +302,7 @@ void Client::probe(Peer& peer, Micros now) {
   if (!peer.probe) peer.probe = take_connection(peer);
   peer.probe_due = now + kProbeTimeout;
   if (!peer.probed_at) peer.probed_at = now;
-  auto request = fmt::format("GET /healthz?ready=true HTTP/1.1\r\nHost: {}\r\n\r\n", peer.endpoint.address.text());
+  auto request = fmt::format("GET /healthz?serving=true HTTP/1.1\r\nHost: {}\r\n\r\n", peer.endpoint.address.text());
   peer.probe->exchange(
       std::make_shared<const std::string>(std::move(request)), nullptr,
       [&peer](const Response& reply) {

@@ -1,6 +1,7 @@
 #include "api/cluster.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <map>
@@ -95,6 +96,15 @@ void add_attention(Object& out, std::vector<Problem> problems) {
   });
 }
 
+Refusal why_not_ready(const Cluster& cluster) {
+  if (cluster.unfit) return *cluster.unfit;
+  if (cluster.role.quarantined) return {Reason::no_quorum, "this controller has not yet caught up with the others"};
+  if (!cluster.role.leader) return {Reason::no_quorum, "this controller knows of no leader"};
+  return {Reason::no_quorum,
+          fmt::format("this controller serves clients, but still waits for {} of the agents to connect",
+                      cluster.awaited_agents.value_or(0))};
+}
+
 }  // namespace
 
 Census census_of(const controller::Reply& reply, const Context& context) {
@@ -168,13 +178,12 @@ void get_cluster(Call& call) {
 }
 
 void get_health(Call& call) {
-  if (!call.target.flag("ready")) return call.answer(R"({"alive":true})");
-  call.ask(controller::ReadCluster{.with_view = false}, [](Call& call, controller::Reply& reply) {
-    if (is_serving(*reply.cluster)) return call.answer(R"({"ready":true})");
-    const Refusal idle{Reason::no_quorum, reply.cluster->role.quarantined
-                                              ? "this controller has not yet caught up with the others"
-                                              : "this controller knows of no leader"};
-    http::Response response = error_response(reply.cluster->unfit ? *reply.cluster->unfit : idle);
+  const bool with_agents = call.target.flag("ready");
+  if (!call.target.flag("serving") && !with_agents) return call.answer(R"({"alive":true})");
+  call.ask(controller::ReadCluster{.with_view = false}, [with_agents](Call& call, controller::Reply& reply) {
+    const Cluster& cluster = *reply.cluster;
+    if (is_serving(cluster) && !(with_agents && cluster.awaited_agents)) return call.answer(R"({"ready":true})");
+    http::Response response = error_response(why_not_ready(cluster));
     Object::reopen(response.body).add("ready", false);
     call.answer(std::move(response));
   });

@@ -70,7 +70,7 @@ std::span<const Route> routes() {
       // The page's files hold no data, and a browser cannot send a token for them.
       {"GET",    "/",                       get_asset,        anyone, light},
       {"GET",    "/page/{file}",            get_asset,        anyone, light},
-      {"GET",    "/healthz",                get_health,       anyone, light, {"ready"}},
+      {"GET",    "/healthz",                get_health,       anyone, light, {"ready", "serving"}},
   });
   // clang-format on
   return kRoutes;

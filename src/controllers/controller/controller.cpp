@@ -278,7 +278,8 @@ class Controller::Parts final : private admission::Context {
                     .role = standing.role,
                     .unfit = standing.unfit(),
                     .members = monitor.members(situation()),
-                    .counters = counters};
+                    .counters = counters,
+                    .awaited_agents = feed.awaited_agents()};
     if (const auto now = standing.clock.read(host_time(standing.now))) cluster.plant_us = micros(*now);
     // The thread that brings the others' messages also brings the role, so if it is stuck that is out of date.
     if (!standing.serving() || standing.now - last_gossip_ > micros(timers::kConnectionTimeout))

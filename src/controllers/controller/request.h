@@ -61,6 +61,7 @@ struct Cluster {
   Counters counters;
   std::vector<protocol::TimingsPtr> timings;  // of the agents that are connected here; only with the view
   std::vector<NodeIndex> not_upgraded;        // nodes whose agents hold the feature version back
+  std::optional<std::size_t> awaited_agents;  // while it waits for them to connect after its start
 };
 
 struct Reply {

@@ -236,6 +236,7 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   for (const auto& [id, number] : std::exchange(admitting_, {})) {
     if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables(), plant_now);
   }
+  if (returning_.awaited() && now >= next_count_) count_returning_agents(ledger.tables(), now);
   if (!joining_.empty() && now >= next_join_) join(ledger, now, plant_now);
   for (const SessionId id : std::exchange(old_slices_, {})) {
     const auto found = sessions_.find(id);
@@ -247,6 +248,13 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     // A dead process's registration may have overtaken its successor's, which makes another when it comes back.
     session.is_registered(ledger.tables()) ? tell(session, slice_for(ledger.tables(), session.hosted)) : close(id);
   }
+}
+
+void Feed::count_returning_agents(const ledger::Tables& tables, HostTime now) {
+  next_count_ = now + timers::kHeartbeatEvery;
+  absl::flat_hash_set<std::string_view> connected(sessions_.size());
+  for (const auto& [id, session] : sessions_) connected.insert(session.hello.address);
+  returning_.count(tables, connected, now);
 }
 
 void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime now) {

@@ -10,6 +10,7 @@
 #include "base/clocks.h"
 #include "delivery/store.h"
 #include "feed/outlet.h"
+#include "feed/returning_agents.h"
 #include "ledger/command_log.h"
 #include "ledger/ledger.h"
 #include "protocol/management.h"
@@ -60,6 +61,7 @@ class Feed {
   [[nodiscard]] std::vector<NodeIndex> nodes_below(std::uint32_t version, const ledger::Tables& tables,
                                                    const std::function<bool(NodeIndex)>& is_gone) const;
   [[nodiscard]] std::size_t subscribers() const { return subscribers_; }
+  [[nodiscard]] std::optional<std::size_t> awaited_agents() const { return returning_.awaited(); }
 
  private:
   struct Session {
@@ -113,6 +115,7 @@ class Feed {
   void ask_for_confirmations(const ledger::Ledger& ledger, PlantTime unchanged_since);
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
   bool is_common(const Grant& grant, Start& start, PlantTime now);
+  void count_returning_agents(const ledger::Tables& tables, HostTime now);
   void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] bool has_devices(const Session& session) const;
   void stop_feeding(Session& session);
@@ -138,6 +141,8 @@ class Feed {
   std::vector<SessionId> old_slices_;
   HostTime next_join_ = kLongAgo;
   HostTime next_ask_ = kLongAgo;  // for confirmations
+  ReturningAgents returning_;
+  HostTime next_count_ = kLongAgo;  // of those
   Orders orders_;
 };
 
