@@ -5,6 +5,8 @@
 
 #include <bitset>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -17,6 +19,8 @@ using TreeSet = std::bitset<kMaxTrees>;
 
 // The set must not be empty.
 TreeIndex lowest_of(const TreeSet& trees);
+
+class Probes;
 
 // Look-ups for the trees that a plant's links name.
 class Trees {
@@ -48,6 +52,8 @@ class Trees {
   [[nodiscard]] const std::optional<PartIndex>& unfinished() const { return unfinished_; }
 
  private:
+  friend const Probes& probes_of(const Plant& plant);  // model/probes.h
+
   // Of a switch in one tree. Each piece of a tree hangs from any one of its switches.
   struct Place {
     NodeIndex root;
@@ -64,6 +70,8 @@ class Trees {
   std::vector<std::vector<Place>> places_;  // by passive switch and tree
   std::optional<Loop> loop_;
   std::optional<PartIndex> unfinished_;
+  mutable std::once_flag has_probes_;
+  mutable std::shared_ptr<const Probes> probes_;
 };
 
 }  // namespace hollowmere

@@ -1,0 +1,44 @@
+#pragma once
+
+// A probe is a way (model/ways.h) on which two agents exchange keep-alives even while no chain uses it. Passive
+// switches report nothing, so the probes that fall silent together are all that shows which link or switch has failed.
+
+#include <span>
+#include <vector>
+
+#include "model/ways.h"
+
+namespace hollowmere {
+
+// They follow from the plant alone, so every controller has the same ones. They are chosen so that:
+// - If any way between two agents passes one part and avoids another, then so does a probe. So each part has its own
+//   pattern of silence, and no single failure hides another part, as far as the plant's trees allow.
+// - The agents on one switch watch each other in a circle.
+// - Each agent that is no device has a witness in another zone, or else on another switch, who may outlive it.
+class Probes {
+ public:
+  Probes() = default;
+  explicit Probes(const Plant& plant);
+
+  // Each by its undirected name, ascending.
+  [[nodiscard]] std::span<const Way> all() const { return all_; }
+  // Those that end at the node, by the same names.
+  [[nodiscard]] std::span<const Way> at(NodeIndex node) const {
+    return node < by_node_.size() ? by_node_[node] : std::span<const Way>();
+  }
+  // Whether any of them passes the link or the passive switch.
+  [[nodiscard]] bool pass(PartIndex part) const { return part < is_passed_.size() && is_passed_[part]; }
+
+ private:
+  std::vector<Way> all_;
+  std::vector<std::vector<Way>> by_node_;
+  std::vector<bool> is_passed_;
+};
+
+// Chosen at the first call, and kept with the plant. Any thread may call it.
+const Probes& probes_of(const Plant& plant);
+
+// The links and passive switches of a way, in order, without the nodes at its ends.
+std::vector<PartIndex> parts_between_ends(const Plant& plant, std::span<const ResourceIndex> links);
+
+}  // namespace hollowmere
