@@ -23,6 +23,9 @@ class Sketch {
 
   NodeIndex device(JitterIndex jitter = kNoJitter) { return add({.kind = NodeKind::device, .jitter = jitter}); }
   NodeIndex network_switch() { return add({.kind = NodeKind::network_switch}); }
+  NodeIndex passive_switch() {
+    return add({.kind = NodeKind::network_switch, .passive = true, .buffer_bytes = 1'000'000});
+  }
   NodeIndex edge(std::int32_t lanes = 1, std::vector<std::string> labels = {}, JitterIndex jitter = kNoJitter) {
     return add({.kind = NodeKind::edge, .lanes = lanes, .labels = std::move(labels), .jitter = jitter});
   }

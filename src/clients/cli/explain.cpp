@@ -85,11 +85,11 @@ void print_segment(const json::value& hop) {
     queues.push_back(
         fmt::format("{} us at {} ({})", text_of(queue, "queue_us"), text_of(queue, "from"), text_of(queue, "link")));
   if (queues.empty()) return;
-  say("  {} is paced at {:.1f} Mbit/s. Its delay allows for queues of {}.", hop_name(hop), number_of(hop, "mbps"),
-      fmt::join(queues, ", "));
+  say("  {} takes tree {}, paced at {:.1f} Mbit/s. Its delay allows for queues of {}.", hop_name(hop),
+      text_of(hop, "tree"), number_of(hop, "mbps"), fmt::join(queues, ", "));
   if (field_of(hop, "packet_delay_ns").is_number()) {
-    say("  Set {} to packets of 1,500 bytes, with a packet delay of {} ns.", text_of(hop, "from"),
-        text_of(hop, "packet_delay_ns"));
+    say("  Set {} to packets of {} bytes, with a packet delay of {} ns.", text_of(hop, "from"),
+        text_of(hop, "packet_bytes"), text_of(hop, "packet_delay_ns"));
   }
 }
 

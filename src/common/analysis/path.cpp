@@ -8,6 +8,7 @@
 #include "model/seats.h"
 #include "model/segment.h"
 #include "model/walk.h"
+#include "model/ways.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -124,6 +125,10 @@ class Follower {
         return fmt::format("{} is no host of {}", plant_.nodes()[other].id, node.id);
     }
     const std::string& from = plant_.nodes()[sender].id;
+    if (!way_of(plant_, segment)) {
+      return fmt::format("the segment from {} to {} is not one of the ways that the switches' trees offer", from,
+                         plant_.nodes()[receiver].id);
+    }
     const PacedMessage message = message_in(plant_, spec_, segment, hops_[segment.first].message);
     if (segment.hops.front().frame_bytes < message.largest_frame())
       return fmt::format("the segment from {} is booked for smaller frames", from);

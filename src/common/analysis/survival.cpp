@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
+#include <deque>
 
 #include "analysis/proof.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/trees.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -17,15 +19,29 @@ bool avoids(const Plant::Port& port, PartIndex part) {
   return link_part(port.link) != part && node_part(port.to) != part;
 }
 
-// Only switches forward.
+// Only switches forward, and a passive one only along the trees on which a frame can get there.
 Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) {
+  struct Arrivals {
+    TreeSet trees;
+    bool is_queued = false;
+  };
+  absl::flat_hash_map<NodeIndex, Arrivals> at_passive;
   Nodes reached;
-  for (std::vector<NodeIndex> queue(senders.begin(), senders.end()); !queue.empty();) {
-    const NodeIndex node = queue.back();
-    queue.pop_back();
+  for (std::deque<NodeIndex> queue(senders.begin(), senders.end()); !queue.empty(); queue.pop_front()) {
+    const NodeIndex node = queue.front();
+    TreeSet here = ~TreeSet();
+    if (plant.is_passive(node)) {
+      here = at_passive[node].trees;
+      at_passive[node].is_queued = false;
+    }
     for (const Plant::Port& port : plant.ports(node)) {
-      if (avoids(port, without) && reached.insert(port.to).second &&
-          plant.nodes()[port.to].kind == NodeKind::network_switch) {
+      const TreeSet trees = plant.is_paced(port.out) ? here & plant.trees().of(port.link) : here;
+      if (!avoids(port, without) || trees.none()) continue;
+      if (plant.is_passive(port.to)) {
+        Arrivals& known = at_passive[port.to];
+        if ((trees & ~known.trees).any() && !std::exchange(known.is_queued, true)) queue.push_back(port.to);
+        known.trees |= trees;
+      } else if (reached.insert(port.to).second && plant.nodes()[port.to].kind == NodeKind::network_switch) {
         queue.push_back(port.to);
       }
     }

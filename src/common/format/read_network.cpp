@@ -47,8 +47,9 @@ void read_network(const Fields& plant, Layout& layout, Mistakes& mistakes) {
     });
   };
   read("mtu", layout.packets.mtu, kFramePayload, kMaxMtu);
-  read("dscp", layout.packets.dscp, 1, 63);
-  read("pcp", layout.packets.pcp, 2, 7);
+  // Keep-alives need a class between this one and ordinary traffic.
+  read("dscp", layout.packets.dscp, 24, 63);
+  read("pcp", layout.packets.pcp, 3, 7);
   read("max_trees", layout.max_trees, 1, kMaxTrees);
 }
 

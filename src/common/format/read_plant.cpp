@@ -292,7 +292,7 @@ class LayoutReader {
     mistakes.raise_for("node", node.id);
   }
 
-  static void read_buffers(const Fields& fields, Node& node) {
+  void read_buffers(const Fields& fields, Node& node) const {
     node.passive = fields.flag("passive");
     if (node.passive && node.kind != NodeKind::network_switch)
       fields.get("passive").fail("only a switch can be passive, and this is not one");
@@ -302,9 +302,9 @@ class LayoutReader {
       }
       return;
     }
-    node.buffer_bytes = fields.get("buffer_bytes").integer(kLeastBufferBytes, kMaxBufferBytes);
+    node.buffer_bytes = fields.get("buffer_bytes").integer(least_buffer_bytes(layout_.packets), kMaxBufferBytes);
     if (const auto port = fields.find("port_buffer_bytes"))
-      node.port_buffer_bytes = port->integer(kLeastBufferBytes, node.buffer_bytes);
+      node.port_buffer_bytes = port->integer(least_buffer_bytes(layout_.packets), node.buffer_bytes);
   }
 
   void read_sender(const Fields& fields, Node& node, Mistakes& mistakes) {

@@ -8,6 +8,7 @@
 #include "format/write.h"
 #include "model/segment.h"
 #include "model/waits.h"
+#include "model/ways.h"
 
 namespace hollowmere::format {
 namespace {
@@ -28,6 +29,7 @@ void open_segment(std::string& out, const Segment& segment, const Plant& plant) 
              [&](const Hop& hop) { write_string(out, plant.part_id(part_of(hop.resource))); });
   write_list(out += R"(,"queue_us":)", segment.hops, [&](const Hop& hop) { write_number(out, +hop.queue_us); });
   put(out, R"(,"pacer":)", +segment.hops.front().pacer);
+  if (const std::optional<Way> way = way_of(plant, segment)) put(out, R"(,"tree":)", +way->tree);
 }
 
 void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant& plant) {

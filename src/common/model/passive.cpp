@@ -28,7 +28,7 @@ Micros send_window_us(const Plant& plant, NodeIndex sender) {
 }
 
 std::int64_t other_bytes(const Plant& plant, ResourceIndex link) {
-  return plant.links()[index_of_resource(link)].other_bytes.value_or(kFullFrame);
+  return plant.links()[index_of_resource(link)].other_bytes.value_or(full_frame(plant));
 }
 
 std::int64_t port_buffer_bytes(const Node& passive_switch) {

@@ -9,8 +9,11 @@
 
 namespace hollowmere {
 
+// The largest frame of a segment, on the wire.
+inline std::int64_t full_frame(const PacketFormat& packets) { return packets.mtu + kFrameOverhead; }
+inline std::int64_t full_frame(const Plant& plant) { return full_frame(plant.layout().packets); }
 // A port holds a frame that waits, the one that is leaving, and a foreign one.
-inline constexpr std::int64_t kLeastBufferBytes = 3 * kFullFrame;
+inline std::int64_t least_buffer_bytes(const PacketFormat& packets) { return 3 * full_frame(packets); }
 
 // The longest delay that the profile allows, or kNever if its tail has no end.
 Micros longest_us(const Jitter& profile);

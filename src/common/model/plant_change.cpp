@@ -1,5 +1,8 @@
 #include "model/plant_change.h"
 
+#include "model/tree_choice.h"
+#include "model/trees.h"
+
 namespace hollowmere {
 namespace {
 
@@ -12,6 +15,17 @@ std::uint32_t place(std::vector<Part>& parts, std::optional<std::uint32_t> index
   }
   parts[*index] = std::move(part);
   return *index;
+}
+
+// Trees that are added after the present ones alter no way, and no way's name.
+bool keeps_its_trees(const Plant& present, const Plant& next, LinkIndex link) {
+  const TreeSet changed = present.trees().of(link) ^ next.trees().of(link);
+  return changed.none() || lowest_of(changed) >= present.trees().count();
+}
+
+bool is_trunk_of_both(const Plant& present, const Plant& next, LinkIndex link) {
+  return link < present.links().size() && is_trunk(present.layout(), present.links()[link]) &&
+         is_trunk(next.layout(), next.links()[link]);
 }
 
 template <class Part>
@@ -76,6 +90,15 @@ Layout renumber(const Plant& present, const Layout& wanted) {
   return next;
 }
 
+std::optional<LinkIndex> trunk_with_other_trees(const Plant& present, const Layout& wanted, const Plant& next) {
+  for (const Link& link : wanted.links) {
+    const std::optional<LinkIndex> index =
+        link.trees || !is_trunk(wanted, link) ? std::nullopt : next.find_link(link.id);
+    if (index && is_trunk_of_both(present, next, *index) && !keeps_its_trees(present, next, *index)) return index;
+  }
+  return std::nullopt;
+}
+
 std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next) {
   const bool retimed = present.timing() != next.timing() || present.layout().packets != next.layout().packets;
   std::vector<PartIndex> altered;
@@ -83,9 +106,10 @@ std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next) {
     if (is_altered(present, present.nodes()[index], next, next.nodes()[index])) altered.push_back(node_part(index));
   }
   for (LinkIndex index = 0; index < present.links().size(); ++index) {
-    if (retimed || is_altered(present, present.links()[index], next, next.links()[index])) {
-      altered.push_back(link_part(index));
-    }
+    Link link = present.links()[index];
+    if (is_trunk_of_both(present, next, index) && keeps_its_trees(present, next, index))
+      link.trees = next.links()[index].trees;
+    if (retimed || is_altered(present, std::move(link), next, next.links()[index])) altered.push_back(link_part(index));
   }
   return altered;
 }

@@ -25,6 +25,10 @@ bool differs(const Layout& present, Part before, const Layout& next, const Part&
   return !renumber_profile(before.jitter, after.jitter) || before != after;
 }
 
+// A trunk of both plants whose trees differ although `wanted` does not state them, if there is one. Its switches were
+// configured with the old ones. `next` is the plant of `wanted`, with the indices of `present`.
+std::optional<LinkIndex> trunk_with_other_trees(const Plant& present, const Layout& wanted, const Plant& next);
+
 // The parts of `present` on which a proof may no longer hold in `next`, which keeps its indices.
 std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next);
 

@@ -5,7 +5,9 @@
 #include <cmath>
 #include <utility>
 
+#include "model/keep_alives.h"
 #include "model/passive.h"
+#include "model/timers.h"
 #include "model/walk.h"
 
 namespace hollowmere {
@@ -20,7 +22,18 @@ std::int64_t bytes_in(Micros us, std::int64_t rate, Micros slot_us) {
   return __builtin_mul_overflow(us, rate, &product) ? kCeiling : std::min(ceil_div(product, slot_us), kCeiling);
 }
 
+// What reserved frames and the keep-alives of their ways may take of a link. None of those cross a hosted device's own.
+std::int64_t bookable_rate(const Plant& plant, ResourceIndex port) {
+  if (plant.is_hosted(plant.from(port)) || plant.is_hosted(plant.to(port))) return INT64_MAX;
+  const double bits = plant.links()[index_of_resource(port)].mbps * plant.timing().slot_us;
+  return static_cast<std::int64_t>(bits * kMostBookedPercent / 800);
+}
+
 }  // namespace
+
+std::int64_t highest_rate(const Plant& plant, ResourceIndex port) {
+  return std::max<std::int64_t>(std::min<std::int64_t>(plant.capacity(port), bookable_rate(plant, port)), 1);
+}
 
 std::int64_t PortDraw::burst_bytes(Micros slot_us) const { return frame_bytes + bytes_in(lag_us, rate, slot_us); }
 
@@ -34,6 +47,7 @@ void PortDraw::widen_to(const PortDraw& other) {
   frame_bytes = std::max(frame_bytes, other.frame_bytes);
   lag_us = std::max(lag_us, other.lag_us);
   queue_us = std::min(queue_us, other.queue_us);
+  has_keep_alives |= other.has_keep_alives;
 }
 
 std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants) {
@@ -41,12 +55,14 @@ std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* c
   for (const Grant* grant : grants) {
     const Walk hops = walk(plant, *grant);
     for (const Segment& segment : segments_of(grant->hops)) {
-      PortDraw draw{.sender = segment.sender(plant),
-                    .message = hops[segment.first].message,
-                    .pacer = segment.hops.front().pacer,
-                    .rate = segment.run().amount,
-                    .frame_bytes = segment.hops.front().frame_bytes,
-                    .lag_us = send_window_us(plant, segment.sender(plant))};
+      PortDraw draw{
+          .sender = segment.sender(plant),
+          .message = hops[segment.first].message,
+          .pacer = segment.hops.front().pacer,
+          .rate = segment.run().amount,
+          .frame_bytes = segment.hops.front().frame_bytes,
+          .lag_us = send_window_us(plant, segment.sender(plant)),
+          .has_keep_alives = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant))};
       for (const Hop& hop : segment.hops) {
         draw.port = hop.resource;
         draw.queue_us = hop.queue_us;
@@ -100,7 +116,7 @@ void Queues::add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) con
       const double mbps = plant_->links()[index_of_resource(draw.input)].mbps;
       input->line_rate = static_cast<std::int64_t>(std::ceil(mbps * static_cast<double>(slot_us) / 8));
       input->line_burst_bytes =
-          kFullFrame + bytes_in(longest_crossing_us(*plant_, draw.input), input->line_rate, slot_us);
+          full_frame(*plant_) + bytes_in(longest_crossing_us(*plant_, draw.input), input->line_rate, slot_us);
     }
   }
   input->rate += sign * draw.rate;
@@ -118,7 +134,7 @@ Queues::Fill Queues::fill_of(ResourceIndex port, const Inputs& inputs) const {
   fill.stay_us =
       __builtin_mul_overflow(ahead, plant_->timing().slot_us, &product) ? kNever : ceil_div(product, capacity);
   // A frame keeps all its memory until its last byte has left.
-  if (plant_->is_passive(plant_->from(port))) fill.memory_bytes = ahead + kFullFrame;
+  if (plant_->is_passive(plant_->from(port))) fill.memory_bytes = ahead + full_frame(*plant_);
   return fill;
 }
 
@@ -128,6 +144,7 @@ void Queues::add(const PortDraw& draw, std::int32_t sign) {
   port.allowances[draw.queue_us] += sign;
   if (port.allowances[draw.queue_us] == 0) port.allowances.erase(draw.queue_us);
   const Fill before = std::exchange(port.fill, fill_of(draw.port, port.inputs));
+  port.fill.keep_alives = before.keep_alives + (draw.has_keep_alives ? sign : 0);
   memory_bytes_[plant_->from(draw.port)] += port.fill.memory_bytes - before.memory_bytes;
   if (port.allowances.empty()) {
     ports_.erase(draw.port);
@@ -139,7 +156,9 @@ void Queues::add(const PortDraw& draw, std::int32_t sign) {
 Queues Queues::excerpt(std::span<const PortDraw> draws) const {
   Queues part(*plant_);
   for (const PortDraw& draw : draws) {
-    if (const auto found = ports_.find(draw.port); found != ports_.end()) part.ports_.insert(*found);
+    for (const ResourceIndex port : {draw.port, opposite(draw.port)}) {
+      if (const auto found = ports_.find(port); found != ports_.end()) part.ports_.insert(*found);
+    }
     part.memory_bytes_[plant_->from(draw.port)] = memory_of(plant_->from(draw.port));
   }
   return part;
@@ -150,12 +169,23 @@ std::int64_t Queues::memory_of(NodeIndex node) const {
   return found == memory_bytes_.end() ? 0 : found->second;
 }
 
+Queues::Fill Queues::with_surroundings(ResourceIndex port, Fill own) const {
+  own.switch_memory_bytes = memory_of(plant_->from(port));
+  if (const auto other = ports_.find(opposite(port)); other != ports_.end()) {
+    own.keep_alives += other->second.fill.keep_alives;
+    own.opposite_rate = other->second.fill.rate;
+  }
+  return own;
+}
+
+std::int64_t Queues::rate_with_keep_alives(const Fill& fill) const {
+  return std::max(fill.rate, fill.opposite_rate) +
+         ceil_div(fill.keep_alives * kKeepAliveBytesInATick * plant_->timing().slot_us, micros(timers::kTick));
+}
+
 Queues::Fill Queues::fill(ResourceIndex port) const {
   const auto found = ports_.find(port);
-  if (found == ports_.end()) return {};
-  Fill fill = found->second.fill;
-  fill.switch_memory_bytes = memory_of(plant_->from(port));
-  return fill;
+  return found == ports_.end() ? Fill{} : with_surroundings(port, found->second.fill);
 }
 
 Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const {
@@ -166,12 +196,16 @@ Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const
   if (less.rate > 0) add_to(inputs, less, -1);
   Fill fill = fill_of(more.port, inputs);
   fill.allowed_us = std::min(before.allowed_us, more.queue_us);
-  fill.switch_memory_bytes = memory_of(plant_->from(more.port)) + fill.memory_bytes - before.memory_bytes;
+  fill.keep_alives = before.keep_alives + (more.has_keep_alives ? 1 : 0) - (less.has_keep_alives ? 1 : 0);
+  fill = with_surroundings(more.port, fill);
+  fill.switch_memory_bytes += fill.memory_bytes - before.memory_bytes;
   return fill;
 }
 
 std::optional<Queues::Limit> Queues::limit_passed(ResourceIndex port, const Fill& fill) const {
+  if (fill.rate == 0) return std::nullopt;
   if (fill.rate > plant_->capacity(port)) return Limit::rate;
+  if (rate_with_keep_alives(fill) > bookable_rate(*plant_, port)) return Limit::keep_alives;
   if (fill.memory_bytes > 0) {
     const Node& node = plant_->nodes()[plant_->from(port)];
     if (node.port_buffer_bytes && fill.memory_bytes > *node.port_buffer_bytes) return Limit::port_memory;
@@ -187,6 +221,10 @@ std::string Queues::describe(ResourceIndex port, const Fill& fill, Limit limit) 
     case Limit::rate:
       return fmt::format("its rates come to {:.1f} Mbit/s, and {:.1f} are reservable", mbps(fill.rate),
                          mbps(plant_->capacity(port)));
+    case Limit::keep_alives:
+      return fmt::format("its rates and keep-alives come to {:.1f} Mbit/s{}, and may take {}% of its speed",
+                         mbps(rate_with_keep_alives(fill)), fill.rate < fill.opposite_rate ? " on the way back" : "",
+                         kMostBookedPercent);
     case Limit::port_memory:
       return fmt::format("its queue can take {} bytes, and the port_buffer_bytes of {} is {}", fill.memory_bytes,
                          node.id, port_buffer_bytes(node));

@@ -33,6 +33,7 @@ struct PortDraw {
   std::int64_t frame_bytes = 0;
   Micros lag_us = 0;              // the send window, and the most that the ports before can have held a frame up
   Micros queue_us = kMaxQueueUs;  // the longest stay here that the proof allows for
+  bool has_keep_alives = false;   // it runs between two agents (model/keep_alives.h)
   auto operator<=>(const PortDraw&) const = default;
 
   [[nodiscard]] std::int64_t burst_bytes(Micros slot_us) const;
@@ -42,6 +43,9 @@ struct PortDraw {
 
 // Those of one chain's grants and fallbacks. No switch can tell whether a fallback is needed, so they count in full.
 std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants);
+
+// The most that the rates of a port may add up to, before any keep-alives are counted.
+std::int64_t highest_rate(const Plant& plant, ResourceIndex port);
 
 // The sums of the draws on every port. The result does not depend on the order of the calls.
 class Queues {
@@ -53,8 +57,11 @@ class Queues {
     Micros allowed_us = kMaxQueueUs;       // the shortest stay that any of its segments' proofs allows for
     std::int64_t memory_bytes = 0;         // zero for a sender's own card, which has its host's memory
     std::int64_t switch_memory_bytes = 0;  // of all the switch's ports
+    // Keep-alives go both ways, so a segment takes some rate from the link's other direction too.
+    std::int64_t keep_alives = 0;  // how many draws have them, in both directions together
+    std::int64_t opposite_rate = 0;
   };
-  enum class Limit : std::uint8_t { rate, port_memory, switch_memory, stay };
+  enum class Limit : std::uint8_t { rate, keep_alives, port_memory, switch_memory, stay };
 
   // The plant must outlive this.
   explicit Queues(const Plant& plant) : plant_(&plant) {}
@@ -88,12 +95,14 @@ class Queues {
   struct Port {
     Inputs inputs;
     absl::btree_map<Micros, std::int32_t> allowances;  // how many draws have each queue_us
-    Fill fill;                                         // without the switch's memory
+    Fill fill;                                         // without the switch's memory and the other direction
   };
 
   void add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const;
   [[nodiscard]] Fill fill_of(ResourceIndex port, const Inputs& inputs) const;
   [[nodiscard]] static std::int64_t backlog_bytes(const Inputs& inputs, std::int64_t capacity);
+  [[nodiscard]] Fill with_surroundings(ResourceIndex port, Fill own) const;
+  [[nodiscard]] std::int64_t rate_with_keep_alives(const Fill& fill) const;
   [[nodiscard]] std::int64_t memory_of(NodeIndex node) const;
 
   const Plant* plant_;

@@ -9,6 +9,7 @@ namespace hollowmere {
 bool are_rivals(const Plant& plant, const Grant& one, const Grant& other) {
   const auto share_a_limit = [&](ResourceIndex a, ResourceIndex b) {
     if (a == b || (plant.is_passive(plant.from(a)) && plant.from(a) == plant.from(b))) return true;
+    if (plant.is_paced(a) && opposite(a) == b) return true;  // by their keep-alives
     if (!one.attached || !other.attached) return false;
     const auto agents = agents_at(plant, a);
     return std::ranges::find_first_of(agents, agents_at(plant, b)) != agents.end();

@@ -43,10 +43,10 @@ std::int64_t arrival_slot(const Plant& plant, const Segment& segment) {
          ceil_div(travel_us(plant, segment) + plant.timing().clock_error_us, plant.timing().slot_us);
 }
 
-PacedMessage::PacedMessage(std::int64_t wire_bytes)
-    : last_frame_((wire_bytes - 1) % kFullFrame + 1), before_last_(wire_bytes - last_frame_) {}
-
-std::int64_t PacedMessage::largest_frame() const { return before_last_ > 0 ? kFullFrame : last_frame_; }
+PacedMessage::PacedMessage(std::int64_t wire_bytes, std::int64_t full_frame)
+    : largest_frame_(std::min(wire_bytes, full_frame)),
+      last_frame_((wire_bytes - 1) % full_frame + 1),
+      before_last_(wire_bytes - last_frame_) {}
 
 std::int64_t PacedMessage::least_rate(std::int64_t to_send, std::int64_t in_all) const {
   const auto is_too_slow = [&](std::int64_t rate) {
@@ -61,15 +61,23 @@ std::int64_t PacedMessage::least_rate(std::int64_t to_send, std::int64_t in_all)
   return enough;
 }
 
+std::int64_t paced_bytes(const Plant& plant, std::int64_t payload, bool has_headers) {
+  const std::int64_t headers = has_headers ? kPacketHeaders : 0;
+  const std::int64_t in_a_frame = plant.layout().packets.mtu - headers;
+  const std::int64_t full = std::max<std::int64_t>(payload - 1, 0) / in_a_frame;
+  return full * full_frame(plant) + std::max(payload - full * in_a_frame + headers, kLeastPayload) + kFrameOverhead;
+}
+
 std::int64_t paced_bytes(const Plant& plant, NodeIndex sender, NodeIndex receiver, std::int64_t payload,
                          bool books_headers) {
   const bool is_stretch = plant.is_hosted(sender) || plant.is_hosted(receiver);
-  return wire_bytes(books_headers && !is_stretch ? with_headers(payload) : payload);
+  return paced_bytes(plant, payload, books_headers && !is_stretch);
 }
 
 PacedMessage message_in(const Plant& plant, const Spec& spec, const Segment& segment, Message message) {
   return PacedMessage(
-      paced_bytes(plant, segment.sender(plant), segment.receiver(plant), bytes_of(spec, message), spec.attached));
+      paced_bytes(plant, segment.sender(plant), segment.receiver(plant), bytes_of(spec, message), spec.attached),
+      full_frame(plant));
 }
 
 void bind_segments(Grant& grant, const Spec& spec, const Plant& plant) {

@@ -43,9 +43,9 @@ std::int64_t arrival_slot(const Plant& plant, const Segment& segment);
 // long as that frame's bytes take at its rate. Rates are in bytes a slot.
 class PacedMessage {
  public:
-  explicit PacedMessage(std::int64_t wire_bytes);
+  explicit PacedMessage(std::int64_t wire_bytes, std::int64_t full_frame = 1'542);
 
-  [[nodiscard]] std::int64_t largest_frame() const;
+  [[nodiscard]] std::int64_t largest_frame() const { return largest_frame_; }
   // From the first frame to the last.
   [[nodiscard]] std::int64_t slots_to_send(std::int64_t rate) const { return ceil_div(before_last_, rate); }
   // From the last frame until the pacer can start afresh.
@@ -54,11 +54,14 @@ class PacedMessage {
   [[nodiscard]] std::int64_t least_rate(std::int64_t to_send, std::int64_t in_all) const;
 
  private:
+  std::int64_t largest_frame_;
   std::int64_t last_frame_;
   std::int64_t before_last_;
 };
 
-// The bytes on the wire of a payload between these two nodes. A hosted device knows nothing of our agents' headers.
+// The bytes on the wire of a payload in a segment, with or without what agents put around real bytes.
+std::int64_t paced_bytes(const Plant& plant, std::int64_t payload, bool has_headers);
+// The same between these two nodes. A hosted device knows nothing of our agents' headers.
 std::int64_t paced_bytes(const Plant& plant, NodeIndex sender, NodeIndex receiver, std::int64_t payload,
                          bool books_headers);
 PacedMessage message_in(const Plant& plant, const Spec& spec, const Segment& segment, Message message);

@@ -57,7 +57,8 @@ bool find_trunks(const Plant& plant, const std::vector<std::vector<Outlets>>& ou
 }  // namespace
 
 std::optional<Way> way_of(const Plant& plant, std::span<const ResourceIndex> links) {
-  if (links.empty() || !plant.is_paced(links.front())) return std::nullopt;
+  const auto is_there = [&](ResourceIndex link) { return plant.has_part(part_of(link)); };
+  if (links.empty() || !std::ranges::all_of(links, is_there) || !plant.is_paced(links.front())) return std::nullopt;
   const NodeIndex sender = plant.from(links.front());
   const NodeIndex receiver = plant.to(links.back());
   if (sender == receiver || plant.is_passive(sender) || plant.is_passive(receiver)) return std::nullopt;
@@ -75,6 +76,11 @@ std::optional<Way> way_of(const Plant& plant, const Segment& segment) {
   absl::InlinedVector<ResourceIndex, 16> links;
   for (const Hop& hop : segment.hops) links.push_back(hop.resource);
   return way_of(plant, links);
+}
+
+bool keeps_to_ways(const Plant& plant, const Grant& grant) {
+  return std::ranges::all_of(segments_of(grant.hops),
+                             [&](const Segment& one) { return way_of(plant, one).has_value(); });
 }
 
 std::vector<ResourceIndex> links_of(const Plant& plant, const Way& way) {

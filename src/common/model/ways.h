@@ -44,6 +44,8 @@ inline Way undirected(const Way& way) { return std::min(way, reversed(way)); }
 // Nothing if no tree has all the links, or if they do not lead from one node that sends to another.
 std::optional<Way> way_of(const Plant& plant, std::span<const ResourceIndex> links);
 std::optional<Way> way_of(const Plant& plant, const Segment& segment);
+// Whether each of its segments is a way.
+bool keeps_to_ways(const Plant& plant, const Grant& grant);
 // In the order in which a frame passes them. Empty if the plant has no such way, which is so for a name from before
 // one of its links was removed.
 std::vector<ResourceIndex> links_of(const Plant& plant, const Way& way);

@@ -49,8 +49,9 @@ void Network::send(Sending sending) {
   }
   const std::uint32_t transfer = free_transfers_.back();
   free_transfers_.pop_back();
-  const auto stalls_at = static_cast<std::int64_t>(mix(sending.seed) % ceil_div(sending.wire_bytes, kFullFrame));
-  transfers_[transfer] = {.sending = std::move(sending), .stalls_at_bytes = stalls_at * kFullFrame};
+  const auto stalls_at =
+      static_cast<std::int64_t>(mix(sending.seed) % ceil_div(sending.wire_bytes, full_frame(plant_)));
+  transfers_[transfer] = {.sending = std::move(sending), .stalls_at_bytes = stalls_at * full_frame(plant_)};
   pace(transfer);
 }
 
@@ -87,7 +88,7 @@ void Network::emit(Event event) {
     return forward(event);
   }
   if (!settings_.unpaced && now_ < pacer.next - route.window) return pace(event.transfer);
-  event.bytes = std::min(own.sending.wire_bytes - own.sent_bytes, kFullFrame);
+  event.bytes = std::min(own.sending.wire_bytes - own.sent_bytes, full_frame(plant_));
   own.sent_bytes += event.bytes;
   event.is_last = own.sent_bytes == own.sending.wire_bytes;
   pacer.next = std::max(pacer.next, now_) + time_for(event.bytes, route.picos_a_byte);

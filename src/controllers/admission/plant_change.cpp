@@ -12,6 +12,7 @@
 #include "model/plant_change.h"
 #include "model/protection.h"
 #include "model/timers.h"
+#include "model/ways.h"
 #include "repair/protect_again.h"
 
 namespace hollowmere::admission {
@@ -33,6 +34,15 @@ bool touches(const Plant& present, const Holding& holding, const std::vector<Par
          std::ranges::any_of(holding.grant->without, is_altered, node_part);
 }
 
+// A sender picks its way by an address, which it could not change at the same instant as the switches do.
+std::optional<std::string> readdressing_of(const Plant& present, const Plant& next, const Grant& grant) {
+  for (const Segment& segment : segments_of(grant.hops)) {
+    if (way_of(present, segment) != way_of(next, segment))
+      return fmt::format("its segment from {} would be on another tree", next.nodes()[segment.sender(next)].id);
+  }
+  return std::nullopt;
+}
+
 // Why a grant would not hold in the next plant. `booked` has at least every grant on an altered part.
 std::optional<std::string> break_of(const Plant& present, const Plant& next, const Occupancy& booked,
                                     const Holding& holding) {
@@ -41,6 +51,7 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
   if (any_part(present, grant, [&](PartIndex part) { return !next.has_part(gone = part); }))
     return fmt::format("it uses {}", next.part_id(gone));
   if (auto fault = analysis::grant_fault(next, *holding.spec, grant)) return fault;
+  if (auto fault = readdressing_of(present, next, grant)) return fault;
   for (const Hop& hop : grant.hops) {
     const std::int32_t capacity = next.capacity(hop.resource);
     if (capacity >= present.capacity(hop.resource)) continue;
@@ -56,24 +67,43 @@ std::optional<std::string> break_of(const Plant& present, const Plant& next, con
   return std::nullopt;
 }
 
-// A device that gets another agent takes its load along, so this does not depend on the altered parts alone.
-CarryLoads carry_loads_in(const Plant& next, const ledger::Tables& tables) {
-  CarryLoads loads;
-  tables.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain) return;
-    absl::InlinedVector<const Grant*, 4> grants;
-    for (const Holding& holding : chain->grants) grants.push_back(holding.grant.get());
-    add_carry_loads(next, grants, 1, loads);
-  });
-  return loads;
-}
+// What all grants would take of the next plant's agents and queues. That does not depend on the altered parts alone: a
+// device that gets another agent takes its load along, and a slower cable makes larger bursts in the ports after it.
+class SteadyLoads {
+ public:
+  SteadyLoads(const Plant& next, const ledger::Tables& tables) : next_(next), queues_(next) {
+    tables.chains.for_each([&](const ChainPtr& chain) {
+      if (!chain) return;
+      absl::InlinedVector<const Grant*, 4> grants;
+      for (const Holding& holding : chain->grants) grants.push_back(holding.grant.get());
+      add_carry_loads(next, grants, 1, carried_);
+      if (!tables.plant->has_segments()) return;
+      const auto is_broken = [&](const Grant* grant) { return !keeps_to_ways(next, *grant); };
+      grants.erase(std::remove_if(grants.begin(), grants.end(), is_broken), grants.end());
+      for (const PortDraw& draw : port_draws_of(next, grants)) queues_.add(draw, 1);
+    });
+  }
 
-std::optional<std::string> overload_of(const Plant& next, const CarryLoads& loads, const Holding& holding) {
-  const std::optional<NodeIndex> agent = overloaded_agent(next, loads, *holding.grant);
-  if (!agent) return std::nullopt;
-  const Node& node = next.nodes()[*agent];
-  return fmt::format("{} would carry {}", node.id, describe_carry(node, loads.at(*agent)));
-}
+  [[nodiscard]] std::optional<std::string> overload_of(const Grant& grant) const {
+    if (const std::optional<NodeIndex> agent = overloaded_agent(next_, carried_, grant)) {
+      const Node& node = next_.nodes()[*agent];
+      return fmt::format("{} would carry {}", node.id, describe_carry(node, carried_.at(*agent)));
+    }
+    for (const Hop& hop : grant.hops) {
+      const Queues::Fill fill = queues_.fill(hop.resource);
+      if (const auto limit = queues_.limit_passed(hop.resource, fill)) {
+        return fmt::format("link {} would be overbooked: {}", next_.part_id(part_of(hop.resource)),
+                           queues_.describe(hop.resource, fill, *limit));
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  const Plant& next_;
+  Queues queues_;
+  CarryLoads carried_;
+};
 
 // A failure is noticed later over a longer link, also if every grant still proves its deadline.
 std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Spec& spec,
@@ -163,6 +193,16 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
   }
   const Plant next(renumber(present, wanted));
   const auto layout = std::make_shared<const Layout>(next.layout());
+  if (const std::optional<LinkIndex> trunk = trunk_with_other_trees(present, wanted, next)) {
+    return std::make_shared<const Refusal>(Refusal{
+        .reason = Reason::bad_input,
+        .message = fmt::format(
+            "trees: the change would alter the trees that the switches are configured with, such as on link {}; "
+            "to keep them, copy `trees` from `hollowmere plant -o json` into the plant, and to replace them, copy it "
+            "from `hollowmere validate FILE -o json`",
+            next.links()[*trunk].id),
+        .field = "trees"});
+  }
   const std::vector<PartIndex> altered = sorted_alterations(present, next);
 
   Occupancy booked(tables.plant);
@@ -172,13 +212,13 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
       if (touches(present, holding, altered)) booked.book(holding.grant);
     }
   }
-  const CarryLoads carried = carry_loads_in(next, tables);
+  const SteadyLoads loads(next, tables);
   Refusal refusal{Reason::breaks_grants};
   for (const ChainPtr& chain : chains) {
     std::optional<std::string> fault;
     for (const Holding& holding : chain->grants) {
       if (!fault && touches(present, holding, altered)) fault = break_of(present, next, booked, holding);
-      if (!fault) fault = overload_of(next, carried, holding);
+      if (!fault) fault = loads.overload_of(*holding.grant);
     }
     if (!fault) fault = slowdown_of(present, next, *chain);
     if (!fault) fault = eviction_of(tables, next, *chain);
@@ -247,7 +287,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
     const auto take = [&](const Grants& grants) {
       const auto holds = [&](const GrantPtr& grant) {
         return tables.takes_grant(*grant) && !analysis::grant_fault(present, spec, *grant) &&
-               !analysis::grant_fault(*next, spec, *grant);
+               !analysis::grant_fault(*next, spec, *grant) && !readdressing_of(present, *next, *grant);
       };
       if (grants.empty() || !std::ranges::all_of(grants, holds)) return false;
       std::vector<const Grant*> all(grants.size());
@@ -317,8 +357,13 @@ void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& cha
   const Plant& present = ledger.plant();
   const auto breaks = [&](const Holding& holding) {
     if (holding.id < proven_below && chain.spec_revision <= proven_at) return false;
+    // Any part that stays in an altered form can fill the queues of a new segment, and to add them all up takes too
+    // long.
+    if (std::ranges::any_of(holding.grant->hops, &Hop::is_paced) &&
+        std::ranges::any_of(altered, [&](PartIndex part) { return next->has_part(part); }))
+      return true;
     return (touches(present, holding, altered) && break_of(present, *next, ledger.occupancy(), holding)) ||
-           (holding.grant->attached && overload_of(*next, carry_loads_in(*next, ledger.tables()), holding));
+           (holding.grant->attached && SteadyLoads(*next, ledger.tables()).overload_of(*holding.grant));
   };
   spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks) ||
            (chain.revision > proven_at &&

@@ -19,6 +19,7 @@
 #include "model/protection.h"
 #include "model/segment.h"
 #include "model/walk.h"
+#include "model/ways.h"
 
 namespace hollowmere::api {
 namespace {
@@ -32,9 +33,11 @@ void add_segment(Object& out, const Plant& plant, const Segment& segment) {
       .add("to", plant.nodes()[segment.receiver(plant)].id)
       .add("mbps", 8.0 * segment.run().amount / plant.timing().slot_us)
       .add("packet_interval_ns", interval_ns);
+  if (const std::optional<Way> way = way_of(plant, segment)) out.add("tree", +way->tree);
   if (plant.is_hosted(segment.sender(plant))) {
     const double sending_ns = 8'000 * static_cast<double>(frame_bytes) / link_of(segment.hops.front()).mbps;
-    out.add("packet_delay_ns", interval_ns - static_cast<std::int64_t>(sending_ns));
+    out.add("packet_bytes", plant.layout().packets.mtu)
+        .add("packet_delay_ns", interval_ns - static_cast<std::int64_t>(sending_ns));
   }
   out.objects("queues", segment.hops, [&](Object& entry, const Hop& hop) {
     add_resource(entry, plant, hop.resource);

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "ledger/draft.h"
 #include "ledger/features.h"
+#include "model/ways.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -235,7 +236,7 @@ Health Tables::health_of(PartIndex part, std::optional<ProgramKey> program) cons
 }
 
 bool Tables::takes_grant(const Grant& grant) const {
-  if (!programs->can_run(grant)) return false;
+  if (!programs->can_run(grant) || (plant->has_segments() && !keeps_to_ways(*plant, grant))) return false;
   return closed_parts == 0 || !any_part(*plant, grant, [&](PartIndex part) { return !health[part].takes_grants(); });
 }
 

@@ -17,7 +17,8 @@ bool Ways::exist(const Spec& spec, PartIndex part) {
     const auto ports = plant_.ports(end);
     const bool has_one_link = ports.size() == 1;
     if (part == node_part(end) || (has_one_link && part == link_part(ports[0].link))) return false;
-    std::get<1>(key).push_back(has_one_link ? ports[0].to : end);
+    const bool is_like_its_neighbours = has_one_link && !plant_.is_hosted(end) && !plant_.links()[ports[0].link].trees;
+    std::get<1>(key).push_back(is_like_its_neighbours ? ports[0].to : end);
   }
   for (const Stage& stage : spec.stages) std::get<2>(key).emplace_back(stage.needs, stage.on);
   const auto [known, is_new] = known_.try_emplace(std::move(key));

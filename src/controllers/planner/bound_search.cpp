@@ -7,6 +7,7 @@
 
 #include "analysis/hop_timing.h"
 #include "model/passive.h"
+#include "model/queues.h"
 #include "planner/lateness.h"
 
 namespace hollowmere::planner {
@@ -27,8 +28,12 @@ std::uint64_t key_of(TransitId id, bool to_sink) {
 
 }  // namespace
 
-BoundSearch::BoundSearch(const Topology& topology, CostModel& costs, Effort& effort)
-    : topology_(topology), costs_(costs), effort_(effort), hop_counts_(topology.plant()) {}
+BoundSearch::BoundSearch(const Topology& topology, CostModel& costs, const Marks& marks, Effort& effort)
+    : topology_(topology),
+      costs_(costs),
+      effort_(effort),
+      hop_counts_(topology.plant()),
+      ways_(topology.plant(), marks) {}
 
 BoundSearch::Outcome BoundSearch::find(const Spec& spec, std::span<const Stretch> stretches, View view, Slots limit,
                                        Route& route) {
@@ -50,12 +55,14 @@ BoundSearch::Outcome BoundSearch::find(const Spec& spec, std::span<const Stretch
   for (const Stretch& stretch : stretches) {
     if (stretch.device != (stretch.from_device ? spec.source : spec.sink)) continue;
     const std::int64_t bytes = stretch.from_device || spec.stages.empty() ? spec.bytes : spec.stages.back().out_bytes;
-    for (const ResourceIndex link : stretch.links) add_paced_link(start, link, wire_bytes(bytes));
+    for (const ResourceIndex link : stretch.links)
+      add_paced_link(start, link, paced_bytes(topology_.plant(), bytes, false));
     start.shape = extended(start.shape, topology_.transit_after(stretch.links.front()), false);
   }
   queue(start, next_layer_);
   for (layer_ = 0; layer_ <= spec.stages.size(); ++layer_) {
     costs_.open_layer(layer_);
+    ways_.begin_message(target_, costs_.filter());
     still_to_come_ = 0;
     for (std::size_t later = layer_; later < spec.stages.size(); ++later) still_to_come_ += costs_.least_job(later);
     this_layer_ = std::exchange(next_layer_, {});
@@ -103,7 +110,7 @@ void BoundSearch::expand(LabelIndex index) {
   const Topology::Exits& exits = topology_.exits(node);
   effort_.spend(60);
   for (const Arc& arc : exits.switches) {
-    if (costs_.link_cost(arc) != kUnusable) queue(after_link(index, arc, false), this_layer_);
+    if (may_take(index, arc)) queue(after_link(index, arc, false), this_layer_);
   }
   if (layer_ == spec_->stages.size()) return reach_sink(index);
   const NodeIndex taken = view_ == apart ? last_host(index) : spec_->source;
@@ -112,7 +119,7 @@ void BoundSearch::expand(LabelIndex index) {
     if (costs_.least_node_cost(bay.district, costs_.job_in(bay.district)) == kUnusable) continue;
     for (const Arc& arc : bay.arcs) {
       effort_.spend(10);
-      if (arc.to == taken || costs_.link_cost(arc) == kUnusable || !may_host(arc.to)) continue;
+      if (arc.to == taken || !may_take(index, arc) || !may_host(arc.to)) continue;
       labels_.push_back(after_link(index, arc, false));
       run_stage(static_cast<LabelIndex>(labels_.size() - 1));
     }
@@ -122,6 +129,11 @@ void BoundSearch::expand(LabelIndex index) {
 NodeIndex BoundSearch::last_host(LabelIndex index) const {
   while (is_link_resource(labels_[index].resource)) index = labels_[index].parent;
   return labels_[index].node;
+}
+
+bool BoundSearch::may_take(LabelIndex from, const Arc& arc) const {
+  return (!topology_.plant().is_paced(arc.resource) || ways_.allows(from, arc.resource)) &&
+         costs_.link_cost(arc) != kUnusable;
 }
 
 bool BoundSearch::may_host(NodeIndex node) {
@@ -146,7 +158,7 @@ void BoundSearch::reach_sink(LabelIndex from) {
     effort_.spend(1);
     if (port.to != labels_[from].node) continue;
     const Arc arc = topology_.arc(spec_->sink, port.in);
-    if (costs_.link_cost(arc) == kUnusable) continue;
+    if (!may_take(from, arc)) continue;
     arrive(after_link(from, arc, target_ == spec_->sink));
   }
 }
@@ -162,8 +174,8 @@ void BoundSearch::arrive(const Label& label) {
 void BoundSearch::add_paced_link(Label& label, ResourceIndex link, std::int64_t bytes) const {
   const Plant& plant = topology_.plant();
   const Micros slot_us = plant.timing().slot_us;
-  const PacedMessage message(bytes);
-  const Slots sending = std::max(label.sending, message.slots_to_send(plant.capacity(link)));
+  const PacedMessage message(bytes, full_frame(plant));
+  const Slots sending = std::max(label.sending, message.slots_to_send(highest_rate(plant, link)));
   const Micros us = longest_crossing_us(plant, link) - label.unused_us +
                     (message.largest_frame() + other_bytes(plant, link)) * slot_us / plant.capacity(link);
   const Slots slots = std::max<Slots>(ceil_div(us, slot_us), 0);
@@ -181,7 +193,7 @@ BoundSearch::Label BoundSearch::after_link(LabelIndex from, const Arc& arc, bool
     Label label{
         before.service,  extended(before.shape, arc.transit, to_sink), from, arc.resource, arc.to, before.sending,
         before.unused_us};
-    add_paced_link(label, arc.resource, costs_.work_on(arc.resource, layer_));
+    add_paced_link(label, arc.resource, costs_.paced_bytes());
     return label;
   }
   const Slots service = ceil_div(costs_.work_on(arc.resource, layer_), std::max(arc.capacity, 1));
@@ -192,11 +204,17 @@ BoundSearch::Label BoundSearch::after_link(LabelIndex from, const Arc& arc, bool
 void BoundSearch::queue(const Label& label, Layer& layer) {
   effort_.spend(80);
   if (shapes_[label.shape].safe >= kForever) return;
-  auto& kept = layer.kept[label.node];
-  if (std::ranges::any_of(kept, [&](LabelIndex known) { return no_later(labels_[known], label); })) return;
-  kept.push_back(static_cast<LabelIndex>(labels_.size()));
+  const auto index = static_cast<LabelIndex>(labels_.size());
+  const auto is_no_better_than = [&](LabelIndex known) { return no_later(labels_[known], label); };
+  if (topology_.plant().is_passive(label.node)) {
+    if (!ways_.keeps(index, label.parent, label.resource, is_no_better_than, [](LabelIndex) { return false; })) return;
+  } else {
+    auto& kept = layer.kept[label.node];
+    if (std::ranges::any_of(kept, is_no_better_than)) return;
+    kept.push_back(index);
+  }
   labels_.push_back(label);
-  layer.heap.emplace_back(label.service + shapes_[label.shape].safe, kept.back());
+  layer.heap.emplace_back(label.service + shapes_[label.shape].safe, index);
   std::ranges::push_heap(layer.heap, std::greater{});
 }
 

@@ -9,6 +9,7 @@
 #include "model/segment.h"
 #include "planner/cost_model.h"
 #include "planner/hop_counts.h"
+#include "planner/way_guide.h"
 
 namespace hollowmere::planner {
 
@@ -25,7 +26,7 @@ class BoundSearch {
   enum Outcome : std::uint8_t { found, none, out_of_work };
 
   // All must outlive this.
-  BoundSearch(const Topology& topology, CostModel& costs, Effort& effort);
+  BoundSearch(const Topology& topology, CostModel& costs, const Marks& marks, Effort& effort);
 
   // Looks for the quickest route among those that take at most `limit`. The cost model must be open for the spec.
   // With hosted devices, the route is that between their hosts.
@@ -65,6 +66,7 @@ class BoundSearch {
   void search_layer();
   bool is_out_of_reach(const Label& label);
   void expand(LabelIndex index);
+  [[nodiscard]] bool may_take(LabelIndex from, const Arc& arc) const;
   bool may_host(NodeIndex node);
   [[nodiscard]] NodeIndex last_host(LabelIndex index) const;
   void run_stage(LabelIndex from);
@@ -83,6 +85,7 @@ class BoundSearch {
   CostModel& costs_;
   Effort& effort_;
   HopCounts hop_counts_;
+  WayGuide ways_;
 
   const Spec* spec_ = nullptr;
   NodeIndex target_ = 0;  // the sink, or its host

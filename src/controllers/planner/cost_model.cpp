@@ -83,6 +83,11 @@ void CostModel::open_layer(std::size_t layer) {
   constexpr ResourceIndex kAnyLink = link_resource(0, false);
   exact_bytes_ = work_on(kAnyLink, layer);
   bytes_ = static_cast<float>(exact_bytes_);
+  if (plant_.has_segments()) {
+    paced_bytes_ = hollowmere::paced_bytes(plant_, layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes,
+                                           spec_->attached);
+    has_jumbo_frames_ = paced_bytes_ < exact_bytes_;
+  }
   byte_share_ = filter_.empty ? 0 : bytes_ / typical_bytes_;
   if (layer == 0 && aim_ == Aim::cheap && byte_share_ < kCrumb) byte_share_ = 0;
   least_job_ = static_cast<float>(least_job(layer));

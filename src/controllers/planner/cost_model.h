@@ -77,7 +77,11 @@ class CostModel {
   // On the quickest kind of node.
   [[nodiscard]] std::int64_t least_job(std::size_t layer) const;
   // The bytes that would be left in one period.
-  [[nodiscard]] float spare(const Arc& arc) const { return room(arc) - bytes_; }
+  [[nodiscard]] float spare(const Arc& arc) const {
+    return room(arc) - (has_jumbo_frames_ && plant_.is_paced(arc.resource) ? static_cast<float>(paced_bytes_) : bytes_);
+  }
+  // What this layer's message takes on the wire in a segment between agents.
+  [[nodiscard]] std::int64_t paced_bytes() const { return paced_bytes_; }
 
   // A cost is kUnusable if there is no room. `own` has the jobs of the chain's earlier stages on the node.
   [[nodiscard]] float link_cost(const Arc& arc) const;
@@ -179,6 +183,8 @@ class CostModel {
   ProgramKey program_ = 0;
   std::vector<NodeIndex> allowed_;
   std::int64_t exact_bytes_ = 0;
+  std::int64_t paced_bytes_ = 0;
+  bool has_jumbo_frames_ = false;  // which make those fewer
   float bytes_ = 0;
   float byte_share_ = 0;
   float hop_cost_ = 0;

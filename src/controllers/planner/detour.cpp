@@ -308,6 +308,9 @@ GrantPtr Detours::proven(Grant grant) const {
   grant.books_headers = spec_.books_headers.value;  // its twin may differ, if the chain has a stored grant
   bind_seats(grant, spec_, plant_);
   if (analysis::proof_fault(plant_, spec_, grant)) return nullptr;
+  for (const Segment& segment : segments_of(grant.hops)) {
+    if (segment.first >= grant.kept_at && search_.marks().is_closed(way_of(plant_, segment))) return nullptr;
+  }
   grant.unavoidable = twin_.unavoidable;
   bind_to_chain(grant, spec_);
   return std::make_shared<const Grant>(std::move(grant));

@@ -139,6 +139,13 @@ class Diagnosis {
     });
     if (!refusal.part && !attached.can_run(grant))
       return with_guess({Reason::path_unhealthy, "only nodes on which its programs are not ready could carry it"});
+    for (const Segment& segment : segments_of(grant.hops)) {
+      if (refusal.part || !search_.marks().is_closed(way_of(plant_, segment))) continue;
+      refusal.message =
+          fmt::format("only ways that have fallen silent could carry it, such as one from {} to {}",
+                      plant_.nodes()[segment.sender(plant_)].id, plant_.nodes()[segment.receiver(plant_)].id);
+      return with_guess(std::move(refusal));
+    }
     if (!refusal.part) return gave_up();
     refusal.message = fmt::format("only parts that are failed, doubted or cordoned could carry it, such as {} {}",
                                   is_link_part(*refusal.part) ? "link" : "node", plant_.part_id(*refusal.part));

@@ -31,7 +31,7 @@ GrantSearch::GrantSearch(const PlantPtr& plant)
       marks_(plant->part_bound()),
       costs_(topology_, bookings_, marks_, effort_),
       router_(topology_, bookings_, costs_, marks_, effort_),
-      bound_search_(topology_, costs_, effort_),
+      bound_search_(topology_, costs_, marks_, effort_),
       ladders_(topology_, effort_),
       placer_(bookings_, *plant, effort_),
       segments_(topology_, router_.ports(), placer_, effort_) {}

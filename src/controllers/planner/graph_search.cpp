@@ -194,6 +194,7 @@ bool is_barred(GrantSearch& search, SearchFilter filter, PartIndex part) {
 Outcome mend(GrantSearch& search, const Spec& spec, const Remnant& remnant, const Grant& grant, const Terms& terms) {
   const Plant& plant = search.plant();
   const auto stays = [&](const WalkedHop& hop) {
+    if (hop.hop->is_paced() && search.marks().is_closed(way_of(plant, segment_at(grant.hops, hop.index)))) return false;
     const std::array parts{part_of(hop.resource), node_part(plant.from(hop.resource)),
                            node_part(plant.to(hop.resource))};
     const bool can_run = !hop.is_job() || !spec.attached ||

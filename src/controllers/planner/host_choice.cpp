@@ -1,8 +1,6 @@
 #include "planner/host_choice.h"
 
 #include <algorithm>
-#include <functional>
-#include <queue>
 
 #include "model/graph.h"
 
@@ -17,30 +15,20 @@ constexpr double kPriceWeight = 20;
 Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, NodeIndex device,
                         bool from_device) {
   const Plant& plant = topology.plant();
-  const std::vector<NodeIndex>& hosts = plant.nodes()[device].hosts;
-  using Entry = std::tuple<double, NodeIndex, ResourceIndex>;  // a node, and the link by which it is reached
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
-  absl::flat_hash_map<NodeIndex, ResourceIndex> reached;
+  std::vector<std::pair<double, Stretch>> priced;
+  for (const NodeIndex host : plant.nodes()[device].hosts) {
+    for (const Way& way : ways_between(plant, device, host)) {
+      Stretch stretch{device, host, from_device, links_of(plant, from_device ? way : reversed(way))};
+      double cost = is_closed(plant, marks, stretch) ? kClosedCost : 0;
+      for (const ResourceIndex link : stretch.links)
+        cost += 1 + kPriceWeight * bookings.traffic(topology.number_of(link)).price;
+      priced.emplace_back(cost, std::move(stretch));
+    }
+  }
+  std::ranges::stable_sort(priced, {}, [](const auto& one) { return std::pair(one.first, +one.second.host); });
   Stretches ways;
-  for (queue.emplace(0, device, 0); !queue.empty() && ways.size() < hosts.size();) {
-    const auto [cost, node, link] = queue.top();
-    queue.pop();
-    if (!reached.try_emplace(node, link).second) continue;
-    if (node != device && !plant.is_passive(node)) {
-      std::vector<ResourceIndex>& links = ways.emplace_back(Stretch{device, node, from_device}).links;
-      for (NodeIndex at = node; at != device; at = from_device ? plant.from(links.back()) : plant.to(links.back()))
-        links.push_back(reached.at(at));
-      if (from_device) std::ranges::reverse(links);
-      continue;
-    }
-    for (const Plant::Port& port : plant.ports(node)) {
-      if (!plant.is_passive(port.to) && std::ranges::count(hosts, port.to) == 0) continue;
-      const ResourceIndex next = from_device ? port.out : port.in;
-      const bool is_shut = ((marks[link_part(port.link)] | marks[node_part(port.to)]) & kClosed) != 0;
-      queue.emplace(
-          cost + 1 + kPriceWeight * bookings.traffic(topology.number_of(next)).price + (is_shut ? kClosedCost : 0),
-          port.to, next);
-    }
+  for (auto& [cost, stretch] : priced) {
+    if (std::ranges::count(ways, stretch.host, &Stretch::host) == 0) ways.push_back(std::move(stretch));
   }
   return ways;
 }
@@ -48,6 +36,7 @@ Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, cons
 }  // namespace
 
 bool is_closed(const Plant& plant, const Marks& marks, const Stretch& stretch) {
+  if (marks.is_closed(way_of(plant, stretch.links))) return true;
   return std::ranges::any_of(stretch.links, [&](ResourceIndex link) {
     return ((marks[part_of(link)] | marks[node_part(plant.from(link))] | marks[node_part(plant.to(link))]) & kClosed) !=
            0;

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "model/plant.h"
+#include "base/sorted.h"
+#include "model/ways.h"
 
 namespace hollowmere::planner {
 
@@ -39,14 +41,14 @@ struct SearchFilter {
   std::span<const std::int64_t> waits;  // of a branch: slots before each stage, which come on top of its deadline
 };
 
-// The marks on each part.
+// The marks on each part, and the ways that are closed although all their parts may be open.
 class Marks {
  public:
   explicit Marks(std::size_t parts) : marks_(parts) {}
 
   // Mostly nothing is marked, and then the table stays out of the cache.
   [[nodiscard]] std::uint8_t operator[](PartIndex part) const { return marked_ == 0 ? 0 : marks_[part]; }
-  [[nodiscard]] bool any_closed() const { return closed_ > 0; }
+  [[nodiscard]] bool any_closed() const { return closed_ > 0 || !closed_ways_.empty(); }
 
   void set(PartIndex part, Mark mark, bool marked) {
     if (((marks_[part] & mark) != 0) == marked) return;
@@ -55,8 +57,23 @@ class Marks {
     if (mark == kClosed) closed_ += marked ? 1 : -1;
   }
 
+  // Ascending, each under both of its names.
+  [[nodiscard]] const std::vector<Way>& closed_ways() const { return closed_ways_; }
+  [[nodiscard]] bool is_closed(const std::optional<Way>& way) const {
+    return way && std::ranges::binary_search(closed_ways_, *way);
+  }
+  [[nodiscard]] bool begins_a_closed_way(ResourceIndex link) const {
+    return std::ranges::binary_search(closed_ways_, link, {}, &Way::first);
+  }
+  void set_closed_ways(std::span<const Way> ways) {
+    closed_ways_.clear();
+    for (const Way& way : ways) closed_ways_.insert(closed_ways_.end(), {way, reversed(way)});
+    sort_and_drop_repeats(closed_ways_);
+  }
+
  private:
   std::vector<std::uint8_t> marks_;
+  std::vector<Way> closed_ways_;
   std::int64_t marked_ = 0;
   std::int64_t closed_ = 0;
 };

@@ -106,7 +106,10 @@ class Planner::Impl {
       if ((search_.marks()[part] & kClosed) != 0) closed.push_back(part);
     }
     const Marking marking(empty().search_.marks(), std::move(closed), kClosed);
-    return empty().try_as(spec, {}).has_value();
+    empty().search_.marks().set_closed_ways(search_.marks().closed_ways());
+    const bool fits = empty().try_as(spec, {}).has_value();
+    empty().search_.marks().set_closed_ways({});
+    return fits;
   }
 
  private:
@@ -334,6 +337,8 @@ bool Planner::is_booked(const Grant& grant) const {
 }
 
 void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(part, kClosed, !open); }
+
+void Planner::set_closed_ways(std::span<const Way> ways) { impl_->search().marks().set_closed_ways(ways); }
 
 bool Planner::fits_when_empty(const Spec& spec) {
   return std::ranges::any_of(impl_->choices_of_hosts(spec), [&](const Stretches& stretches) {

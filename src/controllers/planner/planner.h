@@ -10,6 +10,7 @@
 #include "model/grant.h"
 #include "model/refusal.h"
 #include "model/spec.h"
+#include "model/ways.h"
 
 namespace hollowmere::planner {
 
@@ -65,6 +66,8 @@ class Planner {
 
   // A closed part gets no new grant. All start open.
   void set_open(PartIndex part, bool open);
+  // Nor does a closed way, in either direction, even if all its parts are open. This replaces the earlier list.
+  void set_closed_ways(std::span<const Way> ways);
   // An attached chain's stage goes only where its program has a process for it. At first that is everywhere.
   void set_attached(AttachedProgramsPtr programs);
 

@@ -73,7 +73,8 @@ void PortRoom::find_shared_pacers(const Spec& spec, SearchFilter filter) {
 }
 
 PortDraw PortRoom::first_draw(NodeIndex sender, std::size_t layer) const {
-  PortDraw draw{.sender = sender, .lag_us = send_window_us(plant_, sender)};
+  PortDraw draw{
+      .sender = sender, .lag_us = send_window_us(plant_, sender), .has_keep_alives = !plant_.is_hosted(sender)};
   // A branch numbers its stages in its own way.
   const Message message = layer == 0 ? sent_by(spec_->source) : made_by(layer - 1);
   for (const PortDraw& booked : shared_) {
@@ -130,7 +131,7 @@ Micros PortRoom::wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill)
   const double share = static_cast<double>(draw.rate) / plant_.capacity(draw.port);
   const double frames = std::min(busy.frames, kFewestFrames + kFramesForALikeChain / share);
   const auto lag_us = static_cast<double>(draw.lag_us);
-  const double frame_us = kFullFrame * byte_us;
+  const double frame_us = static_cast<double>(full_frame(plant_)) * byte_us;
   const double busy_us = busy.load * lag_us + frames * frame_us;
   double us = std::max(busy_us, kLastPortUs);
   if (to.passive) us = std::clamp(kMostDrainTimes * drain_us_[plant_.to(draw.port)], frames * frame_us, busy_us);
@@ -149,10 +150,10 @@ PortRoom::Underway PortRoom::begin_on(ResourceIndex link, std::size_t layer, std
   Slots time = deadline_slots(plant_, *spec_) - stall;
   for (const Stage& stage : spec_->stages) time -= ceil_div(stage.wcet_us, slot_us) + stall;
   Underway way{first_draw(plant_.from(link), layer)};
-  way.draw.frame_bytes = std::min(bytes, kFullFrame);
+  way.draw.frame_bytes = std::min(bytes, full_frame(plant_));
   way.draw.rate = ceil_div(bytes, std::max<Slots>(std::min(time * 7 / 8, spec_->period_us / slot_us - stall), 1));
-  way.least_rate =
-      std::max(ceil_div(bytes, spec_->period_us / slot_us), (bytes - kFullFrame) / deadline_slots(plant_, *spec_));
+  way.least_rate = std::max(ceil_div(bytes, spec_->period_us / slot_us),
+                            (bytes - full_frame(plant_)) / deadline_slots(plant_, *spec_));
   way.least_lag_us = way.draw.lag_us;
   return way;
 }
@@ -168,9 +169,13 @@ Queues::Fill PortRoom::rough_fill_with(const PortDraw& draw) const {
   const Micros slot_us = plant_.timing().slot_us;
   const Queues::Fill now = queues_->fill(draw.port);
   const std::int64_t burst = draw.burst_bytes(slot_us);
-  const Queues::Fill worst{now.rate + draw.rate, now.stay_us + ceil_div(burst, plant_.capacity(draw.port)) * slot_us,
-                           now.allowed_us, now.memory_bytes > 0 ? now.memory_bytes + burst : 0,
-                           now.switch_memory_bytes + burst};
+  const Queues::Fill worst{now.rate + draw.rate,
+                           now.stay_us + ceil_div(burst, plant_.capacity(draw.port)) * slot_us,
+                           now.allowed_us,
+                           now.memory_bytes > 0 ? now.memory_bytes + burst : 0,
+                           now.switch_memory_bytes + burst,
+                           now.keep_alives + 1,
+                           now.opposite_rate};
   return now.rate > 0 && fits(draw.port, worst) ? now : fill_with(draw);
 }
 
@@ -194,7 +199,8 @@ float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t
 
 // The last frame's own time is part of its stay in the queues.
 float PortRoom::slots_on(ResourceIndex link, std::int64_t bytes) const {
-  return static_cast<float>(std::max<std::int64_t>(bytes - kFullFrame, 0)) / static_cast<float>(plant_.capacity(link));
+  return static_cast<float>(std::max<std::int64_t>(bytes - full_frame(plant_), 0)) /
+         static_cast<float>(plant_.capacity(link));
 }
 
 float PortRoom::least_slots(const Underway& way, ResourceIndex link, std::int64_t bytes) const {

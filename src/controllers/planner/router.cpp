@@ -1,6 +1,7 @@
 #include "planner/router.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 #include "base/sorted.h"
@@ -43,6 +44,7 @@ Router::Router(Topology& topology, Bookings& bookings, CostModel& costs, const M
       marks_(marks),
       ports_(topology, bookings),
       carry_(topology.plant(), bookings),
+      ways_(topology.plant(), marks),
       visits_(topology.switch_count()) {}
 
 bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hints) {
@@ -138,6 +140,7 @@ void Router::begin_layer(std::size_t layer) {
   layer_ = layer;
   bytes_ = costs_.work_on(link_resource(0, false), layer);
   costs_.open_layer(layer);
+  ways_.begin_message(target_, costs_.filter());
   if (costs_.takes_seat()) seats_.open_layer(*spec_, layer);
   for (LabelIndex index = best_seed_; index != 0; index = labels_[index].parent) {
     if (labels_[index].number != Topology::kNoSwitch) visits_[labels_[index].number].passed = round_;
@@ -176,7 +179,7 @@ void Router::find_hosts() {
       const Entry entry = pop(switches_);
       if (!thorough_ && entry.key >= best_key_) {
         switches_.clear();
-      } else if (entry.key <= visits_[labels_[entry.label].number].key) {
+      } else if (!is_beaten(entry.label)) {
         if (is_in_vain(++passed)) return;
         expand(entry.label);
       }
@@ -195,11 +198,30 @@ void Router::find_hosts() {
 
 // The outermost switch that every way from an edge node to the sink passes. Once it is reached, nothing outside can
 // help. Otherwise a penalty behind it would be paid only after the whole plant had been searched. Where time counts, a
-// way that reaches it later may still be the better one.
+// way that reaches it later may still be the better one. So may one on another tree, unless all trees
+// are the same from there on.
 NodeIndex Router::last_gate() const {
   if (layer_ == 0 || costs_.aim() != Aim::any || is_edge(target_) || target_ != spec_->sink) return Topology::kNoSwitch;
-  const auto gates = topology_.gates_of(spec_->sink);
-  return gates.empty() ? Topology::kNoSwitch : index_of_part(gates.back());
+  const Plant& plant = topology_.plant();
+  NodeIndex gate = Topology::kNoSwitch;
+  bool trees_agree = marks_.closed_ways().empty();
+  bool follows_a_link = false;
+  for (const PartIndex part : topology_.gates_of(spec_->sink)) {
+    if (is_link_part(part)) {
+      trees_agree &= plant.has_segments() && plant.trees().of(index_of_part(part)).count() == plant.trees().count();
+    } else {
+      trees_agree &= follows_a_link;
+      if (trees_agree || !plant.is_passive(index_of_part(part))) gate = index_of_part(part);
+    }
+    follows_a_link = is_link_part(part);
+  }
+  return gate;
+}
+
+// Whether a better way to the label's switch has been found since it was queued.
+bool Router::is_beaten(LabelIndex index) const {
+  const Label& label = labels_[index];
+  return topology_.plant().is_passive(label.node) ? ways_.is_beaten(index) : label.key > visits_[label.number].key;
 }
 
 // A switch's links that lead no closer to the sink cost at least one hop more, so they wait in the queue as one entry.
@@ -209,7 +231,7 @@ void Router::find_sink() {
   for (int thoughts = 0, passed = 0; !switches_.empty() && !effort_.spent();) {
     const Entry entry = pop(switches_);
     const std::uint32_t number = labels_[entry.label].number;
-    if (!entry.detours && entry.key > visits_[number].key) continue;
+    if (!entry.detours && is_beaten(entry.label)) continue;
     if (entry.key >= best_key_ || (!thorough_ && !seeds_.empty() && ++thoughts > kSecondThoughts)) return;
     if (is_in_vain(++passed)) return;
     const bool is_gate = labels_[entry.label].node == gate;
@@ -236,6 +258,11 @@ void Router::expand(LabelIndex index) {
   effort_.spend(static_cast<std::int64_t>(60 + 15 * count + 30 * exits.bays.size()));
   for (const Arc& arc : std::span(exits.switches).first(count)) reach_switch(index, arc);
   if (last_layer()) return reach_sink(index);
+  // A switch is reached once for each tree, the best first. A quick search has more to gain from looking at other
+  // nodes.
+  if (!spurs_too && std::exchange(visits_[labels_[index].number].expanded, round_) == round_ &&
+      topology_.plant().is_passive(node))
+    return;
   for (const Topology::Bay& bay : exits.bays) queue_bay(index, bay);
 }
 
@@ -255,14 +282,20 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   PathCost path = labels_[from].path;
   if (cost == kUnusable || !add_link(path, from, arc, cost)) return;
   const float key = costs_.score_before_job(path, distance);
-  if (key == kUnusable || (visit.round == round_ && key >= visit.key) || (last_layer() && key >= best_key_)) return;
+  if (key == kUnusable || (last_layer() && key >= best_key_)) return;
+  const auto index = static_cast<LabelIndex>(labels_.size());
+  const bool is_passive = topology_.plant().is_passive(arc.to);
+  const auto beats = [&](LabelIndex known) { return key < labels_[known].key; };
+  if (is_passive ? !ways_.keeps(index, from, arc.resource, std::not_fn(beats), beats)
+                 : visit.round == round_ && key >= visit.key)
+    return;
   visit.round = round_;
   visit.key = key;
-  push(switches_, {key, static_cast<LabelIndex>(labels_.size()), nullptr});
-  labels_.push_back({path, from, arc.resource, arc.to, arc.to_number});
-  if (!topology_.plant().is_passive(arc.to)) return;
+  push(switches_, {key, index, nullptr});
+  labels_.push_back({path, from, arc.resource, arc.to, arc.to_number, 0, key});
+  if (!is_passive) return;
   underway_.resize(labels_.size());
-  underway_.back() = ports_.passed(underway_before(from, arc), arc.resource, bytes_);
+  underway_.back() = ports_.passed(underway_before(from, arc), arc.resource, costs_.paced_bytes());
 }
 
 void Router::reach_sink(LabelIndex from) {
@@ -449,7 +482,7 @@ float Router::node_cost(LabelIndex from, NodeIndex node, const Job& job) {
 
 PortRoom::Underway Router::underway_before(LabelIndex from, const Arc& arc) const {
   return topology_.plant().is_passive(labels_[from].node) ? underway_[from]
-                                                          : ports_.begin_on(arc.resource, layer_, bytes_);
+                                                          : ports_.begin_on(arc.resource, layer_, costs_.paced_bytes());
 }
 
 // The last link of the way to a label.
@@ -463,11 +496,12 @@ std::optional<CarryRoom::Arrival> Router::arrival_at(LabelIndex index) const {
 bool Router::add_any_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
   if (!topology_.plant().is_paced(arc.resource)) return costs_.add_link(path, arc, cost);
   path.links += cost;
-  path.fixed += ports_.least_slots(underway_before(from, arc), arc.resource, bytes_);
+  path.fixed += ports_.least_slots(underway_before(from, arc), arc.resource, costs_.paced_bytes());
   return costs_.add_transit(path, arc.transit);
 }
 
 float Router::full_cost(LabelIndex from, const Arc& arc) {
+  if (topology_.plant().is_paced(arc.resource) && !ways_.allows(from, arc.resource)) return kUnusable;
   const float cost = slots_cost(from, arc);
   if (cost == kUnusable && costs_.filter().takes_full_ports && topology_.plant().is_paced(arc.resource) &&
       !costs_.barred(part_of(arc.resource)) && !costs_.barred(node_part(arc.to)))
@@ -479,7 +513,7 @@ float Router::full_cost(LabelIndex from, const Arc& arc) {
   const PortRoom::Underway way = underway_before(from, arc);
   // Penalties and fees are far above any price, and stay.
   if (ports_.is_booked(way, arc.resource)) return cost < kLeastPenalty ? costs_.least_link_cost() : cost;
-  return cost + ports_.queue_cost(way, arc.resource, bytes_);
+  return cost + ports_.queue_cost(way, arc.resource, costs_.paced_bytes());
 }
 
 float Router::slots_cost(LabelIndex from, const Arc& arc) {

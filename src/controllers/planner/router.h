@@ -9,6 +9,7 @@
 #include "planner/port_room.h"
 #include "planner/precheck.h"
 #include "planner/seat_finder.h"
+#include "planner/way_guide.h"
 
 namespace hollowmere::planner {
 
@@ -55,6 +56,7 @@ class Router {
     NodeIndex node;
     std::uint32_t number = Topology::kNoSwitch;
     std::uint32_t offer = 0;  // of a job with a seat: its place in offers_, counted from 1
+    float key = 0;            // at a switch
   };
   struct Entry {
     float key;
@@ -66,8 +68,9 @@ class Router {
   struct Visit {
     std::uint32_t round = 0;
     float key = 0;
-    std::uint32_t passed = 0;  // the last round before which the best way led through here
-    std::uint32_t near = 0;    // the last round in which the hints named it
+    std::uint32_t passed = 0;    // the last round before which the best way led through here
+    std::uint32_t near = 0;      // the last round in which the hints named it
+    std::uint32_t expanded = 0;  // the last round in which its bays were queued
   };
   struct Host {
     const Arc* arc = nullptr;
@@ -80,6 +83,7 @@ class Router {
   void find_hosts();
   void find_sink();
   [[nodiscard]] NodeIndex last_gate() const;
+  [[nodiscard]] bool is_beaten(LabelIndex index) const;
   void expand(LabelIndex index);
   void reach_switch(LabelIndex from, const Arc& arc);
   void reach_sink(LabelIndex from);
@@ -125,6 +129,7 @@ class Router {
   const Marks& marks_;
   PortRoom ports_;
   CarryRoom carry_;
+  WayGuide ways_;
   Stretches stretches_;
   std::optional<bool> precheck_outcome_;
   std::vector<Visit> visits_;  // by switch number

@@ -54,9 +54,11 @@ void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter
   const NodeIndex sender = plant_.from(route[first].resource);
   const std::int64_t payload = layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes;
   Draft draft{first, last + 1,
-              PacedMessage(paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached)),
+              PacedMessage(paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached),
+                           full_frame(plant_)),
               room_.first_draw(sender, layer)};
   draft.draw.frame_bytes = draft.message.largest_frame();
+  draft.draw.has_keep_alives &= !plant_.is_hosted(plant_.to(route[last].resource));
   draft.spare = topology_.transits()[topology_.transit_after(route[first].resource)].guard(allowed_risk(*spec_));
   draft.least_sending = draft.spare == 0 ? 1 : 0;
   if (plant_.is_hosted(sender) && filter.twin != nullptr) {
@@ -209,7 +211,7 @@ void SegmentFitter::set_services() {
 Placer::Miss SegmentFitter::miss_at(const Block& block) {
   const ResourceIndex port = (*route_)[block.leg].resource;
   room_.note_cause(port, block.fill);
-  const std::int64_t excess = block.fill.rate - plant_.capacity(port);
+  const std::int64_t excess = block.fill.rate - highest_rate(plant_, port);
   const std::int64_t available = excess > 0 ? std::max<std::int64_t>(block.rate - excess, 0) : 0;
   return {.leg = block.leg, .wait = 1, .shortage = {port, block.rate * period_, available * period_}};
 }

@@ -10,14 +10,7 @@ from checker import specs
 from checker.books import limits_of
 from checker.statuses import fallbacks, spec_of
 
-FULL_FRAME = 1542
-Flow = namedtuple("Flow", "rate frame lag_us queue_us")
-
-
-def frames_of(size):
-    """The number of full frames before the last one, and the last one's bytes on the wire."""
-    full = max(size - 1, 0) // 1500
-    return full, max(size - 1500 * full, 42) + 42
+Flow = namedtuple("Flow", "rate frame lag_us queue_us has_keep_alives")
 
 
 class Cabling:
@@ -25,6 +18,8 @@ class Cabling:
         self.nodes = {node["id"]: node for node in plant["nodes"]}
         self.links = {link["id"]: link for link in plant["links"]}
         self.profiles = plant.get("jitter", {})
+        self.mtu = plant.get("mtu", 1500)
+        self.full_frame = self.mtu + 42
         self.neighbours = defaultdict(list)
         for link in plant["links"]:
             self.neighbours[link["a"]].append(link["b"])
@@ -59,11 +54,15 @@ class Cabling:
         return link.get("delay_us", 0) + Fraction(str(min(us for us, tail in table if tail == 0)))
 
     def frames(self, spec, hop, message):
-        """Agents put 154 bytes into each frame of an attached chain. A hosted device does not."""
+        """The number of full frames before the last one, and the last one's bytes on the wire.
+
+        Agents put 154 bytes into each frame of an attached chain. A hosted device does not.
+        """
         size, nodes = specs.size(spec, message), self.stops(hop)
         if spec.get("attached") and not self.hosts(nodes[0]) and not self.hosts(nodes[-1]):
-            size += 154 * max(-(-size // (1500 - 154)), 1)
-        return frames_of(size)
+            size += 154 * max(-(-size // (self.mtu - 154)), 1)
+        full = max(size - 1, 0) // self.mtu
+        return full, max(size - self.mtu * full, 42) + 42
 
 
 class Ports:
@@ -71,6 +70,7 @@ class Ports:
 
     def __init__(self, plant):
         self._cabling, self._limits, self._slot_us = Cabling(plant), limits_of(plant), plant["slot_us"]
+        self._frame = self._cabling.full_frame
         self._flows = defaultdict(dict)  # port -> the link before it and a pacer -> flow
 
     def enter(self, status):
@@ -78,14 +78,16 @@ class Ports:
             for hop, _, message in specs.hops(grant):
                 if "links" in hop:
                     full, last = self._cabling.frames(spec_of(status, grant), hop, message)
-                    self._add((status["id"], hop["from"], message, hop["pacer"]), hop, FULL_FRAME if full else last)
+                    self._add((status["id"], hop["from"], message, hop["pacer"]), hop, self._frame if full else last)
 
     def _add(self, pacer, hop, frame):
         lag_us, before = self._cabling.nodes[hop["from"]].get("send_window_us", 250), None
+        joins_agents = not any(map(self._cabling.hosts, self._cabling.stops(hop)))
         for link, at, queue_us in zip(hop["links"], self._cabling.stops(hop), hop["queue_us"]):
-            known = self._flows[link, at].get((before, pacer), Flow(0, 0, 0, inf))
+            known = self._flows[link, at].get((before, pacer), Flow(0, 0, 0, inf, False))
             self._flows[link, at][before, pacer] = Flow(max(known.rate, hop["runs"][0][2]), max(known.frame, frame),
-                                                        max(known.lag_us, lag_us), min(known.queue_us, queue_us))
+                                                        max(known.lag_us, lag_us), min(known.queue_us, queue_us),
+                                                        known.has_keep_alives or joins_agents)
             lag_us, before = lag_us + queue_us + self._cabling.crossing_us(link), link
 
     def _backlog(self, port):
@@ -99,12 +101,19 @@ class Ports:
             inputs.append([(burst, rate)])
             if before is not None:
                 line = Fraction(str(self._cabling.links[before]["mbps"])) * self._slot_us / 8
-                head = FULL_FRAME + line * self._cabling.crossing_us(before) / self._slot_us
+                head = self._frame + line * self._cabling.crossing_us(before) / self._slot_us
                 inputs[-1].append((head, line))
                 if line > rate and burst > head:
                     times.append((burst - head) / (line - rate))
         return max(sum(min(burst + rate * time for burst, rate in lines) for lines in inputs)
                    - self._limits[port] * time for time in times)
+
+    def _lacks_room_for_keep_alives(self, name, rate):
+        """Each flow between agents takes 400 bytes in 10 ms of both directions, and 5% of the link stays free."""
+        link = self._cabling.links[name]
+        count = sum(flow.has_keep_alives for end in "ab" for flow in self._flows.get((name, link[end]), {}).values())
+        mbps = 8 * (Fraction(rate, self._slot_us) + Fraction(400 * count, 10_000))
+        return mbps > 0.95000001 * link["mbps"] and not any(self._cabling.hosts(link[end]) for end in "ab")
 
     def faults(self):
         memory = Counter()
@@ -113,13 +122,15 @@ class Ports:
             if (rate := sum(flow.rate for flow in flows.values())) > capacity:
                 yield f"link {link} from {at} has a rate of {rate}, and holds {capacity}"
                 continue
-            ahead = self._backlog((link, at)) + self._cabling.links[link].get("other_bytes", FULL_FRAME)
+            if self._lacks_room_for_keep_alives(link, rate):
+                yield f"link {link} from {at} leaves no room for keep-alives"
+            ahead = self._backlog((link, at)) + self._cabling.links[link].get("other_bytes", self._frame)
             if ahead * self._slot_us > capacity * min(flow.queue_us for flow in flows.values()):
                 yield f"link {link} from {at} can hold a frame for {float(ahead * self._slot_us / capacity):.1f} us"
             if node.get("passive"):
-                memory[at] += ahead + FULL_FRAME
-                if ahead + FULL_FRAME > node.get("port_buffer_bytes", inf):
-                    yield f"link {link} from {at} can queue {float(ahead + FULL_FRAME):.0f} bytes"
+                memory[at] += ahead + self._frame
+                if ahead + self._frame > node.get("port_buffer_bytes", inf):
+                    yield f"link {link} from {at} can queue {float(ahead + self._frame):.0f} bytes"
         for at, used in memory.items():
             if used > self._cabling.nodes[at]["buffer_bytes"]:
                 yield f"switch {at} can queue {float(used):.0f} bytes"

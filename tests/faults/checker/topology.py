@@ -3,6 +3,7 @@ from collections import defaultdict
 
 from checker import specs
 from checker.statuses import covered, fallbacks, in_force, is_live, is_waiting, spec_of
+from checker.trees import trees_by_link
 
 
 def may_run(stage, node):
@@ -14,7 +15,7 @@ class Paths:
     def __init__(self, plant):
         self.nodes = {node["id"]: node for node in plant["nodes"]}
         self._parts = {link["id"]: {link["id"], link["a"], link["b"]} for link in plant["links"]}
-        self._ports = defaultdict(list)
+        self._ports, self._trees = defaultdict(list), trees_by_link(plant)
         for link in plant["links"]:
             self._ports[link["a"]].append((link["id"], link["b"]))
             self._ports[link["b"]].append((link["id"], link["a"]))
@@ -90,9 +91,12 @@ class Paths:
                    for sink, (message, _) in specs.sinks(spec).items())
 
     def _reached(self, senders, without):
-        reached, senders = set(), list(senders)
-        while senders:
-            fresh = {to for link, to in self._ports[senders.pop()] if without not in (link, to)} - reached
-            reached |= fresh
-            senders += [node for node in fresh if self.nodes[node]["kind"] == "switch"]
-        return reached
+        """An agent may send on any tree, and a passive switch keeps a frame on the one on which it came."""
+        reached, queue = defaultdict(frozenset), list(senders)
+        for node in queue:
+            for link, to in self._ports[node]:
+                trees = self._trees[link] & reached[node] if self.nodes[node].get("passive") else self._trees[link]
+                if without not in (link, to) and trees - reached[to]:
+                    reached[to] |= trees
+                    queue += [to] * (self.nodes[to]["kind"] == "switch")
+        return {node for node, trees in reached.items() if trees}

@@ -4,8 +4,9 @@ from math import ceil
 
 from checker import specs
 from checker.books import limits_of
-from checker.ports import FULL_FRAME, Cabling
+from checker.ports import Cabling
 from checker.topology import may_run
+from checker.trees import trees_by_link
 
 Arrival = namedtuple("Arrival", "node message time_us may_leave")
 
@@ -17,7 +18,7 @@ class Stuck(Exception):
 class Walk:
     def __init__(self, plant):
         self.slot_us, self.clock_error_us = plant["slot_us"], plant.get("clock_error_us", 0)
-        self.cabling, self.limits = Cabling(plant), limits_of(plant)
+        self.cabling, self.limits, self.trees = Cabling(plant), limits_of(plant), trees_by_link(plant)
         self.links, self.nodes = self.cabling.links, self.cabling.nodes
 
     def fault(self, spec, grant, wait_us):
@@ -63,6 +64,10 @@ class Walk:
             raise Stuck(f"has a segment from {sender} that does not lead across passive switches")
         if any(hosts(end) and other not in hosts(end) for end, other in ((sender, receiver), (receiver, sender))):
             raise Stuck(f"has a segment from {sender} that joins a hosted device to another node than its host")
+        trees = frozenset.intersection(*(self.trees[link] for link in hop["links"]))
+        turns_back = len({sender, receiver, *between}) < len(between) + 2
+        if turns_back or not trees or hop.get("tree", min(trees)) != min(trees):
+            raise Stuck(f"has a segment from {sender} that is not one of the switches' ways")
         (first, count, _), = hop["runs"]
         need, arrival_us = self._paced(spec, hop, message)
         if max(first, ceil(taken[0].time_us / self.slot_us)) + need > first + count:
@@ -73,7 +78,7 @@ class Walk:
         """The slots from a segment's first frame to its last, and the time by which its message has arrived."""
         (first, count, rate), = hop["runs"]
         travel_us = sum(hop["queue_us"]) + sum(map(self.cabling.crossing_us, hop["links"])) + self.clock_error_us
-        return (-(-self.cabling.frames(spec, hop, message)[0] * FULL_FRAME // rate),
+        return (-(-self.cabling.frames(spec, hop, message)[0] * self.cabling.full_frame // rate),
                 (first + count) * self.slot_us + ceil(travel_us))
 
     def _compute(self, spec, hop, index, taken):
