@@ -46,6 +46,12 @@ bool can_leave_out(const OrderedGrant& candidate, const OrderedGrant& old, Micro
          old.kept.contains(fixed_until(old, now_us));
 }
 
+// Of a grant that has not begun. It may get a later start, and must release nothing until then.
+void call_off(OrderedGrant& grant) {
+  grant.pause_us = std::min(grant.pause_us, grant.kept.from_us);
+  grant.kept = kNoTerm;
+}
+
 // Of a grant that has begun.
 void move_end(OrderedGrant& grant, const Term& term, Micros now_us) {
   const Micros fixed_us = fixed_until(grant, now_us);
@@ -81,11 +87,11 @@ Micros find_start(const OrderedGrant& grant, std::span<OrderedGrant> all, Micros
       last = &other;
   }
   if (last == nullptr) {
+    // The old version is due until a new source begins, so that source must say if it has begun late.
+    if (!grant.holding->spec->attached) return grant.holding->is_candidate ? std::max(named_us, now_us) : named_us;
     // Its first turn is a whole one, unless the chain is without frames until then.
     const Micros fixed_us = fixed_until(grant, now_us);
-    const bool is_awaited =
-        has_other_version || !grant.holding->spec->attached ||
-        !(grant.holding->spec->attached ? grant.holding->is_unconfirmed : grant.holding->is_candidate);
+    const bool is_awaited = has_other_version || !grant.holding->is_unconfirmed;
     return named_us >= fixed_us || is_awaited ? named_us : cycles.first_release(0, fixed_us);
   }
   const Cycles old_cycles = cycles_of(*last);
@@ -115,12 +121,12 @@ void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
     const auto comes_first = [&](const OrderedGrant& old) {
       return old.kept.contains(fixed_until(old, now_us)) && old.kept.until_us <= grant.kept.from_us;
     };
-    if (std::ranges::any_of(grants, comes_first) && grant.ordered != term_in_order(grant, grants)) grant.kept = kNoTerm;
+    if (std::ranges::any_of(grants, comes_first) && grant.ordered != term_in_order(grant, grants)) call_off(grant);
   }
   for (OrderedGrant& grant : grants) {
     const Term term = term_in_order(grant, grants);
     if (!has_begun(grant, now_us)) {
-      grant.kept = kNoTerm;
+      call_off(grant);
     } else if (term.until_us != grant.ordered.until_us) {
       const auto is_left_out = [&](const OrderedGrant& other) { return can_leave_out(other, grant, now_us); };
       if (term.from_us != grant.ordered.from_us)
@@ -138,9 +144,10 @@ void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
              old.kept.until_us > grant.ordered.from_us;
     };
     if (grant.kept != kNoTerm || grant.ordered.is_empty() || std::ranges::any_of(grants, goes_on_instead)) continue;
-    grant.pause_us = kNever;
     const Term term{find_start(grant, grants, now_us), grant.ordered.until_us};
-    if (!term.is_empty()) grant.kept = term;
+    if (term.is_empty()) continue;
+    grant.kept = term;
+    if (grant.pause_us >= grant.ordered.from_us) grant.pause_us = kNever;
   }
 }
 

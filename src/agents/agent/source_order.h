@@ -29,7 +29,7 @@ struct OrderedGrant {
   const protocol::HoldingView* holding = nullptr;
   Term ordered;  // by the ledger, as of the last call
   Term kept;     // by the source; kNoTerm for a new grant that has an instant
-  // After an abort near the instant, it releases nothing from then until its new `from_us`.
+  // After an abort near the instant, or if its start is put off, it releases nothing from then until its new `from_us`.
   Micros pause_us = kNever;
   bool has_all_sources = true;  // in this agent
 };

@@ -21,7 +21,9 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   Term& term = terms_[holding.generation];
   term.cycles = Cycles(*holding.grant);
   term.period_us = holding.grant->period_us;
-  if (holding.from_us != 0 && !holding.is_held && term.from_us > std::min(now, holding.from_us))
+  term.source = holding.spec->source;
+  const bool has_begun = term.from_us <= now && term.from_us < term.until_us;
+  if (holding.from_us != 0 && !holding.is_held && (!has_begun || term.from_us > holding.from_us))
     term.from_us = holding.from_us;
   // An abort has given it the source back. An agent that hears this from a neighbour is told of no duty.
   if (holding.phase != Phase::draining && holding.from_us >= term.until_us) {
@@ -82,6 +84,7 @@ void Forecast::hear(const Frame& frame) {
   if (found == terms_.end()) return;
   Term& term = found->second;
   term.from_us = std::min(term.from_us, frame.name_us);
+  term.heard_us = std::max(term.heard_us, frame.name_us);
   term.heard_phase_us = frame.name_us - frame.start_us;
   term.follow_grants();
 }
@@ -198,6 +201,10 @@ bool Forecast::is_superseded(const Frame& frame, Revision other) const {
   if (!terms_.contains(frame.generation) || !terms_.contains(other)) return false;
   const Term& own = terms_.at(frame.generation);
   const Term& later = terms_.at(other);
+  // Another camera has taken the chain back after an abort, and this frame's has yet to hear of that.
+  if (later.source != own.source && later.contains(frame.name_us) &&
+      std::min(later.heard_us, frame.name_us) >= own.end_us())
+    return true;
   return later.supersedes(own, frame.name_us) || (later.from_us > own.from_us && frame.name_us >= own.end_us());
 }
 

@@ -82,7 +82,9 @@ class Forecast {
     Micros pause_from_us = 0;  // a version that was aborted has had the source between these two
     Micros pause_until_us = 0;
     std::map<GrantId, Held> grants;
-    Way way;  // of the grant that is taken to send, or of the last that it had
+    Way way;                    // of the grant that is taken to send, or of the last that it had
+    NodeIndex source = 0;       // the first, if it has several
+    Micros heard_us = -kNever;  // its latest frame that has come
     std::optional<Micros> heard_phase_us;
     std::map<Micros, Micros> left_us;  // by phase: its source has had turns up to then on grants that have gone
     Micros least_phase_us = kNever;

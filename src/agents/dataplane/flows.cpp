@@ -64,8 +64,7 @@ void Flow::restart(Micros now_plant) {
 }
 
 Micros Flow::upcoming_release(Micros now_plant) {
-  // A timed change may have been put off to the end of a cycle.
-  if ((!has_released || next_release_us >= pause_us) && next_release_us < holding.from_us)
+  if (next_release_us >= pause_us && next_release_us < holding.from_us)
     next_release_us = protocol::first_release(grant(), holding.from_us);
   if (next_release_us < now_plant - kMaxCatchUp)
     next_release_us = protocol::first_release(grant(), now_plant - kMaxCatchUp);

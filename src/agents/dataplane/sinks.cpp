@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMostRuns = 4'096;
 constexpr std::size_t kMostRunsOutsideAChange = 32;
+constexpr std::size_t kOpenRuns = 4;  // the latest, which a further frame may still change
 constexpr std::size_t kMaxPast = 100'000;
 
 // In order, since the table's own order differs from run to run.
@@ -28,18 +29,38 @@ Micros start_of(const CycleLog& log) { return log.duty().from_us; }
 
 }  // namespace
 
-bool Sinks::Account::record(Micros release_us, protocol::Fate fate, Micros now) {
-  const auto log = std::ranges::find_if(logs, [&](const CycleLog& one) { return one.covers(release_us); });
-  if (log != logs.end()) log->record(release_us, fate, now);
+// A log's periods begin at its own releases, and another version may release earlier in the same cycle.
+Micros Sinks::Account::release_in(const CycleLog& log, const Account& sender, Micros release_us) const {
+  if (&sender == this) return release_us;
+  const Cycles due(log.duty());
+  if (sender.cycles.length_us() != due.length_us()) return release_us;
+  return due.first_release(due.phase_of(start_of(log)), due.start_of(due.containing(release_us)));
+}
+
+bool Sinks::Account::record(const Account& sender, Micros release_us, protocol::Fate fate, Micros now) {
+  const auto covers = [&](const CycleLog& one) { return one.covers(release_in(one, sender, release_us)); };
+  const auto log = std::ranges::find_if(logs, covers);
+  if (log != logs.end()) log->record(release_in(*log, sender, release_us), fate, now);
   return log != logs.end();
 }
 
 void Sinks::Account::keep_arrival(Micros release_us, protocol::Fate fate, std::size_t most_runs) {
-  if (!arrivals.empty()) {
-    auto& [first_us, last_us, their_fate] = arrivals.back();
-    if (fate == their_fate && first_us <= release_us && release_us <= cycles.after(last_us, 1))
-      return void(last_us = std::max(last_us, release_us));
+  // A standby brings a second copy of each frame. Only the better one is kept, or one bad path would end every run.
+  const std::span recent = std::span(arrivals).last(std::min(arrivals.size(), kOpenRuns));
+  const auto has_it = [&](const Arrivals& run) {
+    return run.fate >= fate && run.first_release_us <= release_us && release_us <= run.last_release_us;
+  };
+  if (std::ranges::any_of(recent, has_it)) return;
+  bool is_kept = false;
+  for (auto& [first_us, last_us, their_fate] : recent) {
+    if (their_fate < fate && first_us == release_us) first_us = cycles.after(first_us, 1);
+    if (their_fate != fate || release_us < first_us || release_us > cycles.after(last_us, 1)) continue;
+    last_us = release_us;
+    is_kept = true;
   }
+  const auto is_empty = [](const Arrivals& run) { return run.first_release_us > run.last_release_us; };
+  arrivals.erase(std::remove_if(arrivals.end() - std::ssize(recent), arrivals.end(), is_empty), arrivals.end());
+  if (is_kept) return;
   if (arrivals.size() >= most_runs) {
     arrivals.erase(arrivals.begin(), arrivals.end() - static_cast<std::ptrdiff_t>(most_runs / 2));
     watched_from_us = std::max(watched_from_us, arrivals.front().first_release_us);
@@ -76,7 +97,7 @@ void Sinks::expect(const protocol::HoldingView& holding, std::size_t sink, Micro
   ++account.grants;
   account.came_running |= holding.phase != Phase::installing;
   account.cycles = Cycles(*holding.grant);
-  account.is_attached = holding.spec->attached;
+  account.takes_turns |= holding.spec->attached;
   // A chain that needs a new path has not only waited for agents that are starting.
   if (account.open_log() != nullptr && holding.phase == Phase::installing && !holding.grant->is_fallback())
     account.open_log()->end_joining();
@@ -94,17 +115,22 @@ void Sinks::unexpect(Key key) { --accounts_.at(key).grants; }
 void Sinks::note_terms(const protocol::HoldingView& holding) {
   for (std::size_t sink = 0; sink <= holding.spec->other_sinks.size(); ++sink) {
     const auto found = accounts_.find({holding.generation, sink});
-    if (found == accounts_.end() || holding.phase == Phase::draining) continue;
-    found->second.until_us = holding.until_us != 0 ? holding.until_us : kNever;
+    if (found == accounts_.end()) continue;
+    Account& account = found->second;
+    account.takes_turns |= holding.is_held || holding.from_us != 0 || holding.until_us != 0;
+    if (holding.phase != Phase::draining) account.until_us = holding.until_us != 0 ? holding.until_us : kNever;
   }
 }
 
 void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) {
   Account& account = account_of(key, now);
-  const bool is_covered = account.record(release_us, fate, now);
+  const bool is_covered = account.record(account, release_us, fate, now);
   account.keep_arrival(release_us, fate, is_covered && account.peers.empty() ? kMostRunsOutsideAChange : kMostRuns);
-  if (is_covered || !account.is_attached) return;
-  for (const Key& peer : account.peers) accounts_.at(peer).record(release_us, fate, now);
+  if (is_covered) return;
+  for (const Key& other : account.peers) {
+    if (Account& peer = accounts_.at(other); account.takes_turns || peer.takes_turns)
+      peer.record(account, release_us, fate, now);
+  }
 }
 
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
@@ -127,14 +153,17 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   open(account, message.duty, now);
 }
 
-void Sinks::record_arrivals(const Account& account, CycleLog& log, Micros now) {
-  const Cycles& cycles = account.cycles;
-  for (const auto& [first_us, last_us, fate] : account.arrivals) {
-    Micros at_us = first_us;
-    if (first_us < std::min(last_us, start_of(log)))
-      at_us = cycles.first_release(cycles.phase_of(first_us), start_of(log));
-    for (; at_us < last_us; at_us = cycles.after(at_us, 1)) log.record(at_us, fate, std::min(now, at_us));
-    log.record(last_us, fate, std::min(now, last_us));
+void Sinks::Account::record_arrivals(const Account& sender, CycleLog& log, Micros now) const {
+  const Cycles& sent = sender.cycles;
+  for (const Arrivals& run : sender.arrivals) {
+    const auto record = [&](Micros at_us) {
+      log.record(release_in(log, sender, at_us), run.fate, std::min(now, at_us));
+    };
+    Micros at_us = run.first_release_us;
+    if (const Micros from_us = start_of(log) - sent.length_us(); at_us < std::min(run.last_release_us, from_us))
+      at_us = sent.first_release(sent.phase_of(at_us), from_us);
+    for (; at_us < run.last_release_us; at_us = sent.after(at_us, 1)) record(at_us);
+    record(run.last_release_us);
   }
 }
 
@@ -148,9 +177,10 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
   CycleLog& log = *account.logs.emplace(later, duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) log.join(watching_since_);
   if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink, account.sink_key);
-  record_arrivals(account, log, now);
+  account.record_arrivals(account, log, now);
   for (const Key& key : account.peers) {
-    if (const Account& peer = accounts_.at(key); peer.is_attached) record_arrivals(peer, log, now);
+    if (const Account& peer = accounts_.at(key); account.takes_turns || peer.takes_turns)
+      account.record_arrivals(peer, log, now);
   }
 }
 

@@ -15,8 +15,8 @@ namespace hollowmere::dataplane {
 
 // Counts the cycles of every chain that ends in this process. All times are plant time.
 //
-// The ledger's duties say which cycles were due, and each has a log. A cycle counts as what reached the sink in it. For
-// an attached chain that may be a frame of any version, since the sink's program is told of them all alike.
+// The ledger's duties say which cycles were due, and each has a log. A cycle counts as what reached the sink in it.
+// That may be a frame of another version, from a source that has heard late of a switch.
 class Sinks {
  public:
   using Key = std::pair<Revision, std::size_t>;  // a generation, and the index of one of its sinks
@@ -69,14 +69,18 @@ class Sinks {
     std::string row;
     std::uint32_t sink_key = 0;
     Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
-    bool is_attached = false;
+    // Its frames are sent in place of the other versions', and not beside them as in a simulated move that overlaps.
+    bool takes_turns = false;
     bool is_in_doubt = false;   // a new epoch or table has not spoken of its last duty
     bool came_running = false;  // one of its grants had started when this sink heard of it
 
     // Null unless it has a duty that has not ended.
     CycleLog* open_log() { return logs.empty() || logs.back().ended() ? nullptr : &logs.back(); }
+    // In these three, the frames are those of `sender`, which is this account or a peer.
+    [[nodiscard]] Micros release_in(const CycleLog& log, const Account& sender, Micros release_us) const;
     // False if no log covers it.
-    bool record(Micros release_us, protocol::Fate fate, Micros now);
+    bool record(const Account& sender, Micros release_us, protocol::Fate fate, Micros now);
+    void record_arrivals(const Account& sender, CycleLog& log, Micros now) const;
     void keep_arrival(Micros release_us, protocol::Fate fate, std::size_t most_runs);
   };
 
@@ -91,7 +95,6 @@ class Sinks {
   Account& account_of(Key key, Micros now);
   [[nodiscard]] std::uint32_t key_of(NodeIndex sink) const;
   [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
-  static void record_arrivals(const Account& account, CycleLog& log, Micros now);
   void open(Account& account, const Duty& duty, Micros now);
   void close_oldest(Account& account, Micros now);
   void close(Account& account, Micros now);
