@@ -70,6 +70,16 @@ void drain_all(Version& version, Micros stop_us) {
   }
 }
 
+// It may still lie ahead. If a source has switched late, it is where the grants of the version before this one stop.
+Micros beginning_of(const Version& committed) {
+  Micros from_us = committed.from_us;
+  for (const Holding& holding : committed.grants) {
+    if (holding.generation != committed.generation && !holding.is_candidate)
+      from_us = std::max(from_us, holding.stop_us);
+  }
+  return from_us;
+}
+
 // Its two seconds begin when its frames are due.
 void give_frames(const Tables& tables, Version& version) {
   const bool was_out = std::exchange(version.has_frames, true) && !version.has_no_place;
@@ -112,13 +122,20 @@ void end_candidate(const Tables& tables, Version& version, Micros back_us) {
   }
 }
 
-// Grants that a repair has made for the edited spec need not prove the old one.
+// A repair may have found a place only for the edited spec. The old spec then gets free room, as after any abort.
 void undo_edit(const Tables& tables, Draft& chain, const SpecPtr& previous) {
-  edit(tables, chain, chain.committed, previous);
-  for (Holding& holding : chain.committed.grants) {
-    if (holding.spec == previous && analysis::grant_fault(*tables.plant, *previous, *holding.grant))
-      holding.flaw = Flaw::unproven;
+  Version& committed = chain.committed;
+  for (Holding& holding : committed.grants) {
+    if (holding.phase == Phase::draining ||
+        (holding.grant->is_fallback() && previous->protection == Protection::none) ||
+        !analysis::grant_fault(*tables.plant, *previous, *holding.grant))
+      continue;
+    holding.flaw = Flaw::unproven;
+    holding.phase = Phase::draining;
+    holding.stop_us = tables.time_us + kTimeToHear;
+    committed.has_no_place |= !holding.grant->is_fallback() && !committed.displacement;
   }
+  edit(tables, chain, committed, previous);
 }
 
 RefusalPtr why_aborted(const Change& change, const Version& committed) {
@@ -162,8 +179,7 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
   const Micros more_us = hear_together                          ? kLeastNotice - kTimeToHear
                          : has_only_new_sources(old, candidate) ? kTimeToHear
                                                                 : 0;
-  // The committed version may have yet to begin.
-  return next_instant(tables, *old.spec, spec, std::max(more_us, old.from_us - tables.time_us));
+  return next_instant(tables, *old.spec, spec, std::max(more_us, beginning_of(old) - tables.time_us));
 }
 
 bool may_overlap(const Spec& old, const Spec& spec) {
@@ -326,6 +342,7 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   for (Version* version : chain.all_versions()) {
     if (version->until_us != candidate.from_us || version->is_held) continue;
     version->from_us = back_us;
+    if (candidate.has_switched) version->until_us = 0;
     version->has_run = false;
   }
 }

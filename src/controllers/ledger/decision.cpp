@@ -54,7 +54,8 @@ class Ledger::Decision {
     // A changeover may be aborted for another chain, and would then need even a version that has yet to run.
     if (decide_.changeover ? old.over() : !is_worth_keeping(old)) return false;
     const auto is_taken = [&](const Holding& one) {
-      return one.phase != Phase::draining && in_the_way_.contains(one.grant) && !has_not_begun(*wish.chain, one);
+      const bool is_missed = !has_not_begun(*wish.chain, one) || (wish.put != nullptr && !is_worth_keeping(old));
+      return one.phase != Phase::draining && in_the_way_.contains(one.grant) && is_missed;
     };
     return wish.is_paired || ((wish.put != nullptr || old.spec->attached) && std::ranges::any_of(old.grants, is_taken));
   }
@@ -213,7 +214,7 @@ class Ledger::Decision {
   void make_way(const Wish& wish) {
     Draft chain(*wish.chain);
     leave_superseded(wish, chain);
-    if (is_interrupted(wish) || !is_worth_keeping(chain.committed)) stop(tables_, chain);
+    if (is_interrupted(wish) || chain.committed.over()) stop(tables_, chain);
     clear_the_way(*wish.chain, chain);
     ledger_.publish(wish.chain, std::move(chain), Telling::nothing);
   }

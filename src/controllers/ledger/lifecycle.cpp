@@ -340,6 +340,16 @@ void shed_evacuated_spares(const Tables& tables, Version& version) {
   }
 }
 
+// A real chain's repair gets as long on a link that is degraded under it as on one that it was planned to stay on.
+void keep_degraded_links(const Tables& tables, Holding& holding) {
+  if (!is_real_repair_starting(holding) || tables.time_us >= last_try_of(holding)) return;
+  std::vector<PartIndex>& kept = holding.repairs->kept;
+  for (const PartIndex part : parts_on(*tables.plant, *holding.grant)) {
+    if (tables.health[part].condition == Condition::degraded && std::ranges::count(kept, part) == 0)
+      kept.push_back(part);
+  }
+}
+
 void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
   // If the grants that it was moving to are lost, it stays.
   if (std::ranges::any_of(version.grants, &Holding::superseded)) {
@@ -434,6 +444,7 @@ bool is_carrying(const Tables& tables, const Version& version, const Holding& fa
 
 void settle(const Tables& tables, Version& version, bool is_confirmed) {
   for (Holding& holding : version.grants) {
+    keep_degraded_links(tables, holding);
     if (holding.phase == Phase::draining || expiry_of(holding) > tables.time_us) continue;
     if (std::exchange(holding.stays_until_us, 0) != 0 && expiry_of(holding) > tables.time_us) continue;
     holding.repairs->kept.clear();

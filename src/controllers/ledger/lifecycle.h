@@ -42,14 +42,20 @@ inline Micros drained_at(const Holding& holding) {
   return holding.is_candidate && last_us < holding.from_us ? last_us : last_us + latest_deadline_us(*holding.spec);
 }
 
-// When time alone changes something for that grant, or never. A real chain's repair that stays on a closed part has
-// only so long to bring a result.
+inline bool is_real_repair_starting(const Holding& holding) {
+  return holding.phase == Phase::installing && holding.repairs && holding.spec->attached;
+}
+
+// A real chain's repair that stays on a closed part has until then to bring a result.
+inline Micros last_try_of(const Holding& repair) {
+  return repair.repairs->began_us() + micros(timers::kRecheckUntil) + startup_of(*repair.spec);
+}
+
+// When time alone changes something for that grant, or never.
 inline Micros expiry_of(const Holding& holding) {
   if (holding.phase == Phase::draining) return drained_at(holding);
   if (holding.stays_until_us != 0) return holding.stays_until_us;
-  const bool is_trying =
-      holding.phase == Phase::installing && holding.repairs && !holding.repairs->kept.empty() && holding.spec->attached;
-  return is_trying ? holding.repairs->began_us() + micros(timers::kRecheckUntil) + startup_of(*holding.spec) : kNever;
+  return is_real_repair_starting(holding) && !holding.repairs->kept.empty() ? last_try_of(holding) : kNever;
 }
 
 // Works out the state, hands over from old grants to new ones that run, and lets go of the grants that are not needed.

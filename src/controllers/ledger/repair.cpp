@@ -37,6 +37,15 @@ bool awaits_its_successor(const Draft& chain) {
   return own && own->is_alone && own->version && own->version->state != State::displaced && !is_idle(*own->version);
 }
 
+// Null if the chain has moved or ended since the round was planned.
+const Version* planned_version(const ChainPtr& chain, const Repair::Item& item) {
+  if (!chain) return nullptr;
+  for (const Version* version : chain->all_versions()) {
+    if (version->generation == item.generation && version->spec_revision == item.spec_revision) return version;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
@@ -90,31 +99,41 @@ void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
 
 Outcome Ledger::run(const Repair& repair) {
   if (repair.plant_version != tables_.plant_version) return {.again = true};
-  // What this round frees itself, its planner has known of.
-  const bool is_current = repair.basis == tables_.reliefs;
+  // A revocation stands only if the room is as its planner has seen it. That planner has known what the round's
+  // placements free, but has taken all of them to succeed, and has not known what the end of a change frees.
+  const bool was_current = repair.basis == tables_.reliefs;
+  bool is_current = was_current;
+  std::vector<const Repair::Item*> revocations;
   Outcome outcome;
   for (const Repair::Item& item : repair.items) {
-    // A chain may have recovered, moved or ended since the round was planned.
     const ChainPtr before = find(item.id);
-    const auto is_planned_for = [&](const Version* version) {
-      return version->generation == item.generation && version->spec_revision == item.spec_revision;
-    };
-    if (!before || std::ranges::none_of(before->all_versions(), is_planned_for)) continue;
-    if (item.revocation) {
-      revoke(before, item, is_current);
-    } else if (auto need = need_of(tables_, *before)) {
+    const Version* version = planned_version(before, item);
+    if (version != nullptr && item.revocation && version == &before->committed()) {
+      revocations.push_back(&item);
+    } else if (version != nullptr && item.revocation) {
+      const std::uint64_t reliefs = tables_.reliefs;
+      revoke(before, item, was_current);
+      advance_changes();
+      is_current &= tables_.reliefs == reliefs;
+    } else if (auto need = version != nullptr ? need_of(tables_, *before) : std::nullopt) {
       for (const Need& later : later_needs_of(tables_, *before)) {
-        if (is_planned_for(later.version)) need = later;
+        if (later.version == version) need = later;
       }
-      if (!is_planned_for(need->version) || (item.is_loser && !need->is_outage())) continue;
+      if (need->version != version || (item.is_loser && !need->is_outage())) continue;
       if (item.twin != 0) need = need_while_stuck(tables_, *need).value_or(*need);
       const bool waits = !place(before, *need, item);
-      if (item.promotes && need->may_promote() && find(item.id) == before) {
+      const bool has_failed = find(item.id) == before;
+      is_current &= item.grants.empty() || !has_failed || !need->is_outage();
+      if (item.promotes && need->may_promote() && has_failed) {
         promote(before, *need);
       } else {
         outcome.waits |= waits;
       }
     }
+  }
+  for (const Repair::Item* item : revocations) {
+    if (const ChainPtr before = find(item->id); planned_version(before, *item) != nullptr)
+      revoke(before, *item, is_current);
   }
   return outcome;
 }
@@ -186,10 +205,13 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
     if (goes) replaced.push_back(holding.grant);
     return goes;
   });
-  if (!book_instead(item.grants, replaced) && !(need.has_last_resort() && preempt(need.spec(), item, replaced)))
-    return true;
   const bool comes_first = (need.kind == Need::path && version.has_frames) || is_pruned ||
                            (need.has_lost_a_sink && !contention_.displaced.has_priority_above(priority_of(*before)));
+  if (!book_instead(item.grants, replaced)) {
+    // Its losers would give up their repairs for room that it then had to leave to others.
+    if (!comes_first && !item.preempts.empty()) return false;
+    if (!need.has_last_resort() || !preempt(need.spec(), item, replaced)) return true;
+  }
   if (!comes_first && yields(item.grants)) return false;
   for (Holding& holding : version.grants) holding.superseded |= moves_whole && !holding.grant->is_fallback();
   const bool can_give_way = !regains_a_sink || keep_spared_sinks(chain, version, need, item);

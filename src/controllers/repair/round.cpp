@@ -6,6 +6,7 @@
 #include <functional>
 #include <numeric>
 
+#include "analysis/service.h"
 #include "ledger/drained_hosts.h"
 #include "model/protection.h"
 #include "model/timers.h"
@@ -44,6 +45,29 @@ bool may_go_home(const Need& need) {
   return !need.version->home.empty() && (need.kind == Need::protection || need.kind == Need::regrowth);
 }
 
+// An open edit may be aborted, so the chain's new place has to prove the old spec too. Only a chain that is out takes
+// one that does not.
+planner::Plan plan_with_way_back(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                                 const Need& need, const planner::PlanOptions& options) {
+  planner::Plan plan = planner.plan(need.spec(), options);
+  const Candidate* edit = chain.immediate();
+  if (edit == nullptr || !edit->previous || need.version != &chain.committed()) return plan;
+  const auto proves = [&](const planner::Plan& one, const Spec& spec) {
+    const auto* grants = std::get_if<job_pool::Grants>(&one);
+    return grants != nullptr && std::ranges::none_of(*grants, [&](const GrantPtr& grant) {
+             return !grant->is_fallback() && analysis::grant_fault(*tables.plant, spec, *grant);
+           });
+  };
+  if (std::holds_alternative<Refusal>(plan) || proves(plan, **edit->previous)) return plan;
+  Spec old = **edit->previous;
+  std::tie(old.standby, old.protection, old.survival_us) =
+      std::tie(need.spec().standby, need.spec().protection, need.spec().survival_us);
+  if (planner::Plan stricter = planner.plan(old, options); proves(stricter, need.spec())) return stricter;
+  if (need.kind != Need::retreat) return plan;
+  return Refusal{.reason = Reason::no_room,
+                 .message = fmt::format("no place suits its specs both before and after change {}", edit->change)};
+}
+
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
                        bool explain, GrantId& twin, Round::Share share = {}) {
@@ -64,7 +88,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
       return plan;
   }
   if (need.kind == Need::protection) return protect_again(tables, planner, *need.version, need, explain, twin);
-  planner::Plan plan = planner.plan(spec, options);
+  planner::Plan plan = plan_with_way_back(tables, planner, chain, need, options);
   // Protection does nothing against a link that loses frames, so a chain leaves that alone rather than not at all.
   if (need.kind == Need::escape && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec)) {
     options.alone = true;
