@@ -23,6 +23,7 @@ constexpr Micros kAftermath = 500 * kMillisecond;
 constexpr Micros kCatchUp = 700 * kMillisecond;
 // It looks like a failure for a while, but loses no simulated frame.
 constexpr Micros kLongestBriefStall = 150 * kMillisecond;
+constexpr Micros kLongestBacklog = 100 * kMillisecond;
 
 // By Kind.
 constexpr std::array kFeaturesOfKinds{
@@ -87,7 +88,7 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
       plant_(record.tables().plant) {
   record.on_revision.emplace_back([this](const ledger::StatusChange& change) {
     require_no_grant_on_the_dead(change);
-    dues_.note(change, world_.now());
+    dues_.note(world_, change);
     if (change.before && change.after->grants.size() < change.before->grants.size() + new_holdings(change).size())
       freed_at_ = world_.now();
   });
@@ -351,17 +352,29 @@ bool Breakdowns::is_cleared(const Breakdown& breakdown) const {
          (breakdown.program || std::ranges::all_of(plant_->ports(breakdown.host->node), is_link_well));
 }
 
+// A busy agent that gets more datagrams than it can read is no better than one that stalls.
+void Breakdowns::note_overload(Agents::Host& host) {
+  if (!mix_.has(Feature::busy_agents) || !host.process.running() || host.socket.empty() ||
+      std::get<1>(host.socket.front()) + kLongestBacklog > world_.now())
+    return;
+  if (std::ranges::count(present_, &host, &Breakdown::host) == 0)
+    world_.count("excused: an agent that got more datagrams than it could read");
+  stall(host, 0);
+}
+
 void Breakdowns::watch() {
   const Micros now = world_.now();
   if (!time_was_bent()) straight_until_ = now;
   if (!controllers_.majority_works()) no_majority_at_ = now;
+  if (!controllers_.all_work()) controller_harmed_at_ = now;
   std::erase_if(present_, [&](const Breakdown* breakdown) { return breakdown->over_at < now; });
   for (Breakdown* breakdown : present_) {
     // Nobody mends a step of a clock. It has not been corrected if the links are still to notice it.
     if (breakdown->kind == Kind::clock_step && !is_cleared(*breakdown)) breakdown->over_at = kNever;
     if (breakdown->over_at == kNever && is_cleared(*breakdown)) breakdown->over_at = now + kAftermath;
   }
-  for (const Agents::Host& host : agents_.hosts()) {
+  for (Agents::Host& host : agents_.hosts()) {
+    note_overload(host);
     const auto hides = [&](const Breakdown* each) { return each->host == &host && hides_the_ledger(each->kind); };
     if (no_majority_at_ != now && std::ranges::none_of(present_, hides)) continue;
     std::vector<Span>& spans = out_of_touch_[host.node];
@@ -521,15 +534,24 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
   });
 }
 
+// Whether enough of the cameras behind that message have been sending since then.
+bool Breakdowns::is_fed(const Spec& spec, Message message, Micros since) const {
+  if (is_from_source(message)) return !agents_.programs.was_stopped(plant_->nodes()[source_of(message)].id, since);
+  const std::size_t fed = std::ranges::count_if(inputs_of(spec, stage_of(message)),
+                                                [&](Message input) { return is_fed(spec, input, since); });
+  return fed >= inputs_needed(spec, stage_of(message));
+}
+
 // Until another node has succeeded, a stage that answers badly cannot be told from bad frames. So it is only marked,
 // and its chains stay if they have no other place.
 bool Breakdowns::may_stay(const Spec& spec, const Breakdown& breakdown) const {
   if (breakdown.kind < Kind::program_hangs || breakdown.kind > Kind::program_overruns) return false;
   // Nobody can know that a program is sick while no frame gets to it.
-  const auto was_stopped = [&](const Source& source) {
-    return agents_.programs.was_stopped(plant_->nodes()[source.node].id, breakdown.struck_at);
-  };
-  if (std::ranges::any_of(sources_of(spec), was_stopped) || has_broken_model(spec)) return true;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (spec.stages[stage].program == breakdown.program->name && !is_fed(spec, made_by(stage), breakdown.struck_at))
+      return true;
+  }
+  if (has_broken_model(spec)) return true;
   if (breakdown.kind == Kind::program_hangs) return false;
   const ledger::Tables& tables = record_.tables();
   const NodeIndex node = index_of_part(breakdown.parts.front());

@@ -104,6 +104,8 @@ class Breakdowns {
   [[nodiscard]] Micros first_struck_at() const { return breakdowns_.empty() ? 0 : breakdowns_.front().struck_at; }
   // Since then no breakdown has begun or been mended, and a majority has worked.
   [[nodiscard]] Micros unchanged_since() const { return std::max(changed_at_, no_majority_at_); }
+  // The last time at which some controller did not work.
+  [[nodiscard]] Micros controller_harmed_at() const { return controller_harmed_at_; }
   // When the clock of the node's agent first stepped, or never.
   [[nodiscard]] Micros stepped_at(NodeIndex node) const;
   [[nodiscard]] bool has_stepped_a_clock(Micros since) const;
@@ -134,10 +136,12 @@ class Breakdowns {
   [[nodiscard]] std::vector<PartIndex> links_between(const Agents::Host& one, const Agents::Host& other) const;
   void require_no_grant_on_the_dead(const ledger::StatusChange& change) const;
   void mend(Breakdown& breakdown);
+  void note_overload(Agents::Host& host);
   void watch();
   [[nodiscard]] bool is_cleared(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_promised(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_dealt_with(const Chain& before, const Breakdown& breakdown) const;
+  [[nodiscard]] bool is_fed(const Spec& spec, Message message, Micros since) const;
   [[nodiscard]] bool may_stay(const Spec& spec, const Breakdown& breakdown) const;
   void require_frames_off_the_path(const Breakdown& breakdown) const;
   void check_two_seconds(const Breakdown& breakdown, std::vector<ChainPtr> hit);
@@ -153,6 +157,7 @@ class Breakdowns {
   std::map<NodeIndex, std::vector<Span>> out_of_touch_;  // by agent
   Dues dues_{record_.tables().plant};
   Micros no_majority_at_ = 0;  // the last time
+  Micros controller_harmed_at_ = 0;
   Micros changed_at_ = 0;
   Micros freed_at_ = 0;  // when the ledger last freed a grant
   Micros straight_until_ = 0;

@@ -258,10 +258,10 @@ void Controllers::plan(Member member, std::uint32_t number, std::vector<job_pool
   }
 }
 
-bool Controllers::majority_works() const {
+bool Controllers::work_together(std::size_t members) const {
   if (group.weather() != Weather{}) return false;
   for (unsigned set = 1; set < 1U << group.size(); ++set) {
-    bool works = std::popcount(set) == static_cast<int>(group.size() / 2 + 1);
+    bool works = std::popcount(set) == static_cast<int>(members);
     for (Member member = 0; works && member < group.size(); ++member) {
       if ((set >> member & 1) == 0) continue;
       const Group::Host& host = group[member];

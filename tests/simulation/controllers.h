@@ -41,7 +41,8 @@ class Controllers final : public Tenant {
   void cut_from_agents_for(Member member, Micros duration);
 
   // Whether a majority is up, caught up and past its handshakes, connected in fair weather and on good disks.
-  [[nodiscard]] bool majority_works() const;
+  [[nodiscard]] bool majority_works() const { return work_together(group.size() / 2 + 1); }
+  [[nodiscard]] bool all_work() const { return work_together(group.size()); }
   [[nodiscard]] bool all_answered() const;
   void require_equal_ledgers() const;
   // Adds the living controllers' counters to the run's.
@@ -82,6 +83,7 @@ class Controllers final : public Tenant {
   bool passes(Member member, controller::SessionId session);
   void to_session(const Session& session, Input input);
   void read_sockets(Member member);
+  [[nodiscard]] bool work_together(std::size_t members) const;
   void shake_hands(Member member);
   void publish(Member member, controller::Outbox& outbox);
   void plan(Member member, std::uint32_t planner, std::vector<job_pool::Task> tasks);

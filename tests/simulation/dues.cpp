@@ -3,8 +3,30 @@
 #include "model/graph.h"
 
 namespace hollowmere::simulation {
+namespace {
 
-void Dues::note(const ledger::StatusChange& change, Micros now) {
+// Until when the duty that this revision ends has been due at least, by the instants of the chain's changes alone.
+Micros earliest_end(const Chain& before, const Chain& after) {
+  const Revision generation = before.duty->generation;
+  Micros end_us = after.changed_us;
+  // An interruption gives up the frames that are on their way.
+  for (const Holding& old : before.grants) {
+    if (old.generation == generation && after.last_change != before.last_change &&
+        std::ranges::count(after.grants, old.id, &Holding::id) == 0)
+      end_us = std::min(end_us, after.changed_us - latest_deadline_us(*old.spec));
+  }
+  if (before.timed && before.next().is_armed) end_us = std::min(end_us, before.next().at.plant_us);
+  const Candidate* next = before.immediate();
+  if (next == nullptr || next->has_switched || next->from_us == 0) return end_us;
+  // If the sources have switched late, the old spec was due until then.
+  const bool hands_over = next->version && after.duty && after.duty->generation == next->version->generation;
+  return std::min(end_us, hands_over ? Cycles(*after.duty).after(after.duty->from_us, -1) : next->from_us);
+}
+
+}  // namespace
+
+void Dues::note(const World& world, const ledger::StatusChange& change) {
+  const Micros now = world.now();
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
   account.over_at = after.over() ? now : kNever;
@@ -23,6 +45,8 @@ void Dues::note(const ledger::StatusChange& change, Micros now) {
                                  cycles_ended_by(*after.duty, after.changed_us) + 1});
   }
   if (!before.duty) return;
+  world.require(after.duty_ended_us >= earliest_end(before, after), "the duty of {} ends too early, at {}", after.id(),
+                after.duty_ended_us);
   const bool was_installed = installed_.contains(before.duty->generation);
   for (const Duty& duty : duties_of(*before.duty)) {
     Due& due = account.rows[row_of(after, duty.index, duty.sink)];

@@ -24,7 +24,7 @@ class Dues {
 
   explicit Dues(PlantPtr plant) : plant_(std::move(plant)) {}
 
-  void note(const ledger::StatusChange& change, Micros now);
+  void note(const World& world, const ledger::StatusChange& change);
   // A process that is killed takes its counts with it.
   void keep_counts(const std::vector<Delivery>& deliveries);
   // For chains that were over by the time that `until` gives for each of their sinks. `unwatched` says for how long

@@ -76,6 +76,19 @@ void survive_crashes() {
 #endif
 }
 
+std::atomic<bool> is_interrupted = false;
+
+// A campaign that is interrupted ends the runs that it has begun, and prints its counts. A second signal ends it at
+// once.
+void stop_on_signals() {
+  for (const int signal : {SIGINT, SIGTERM}) {
+    std::signal(signal, [](int number) {
+      is_interrupted = true;
+      std::signal(number, SIG_DFL);
+    });
+  }
+}
+
 class Campaign {
  public:
   explicit Campaign(const Plan& plan) : plan_(plan) {}
@@ -90,7 +103,7 @@ class Campaign {
     const auto missed = std::ranges::find_if(plan_.reach, [&](const std::string& path) { return counts_[path] == 0; });
     if (missed != plan_.reach.end()) fmt::print("no run reached: {}\n", *missed);
     const bool all_met = plan_.kind != Kind::mix || report_pairs();
-    return violations_ == 0 && missed == plan_.reach.end() && (all_met || !plan_.all_pairs);
+    return !is_interrupted && violations_ == 0 && missed == plan_.reach.end() && (all_met || !plan_.all_pairs);
   }
 
  private:
@@ -134,7 +147,7 @@ class Campaign {
   }
 
   void work() {
-    for (std::uint64_t run = next_++; !caught_; run = next_++) {
+    for (std::uint64_t run = next_++; !caught_ && !is_interrupted; run = next_++) {
       const std::optional<Choice> choice = choice_for(run);
       if (!choice) return;
       const std::uint64_t seed = plan_.first + run;
@@ -223,6 +236,9 @@ int main(int count, char** arguments) {
   app.add_flag("--all-pairs", plan.all_pairs,
                "Go on until every pair of features has met, or fail after 1,000 more runs");
   CLI11_PARSE(app, count, arguments);
-  if (plan.runs > 1) hollowmere::simulation::survive_crashes();
+  if (plan.runs > 1) {
+    hollowmere::simulation::survive_crashes();
+    hollowmere::simulation::stop_on_signals();
+  }
   return hollowmere::simulation::Campaign(plan).run() ? 0 : 1;
 }

@@ -76,6 +76,16 @@ Micros notice_of_phase(const Holding& old, const Holding& next) {
   return old.spec->attached && old.grant->release_us != next.grant->release_us ? 500 * kMillisecond : 0;
 }
 
+bool has_only_failed(const Version& version) {
+  return !version.has_run &&
+         std::ranges::any_of(version.grants, [](const Holding& holding) { return holding.checklist.failed != 0; });
+}
+
+// Its sources may have had a turn for it.
+bool has_begun(const Holding& holding, Micros now_us) {
+  return !holding.is_held && holding.from_us <= now_us + kLongestPeriod + kWatchEvery;
+}
+
 bool is_in_service(const Chain& chain) { return chain.duty && chain.duty->generation == chain.generation; }
 
 // A camera has one turn in a cycle. What its old grant is held for beyond the overlap, at another phase, is only for
@@ -91,8 +101,10 @@ Micros overlaps_until(const Chain& chain, const Holding& old) {
 
 // Nor does the new grant stand in for the old one, until the frames that were taken for that have arrived.
 bool awaits_the_turn(const Holding& old, const Holding& next, Micros now_us) {
-  if (old.generation != next.generation || old.phase != Phase::draining || old.grant->is_fallback()) return false;
+  if (old.generation != next.generation || old.grant->is_fallback()) return false;
   const Micros notice_us = notice_of_phase(old, next);
+  if (old.phase != Phase::draining)
+    return notice_us != 0 && old.phase == Phase::active && next.phase == Phase::installing;
   const Micros told_us = old.stop_us - notice_us - 2 * Cycles(*old.grant).length_us();
   return next.phase == Phase::active && notice_us != 0 && now_us <= told_us + kLongestFlight;
 }
@@ -259,8 +271,14 @@ void Outages::review(Account& account) {
   account.gave_up_room =
       chain.committed().state == State::displaced && (account.gave_up_room || chain.state == State::retired);
   if (account.gave_up_room) account.touched_at = world_.now();
-  if (std::ranges::any_of(chain.grants,
-                          [&](const Holding& each) { return breakdowns_.has_broken_model(*each.spec); })) {
+  const auto runs_a_broken_model = [&](const Holding& holding) {
+    return has_begun(holding, record_.plant_now()) && breakdowns_.has_broken_model(*holding.spec);
+  };
+  // Other chains' frames may get such a model condemned, which displaces a chain before it has begun.
+  if (breakdowns_.has_broken_model(*chain.leading().spec) ||
+      (chain.leading().over() && breakdowns_.has_broken_model(*chain.spec)))
+    account.touched_at = world_.now();
+  if (std::ranges::any_of(chain.grants, runs_a_broken_model)) {
     has_cause = true;
     account.touched_at = world_.now();
     account.cover.reset();
@@ -284,11 +302,14 @@ void Outages::allow_for_unconfirmed(Account& account) {
   const Chain& chain = *account.status;
   if (chain.unconfirmed.empty()) std::tie(account.diverges_from_us, account.is_forced) = std::pair(kNever, false);
   if (account.diverges_from_us > record_.plant_now() + kLongestPeriod) return;
+  // An agent leaves a controller that has stopped or lags, but that takes a while.
+  const bool is_failing_over = world_.now() > account.diverged_at + kTimeToHear &&
+                               world_.now() < account.diverged_at + kCatchUp &&
+                               breakdowns_.controller_harmed_at() + kCatchUp > account.diverged_at;
   for (auto& [sink, outlet] : account.outlets) {
     const auto is_missed = [&, node = sink](NodeIndex source) {
       const auto is_aside = [&](const Sink& one) { return one.node == node && passes_by(*chain.spec, source, one); };
-      return (account.is_forced || world_.now() > account.diverged_at + kTimeToHear ||
-              breakdowns_.last_in_touch(source, world_.now()) < world_.now()) &&
+      return (account.is_forced || is_failing_over || breakdowns_.last_in_touch(source, world_.now()) < world_.now()) &&
              std::ranges::none_of(sinks_of(*chain.spec), is_aside);
     };
     if (std::ranges::any_of(chain.unconfirmed, is_missed))
@@ -392,7 +413,8 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
   // A spec that replaces one which has yet to end its gap prolongs that gap.
   const bool inherits_gap = change.before && change.before->state != State::running && after.duty &&
-                            after.duty->generation == after.revision && account.out_at == world_.now();
+                            after.duty->generation == after.revision &&
+                            (account.out_at == world_.now() || has_only_failed(change.before->committed()));
   const bool interrupts = is_new && (inherits_gap || interrupting_.contains(serial_of(*after.spec)));
   // A change with no way back is made even for a chain whose new spec has lost its place.
   const bool is_made_without_a_place = change.before && action_of<ledger::Repair>(record_.cause()) != nullptr &&

@@ -24,6 +24,7 @@ PlantPtr plain_plant(World& world, const std::function<void(Layout&)>& adapt) {
 
 Script::Script(std::uint64_t seed, const std::function<void(Layout&)>& adapt)
     : world(seed, std::getenv("HOLLOWMERE_TRACE") != nullptr), plant(plain_plant(world, adapt)) {
+  world.traces_frames = world.tracing() && std::string_view(std::getenv("HOLLOWMERE_TRACE")) == "frames";
   controllers.group.start_all();
   const auto is_up = [&] {
     const auto is_serving = [](const Agents::Host& host) { return host.core->serving(); };
