@@ -1,4 +1,4 @@
-# N550, N551, N552, N553, N554 (open): what the first outside check of the new life cycle found
+# N550, N551, N552, N553, N554: what the first outside check of the new life cycle found
 
 **Found by** a tester that is a model and did not write the code, on real processes. [checking-the-life-cycle](../checking-the-life-cycle.md) has the rest of that check.
 
@@ -15,13 +15,20 @@ Four tests in `tests/admission/old_room_test.cpp` and one in `Aborts` of `tests/
 Two other ways were dropped on paper. Nominating the old grants whole counts the reused part twice, which was [N318](n318-n319-held-room.md), and took up to three more searches to undo.
 Demanding `interrupt` would refuse changeovers that 0.4.0 admits.
 
-**N554: what that nomination does not keep.** Only the first has a test, which is marked, in `tests/known/test_open_changes.py`. The others are from reading the code.
+**N554: what that nomination did not keep.**
 
 - A change of the plant ends all nominations.
 - So does a restore. Repairs and drains heed no nomination, as in 0.4.0.
 - The part that a new grant has reused is held only by that grant. It is free from the end of that grant until the old chain is placed again. In one try, a put that followed the new chain's retire did no harm.
 - The queues of ordinary switches are not kept.
 - A later chain that shares a new chain's program adds no memory, and keeps that program loaded after the abort.
+
+The cause of the first three is that a nomination is advice to some planners, and no booking. Teaching it to repairs, drains, restores and changes of the plant would have taken four special cases.
+So the rest now lies in the chain's status, and is booked wherever a status's grants are. It is worked out again whenever a grant of the change goes. The ledger itself gives the old grants back, so this abort too plans nothing.
+The price is that a repair cannot use that room while the change is open, just as it cannot use any other old version's.
+
+Queues do not add up as slots do, so at each port the rest keeps as much of the old segment's rate as fits. For the shared program I first thought of booking all of the node's free slots, which would have
+refused harmless puts. A mark on the program bars only those that would share it. `tests/admission/old_room_test.cpp` has a test for each.
 
 **N551: a chain that was retired during its trial sent two more frames.** Its sink heard `no_grant` for one frame, and then got results for two later ones.
 The retire withdrew the new spec as an abort does, which lets it run until the instant at which the old one would take over. Its grants now drain at once, and the sink hears what it

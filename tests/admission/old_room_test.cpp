@@ -1,5 +1,6 @@
 // The room that is kept during a changeover's trial, in case that is taken back.
 
+#include "admission/plant_change.h"
 #include "bench.h"
 #include "support/obedient_agents.h"
 
@@ -112,6 +113,21 @@ class KeptRoom : public ::testing::Test, protected Bench {
     ASSERT_TRUE(admits({{simulated("old", 1'000, {kEdgeA}, 6'000)}}));
     begin_trial("c", {Retire{"old"}, simulated("new", 1'000, {kEdgeA}, 3'000)});
   }
+  // The lane has room for 10 ms. Gives the grant that the retired chain had.
+  GrantPtr reuse_a_part_of_the_lane() {
+    run_attached("c");
+    EXPECT_TRUE(admits({{simulated("old", 9'000, {kEdgeA})}}));
+    GrantPtr grant = ledger.find("old")->grants.front().grant;
+    begin_trial("c", {Retire{"old"}, simulated("new", 2'000, {kEdgeA})});
+    EXPECT_TRUE(ledger.find("old")->grants.empty());
+    return grant;
+  }
+  bool runs_after_a_cancel() {
+    leader.apply({ledger::Cancel{.change = ledger.find("c")->last_change}});
+    settle_without_frames();
+    settle_without_frames();
+    return ledger.find("old")->state == State::running;
+  }
   bool admits_memory(int memory_mb) { return admits({{simulated("other", 1'000, {kEdgeA}, memory_mb)}}); }
 };
 
@@ -132,7 +148,69 @@ TEST_F(KeptRoom, WhatTheChangeoverHasNotReusedIsThereAfterAnAbort) {
   leader.mend();
   settle_without_frames();
   EXPECT_EQ(ledger.find("old")->state, State::running);
-  EXPECT_TRUE(ledger.tables().nominations.empty());
+  EXPECT_FALSE(ledger.find("old")->old_room);
+}
+
+TEST_F(KeptRoom, AnAbortGivesBackTheOldGrantWithNoPlanner) {
+  const GrantPtr before = reuse_a_part_of_the_lane();
+  EXPECT_TRUE(runs_after_a_cancel());
+  EXPECT_EQ(*ledger.find("old")->grants.front().grant, *before);
+}
+
+TEST_F(KeptRoom, ADrainTakesNoneOfIt) {
+  reuse_a_part_of_the_lane();
+  ASSERT_TRUE(admits({{simulated("guest", 4'500, {kEdgeA, kEdgeC})}}));
+  leader.apply({ledger::SetMode{{node_part(kEdgeC)}, Mode::draining}});
+  leader.mend();
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, NorDoesARepair) {
+  reuse_a_part_of_the_lane();
+  ASSERT_TRUE(admits({{simulated("guest", 4'500, {kEdgeA, kEdgeC})}}));
+  leader.apply({ledger::SetHealth{{{node_part(kEdgeC), Condition::failed, ledger.tables().time_us}}}});
+  leader.mend();
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, ItOutlastsAChangeOfThePlant) {
+  reuse_a_part_of_the_lane();
+  Layout layout = ledger.plant().layout();
+  layout.nodes[kEdgeC].memory_mb = 100;
+  ASSERT_FALSE(leader.apply({std::get<ledger::SetPlant>(change_plant(ledger.tables(), layout))}).refusal);
+  EXPECT_FALSE(admits({{simulated("thief", 4'500, {kEdgeA})}}));
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, ItEndsIfThePlantCouldNoLongerRunThatGrant) {
+  reuse_half_of_the_memory();
+  Layout layout = ledger.plant().layout();
+  layout.nodes[kEdgeA].memory_mb = 4'000;
+  ASSERT_FALSE(leader.apply({std::get<ledger::SetPlant>(change_plant(ledger.tables(), layout))}).refusal);
+  EXPECT_EQ(ledger.occupancy().programs().used_mb(kEdgeA), 3'000);
+}
+
+TEST_F(KeptRoom, NoLaterChainKeepsTheNewProgramInItsMemory) {
+  reuse_half_of_the_memory();
+  Spec sharer = *simulated("sharer", 1'000, {kEdgeA}, 3'000).spec;
+  sharer.stages[0].program = "new";
+  EXPECT_FALSE(admits({{Put{share(sharer)}}}));
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, ItOutlastsARestore) {
+  reuse_half_of_the_memory();
+  ledger::Tables restored = ledger::decode_tables(ledger::encode_tables(ledger.tables(), ledger::Form::backup));
+  ledger::begin_epoch(restored, 2, 1'000);
+  EXPECT_EQ(ledger::Ledger(std::move(restored)).occupancy().programs().used_mb(kEdgeA), 6'000);
+}
+
+TEST_F(KeptRoom, WhatANewChainGivesUpBeforeTheAbortIsKeptToo) {
+  reuse_half_of_the_memory();
+  ASSERT_TRUE(admits({{Retire{"new"}}}));
+  ASSERT_TRUE(ledger.find("new")->grants.empty());
+  EXPECT_FALSE(admits_memory(2'001));
+  EXPECT_TRUE(runs_after_a_cancel());
 }
 
 TEST_F(KeptRoom, ASupersedingChangeGetsTheRestAndKeepsWhatItLeaves) {

@@ -332,6 +332,16 @@ class Aborts(Changes):
         told = self.cluster.get("/v1/history?chain=old")["entries"]
         self.assertEqual([entry["state"] for entry in told if "state" in entry], ["revoked"])
 
+    def test_an_abort_brings_back_a_chain_though_the_plant_has_changed_meanwhile(self):
+        number = self.reuse_a_part_of_a_lane()
+        layout = self.cluster.get("/v1/plant")
+        layout.pop("version", None)
+        next(node for node in layout["nodes"] if node["id"] == "edge-2")["memory_mb"] = 8000
+        self.cluster.call("PUT", "/v1/plant", layout)
+        self.cluster.put(filling("thief", 3000, priority=0), expect=409)
+        self.cluster.cli("cancel", "--id", number)
+        self.cluster.wait_state("old", "running")
+
     def test_an_abort_brings_back_a_chain_whose_room_the_changeover_had_reused_in_part(self):
         number = self.reuse_a_part_of_a_lane()
         thief = self.cluster.request("PUT", "/v1/chains/thief", filling("thief", 3000, priority=0))

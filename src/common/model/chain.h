@@ -96,11 +96,12 @@ struct Holding {
   bool yields_turn = false;  // see ledger/turns.h
   // It serves the sinks that a failure has spared, beside a repair that can be taken back until then.
   Micros stays_until_us = 0;
-  bool is_flagged = false;  // a repair that the final solve of its failure may take back (ledger/hit.h)
+  bool is_flagged = false;   // a repair that the final solve of its failure may take back (ledger/hit.h)
+  bool awaits_room = false;  // its segments need room that a sender may still be using (ledger/freed_room.h)
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
        superseded = 10, avoidable = 11, is_held = 12, is_candidate = 13, is_reported = 14, stopped_us = 15,
        checklist = 16, from_us = 18, until_us = 19, purpose = 61, flaw = 70, yields_turn = 79, stays_until_us = 120,
-       is_flagged = 121);
+       is_flagged = 121, awaits_room = 130);
 };
 
 // A sink on a hosted device is counted by the agent of its host. A repair or a drain may take it to another.
@@ -263,6 +264,14 @@ struct FailedChange {
   TAGS(spec_revision = 1, why = 2);
 };
 
+// The place of a chain whose room has been taken by the changeover that retires it (ledger/old_room.h).
+struct OldRoom {
+  ChangeId change = 0;
+  std::vector<GrantPtr> grants;  // that it gets back after an abort; they are not booked
+  std::vector<GrantPtr> rest;    // booked in their place. They only hold room, and no chain could run on them.
+  TAGS(change = 1, grants = 2, rest = 3);
+};
+
 // What belongs to a chain and not to one of its versions.
 struct ChainRecord {
   Revision revision = 0;
@@ -280,8 +289,11 @@ struct ChainRecord {
   std::vector<NodeIndex> unconfirmed;  // the sources that have yet to confirm it; ascending
   std::vector<ChangeId> aborting;      // the changes that are `aborted` once they have
 
+  std::optional<std::shared_ptr<const OldRoom>> old_room;  // until its committed version has a place again, or is over
+
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
-       duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, is_successor = 110);
+       duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
+       is_successor = 110);
 };
 
 // What a status has only while its chain is in an open change.

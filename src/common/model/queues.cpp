@@ -59,14 +59,14 @@ std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* c
           .sender = segment.sender(plant),
           .message = hops[segment.first].message,
           .pacer = segment.hops.front().pacer,
-          .rate = segment.run().amount,
           .frame_bytes = segment.hops.front().frame_bytes,
           .lag_us = send_window_us(plant, segment.sender(plant)),
           .has_keep_alives = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant))};
       for (const Hop& hop : segment.hops) {
         draw.port = hop.resource;
         draw.queue_us = hop.queue_us;
-        each.push_back(draw);
+        draw.rate = hop.runs.front().amount;  // it differs from port to port only in an OldRoom's rest
+        if (draw.rate > 0) each.push_back(draw);
         draw.input = hop.resource;
         draw.lag_us += travel_us(plant, hop);
       }

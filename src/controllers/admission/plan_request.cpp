@@ -10,7 +10,6 @@
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "ledger/drained_hosts.h"
-#include "ledger/old_room.h"
 #include "model/graph.h"
 #include "model/hosts.h"
 #include "model/protection.h"
@@ -194,8 +193,7 @@ void read_conflicts(const ledger::Ledger& ledger, Request& request) {
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
   const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
   request.nominated = ledger::grants_of(nominations);
-  for (const GrantPtr& rest : ledger::old_room_for(ledger.tables().nominations, request.decide))
-    request.nominated.push_back(rest);
+  for (const GrantPtr& rest : ledger.old_room_for(request.decide)) request.nominated.push_back(rest);
   request.nomination = nominations.empty() ? nullptr : nominations.front();
   if (nominations.empty()) return;
   absl::flat_hash_map<std::string_view, const ledger::Put*> nominees;

@@ -29,6 +29,10 @@ void follow_all(planner::Planner& planner, const std::vector<Update>& updates) {
 void add_updates(std::span<const ledger::StatusChange> changes, std::vector<Update>& updates) {
   for (const auto& [before, after] : changes) {
     for_each_only_in(before, after, [&](const Holding& holding) { updates.push_back({holding.grant, false}); });
+    if (before && before->old_room != after->old_room) {
+      for (const GrantPtr& rest : rest_of_old_room(before.get())) updates.push_back({rest, false});
+      for (const GrantPtr& rest : rest_of_old_room(after.get())) updates.push_back({rest, true});
+    }
     for_each_only_in(after, before, [&](const Holding& holding) { updates.push_back({holding.grant, true}); });
   }
 }
@@ -58,6 +62,7 @@ planner::Planner planner_for(const ledger::Tables& tables) {
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
     for (const Holding& holding : chain->grants) updates.push_back({holding.grant, true});
+    for (const GrantPtr& rest : rest_of_old_room(chain.get())) updates.push_back({rest, true});
   });
   planner.set_attached(tables.programs);
   follow_all(planner, updates);

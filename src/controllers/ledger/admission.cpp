@@ -6,6 +6,7 @@
 
 #include "ledger/drained_hosts.h"
 #include "ledger/ledger.h"
+#include "ledger/old_room.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -230,8 +231,12 @@ Outcome Ledger::run(const Decide& decide) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put != nullptr && !same[index]) grants.insert(grants.end(), put->grants.begin(), put->grants.end());
   }
-  if (!tables_.nominations.empty() && !spares_nominations(decide, grants, reusable(decide))) return {.again = true};
-  const std::optional<Grants> in_the_way = make_room(decide, wishes, grants);
+  const std::vector<GrantPtr> own_room = ledger::old_room_for(decide, wishes);
+  for (const GrantPtr& rest : own_room) occupancy_.release(*rest);
+  std::optional<Grants> in_the_way;
+  if (tables_.nominations.empty() || spares_nominations(decide, grants, reusable(decide)))
+    in_the_way = make_room(decide, wishes, grants);
+  for (const GrantPtr& rest : own_room) occupancy_.book(rest);
   if (!in_the_way) return {.again = true};
   if (yields(grants)) return {.again = true, .waits = true};
   end_nominations_of(decide);

@@ -5,7 +5,6 @@
 
 #include "ledger/candidate.h"
 #include "ledger/ledger.h"
-#include "ledger/old_room.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -135,10 +134,6 @@ void Ledger::advance_changes() {
       break;
     }
   }
-  end_nominations([&](const Nomination& nomination) {
-    return is_old_room(nomination) &&
-           std::ranges::none_of(nomination.later, [&](const Move& lost) { return needs_old_room(find(lost.id)); });
-  });
 }
 
 // A change of one chain moves on within that chain's revision, which halves the revisions of a plain move.

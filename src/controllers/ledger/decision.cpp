@@ -22,6 +22,9 @@ class Ledger::Decision {
     describe_change();
     if (is_open_) open_change();
     if (!change_.chains.empty()) abort_superseded_changes();
+    const bool has_old_room = !change_.chains.empty() && !decide_.at && !tables_.programs->assumed &&
+                              !(in_the_way_.empty() && ledger_.with_old_room_.empty());
+    if (has_old_room) free_rests();
     Outcome outcome{.statuses = std::vector<ChainPtr>(wishes_.size())};
     // Those that free come first, so that no revision is overbooked.
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
@@ -33,7 +36,7 @@ class Ledger::Decision {
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
       if (wishes_[index].put != nullptr && takes_part(wishes_[index])) outcome.statuses[index] = put(wishes_[index]);
     }
-    keep_old_room();
+    if (has_old_room) keep_old_room();
     if (const ChangeId id = finish_change(); id != 0) outcome.changes = {id};
     return outcome;
   }
@@ -161,7 +164,6 @@ class Ledger::Decision {
       if (chain.timed && !wish.keeps_timed) withdraw(tables_, chain, chain.timed);
     } else {
       if (!is_carried_over) place_in(chain) = candidate(Candidate::retire);
-      // After an abort it is placed again, in the room that the new grants free and that keep_old_room has kept.
       if (is_in_the_way(wish)) {
         if (!chain.immediate->has_switched) {
           chain.immediate->from_us = tables_.time_us;
@@ -179,49 +181,52 @@ class Ledger::Decision {
     return ledger_.publish(before, std::move(chain));
   }
 
-  // For the chains that have lost their place to this change, or to one that it supersedes.
+  // The new grants may lie in them.
+  void free_rests() {
+    for (const Wish& wish : wishes_) {
+      if (!wish.chain || !wish.chain->old_room) continue;
+      const OldRoom& room = **wish.chain->old_room;
+      ledger_.set_old_room(ledger_.find(wish.chain->id()), OldRoom{room.change, room.grants});
+    }
+  }
+
+  // The grants that its chain had before this change, or before one that it supersedes: the best one and its twins.
+  [[nodiscard]] std::vector<GrantPtr> lost_place(const Wish& wish) const {
+    if (wish.chain->old_room) return (*wish.chain->old_room)->grants;
+    std::vector<GrantPtr> grants;
+    const Version& old = wish.chain->committed();
+    if (!is_in_the_way(wish) || old.state == State::displaced) return grants;
+    for (const Holding& holding : old.grants) {
+      if (holding.phase != Phase::draining && (grants.empty() || holding.twin == old.grants.front().id))
+        grants.push_back(holding.grant);
+    }
+    return grants;
+  }
+
   void keep_old_room() {
-    // Without agents no change waits for anything, and no planner keeps off nominations.
-    if (tables_.programs->assumed || (in_the_way_.empty() && tables_.nominations.empty())) return;
-    absl::flat_hash_map<std::string, std::vector<GrantPtr>> lost_earlier;
-    for (Move& one : take_old_room(tables_.nominations, decide_)) lost_earlier[one.id] = std::move(one.grants);
-    std::vector<Put> lost;
-    std::vector<GrantPtr> successors;
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
       const Wish& wish = wishes_[index];
       const ChainPtr chain = ledger_.find(id_of(decide_.steps[index]));
-      if (!chain || wish.is_paired) continue;
-      if (const Candidate* own = chain->immediate(); own != nullptr && own->version) {
-        for (const Holding& holding : own->version->grants) successors.push_back(holding.grant);
-      }
-      if (!wish.chain || !needs_old_room(chain)) continue;
-      Put old{.spec = chain->committed().spec};
-      for (const Holding& holding : wish.chain->committed().grants) {
-        if (holding.phase != Phase::draining && in_the_way_.contains(holding.grant))
-          old.grants.push_back(holding.grant);
-      }
-      if (old.grants.empty() && lost_earlier.contains(chain->id())) old.grants = lost_earlier.at(chain->id());
-      if (!old.grants.empty()) lost.push_back(std::move(old));
+      if (!chain || !wish.chain || wish.is_paired || chain->committed().state != State::displaced) continue;
+      if (std::vector<GrantPtr> grants = lost_place(wish); !grants.empty() && is_in(*chain, change_.id))
+        ledger_.set_old_room(chain, OldRoom{change_.id, std::move(grants)});
     }
-    if (lost.empty() && lost_earlier.empty()) return;
-    if (!lost.empty())
-      tables_.nominations.push_back(nominate_old_room(ledger_.occupancy_, tables_.plant->timing(), lost, successors));
-    ledger_.nominated_ = NominationIndex(tables_.nominations);
-    ++tables_.openings;
+    ledger_.are_old_rooms_due_ = true;
   }
 
   // In a changeover, another chain's new grant may be what needs its room.
   void make_way(const Wish& wish) {
-    Draft chain(*wish.chain);
+    const ChainPtr before = ledger_.find(wish.chain->id());
+    Draft chain(*before);
     leave_superseded(wish, chain);
     if (is_interrupted(wish) || chain.committed.over()) stop(tables_, chain);
-    clear_the_way(*wish.chain, chain);
-    ledger_.publish(wish.chain, std::move(chain), Telling::nothing);
+    clear_the_way(*before, chain);
+    ledger_.publish(before, std::move(chain), Telling::nothing);
   }
 
   ChainPtr put(const Wish& wish) {
     const Put& put = *wish.put;
-    const ChainPtr before = decide_.changeover ? ledger_.find(put.spec->id) : wish.chain;
+    const ChainPtr before = tables_.revision >= change_.id ? ledger_.find(put.spec->id) : wish.chain;
     Draft chain = before ? Draft(*before) : Draft(put.spec);
     const bool is_carried_over = leave_superseded(wish, chain);
     if (!decide_.at) chain.failed_change.reset();

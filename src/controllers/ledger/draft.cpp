@@ -146,7 +146,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
 
 bool same_status(const Chain& before, const Draft& after) {
   const auto look = [](const ChainRecord& one) {
-    return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting);
+    return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room);
   };
   if (look(before) != look(after) || !same_version(before.committed(), after.committed)) return false;
   if (!before.versions) return !after.immediate && !after.timed;

@@ -53,6 +53,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
     if (expiries_.contains({first_expiry(*chain), chain->revision}))
       throw DecodeError("two stored statuses have one revision");
     replace_expiry(nullptr, *chain);
+    rebook_old_room(nullptr, *chain);
     contention_.update(tables_, *chain);
   });
   nominated_ = NominationIndex(tables_.nominations);
@@ -86,6 +87,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
     }
     advance_changes();
   }
+  tend_old_rooms();
 }
 
 void Ledger::rewind(const Tables& earlier, std::span<const StatusChange> changes, std::span<const PartIndex> parts) {
@@ -102,6 +104,7 @@ void Ledger::rewind(const Tables& earlier, std::span<const StatusChange> changes
     CHECK(before != nullptr);
     for_each_only_in(after, before, [&](const Holding& holding) { occupancy_.release(*holding.grant); });
     for_each_only_in(before, after, [&](const Holding& holding) { occupancy_.book(holding.grant); });
+    rebook_old_room(after.get(), *before);
     replace_expiry(after.get(), *before);
     contention_.update(tables_, *before);
     store_.store(tables_, before);
@@ -189,6 +192,7 @@ Outcome Ledger::apply(const Command& command) {
   if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
   stamp_.author.reset();
   advance_changes();
+  tend_old_rooms();
   outcome.revision = tables_.revision;
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
@@ -307,6 +311,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   }
   settle(tables_, before.get(), draft);
   advance_alone(before.get(), draft);
+  if (draft.committed.state != State::displaced) draft.old_room.reset();
   for (const auto& [id, grant] : added) {
     if (draft.find_grant(id).holding == nullptr) occupancy_.release(*grant);
   }
@@ -326,7 +331,10 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
     if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;
     count_opening(holding.grant.get());
     occupancy_.release(*holding.grant);
+    are_old_rooms_due_ |= holding.is_candidate;
   }
+  are_old_rooms_due_ |= after.old_room && before->immediate() != nullptr && after.immediate() == nullptr;
+  rebook_old_room(before.get(), after);
   if (std::ranges::count(after.grants, Phase::draining, &Holding::phase) > 0 || first_expiry(after) != kNever)
     ++tables_.openings;
   after.revision = ++tables_.revision;

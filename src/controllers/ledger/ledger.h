@@ -91,6 +91,8 @@ class Ledger {
   [[nodiscard]] std::vector<bool> unchanged(const Decide& decide) const;
   // The grants whose room the request may take if it has to (ledger/request.h).
   [[nodiscard]] std::vector<GrantPtr> reusable(const Decide& decide) const;
+  // The room that is kept for the chains which the request names, and which it may use (ledger/old_room.h).
+  [[nodiscard]] std::vector<GrantPtr> old_room_for(const Decide& decide) const;
   // Whether the request's grants would take room that a displaced chain is waiting for. Applying it checks this again.
   [[nodiscard]] bool must_wait(const Decide& decide) const;
   // The nominations that name one of the request's ids.
@@ -159,6 +161,11 @@ class Ledger {
                                         const std::vector<GrantPtr>& yielding);
   void end_nominations(absl::FunctionRef<bool(const Nomination&)> ends);
   void end_nominations_of(const Decide& decide);
+  void rebook_old_room(const Chain* before, const Chain& after);
+  ChainPtr set_old_room(const ChainPtr& before, std::optional<OldRoom> room);
+  bool return_to_old_room(const ChainPtr& before);
+  void tend_old_rooms();
+  void tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains);
   void resettle(const std::vector<PartIndex>& parts);
   void weigh_stakes(std::span<const PartIndex> parts, bool any);
   void free_lost_grants(std::span<ChainPtr> chains);
@@ -189,6 +196,8 @@ class Ledger {
   Occupancy occupancy_;
   Contention contention_;
   NominationIndex nominated_;
+  absl::btree_set<std::string> with_old_room_;
+  bool are_old_rooms_due_ = false;  // only within one command
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   // Present statuses, by when their next grant has drained and then by revision.

@@ -6,7 +6,6 @@
 #include "ledger/drained_hosts.h"
 #include "ledger/home.h"
 #include "ledger/ledger.h"
-#include "ledger/old_room.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -68,7 +67,6 @@ std::vector<GrantPtr> grants_of(std::span<const NominationPtr> nominations) {
   std::vector<GrantPtr> grants;
   for (const NominationPtr& nomination : nominations) {
     for (const Put& put : nomination->puts) grants.insert(grants.end(), put.grants.begin(), put.grants.end());
-    if (is_old_room(*nomination)) continue;
     for (const Move& move : nomination->later) grants.insert(grants.end(), move.grants.begin(), move.grants.end());
   }
   return grants;
@@ -80,8 +78,6 @@ NominationIndex::NominationIndex(std::span<const NominationPtr> nominations) {
     for (const GrantPtr& grant : grants_of({&nomination, 1})) {
       for (const Hop& hop : grant->hops) by_resource_[hop.resource].push_back(grant);
     }
-    // Old room belongs to no request as a whole, and no refusal ends it.
-    if (is_old_room(*nomination)) continue;
     for (const Put& put : nomination->puts) by_id_.emplace(put.spec->id, nomination);
   }
 }
@@ -115,8 +111,7 @@ std::vector<GrantPtr> NominationIndex::rivals(std::span<const GrantPtr> grants) 
 bool Ledger::spares_nominations(const Decide& decide, const std::vector<GrantPtr>& grants,
                                 const std::vector<GrantPtr>& yielding) {
   const std::vector<GrantPtr> own = grants_of(nominated_.of(decide));
-  const std::vector<GrantPtr> rivals =
-      without(without(nominated_.rivals(grants), own), old_room_for(tables_.nominations, decide));
+  const std::vector<GrantPtr> rivals = without(nominated_.rivals(grants), own);
   // Its own nominated grants were checked when they were made. Later nominations may overlap the chains that are
   // still leaving, which would count that room twice.
   if (rivals.empty() || std::ranges::equal(own, grants, [](const auto& a, const auto& b) { return *a == *b; }))
@@ -194,6 +189,7 @@ Outcome Ledger::nominate(const Decide& decide, const std::vector<bool>& same) {
 
   std::vector<GrantPtr> booked;
   std::vector<GrantPtr> yielding = reusable(decide);
+  std::ranges::copy(old_room_for(decide), std::back_inserter(yielding));
   for (const Move& move : decide.moves) {
     const ChainPtr chain = find(move.id);
     if (!chain || (move.wave == 0 && !book_move(move, decide))) break;

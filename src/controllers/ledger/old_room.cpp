@@ -1,21 +1,23 @@
 #include "ledger/old_room.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <algorithm>
+#include <ranges>
+
+#include "analysis/service.h"
+#include "ledger/ledger.h"
+#include "model/chain_diff.h"
+#include "model/loans.h"
+#include "model/segment.h"
 
 namespace hollowmere::ledger {
 namespace {
 
-using Ids = absl::flat_hash_set<std::string_view>;
-
-Ids ids_with_a_claim(std::span<const NominationPtr> nominations, const Decide& decide) {
-  Ids ids;
-  if (decide.at || std::ranges::none_of(nominations, [](const NominationPtr& one) { return is_old_room(*one); }))
-    return ids;
-  for (const Step& step : decide.steps) ids.insert(id_of(step));
-  return ids;
+// With a key of its own, a rest shares no slot, pacer or program with any other grant.
+ChainKey next_key(const OldRoom& room) {
+  return key_of_name(fmt::format("rest {} of {}", room.rest.size(), room.grants.front()->chain));
 }
 
 // How much of one resource is in use. The amounts repeat, as in Occupancy::row.
@@ -24,14 +26,20 @@ struct Level {
   std::int64_t memory_mb = 0;
 };
 
-Level level_of(const Occupancy& occupancy, ResourceIndex resource) {
-  const std::span<const std::int32_t> row = occupancy.row(resource);
-  return {{row.begin(), row.end()},
-          is_link_resource(resource) ? 0 : occupancy.programs().used_mb(index_of_resource(resource))};
+Level level_within_capacity(const Occupancy& occupancy, const Plant& plant, ResourceIndex resource) {
+  Level level;
+  for (const std::int32_t amount : occupancy.row(resource))
+    level.amounts.push_back(std::min(amount, plant.capacity(resource)));
+  if (!is_link_resource(resource)) {
+    const NodeIndex node = index_of_resource(resource);
+    level.memory_mb =
+        std::min<std::int64_t>(occupancy.programs().used_mb(node), plant.nodes()[node].memory_mb.value_or(INT32_MAX));
+  }
+  return level;
 }
 
-// Raises `held` to `needed`, and gives a grant for the difference. Null if there is none.
-GrantPtr top_up(Level& held, Level needed, ResourceIndex resource, const std::string& id, const Timing& timing) {
+// Raises `held` to `needed`, and adds the difference to the rest.
+void keep_slots(Level& held, Level needed, ResourceIndex resource, const Timing& timing, OldRoom& room) {
   Hop hop{.resource = resource};
   const auto slots = static_cast<std::int32_t>(needed.amounts.size());
   for (std::int32_t slot = 0; slot < slots; ++slot) {
@@ -48,79 +56,187 @@ GrantPtr top_up(Level& held, Level needed, ResourceIndex resource, const std::st
   }
   const auto more_mb = static_cast<std::int32_t>(needed.memory_mb - held.memory_mb);
   held = {std::move(needed.amounts), std::max(held.memory_mb, needed.memory_mb)};
-  if (hop.runs.empty() && more_mb <= 0) return nullptr;
+  if (hop.runs.empty() && more_mb <= 0) return;
   if (hop.runs.empty()) hop.runs.push_back({0, 1, 0});  // planners expect every job to have a run
-  // With a key of its own, it shares no slot and no program with any other grant.
-  const auto key = key_of_name(fmt::format("old room of {} on {}", id, resource));
-  Grant rest{.period_us = (slots > 0 ? slots : timing.slots()) * timing.slot_us, .hops = {hop}, .chain = key};
-  if (more_mb > 0) rest.programs.push_back({index_of_resource(resource), key, more_mb});
-  return std::make_shared<const Grant>(std::move(rest));
+  Grant rest{
+      .period_us = (slots > 0 ? slots : timing.slots()) * timing.slot_us, .hops = {hop}, .chain = next_key(room)};
+  if (more_mb > 0) rest.programs.push_back({index_of_resource(resource), rest.chain, more_mb});
+  room.rest.push_back(std::make_shared<const Grant>(std::move(rest)));
+}
+
+// Queues do not add up as slots do. So at each port this keeps as much of the segment's rate as fits, and books that.
+void keep_segment(Occupancy& occupancy, const Grant& old, const Segment& segment, OldRoom& room) {
+  Grant rest{.period_us = old.period_us, .hops = {segment.hops.begin(), segment.hops.end()}, .chain = next_key(room)};
+  for (Hop& hop : rest.hops) hop.runs.front().amount = 0;
+  for (Hop& hop : rest.hops) {
+    const auto fits = [&](std::int32_t rate) {
+      hop.runs.front().amount = rate;
+      const bool is_within = occupancy.book(std::make_shared<const Grant>(rest));
+      occupancy.release(rest);
+      return is_within;
+    };
+    if (fits(segment.run().amount)) continue;
+    const auto rates = std::views::iota(1, segment.run().amount + 1);
+    hop.runs.front().amount = *std::ranges::partition_point(rates, fits) - 1;
+  }
+  occupancy.book(room.rest.emplace_back(std::make_shared<const Grant>(std::move(rest))));
+}
+
+// The programs that only the successors load, by node. The successors are not booked.
+using Loans = absl::flat_hash_map<NodeIndex, std::vector<ProgramUse>>;
+
+Loans loans_of(const Occupancy& occupancy, std::span<const GrantPtr> successors) {
+  Loans loans;
+  for (const GrantPtr& grant : successors) {
+    for (const ProgramUse& use : grant->programs) {
+      if (occupancy.programs().find(use.node, use.program).value_or(0) < use.memory_mb)
+        loans[use.node].push_back({use.node, mark_of_loan(use.program)});
+    }
+  }
+  return loans;
+}
+
+// Moves the marks for the nodes on which the room has memory into its rest.
+void mark_loans(Loans& loans, OldRoom& room) {
+  for (const GrantPtr& grant : room.grants) {
+    for (const ProgramUse& use : grant->programs) {
+      if (use.memory_mb == 0 || !loans.contains(use.node)) continue;
+      room.rest.push_back(std::make_shared<const Grant>(Grant{.period_us = grant->period_us,
+                                                              .hops = {{node_resource(use.node), {{0, 1, 0}}}},
+                                                              .chain = next_key(room),
+                                                              .programs = loans.extract(use.node).mapped()}));
+    }
+  }
+}
+
+bool has_same_rest(const OldRoom& one, const OldRoom& other) {
+  return std::ranges::equal(one.rest, other.rest, [](const GrantPtr& a, const GrantPtr& b) { return *a == *b; });
 }
 
 }  // namespace
 
-std::vector<GrantPtr> old_room_for(std::span<const NominationPtr> nominations, const Decide& decide) {
-  const Ids ids = ids_with_a_claim(nominations, decide);
+std::vector<GrantPtr> old_room_for(const Decide& decide, const Wishes& wishes) {
   std::vector<GrantPtr> grants;
-  for (const NominationPtr& nomination : nominations) {
-    if (!is_old_room(*nomination)) continue;
-    for (const Put& rest : nomination->puts) {
-      if (ids.contains(rest.spec->id)) grants.insert(grants.end(), rest.grants.begin(), rest.grants.end());
-    }
+  for (const Wish& wish : wishes) {
+    if (!decide.at) std::ranges::copy(rest_of_old_room(wish.chain.get()), std::back_inserter(grants));
   }
   return grants;
 }
 
-std::vector<Move> take_old_room(std::vector<NominationPtr>& nominations, const Decide& decide) {
-  const Ids ids = ids_with_a_claim(nominations, decide);
-  const auto is_named = [&](const Move& lost) { return ids.contains(lost.id); };
-  std::vector<Move> taken;
-  std::vector<NominationPtr> reduced;
-  std::erase_if(nominations, [&](const NominationPtr& nomination) {
-    if (!is_old_room(*nomination) || std::ranges::none_of(nomination->later, is_named)) return false;
-    Nomination others{.until_us = kNever};
-    for (std::size_t index = 0; index < nomination->later.size(); ++index) {
-      const Move& lost = nomination->later[index];
-      (is_named(lost) ? taken : others.later).push_back(lost);
-      if (!is_named(lost)) others.puts.push_back(nomination->puts[index]);
-    }
-    if (!others.puts.empty()) reduced.push_back(std::make_shared<const Nomination>(std::move(others)));
-    return true;
-  });
-  nominations.insert(nominations.end(), reduced.begin(), reduced.end());
-  return taken;
-}
-
-NominationPtr nominate_old_room(Occupancy& occupancy, const Timing& timing, std::span<const Put> lost,
-                                std::span<const GrantPtr> successors) {
-  const auto for_each_resource = [](const Put& old, auto visit) {
-    for (const GrantPtr& grant : old.grants) {
-      for (const Hop& hop : grant->hops) visit(hop.resource);
+void work_out_rests(Occupancy& occupancy, const Plant& plant, std::span<OldRoom> rooms,
+                    std::span<const GrantPtr> successors) {
+  const auto for_each_resource_with_slots = [](const OldRoom& room, auto visit) {
+    for (const GrantPtr& grant : room.grants) {
+      for (const Hop& hop : grant->hops) {
+        if (!hop.is_paced()) visit(hop.resource);
+      }
     }
   };
   absl::flat_hash_map<ResourceIndex, Level> held;
-  for (const Put& old : lost) {
-    for_each_resource(old, [&](ResourceIndex resource) {
-      if (!held.contains(resource)) held.emplace(resource, level_of(occupancy, resource));
+  for (OldRoom& room : rooms) {
+    room.rest.clear();
+    for_each_resource_with_slots(room, [&](ResourceIndex resource) {
+      if (!held.contains(resource)) held.emplace(resource, level_within_capacity(occupancy, plant, resource));
     });
+    for (const GrantPtr& grant : room.grants) {
+      for (const Segment& segment : segments_of(grant->hops)) keep_segment(occupancy, *grant, segment, room);
+    }
   }
-  Nomination nomination{.until_us = kNever};
+  for (const OldRoom& room : rooms) {
+    for (const GrantPtr& segment : room.rest) occupancy.release(*segment);
+  }
   // The abort is played through, one chain at a time.
   for (const GrantPtr& grant : successors) occupancy.release(*grant);
-  for (const Put& old : lost) {
-    for (const GrantPtr& grant : old.grants) occupancy.book(grant);
-    nomination.later.push_back({.id = old.spec->id, .grants = old.grants});
-    Put& rest = nomination.puts.emplace_back(Put{.spec = old.spec});
-    for_each_resource(old, [&](ResourceIndex resource) {
-      if (GrantPtr more = top_up(held.at(resource), level_of(occupancy, resource), resource, old.spec->id, timing))
-        rest.grants.push_back(std::move(more));
+  Loans loans = loans_of(occupancy, successors);
+  for (OldRoom& room : rooms) {
+    mark_loans(loans, room);
+    for (const GrantPtr& grant : room.grants) occupancy.book(grant);
+    for_each_resource_with_slots(room, [&](ResourceIndex resource) {
+      keep_slots(held.at(resource), level_within_capacity(occupancy, plant, resource), resource, plant.timing(), room);
     });
   }
-  for (const Put& old : lost) {
-    for (const GrantPtr& grant : old.grants) occupancy.release(*grant);
+  for (const OldRoom& room : rooms) {
+    for (const GrantPtr& grant : room.grants) occupancy.release(*grant);
   }
   for (const GrantPtr& grant : successors) occupancy.book(grant);
-  return std::make_shared<const Nomination>(std::move(nomination));
+}
+
+std::vector<GrantPtr> Ledger::old_room_for(const Decide& decide) const {
+  return with_old_room_.empty() ? std::vector<GrantPtr>() : ledger::old_room_for(decide, wishes_of(*this, decide));
+}
+
+void Ledger::rebook_old_room(const Chain* before, const Chain& after) {
+  if (before != nullptr ? before->old_room == after.old_room : !after.old_room) return;
+  for (const GrantPtr& rest : rest_of_old_room(before)) {
+    count_opening();
+    occupancy_.release(*rest);
+  }
+  for (const GrantPtr& rest : rest_of_old_room(&after)) occupancy_.book(rest);
+  after.old_room ? void(with_old_room_.insert(after.id())) : void(with_old_room_.erase(after.id()));
+}
+
+ChainPtr Ledger::set_old_room(const ChainPtr& before, std::optional<OldRoom> room) {
+  Draft chain(*before);
+  chain.old_room.reset();
+  if (room) chain.old_room = std::make_shared<const OldRoom>(std::move(*room));
+  return publish(before, std::move(chain), Telling::nothing);
+}
+
+// False if its old grants do not fit yet, or their path takes no grants.
+bool Ledger::return_to_old_room(const ChainPtr& before) {
+  const OldRoom& room = **before->old_room;
+  if (!std::ranges::all_of(room.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }) ||
+      !book_instead(room.grants, room.rest))
+    return false;
+  Draft chain(*before);
+  chain.old_room.reset();
+  add_grants(chain, chain.committed, room.grants);
+  publish(before, std::move(chain));
+  return true;
+}
+
+// Brings the old rooms up to date, after a change has been made or aborted, one of its grants has gone, or the plant
+// has changed.
+void Ledger::tend_old_rooms() {
+  if (!std::exchange(are_old_rooms_due_, false)) return;
+  absl::btree_map<ChangeId, std::vector<ChainPtr>> by_change;
+  for (const std::string& id : with_old_room_) by_change[(*find(id)->old_room)->change].push_back(find(id));
+  for (auto& [change, chains] : by_change) tend_old_rooms(change, std::move(chains));
+  are_old_rooms_due_ = false;
+  advance_changes();
+}
+
+void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
+  std::vector<GrantPtr> successors;
+  const ChangePtr change = find_change(id);
+  for (const std::string& name : change ? change->chains : std::span<const std::string>()) {
+    const ChainPtr chain = find(name);
+    for (const Holding& holding : chain ? chain->grants : std::span<const Holding>()) {
+      if (holding.is_candidate && !chain->is_upcoming(holding)) successors.push_back(holding.grant);
+    }
+  }
+  std::erase_if(chains, [&](const ChainPtr& chain) {
+    const bool is_proven = std::ranges::none_of((*chain->old_room)->grants, [&](const GrantPtr& grant) {
+      return any_part(plant(), *grant, [&](PartIndex part) { return !plant().has_part(part); }) ||
+             (!grant->is_fallback() && analysis::grant_fault(plant(), *chain->committed().spec, *grant));
+    });
+    const bool is_back = chain->immediate() == nullptr;
+    if (is_proven && is_back && chain->committed().has_no_place && return_to_old_room(chain)) return true;
+    // With nothing left to wait for, a repair may use that room.
+    if (is_proven && !(is_back && successors.empty())) return false;
+    set_old_room(chain, std::nullopt);
+    return true;
+  });
+  std::vector<OldRoom> rooms;
+  for (const ChainPtr& chain : chains) {
+    for (const GrantPtr& rest : rooms.emplace_back(**chain->old_room).rest) occupancy_.release(*rest);
+  }
+  work_out_rests(occupancy_, plant(), rooms, successors);
+  for (std::size_t index = 0; index < chains.size(); ++index) {
+    const OldRoom& present = **chains[index]->old_room;
+    for (const GrantPtr& rest : present.rest) occupancy_.book(rest);
+    if (!has_same_rest(present, rooms[index])) set_old_room(chains[index], std::move(rooms[index]));
+  }
 }
 
 }  // namespace hollowmere::ledger

@@ -102,6 +102,7 @@ void Ledger::replay_statuses(const Effects& effects) {
       occupancy_.release(*holding.grant);
       std::erase(doubtful, holding.grant);
     }
+    rebook_old_room(before.get(), *after);
     for (const Holding& holding : after->grants) {
       if (!holds(before.get(), holding) && !occupancy_.book(holding.grant)) doubtful.push_back(holding.grant);
     }

@@ -112,6 +112,7 @@ Outcome Ledger::run(const SetPlant& set) {
   contention_.on_new_plant(*next);
   store_.renew_links(tables_);
   follow_plant(set, *previous);
+  are_old_rooms_due_ = true;
   weigh_stakes({}, true);
   count_opening();
   return {};

@@ -6,6 +6,7 @@
 #include "analysis/hop_timing.h"
 #include "analysis/proof.h"
 #include "model/frames.h"
+#include "model/loans.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -198,6 +199,12 @@ float CostModel::load_cost(NodeIndex node) const {
   // Kept room can overbook a node's memory, and then the ledger takes not even a stage that adds none.
   const std::int64_t more_mb = std::max(0, stage_->memory_mb - loaded_mb.value_or(0));
   if (limit_mb && bookings_.programs().used_mb(node) + more_mb > *limit_mb) return kUnusable;
+  if (limit_mb && loaded_mb && bookings_.programs().find(node, mark_of_loan(program_))) {
+    const auto loads_it = [&](const GrantPtr& own) {
+      return std::ranges::count(own->programs, ProgramUse{node, program_, stage_->memory_mb}) > 0;
+    };
+    if (std::ranges::none_of(bookings_.booked_for(key_of_name(spec_->id)), loads_it)) return kUnusable;
+  }
   return filter_.prefers_loaded && !loaded_mb && stage_->startup_us > 0 ? kColdStart : 0;
 }
 

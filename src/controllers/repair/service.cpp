@@ -16,6 +16,9 @@ void Service::reset(const ledger::Ledger& ledger) {
 void Service::on_change(const ledger::Ledger& ledger, const ledger::StatusChange& change) {
   for_each_only_in(change.before, change.after,
                    [&](const Holding& holding) { queue_.on_freed(ledger.tables(), holding.grant); });
+  if (!change.after->old_room) {
+    for (const GrantPtr& rest : rest_of_old_room(change.before.get())) queue_.on_freed(ledger.tables(), rest);
+  }
   queue_.on_change(ledger.tables(), *change.after);
 }
 
