@@ -29,7 +29,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 - Healing's homecoming ends after 2.5 s, which slow programs can pass, and it seeks room for only eight chains ([healing](healing.md#open)).
 - Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 and 12 of 12,492 did at normal priority, and none at real-time priority ([every-frame](every-frame.md#changes-on-full-nodes)).
 - The log goes before event streams only in the host's own queue, and only if that heeds priorities ([overload](overload.md#a-full-link)).
-- Plants with passive switches can be planned but not run, and their paths are not held to what a switch can be set up for ([segments](segments.md#left-for-the-agents)).
+- Plants with passive switches can be planned but not run ([segments](segments.md#left-for-the-agents)).
 - A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
 - Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).

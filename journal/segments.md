@@ -56,7 +56,7 @@ more than half their packets without pacing, and some with too small a memory.
 
 ## Left for the agents
 
-- **Paths are not pinned.** The planner takes any path, while switches that are configured once offer only a few trees or routes. Coloured greedily afterwards, the full ledgers of the steelworks, `rooms`,
-  `rings` and `campus` need 10, 10, 5 and 7 VLANs, or at most 3 addresses for a receiver. But those must be chosen before the chains are known, and the planner held to them. That will cost some capacity.
 - **`gap_us` across a segment is an estimate.** It takes the way back for as long as the way there, and assumes that the sender starts the right fallback.
-- **Keep-alives book nothing yet,** and freed room is given away at once.
+- **Freed room** is given away at once.
+
+Pinned paths and the booking of keep-alives came next, and have [a page of their own](ways.md).

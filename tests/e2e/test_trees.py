@@ -76,7 +76,7 @@ class Trees(Planned):
             plant["links"] = [link | {"a": link["b"], "b": link["a"]} for link in reversed(plant["links"])]
             self.assertEqual(self.trees_of(plant), trees)
         # Users' switches are configured with such trees. Once this is released, it must never change.
-        self.assertEqual(digest.hexdigest()[:16], "822b44e64a6da932")
+        self.assertEqual(digest.hexdigest()[:16], "82f01a4ccbb876f1")
 
     def test_stated_ones_stay_as_they_are_when_cables_come_and_go(self):
         for dice in map(random.Random, range(40)):

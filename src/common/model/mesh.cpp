@@ -14,6 +14,8 @@
 namespace hollowmere {
 namespace {
 
+// Each tree adds to the tables of all switches. More than these must open much new room, as a further spine does.
+constexpr std::size_t kUsualHubTrees = 8;
 constexpr std::int64_t kStepsInQueue = 8;  // for each entry, which takes about as long as so many tries of a trunk
 
 std::int64_t whole_mbps(const Link& trunk) { return std::max<std::int64_t>(std::llround(std::ceil(trunk.mbps)), 1); }
@@ -115,12 +117,13 @@ void Mesh::add_hub_trees(std::size_t most, bool is_new) {
     for (const std::uint32_t hub : hubs) {
       if (trees_.size() >= most) return;
       Tree tree(trunks_.size());
-      bool has_unused = false;
+      std::size_t unused = 0;
       for (const std::uint32_t trunk : shortest_paths(hub, all, std::nullopt)) {
         tree[trunk] = true;
-        has_unused |= trunks_[trunk].uses == 0;
+        unused += trunks_[trunk].uses == 0 ? 1 : 0;
       }
-      if (!has_unused && (!is_new || std::ranges::count(trees_, tree) > 0)) continue;
+      if (trees_.size() >= kUsualHubTrees && 4 * unused < switches_.size()) continue;
+      if (unused == 0 && (!is_new || std::ranges::count(trees_, tree) > 0)) continue;
       add(std::move(tree));
       has_added = true;
     }

@@ -84,7 +84,9 @@ class _Mesh:
             for hub in hubs:
                 if len(self.trees) < most:
                     tree = self._paths(hub, self._ports)
-                    if not all(self._uses[name] for name in tree) or is_new and tree not in self.trees:
+                    unused = sum(not self._uses[name] for name in tree)
+                    is_of_use = unused or is_new and tree not in self.trees
+                    if is_of_use and (len(self.trees) < 8 or 4 * unused >= len(self._ports)):
                         self.add(tree)
             is_new = False
 
