@@ -15,7 +15,7 @@
 #include "agent_host/payload_socket.h"
 #include "base/check.h"
 #include "carrier/carrier.h"
-#include "carrier/segments.h"
+#include "carrier/packets.h"
 #include "net/datagram_sender.h"
 
 namespace hollowmere::bench {
@@ -57,8 +57,8 @@ class Bare {
   }
 
  private:
-  static constexpr std::size_t kDatagram = carrier::kSegmentBytes;
-  static constexpr std::size_t kBatch = carrier::kMostSegments;
+  static constexpr std::size_t kDatagram = carrier::datagram_bytes(kFramePayload);
+  static constexpr std::size_t kBatch = carrier::kMostPackets;
 
   int point_at(const Buffer& buffer, std::size_t at) {
     int count = 0;
@@ -83,9 +83,11 @@ class Bare {
 struct End final : carrier::Host {
   explicit End(Buffer bytes) : memory(std::move(bytes)) { socket.open(keys, contact); }
 
-  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override {
-    socket.send(to, head, payload);
+  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+              std::span<const std::byte> payload) override {
+    socket.send(to, route, head, payload);
     has_sent = true;
+    return 0;  // nothing is paced here
   }
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return memory; }
   void call(const attachment::Program& /*program*/, attachment::Turn turn) override {

@@ -1,7 +1,21 @@
 # K5: a flood by whoever can read a link
 
-**Found by** reading. It is open, and has no marked test. It was called a limit for a while, by the argument below, but a flood that leaves the cable room uses up the agent's time too.
+**Found by** reading. It was called a limit for a while, since a socket filter cannot check a seal and such a sender can fill the cable anyway. That excused too much.
+A second reading found four harms that needed no full cable. They are mended.
 
-Whoever can read a link can copy the mark by which the kernel tells real frames from a flood. A socket filter cannot check a seal, and a mark that changes is copied as
-quickly. Even a filter that could would not help, since such a sender can fill the cable itself.
-`Payloads.ThatAreForgedWithTheRightMarkAreNeverHandedOn` checks what does hold.
+| Harm | Cause | Now |
+|---|---|---|
+| A flood on one link cost the frames of all the agent's links. | All neighbours used one label, the receiver's, and shared one buffer. | Each pair has its own label. The kernel sends those that are being forged to a side socket. |
+| One forged packet spoiled each parcel, with no flood at all. | Parcels were numbered in order, so the next number could be sent ahead. | A parcel is named by the end of its seal. |
+| Unfinished forgeries pushed real parcels out of the table of open ones. | There was one table. | The side socket has its own. |
+| Anybody could crowd out keep-alives, without reading any link. | Their port had no guard. | It has the same one. |
+
+**Setting aside, not dropping.** Dropping a suspect label would let 200 forgeries a second cut a link that now loses nothing to them. The side socket gets at most half of the thread's time,
+since Linux stops a real-time thread that never sleeps for 50 ms in each second.
+
+**What counts as a forgery.** Counting the packets that never became a parcel would suspect a neighbour whenever packets are lost, as in an overload. So each parcel that begins counts,
+and each one that opens takes off as many as its sealed number shows to have been sent.
+
+**What is left,** and why it stays listed: a flood that outruns the side socket's reader costs the frames of the link whose label it copies. To prevent that, the kernel would have to check a seal and a
+replay window for each packet, which takes IPsec or a privileged filter. The flood's first moments, until 200 forgeries have been read, still share the main buffer.
+The tests are in `tests/agent_host`.

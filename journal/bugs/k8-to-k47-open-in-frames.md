@@ -22,6 +22,16 @@ written the arguments that some cannot be mended has read them again.
 | K44 | It holds while results are told in order. A put could be refused for it, which would help nobody. | Yes |
 | K47 | A late turn must either be cut, or delay its neighbour, or overlap it. An agent cannot stop a program at work. | Yes |
 
+## K32 and K47 in 0.5.0
+
+**K47 is mended where the next turn has time to spare.** It waits while a late turn is still within its booked time (`carrier/lanes.h`, `tests/agent/lanes_test.cpp`). It spends at most half of its own
+slack on that, since it needs the rest for its own jitter, and on a host with spare cores the overlap would have done no harm. It never waits for an overrun.
+The marked test has a plant that declares no jitter, so its grants have no slack, and it still fails. The only other choice there is to drop the late turn. Every turn starts some
+microseconds late, so on a full lane that would drop them all.
+
+**K32 is not mended.** Both marked tests have a deadline with room, which their grants do not use. So a system could do better, by giving a late frame time that nobody has booked.
+That needs each agent to know its lanes' and links' free slots, and a sink that waits beyond the last booked arrival. Neither was built.
+
 ## What was tried
 
 Each was built and run in the agents' rig, and none was kept.

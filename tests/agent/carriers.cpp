@@ -44,19 +44,23 @@ class Carriers::Machine final : public carrier::Host {
     if (!report.outcomes.empty() || !report.observations.empty() || !report.delays.empty() ||
         !report.lossy_ports.empty() || !report.port_uses.empty() || !report.turns.empty())
       process.agent->on_carrier(report, now);
+    std::ranges::copy(report.sheddings, std::back_inserter(all_.reported.sheddings));
+    std::ranges::copy(report.lossy_ports, std::back_inserter(all_.reported.lossy_ports));
     std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
     std::ranges::copy(report.turns, std::back_inserter(all_.reported.turns));
     std::ranges::copy(report.run_times, std::back_inserter(all_.reported.run_times));
   }
 
-  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override {
-    all_.sent.push_back(
-        {address_, to, Decoder(head).get<carrier::ParcelHead>(), payload.size(), all_.rig_.plant_time()});
+  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+              std::span<const std::byte> payload) override {
+    all_.sent.push_back({address_, to, Decoder(head).get<carrier::ParcelHead>(), payload.size(), all_.rig_.plant_time(),
+                         route, head.size()});
     std::string parcel(head);
     parcel.append(reinterpret_cast<const char*>(payload.data()), payload.size());
     for (const Micros delay_us : all_.delays(all_.sent.back()))
       all_.machine_of(all_.rig_.at(std::stoi(to)))
           .parcels.emplace(all_.rig_.now() + delay_us, std::pair(address_, parcel));
+    return all_.rig_.now();
   }
 
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
@@ -139,6 +143,8 @@ void Carriers::restart(NodeIndex node) { machines_.erase(Rig::address_of(rig_.at
 void Carriers::set_processes(NodeIndex node, const attachment::Program& program, std::size_t processes) {
   machine_of(rig_.at(node)).core.on_programs({.presence = {{program, processes}}}, rig_.now());
 }
+
+carrier::Carrier& Carriers::core_at(NodeIndex node) { return machine_of(rig_.at(node)).core; }
 
 void Carriers::inject(NodeIndex node, const std::string& from, std::string_view parcel) {
   carrier::Carrier& core = machine_of(rig_.at(node)).core;

@@ -37,6 +37,8 @@ class Carriers {
     carrier::ParcelHead head;
     std::size_t payload_bytes = 0;
     Micros at_us = 0;
+    net::DatagramRoute route;
+    std::size_t head_bytes = 0;
   };
   struct Heard {
     std::string chain;
@@ -55,6 +57,7 @@ class Carriers {
   // After Rig::restart.
   void restart(NodeIndex node);
   void set_processes(NodeIndex node, const attachment::Program& program, std::size_t processes);
+  carrier::Carrier& core_at(NodeIndex node);
   // As if `from` had sent it to the node's agent.
   void inject(NodeIndex node, const std::string& from, std::string_view parcel);
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "carrier/segments.h"
+#include "carrier/packets.h"
 #include "model/protection.h"
 #include "net/sealer.h"
 #include "simulator/physics.h"
@@ -808,7 +808,7 @@ TEST(LargeMessages, FitTheirSlotsWithAllTheirHeadersEvenAtOneFrameInEach) {
   EXPECT_THAT(works.misses(), IsEmpty());
   for (const Carriers::Sent& sent : works.carriers.sent) {
     const std::size_t parcel = encode(sent.head).size() + encode(sent.payload_bytes).size() + sent.payload_bytes;
-    ASSERT_LE(parcel + net::kSealBytes, carrier::kSegmentBodyBytes);
+    ASSERT_LE(parcel + net::kSealBytes, carrier::body_bytes(kFramePayload));
   }
 }
 

@@ -56,5 +56,21 @@ TEST_F(AgentSockets, AFloodIsReadOnlyUntilTheTimeIsUp) {
   EXPECT_EQ(read + read_until(std::to_string(kFlood)).size(), kFlood);
 }
 
+TEST_F(AgentSockets, AKeepAlivePassesAFloodThatOutrunsTheReader) {
+  const net::Address near = net::parse_address(near_.address(), 0);
+  asio::ip::udp::socket stranger(loop_.context(), asio::ip::udp::v4());
+  const auto flood = [&, junk = std::string(1'400, 'x')] {
+    for (int sent = 0; sent < 8'000; ++sent)
+      stranger.send_to(asio::buffer(junk), {asio::ip::make_address(near.host), near.port});
+  };
+  flood();
+  near_.drain(kNever, [](auto, auto, auto) { FAIL(); });
+  flood();
+  send(far_, near_, std::string(1'300, 'k'));
+  int heard = 0;
+  EXPECT_TRUE(near_.drain(0, [&](auto, auto, auto) { ++heard; }));
+  EXPECT_EQ(heard, 1);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent_host

@@ -15,7 +15,7 @@
 #include <string>
 
 #include "carrier/message.h"
-#include "carrier/segments.h"
+#include "carrier/packets.h"
 
 namespace hollowmere::agent_host {
 namespace {
@@ -48,7 +48,7 @@ class Payloads : public testing::Test {
 
   void send(int parcels) {
     for (int count = 0; count < parcels; ++count)
-      near->socket.send(far->contact, "head", std::as_bytes(std::span(payload)));
+      near->socket.send(far->contact, route, "head", std::as_bytes(std::span(payload)));
   }
   // Returns how many have come whole, once that many have or nothing more can.
   int receive(int parcels) {
@@ -66,6 +66,14 @@ class Payloads : public testing::Test {
     const Descriptor from(socket(AF_INET, SOCK_DGRAM, 0));
     sendto(from.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
   }
+  // What somebody who can read the link sees of the next parcel. It does not reach the reader.
+  std::string overhear() {
+    send(1);
+    std::string datagram(carrier::datagram_bytes(kFramePayload), 0);
+    recv(far->socket.descriptor(), datagram.data(), datagram.size(), 0);
+    while (recv(far->socket.descriptor(), nullptr, 0, MSG_DONTWAIT) >= 0) continue;
+    return datagram;
+  }
   // Returns how many of so many stray datagrams would have woken the reader.
   int flood(int datagrams, const std::string& mark = "") {
     int wakes = 0;
@@ -80,6 +88,7 @@ class Payloads : public testing::Test {
 
   std::optional<End> near;
   std::optional<End> far;
+  net::DatagramRoute route;
   const std::string payload = std::string(carrier::kMostParcelPayload, 'p');
 
  private:
@@ -119,12 +128,81 @@ TEST_F(Payloads, PassAFloodThatTheReaderDoesNotSee) {
   EXPECT_EQ(receive(1), 1);
 }
 
-// The kernel cannot tell these from real ones, so they cost time. docs/security.md states that limit.
-TEST_F(Payloads, ThatAreForgedWithTheRightMarkAreNeverHandedOn) {
-  const std::string mark(reinterpret_cast<const char*>(far->keys.public_key().data()), 4);
-  EXPECT_GT(flood(5'000, mark), 1'000);  // so they reach the reader, and flood() fails if it hands one on
+TEST_F(Payloads, ThatAreForgedWithALinksLabelAreNeverHandedOnAndLetItsOwnPass) {
+  EXPECT_LT(flood(5'000, overhear().substr(0, 4)), 1'000);  // and flood() fails if the reader hands one on
   send(1);
   EXPECT_EQ(receive(1), 1);
+}
+
+TEST_F(Payloads, OfOtherLinksPassAFloodThatCopiesOneLinksPackets) {
+  End other;
+  other.socket.set_neighbours({far->contact});
+  far->socket.set_neighbours({near->contact, other.contact});
+  const std::string copied = overhear();
+  const auto outrun_the_reader = [&] {
+    for (int count = 0; count < 8'000; ++count) send_raw(copied);
+  };
+  outrun_the_reader();
+  for (int reads = 0; reads < 1'000; ++reads) far->socket.read([](auto...) { ADD_FAILURE(); });
+  outrun_the_reader();
+  other.socket.send(far->contact, {}, "head", {});
+  int heard = 0;
+  far->socket.read([&](std::string_view from, auto...) { heard += from == other.contact; });
+  EXPECT_EQ(heard, 1);
+}
+
+// The next parcel's number used to be one more, so a single forged packet spoiled it.
+TEST_F(Payloads, CannotBeSpoiledByAPacketThatIsSentAhead) {
+  std::string forged = overhear();
+  for (int guess = 0; guess < 100; ++guess) {
+    ++forged[4];
+    send_raw(forged);
+  }
+  send(1);
+  EXPECT_EQ(receive(1), 1);
+}
+
+TEST_F(Payloads, ThatTheReaderIsTooSlowForAreCountedAsItsOwnLoss) {
+  const int small = 100'000;
+  ASSERT_EQ(setsockopt(far->socket.descriptor(), SOL_SOCKET, SO_RCVBUF, &small, sizeof small), 0);
+  send(10);
+  for (int reads = 0; reads < 10; ++reads) far->socket.read([](auto...) {});
+  EXPECT_EQ(far->socket.overflows(), 0);  // those that have been read came before the loss
+  send(1);
+  EXPECT_EQ(receive(1), 1);
+  EXPECT_GT(far->socket.overflows(), 0);
+}
+
+TEST_F(Payloads, ThatAreMarkedNeverWaitForRoom) {
+  const int stock = 212'992;
+  ASSERT_EQ(setsockopt(near->socket.descriptor(), SOL_SOCKET, SO_SNDBUF, &stock, sizeof stock), 0);
+  shell("tc qdisc add dev lo root tbf rate 1mbit burst 70kb limit 10mb");
+  route.dscp = 46;
+  send(17);
+  EXPECT_GT(near->socket.unsent(), 0);
+  EXPECT_EQ(near->socket.next_poll(monotonic_now()), kNever);
+}
+
+TEST_F(Payloads, TakeTheAddressesTheMarkAndThePacketSizeOfTheirRoute) {
+  shell("for host in 1 2 3; do ip address add 10.9.0.$host dev lo; done");
+  const Descriptor tap(socket(AF_INET, SOCK_DGRAM, 0));
+  const sockaddr_in far_end{AF_INET, htons(7'000), {htonl(0x0a090002)}};
+  const int on = 1;
+  ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&far_end), sizeof far_end), 0);
+  ASSERT_EQ(setsockopt(tap.get(), SOL_IP, IP_RECVTOS, &on, sizeof on), 0);
+  const std::string contact = net::Contact{{"10.9.0.3", 1}, 7'000, far->keys.public_key()}.text();
+  near->socket.set_neighbours({contact});
+  for (const std::uint8_t dscp : {46, 0}) {
+    near->socket.send(contact, {0x0a090001, 0x0a090002, 9'000, dscp}, std::string(9'000, 'x'), {});
+    sockaddr_in from{};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+    msghdr message{
+        .msg_name = &from, .msg_namelen = sizeof from, .msg_control = &control, .msg_controllen = control.size()};
+    ASSERT_EQ(recvmsg(tap.get(), &message, MSG_TRUNC | MSG_DONTWAIT), 9'000 - carrier::kIpAndUdpBytes);
+    EXPECT_EQ(ntohl(from.sin_addr.s_addr), 0x0a090001);
+    EXPECT_EQ(*CMSG_DATA(CMSG_FIRSTHDR(&message)), dscp << 2);
+    EXPECT_GT(recv(tap.get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT), 0);
+  }
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include "carrier/carrier.h"
 
 #include "base/overloaded.h"
-#include "carrier/segments.h"
+#include "carrier/packets.h"
 #include "fuzz/target.h"
 #include "simulator/bench_plant.h"
 
@@ -13,8 +13,10 @@ namespace {
 using attachment::Buffer;
 
 struct Programs final : carrier::Host {
-  void send(const std::string& /*to*/, std::string_view /*head*/, std::span<const std::byte> payload) override {
+  Micros send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
+              std::span<const std::byte> payload) override {
     CHECK(payload.size() <= carrier::kMostParcelPayload);
+    return 0;
   }
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
   void call(const attachment::Program& /*program*/, attachment::Turn turn) override {
@@ -100,14 +102,14 @@ void reassemble(std::string_view script) {
   carrier::Reassembly reassembly;
   for (auto& [bytes, padding] : decode<std::vector<Datagram>>(script)) {
     bytes.append(padding, 'x');
-    const std::span<char> parcel = reassembly.add(bytes);
+    const std::span<char> parcel = reassembly.add(bytes).parcel;
     CHECK(parcel.size() <= carrier::kMostSealedBytes);
     std::ranges::fill(parcel, 0);
   }
 }
 
-std::vector<std::string> segment_seeds() {
-  constexpr std::uint16_t kFull = carrier::kSegmentBodyBytes;
+std::vector<std::string> packet_seeds() {
+  constexpr std::uint16_t kFull = carrier::body_bytes(kFramePayload);
   using namespace std::string_literals;
   return {encode(std::vector<Datagram>{{"number-1\0\3"s, kFull},
                                        {"number-2\0\1"s, 9},
@@ -120,7 +122,7 @@ const Registration kParcels("parcels", {[](std::string_view script) {
                                           for (const bool has_edge : {false, true}) run_carrier(script, has_edge);
                                         },
                                         carrier_seeds});
-const Registration kSegments("segments", {reassemble, segment_seeds});
+const Registration kPackets("packets", {reassemble, packet_seeds});
 
 }  // namespace
 }  // namespace hollowmere::fuzz

@@ -99,7 +99,26 @@ class AgentProcess {
     std::optional<CarrierThread::Report> report = carrier_.take_report();
     if (!report) return;
     agent_.on_carrier(*report, now);
-    carried_ = {{.counters = report->counters}, report->parcels_unopened, report->parcels_unsent};
+    log_overload(*report, now);
+    carried_ = {
+        {.counters = report->counters}, report->parcels_unopened, report->parcels_unsent, report->packets_overflowed};
+  }
+
+  void log_overload(const CarrierThread::Report& report, Micros now) {
+    for (const auto& [chain, is_shed] : report.sheddings) {
+      if (is_shed) {
+        log(Level::warning, "chain_shed",
+            {{"chain", chain},
+             {"cause", "this agent has more real frames than it can carry"},
+             {"lower", "carry_mbps"}});
+      } else {
+        log(Level::info, "chain_carried_again", {{"chain", chain}});
+      }
+    }
+    if (report.packets_overflowed == carried_.packets_overflowed || now < overflow_logged_ + kComplainEvery) return;
+    overflow_logged_ = now;
+    log(Level::warning, "packets_overflowed",
+        {{"count", report.packets_overflowed}, {"cause", "this agent has not read its real frames in time"}});
   }
 
   void look_at_connections(Micros now) {
@@ -187,6 +206,8 @@ class AgentProcess {
             {"datagrams_missed", counters.datagrams_missed},
             {"messages_sent", carried_.counters.messages_sent},
             {"messages_switched", carried_.counters.messages_switched},
+            {"messages_shed", carried_.counters.messages_shed},
+            {"packets_overflowed", carried_.packets_overflowed},
             {"parcels_unopened", carried_.parcels_unopened},
             {"parcels_unsent", carried_.parcels_unsent},
             {"parcels_refused", carried_.counters.parcels_refused},
@@ -212,6 +233,7 @@ class AgentProcess {
   std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};
   Micros next_look_at_connections_ = 0;
   Micros quiet_until_ = 0;
+  Micros overflow_logged_ = -kNever;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <cstring>
 
+#include "agent_host/flood_guard.h"
 #include "base/check.h"
 #include "base/log.h"
 #include "net/datagram_sender.h"
@@ -85,6 +86,7 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     sealer_.emplace(keys, contact, net::Purpose::records);
     descriptor_ = socket.release();  // Asio would wake the loop for every datagram
     out_.emplace(loop, descriptor_, bound.address());
+    guard_.emplace(descriptor_);
     const int on = 1;
     CHECK(setsockopt(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
     for (std::size_t i = 0; i < kBatch; ++i) {
@@ -108,18 +110,10 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   }
 
   bool drain(Micros until, Take take) {
-    while (true) {
-      const int count = recvmmsg(descriptor_, in_.data(), kBatch, MSG_DONTWAIT, nullptr);
-      arrivals_.read();
-      for (int i = 0; i < count; ++i) {
-        open({packets_[i].data(), in_[i].msg_len}, arrivals_.arrival_of(in_[i].msg_hdr), take);
-        in_[i].msg_hdr.msg_controllen = sizeof(Stamp);
-      }
-      if (count < static_cast<int>(kBatch)) break;
-      if (monotonic_now() >= until) return false;
-    }
-    arrivals_.note_empty_socket();
-    return true;
+    const bool is_empty = read(descriptor_, until, take);
+    guard_->read_aside([&](int socket) { read(socket, until, take); });
+    if (is_empty) arrivals_.note_empty_socket();
+    return is_empty;
   }
 
   void wake_on_datagram(bool wake) {
@@ -155,19 +149,38 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     return socket;
   }
 
+  // Returns whether it has read all.
+  bool read(int socket, Micros until, Take take) {
+    while (true) {
+      const int count = recvmmsg(socket, in_.data(), kBatch, MSG_DONTWAIT, nullptr);
+      arrivals_.read();
+      for (int i = 0; i < count; ++i) {
+        open({packets_[i].data(), in_[i].msg_len}, arrivals_.arrival_of(in_[i].msg_hdr), take);
+        in_[i].msg_hdr.msg_controllen = sizeof(Stamp);
+      }
+      const Micros now = monotonic_now();
+      guard_->poll(now);
+      if (count < static_cast<int>(kBatch)) return true;
+      if (now >= until) return false;
+    }
+  }
+
   bool send(const agent::Datagram& datagram, Micros now) {
     const auto [known, added] = neighbours_.try_emplace(datagram.to);
     Neighbour& to = known->second;
     if (added) to = {sealer_->meet(datagram.to), std::string(net::address_in(datagram.to))};
     to.used_at = now;
     if (to.peer == nullptr) return false;
+    if (added) guard_->add_neighbour(net::Sealer::label_of(*to.peer));
     const iovec packet{sealed_.data(), sealer_->seal(*to.peer, std::array{std::string_view(datagram.bytes)}, sealed_)};
-    return out_->send(to.address, {&packet, 1}, now);
+    return out_->send(to.address, {}, {&packet, 1}, now);
   }
 
   void forget_unused(Micros now) {
     absl::erase_if(neighbours_, [this](const auto& entry) {
       const bool is_unused = entry.second.used_at < swept_at_;
+      if (is_unused && entry.second.peer != nullptr)
+        guard_->remove_neighbour(net::Sealer::label_of(*entry.second.peer));
       if (is_unused) sealer_->forget(entry.first);
       return is_unused;
     });
@@ -175,7 +188,9 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   }
 
   void open(std::span<char> packet, Micros arrived, Take take) {
+    guard_->note_message(FloodGuard::label_of(packet));
     if (const auto opened = sealer_->open(packet)) {
+      guard_->vouch(FloodGuard::label_of(packet), opened->newly_sent);
       take(opened->from, {opened->bytes.data(), opened->bytes.size()}, arrived);
     } else {
       ++unopened;
@@ -190,6 +205,7 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
   asio::posix::stream_descriptor watcher_;
   bool waiting_ = false;
   std::optional<net::DatagramSender> out_;
+  std::optional<FloodGuard> guard_;
 
   std::array<char, kPacketBytes> sealed_{};
   std::array<std::array<char, kPacketBytes>, kBatch> packets_{};

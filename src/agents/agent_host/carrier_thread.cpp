@@ -77,6 +77,8 @@ class Runner final : private carrier::Host {
       }
       if (ready.parcels) {
         socket_.read([this](std::string_view from, std::string_view bytes, Micros waited_us) {
+          if (std::exchange(overflows_, socket_.overflows()) != socket_.overflows())
+            carrier_.on_overflow(monotonic_now());
           carrier_.on_parcel(from, bytes, monotonic_now(), waited_us);
         });
       }
@@ -104,24 +106,26 @@ class Runner final : private carrier::Host {
   Ready wait() {
     const Micros now = monotonic_now();
     Micros until = std::min(carrier_.next_step(), programs_ == nullptr ? kNever : micros(programs_->next_poll()));
-    until = std::min(until, socket_.next_poll());
+    until = std::min(until, socket_.next_poll(now));
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
     if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
     const Micros wait_us = std::clamp<Micros>(until - now, 0, kLongestSleep);
     due_ += wait_us;
     const timespec timeout{wait_us / kSecond, wait_us % kSecond * 1'000};
-    std::array<pollfd, 3> watched{{{mailbox_.bell.get(), POLLIN},
+    std::array<pollfd, 4> watched{{{mailbox_.bell.get(), POLLIN},
                                    {socket_.descriptor(), POLLIN},
-                                   {programs_ == nullptr ? -1 : programs_->descriptor(), POLLIN}}};
+                                   {programs_ == nullptr ? -1 : programs_->descriptor(), POLLIN},
+                                   {socket_.side_descriptor(now), POLLIN}}};
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
-    return {watched[0].revents != 0, watched[1].revents != 0, watched[2].revents != 0};
+    return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0};
   }
 
   [[nodiscard]] bool has_report() {
     const carrier::Report& report = carrier_.report();
     return !report.outcomes.empty() || !report.observations.empty() || !report.presence.empty() ||
            !report.delays.empty() || !report.run_times.empty() || !report.turns.empty() ||
-           !report.lossy_ports.empty() || !report.port_uses.empty() || !report.casualties.empty();
+           !report.lossy_ports.empty() || !report.port_uses.empty() || !report.casualties.empty() ||
+           !report.sheddings.empty();
   }
 
   void exchange_mail() {
@@ -140,6 +144,8 @@ class Runner final : private carrier::Host {
     move_to(all.casualties, news.casualties);
     move_to(all.lossy_ports, news.lossy_ports);
     move_to(all.port_uses, news.port_uses);
+    move_to(all.sheddings, news.sheddings);
+    all.packets_overflowed = socket_.overflows();
     all.counters = news.counters;
     all.parcels_unopened = socket_.unopened();
     all.parcels_unsent = socket_.unsent();
@@ -160,8 +166,10 @@ class Runner final : private carrier::Host {
     orders_.pop_front();
   }
 
-  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload) override {
-    socket_.send(to, head, payload);
+  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+              std::span<const std::byte> payload) override {
+    socket_.send(to, route, head, payload);
+    return monotonic_now();
   }
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {
     return programs_ == nullptr ? attachment::Buffer(size) : programs_->buffer_for(program, size);
@@ -181,7 +189,8 @@ class Runner final : private carrier::Host {
   attachment::Events unanswered_;
   std::deque<carrier::Order> orders_;
   bool has_mail_ = false;
-  Micros due_ = kNever;  // the next round, unless the thread is held up
+  Micros due_ = kNever;          // the next round, unless the thread is held up
+  std::uint32_t overflows_ = 0;  // of which the carrier has been told
   carrier::Carrier carrier_;
 };
 

@@ -17,6 +17,7 @@ class CarrierThread {
   struct Report : carrier::Report {
     std::uint64_t parcels_unopened = 0;
     std::uint64_t parcels_unsent = 0;
+    std::uint32_t packets_overflowed = 0;
   };
 
   // All calls are for the loop's thread. Throws if programs cannot be listened for.

@@ -5,48 +5,102 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
-#include <array>
-#include <cstring>
+#include <boost/endian/conversion.hpp>
+#include <utility>
+#include <vector>
 
-#include "carrier/segments.h"
+#include "base/log.h"
+#include "net/datagram_sender.h"
 
 namespace hollowmere::agent_host {
 namespace {
 
-// In a second.
-constexpr int kMostUnmarked = 4 * carrier::kMostSegments;
+constexpr Micros kReviewEvery = kSecond;
+constexpr std::uint64_t kMostForgeries = 200;  // between two reviews
+// What fits a stock kernel's memory for one socket's filter. Any further neighbours share the side socket.
+constexpr std::size_t kMostSteps = 2'000;
+
+void copy_option(int from, int to, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  if (getsockopt(from, level, name, &value, &size) == 0) setsockopt(to, level, name, &value, size);
+}
 
 }  // namespace
 
-FloodGuard::Mark FloodGuard::mark_of(const net::PublicKey& receiver) {
-  Mark mark = 0;
-  std::memcpy(&mark, receiver.data(), sizeof mark);
-  return mark;
+FloodGuard::Label FloodGuard::label_of(std::span<const char> datagram) {
+  return datagram.size() < sizeof(Label)
+             ? 0
+             : boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(datagram.data()));
 }
 
-bool FloodGuard::is_marked(std::span<const char> datagram) const {
-  return datagram.size() >= sizeof own_ && std::memcmp(datagram.data(), &own_, sizeof own_) == 0;
+void FloodGuard::add_neighbour(Label label) { has_changed_ |= neighbours_.try_emplace(label).second; }
+
+void FloodGuard::remove_neighbour(Label label) { has_changed_ |= neighbours_.erase(label) > 0; }
+
+void FloodGuard::note_message(Label label) {
+  const auto known = neighbours_.find(label);
+  Sender& sender = known == neighbours_.end() ? strangers_ : known->second;
+  if (++sender.forgeries < kMostForgeries || std::exchange(sender.is_suspect, true)) return;
+  has_changed_ = true;
+  if (!side_) open_side_socket();
 }
 
-void FloodGuard::note_unmarked(Micros now) {
-  if (now >= counted_until_) {
-    counted_until_ = now + kSecond;
-    unmarked_ = 0;
-  }
-  if (++unmarked_ < kMostUnmarked || filtered_until_ != kNever) return;
-  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
-                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(own_), 0, 1),
-                                    BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)}};
-  const sock_fprog filter{steps.size(), steps.data()};
-  setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
-  filtered_until_ = now + kSecond;
+void FloodGuard::vouch(Label label, std::uint64_t messages) {
+  if (const auto known = neighbours_.find(label); known != neighbours_.end())
+    known->second.forgeries -= std::min(messages, known->second.forgeries);
+}
+
+void FloodGuard::read_aside(absl::FunctionRef<void(int)> read) {
+  if (!side_) return;
+  const Micros began = monotonic_now();
+  if (began < rests_until_) return;
+  read(side_.get());
+  rests_until_ = 2 * monotonic_now() - began;
 }
 
 void FloodGuard::poll(Micros now) {
-  if (now < filtered_until_) return;
-  const int unused = 0;
-  setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &unused, sizeof unused);
-  filtered_until_ = kNever;
+  if (now >= review_at_) {
+    review_at_ = now + kReviewEvery;
+    strangers_ = {};
+    for (auto& [label, sender] : neighbours_) {
+      if (std::exchange(sender.forgeries, 0) < kMostForgeries) has_changed_ |= std::exchange(sender.is_suspect, false);
+    }
+  }
+  if (std::exchange(has_changed_, false) && side_) tell_kernel();
+}
+
+// The port is shared only now that it is bound, so another agent that asks for it is still refused.
+void FloodGuard::open_side_socket() {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t size = sizeof storage;
+  getsockname(socket_, address, &size);
+  Descriptor side(socket(storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  for (const int one : {socket_, side.get()}) setsockopt(one, SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+  setsockopt(side.get(), SOL_SOCKET, SO_RCVBUF, &net::kDatagramBufferBytes, sizeof net::kDatagramBufferBytes);
+  copy_option(socket_, side.get(), SOL_SOCKET, SO_TIMESTAMPNS);
+  copy_option(socket_, side.get(), SOL_UDP, UDP_GRO);
+  if (side && bind(side.get(), address, size) == 0) side_ = std::move(side);
+  log(Level::info, "stray_datagrams", {{"set_aside", static_cast<bool>(side_)}});
+}
+
+// The program returns the index of a socket, in the order in which they were bound.
+void FloodGuard::tell_kernel() const {
+  constexpr sock_filter kToMain = BPF_STMT(BPF_RET | BPF_K, 0);
+  constexpr sock_filter kAside = BPF_STMT(BPF_RET | BPF_K, 1);
+  std::vector<sock_filter> steps{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                 BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, sizeof(Label), 1, 0), kAside,
+                                 BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0)};
+  for (const auto& [label, sender] : neighbours_) {
+    if (sender.is_suspect || steps.size() >= kMostSteps) continue;
+    steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, boost::endian::endian_reverse(label), 0, 1));
+    steps.push_back(kToMain);
+  }
+  steps.push_back(kAside);
+  const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
+  setsockopt(socket_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program);
 }
 
 }  // namespace hollowmere::agent_host

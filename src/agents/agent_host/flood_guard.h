@@ -1,34 +1,61 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <span>
 
+#include "base/descriptor.h"
 #include "base/time.h"
-#include "net/contact.h"
 
 namespace hollowmere::agent_host {
 
-// Keeps a flood on the payload port from taking the carrier's time. Neighbours begin each datagram with the receiver's
-// mark, which only those who know its contact have. When many come without it, the kernel is told to drop those.
+// Keeps a flood on a UDP port from taking the buffer and the time that the neighbours' datagrams need.
+//
+// Each datagram begins with a label of its sender and receiver, which others can learn only by reading their link. Once
+// many forgeries have come, the kernel sorts by that label. Unknown labels, and those that are being forged, go to a
+// side socket, which is read only in spare time. So a flood can at worst cost the frames of the link that it copies.
 class FloodGuard {
  public:
-  using Mark = std::uint32_t;  // as it lies in memory
-  [[nodiscard]] static Mark mark_of(const net::PublicKey& receiver);
+  using Label = std::uint32_t;
+  [[nodiscard]] static Label label_of(std::span<const char> datagram);
 
-  FloodGuard(int socket, Mark own) : socket_(socket), own_(own) {}
+  // The socket is bound, and must outlive this.
+  explicit FloodGuard(int socket) : socket_(socket) {}
 
-  [[nodiscard]] bool is_marked(std::span<const char> datagram) const;
-  void note_unmarked(Micros now);
+  void add_neighbour(Label label);
+  void remove_neighbour(Label label);
 
+  // A sealed message has begun to come. It counts as a forgery until the neighbour vouches for it.
+  void note_message(Label label);
+  // An opened message has shown that the neighbour has sent so many more. So mere losses cast no suspicion.
+  void vouch(Label label, std::uint64_t messages);
+
+  // The side socket, or -1 if there is none or it has had its share of the time.
+  [[nodiscard]] int side_socket(Micros now) const { return now < rests_until_ ? -1 : side_.get(); }
+  // Calls `read` with that socket, if any, and then rests it for as long as that took.
+  void read_aside(absl::FunctionRef<void(int socket)> read);
+
+  // Brings the kernel's sorting up to date. Call it after reading, and after a change of the neighbours.
   void poll(Micros now);
-  [[nodiscard]] Micros next_poll() const { return filtered_until_; }
+  [[nodiscard]] Micros next_poll(Micros now) const { return now < rests_until_ ? rests_until_ : kNever; }
 
  private:
+  struct Sender {
+    std::uint64_t forgeries = 0;  // since the last review
+    bool is_suspect = false;
+  };
+
+  void open_side_socket();
+  void tell_kernel() const;
+
   int socket_;
-  Mark own_;
-  int unmarked_ = 0;
-  Micros counted_until_ = -kNever;
-  Micros filtered_until_ = kNever;  // kNever while there is no filter
+  Descriptor side_;
+  absl::flat_hash_map<Label, Sender> neighbours_;
+  Sender strangers_;
+  Micros review_at_ = -kNever;
+  Micros rests_until_ = -kNever;
+  bool has_changed_ = false;  // since the kernel was told
 };
 
 }  // namespace hollowmere::agent_host

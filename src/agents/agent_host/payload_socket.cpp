@@ -13,7 +13,7 @@
 #include "agent_host/flood_guard.h"
 #include "base/check.h"
 #include "carrier/message.h"
-#include "carrier/segments.h"
+#include "carrier/packets.h"
 #include "model/timers.h"
 #include "net/credentials.h"
 #include "net/datagram_sender.h"
@@ -31,18 +31,20 @@ constexpr Micros kRetryAfter = 100;
 // As for a host that does not answer. No frame that is so late is still of use.
 constexpr Micros kLongestWait = micros(timers::kMaxLag);
 
-static_assert(kFramePayload - carrier::kSegmentBodyBytes + net::kSealBytes + carrier::kUsualParcelHead ==
+static_assert(carrier::kSealOverheadBytes == net::kSealBytes);
+static_assert(kFramePayload - carrier::body_bytes(kFramePayload) + net::kSealBytes + carrier::kUsualParcelHead ==
               kPacketHeaders);
 static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
 
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
+  std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
 };
 
 // What the kernel says of one read.
 struct Remarks {
-  std::size_t segment_bytes = 0;  // of the datagrams that it has joined
+  std::size_t datagram_bytes = 0;  // of the datagrams that it has joined
   Micros waited_us = 0;
+  std::uint32_t overflows = 0;  // of its socket, until it came
 };
 
 Remarks remarks_on(mmsghdr& message) {
@@ -51,7 +53,9 @@ Remarks remarks_on(mmsghdr& message) {
     if (one->cmsg_level == SOL_UDP) {
       int bytes = 0;
       std::memcpy(&bytes, CMSG_DATA(one), sizeof bytes);
-      remarks.segment_bytes = bytes;
+      remarks.datagram_bytes = bytes;
+    } else if (one->cmsg_type == SO_RXQ_OVFL) {
+      std::memcpy(&remarks.overflows, CMSG_DATA(one), sizeof remarks.overflows);
     } else {
       timespec came{};
       timespec now{};
@@ -69,13 +73,13 @@ Remarks remarks_on(mmsghdr& message) {
 
 struct PayloadSocket::Neighbour {
   struct Waiting {
-    std::string segments;
+    std::string packets;
+    net::DatagramRoute route;
     Micros since = 0;
   };
 
   net::Sealer::Peer* peer = nullptr;
   std::string address;
-  FloodGuard::Mark mark = 0;
   std::deque<Waiting> backlog;
   std::size_t backlog_bytes = 0;
 };
@@ -84,7 +88,7 @@ struct PayloadSocket::Open {
   Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host)
       : sealer(keys, contact, net::Purpose::payloads),
         sender(loop, descriptor, boost::asio::ip::make_address(host)),
-        guard(descriptor, FloodGuard::mark_of(keys.public_key())) {}
+        guard(descriptor) {}
 
   net::Loop loop;  // never turned: it only owns the sender's sockets
   net::Sealer sealer;
@@ -92,11 +96,10 @@ struct PayloadSocket::Open {
   FloodGuard guard;
   absl::flat_hash_map<std::string, Neighbour> neighbours;
   Micros retry_at = kNever;
-  std::uint32_t number =
-      static_cast<std::uint32_t>(net::random_number());  // so that two neighbours' parcels do not mix
   carrier::Reassembly reassembly;
+  carrier::Reassembly side_reassembly;  // so that a flood's unfinished parcels push out no others
   std::array<char, carrier::kMostSealedBytes> sealed;
-  std::array<char, carrier::kMostSegments * carrier::kSegmentBytes> segments;
+  std::array<char, carrier::kMostCutBytes> cut;
   std::array<std::array<char, kMostRead>, kBatch> packets;
 };
 
@@ -113,6 +116,7 @@ void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact) {
   open_ = std::make_unique<Open>(keys, own_contact, descriptor(), host_);
   const int on = 1;
   CHECK(setsockopt(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
+  CHECK(setsockopt(descriptor(), SOL_SOCKET, SO_RXQ_OVFL, &on, sizeof on) == 0);
   // Without it, each packet comes by itself.
   setsockopt(descriptor(), SOL_UDP, UDP_GRO, &on, sizeof on);
 }
@@ -124,43 +128,50 @@ void PayloadSocket::set_neighbours(const std::vector<std::string>& contacts) {
     const std::optional<net::Contact> contact = net::parse_contact(text);
     if (net::Sealer::Peer* peer = contact ? open_->sealer.meet(text) : nullptr) {
       const net::Address address{contact->address.host, contact->payload_port};
-      open_->neighbours.try_emplace(text, Neighbour{peer, address.text(), FloodGuard::mark_of(contact->key)});
+      open_->neighbours.try_emplace(text, Neighbour{peer, address.text()});
+      open_->guard.add_neighbour(net::Sealer::label_of(*peer));
     }
   }
-  for (const auto& [text, neighbour] : former) open_->sealer.forget(text);
+  for (const auto& [text, neighbour] : former) {
+    open_->guard.remove_neighbour(net::Sealer::label_of(*neighbour.peer));
+    open_->sealer.forget(text);
+  }
 }
 
-void PayloadSocket::send(const std::string& to, std::string_view head, std::span<const std::byte> payload) {
+void PayloadSocket::send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+                         std::span<const std::byte> payload) {
   Open& open = *open_;
   const auto neighbour = open.neighbours.find(to);
   if (neighbour == open.neighbours.end()) return void(++unsent_);
   Neighbour& far = neighbour->second;
   const std::array parts{head, std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size())};
   const auto sealed = std::span(open.sealed).first(open.sealer.seal(*far.peer, parts, open.sealed));
-  const auto number = std::bit_cast<std::uint64_t>(std::array{far.mark, ++open.number});
-  const std::string_view segments(open.segments.data(), carrier::cut_into_segments(number, sealed, open.segments));
+  const std::string_view packets(open.cut.data(), carrier::cut_into_packets(sealed, route.mtu, open.cut));
   const Micros now = monotonic_now();
-  send_backlog(far, now);
+  const bool may_wait = route.dscp == 0;
+  if (may_wait) send_backlog(far, now);
   const std::optional<std::size_t> left =
-      far.backlog.empty() ? open.sender.send_segments(far.address, segments, carrier::kSegmentBytes, now)
-                          : segments.size();
-  if (!left || far.backlog_bytes + *left > net::kDatagramBufferBytes) return void(++unsent_);
-  if (*left == 0) return;
-  far.backlog.push_back({std::string(segments.substr(segments.size() - *left)), now});
+      may_wait && !far.backlog.empty()
+          ? packets.size()
+          : open.sender.send_cut(far.address, route, packets, carrier::datagram_bytes(route.mtu), now);
+  if (left == 0U) return;
+  if (!left || !may_wait || far.backlog_bytes + *left > net::kDatagramBufferBytes) return void(++unsent_);
+  far.backlog.push_back({std::string(packets.substr(packets.size() - *left)), route, now});
   far.backlog_bytes += *left;
   open.retry_at = std::min(open.retry_at, now + kRetryAfter);
 }
 
 void PayloadSocket::send_backlog(Neighbour& to, Micros now) {
   for (; !to.backlog.empty(); to.backlog.pop_front()) {
-    auto& [segments, since] = to.backlog.front();
+    auto& [packets, route, since] = to.backlog.front();
     const std::optional<std::size_t> left =
-        now - since > kLongestWait ? std::nullopt
-                                   : open_->sender.send_segments(to.address, segments, carrier::kSegmentBytes, now);
+        now - since > kLongestWait
+            ? std::nullopt
+            : open_->sender.send_cut(to.address, route, packets, carrier::datagram_bytes(route.mtu), now);
     if (!left) ++unsent_;
-    const std::size_t done = segments.size() - left.value_or(0);
+    const std::size_t done = packets.size() - left.value_or(0);
     to.backlog_bytes -= done;
-    if (!segments.erase(0, done).empty()) return;
+    if (!packets.erase(0, done).empty()) return;
   }
 }
 
@@ -173,16 +184,24 @@ void PayloadSocket::poll(Micros now) {
   }
 }
 
-Micros PayloadSocket::next_poll() const { return std::min(open_->retry_at, open_->guard.next_poll()); }
+Micros PayloadSocket::next_poll(Micros now) const { return std::min(open_->retry_at, open_->guard.next_poll(now)); }
+
+int PayloadSocket::side_descriptor(Micros now) const { return open_->guard.side_socket(now); }
 
 void PayloadSocket::read(Take take) {
+  read_from(descriptor(), take);
+  open_->guard.read_aside([&](int socket) { read_from(socket, take); });
+  open_->guard.poll(monotonic_now());
+}
+
+void PayloadSocket::read_from(int socket, Take take) {
   std::size_t bytes = 0;
   for (std::size_t batch = 0; batch < kMostBatches && bytes < kEnoughBytes; ++batch) {
-    if (!read_batch(take, bytes)) return;
+    if (!read_batch(socket, take, bytes)) return;
   }
 }
 
-bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
+bool PayloadSocket::read_batch(int socket, Take take, std::size_t& bytes) {
   Open& open = *open_;
   std::array<iovec, kBatch> parts{};
   std::array<Control, kBatch> controls{};
@@ -192,26 +211,30 @@ bool PayloadSocket::read_batch(Take take, std::size_t& bytes) {
     messages[i].msg_hdr = {
         .msg_iov = &parts[i], .msg_iovlen = 1, .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
   }
-  const int count = recvmmsg(descriptor(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+  const int count = recvmmsg(socket, messages.data(), kBatch, MSG_DONTWAIT, nullptr);
   for (int i = 0; i < count; ++i) {
     bytes += messages[i].msg_len;
-    const auto [step, waited_us] = remarks_on(messages[i]);
+    const auto [step, waited_us, overflows] = remarks_on(messages[i]);
+    if (socket == descriptor()) overflows_ = overflows;
     std::span rest = std::span(open.packets[i]).first(messages[i].msg_len);
     do {
       const std::span datagram = rest.first(std::min(rest.size(), step));
       rest = rest.subspan(datagram.size());
-      take_datagram(datagram, waited_us, take);
+      take_datagram(socket, datagram, waited_us, take);
     } while (!rest.empty());
   }
   return count == static_cast<int>(kBatch);
 }
 
-void PayloadSocket::take_datagram(std::span<char> datagram, Micros waited_us, Take take) {
-  if (!open_->guard.is_marked(datagram)) open_->guard.note_unmarked(monotonic_now());
-  const std::span parcel = open_->reassembly.add(datagram);
+void PayloadSocket::take_datagram(int socket, std::span<char> datagram, Micros waited_us, Take take) {
+  const FloodGuard::Label label = FloodGuard::label_of(datagram);
+  const auto [parcel, continues_a_parcel] =
+      (socket == descriptor() ? open_->reassembly : open_->side_reassembly).add(datagram);
+  if (!continues_a_parcel) open_->guard.note_message(label);
   if (parcel.empty()) return;
   const auto opened = open_->sealer.open(parcel);
   if (!opened) return void(++unopened_);
+  open_->guard.vouch(FloodGuard::label_of(parcel), opened->newly_sent);
   take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
 }
 

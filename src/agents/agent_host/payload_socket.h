@@ -9,6 +9,7 @@
 
 #include "base/descriptor.h"
 #include "net/address.h"
+#include "net/datagram_route.h"
 #include "net/loop.h"
 #include "net/sealer.h"
 
@@ -30,11 +31,15 @@ class PayloadSocket {
   // By their contacts. Nobody else is heard.
   void set_neighbours(const std::vector<std::string>& contacts);
 
-  // What finds the kernel's buffer full waits here, for a short while.
-  void send(const std::string& to, std::string_view head, std::span<const std::byte> payload);
+  // What finds the kernel's buffer full waits here, for a short while. A parcel with the reserved mark is dropped
+  // instead, since it would leave in a burst with those behind it.
+  void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+            std::span<const std::byte> payload);
   // Sends what has waited. These times are the host's monotonic clock.
   void poll(Micros now);
-  [[nodiscard]] Micros next_poll() const;
+  [[nodiscard]] Micros next_poll(Micros now) const;
+  // A second one that is worth a read during a flood (agent_host/flood_guard.h), or -1.
+  [[nodiscard]] int side_descriptor(Micros now) const;
   // Hands over a few of the parcels that are waiting.
   using Take = absl::FunctionRef<void(std::string_view from, std::string_view bytes, Micros waited_us)>;
   void read(Take take);
@@ -42,15 +47,18 @@ class PayloadSocket {
   // Parcels that were damaged, repeated or from no neighbour, and those that the host would not send.
   [[nodiscard]] std::uint64_t unopened() const { return unopened_; }
   [[nodiscard]] std::uint64_t unsent() const { return unsent_; }
+  // The packets that the kernel has dropped because they were not read in time. It wraps around.
+  [[nodiscard]] std::uint32_t overflows() const { return overflows_; }
 
  private:
   struct Open;
   struct Neighbour;
 
   void send_backlog(Neighbour& to, Micros now);
-  void take_datagram(std::span<char> datagram, Micros waited_us, Take take);
+  void read_from(int socket, Take take);
   // Adds to `bytes`, and returns whether more may be waiting.
-  bool read_batch(Take take, std::size_t& bytes);
+  bool read_batch(int socket, Take take, std::size_t& bytes);
+  void take_datagram(int socket, std::span<char> datagram, Micros waited_us, Take take);
 
   Descriptor descriptor_;
   std::string host_;
@@ -58,6 +66,7 @@ class PayloadSocket {
   std::unique_ptr<Open> open_;
   std::uint64_t unopened_ = 0;
   std::uint64_t unsent_ = 0;
+  std::uint32_t overflows_ = 0;
 };
 
 }  // namespace hollowmere::agent_host

@@ -280,9 +280,10 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                         .output_bytes = most_bytes(flow, place),
                         .origins = std::move(origins)};
   if (stage == 0) return host_.call(program, std::move(turn));
+  lanes_[key.node].set_count(flow.places[place].node->spec.lanes);
   Seating seating{program, window.start_us, window.due_us};
   if (const Seat* seat = flow.legs[frame.hop].seat) seating.lengths.assign(seat->lengths.begin(), seat->lengths.end());
-  seating.lengths.size() > 1 ? seated_[seating].push_back(std::move(turn)) : start(seating, {&turn, 1}, now);
+  seating.lengths.size() > 1 ? seated_[seating].push_back(std::move(turn)) : queue(seating, {&turn, 1}, now);
 }
 
 // They fill one batch after another, as the ledger has booked them.
@@ -296,15 +297,43 @@ void Calls::start_batches(const Moment& now) {
     });
     const std::size_t seats = seating.lengths.size();
     for (std::size_t first = 0; first < turns.size(); first += seats)
-      start(seating, std::span(turns).subspan(first, std::min(seats, turns.size() - first)), now);
+      queue(seating, std::span(turns).subspan(first, std::min(seats, turns.size() - first)), now);
   }
+}
+
+void Calls::queue(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now) {
+  Waiting& batch = waiting_.emplace_back(Waiting{seating});
+  for (attachment::Turn& turn : turns) {
+    const Call& call = calls_.at(turn.tag);
+    const Micros spare_us = std::min(call.finish_us - call.start_us, call.longest_run_us) - call.owed_us();
+    batch.latest_start_us = std::min(batch.latest_start_us, call.start_us + spare_us / 2);
+    batch.turns.push_back(std::move(turn));
+  }
+  start_waiting(now);
+}
+
+void Calls::start_waiting(const Moment& now) {
+  next_start_us_ = kNever;
+  std::erase_if(waiting_, [&](Waiting& batch) {
+    Lanes& lanes = lanes_[calls_.at(batch.turns.front().tag).key.node];
+    const Micros start_us = std::min(lanes.free_at(now.plant), batch.latest_start_us);
+    if (start_us > now.plant) {
+      next_start_us_ = std::min(next_start_us_, start_us);
+      return false;
+    }
+    start(batch.seating, batch.turns, now);
+    return true;
+  });
 }
 
 void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now) {
   const Micros own_us =
       (seating.due_us - seating.start_us) * seating.lengths[turns.size() - 1] / seating.lengths.back();
-  const auto batch = std::make_shared<Batch>(
-      Batch{.allowed_us = seating.due_us - now.plant, .due_us = seating.start_us + own_us, .open = turns.size()});
+  const auto batch = std::make_shared<Batch>(Batch{.allowed_us = seating.due_us - now.plant,
+                                                   .due_us = seating.start_us + own_us,
+                                                   .first_tag = turns.front().tag,
+                                                   .open = turns.size()});
+  lanes_[calls_.at(batch->first_tag).key.node].take(batch->first_tag, now.plant + own_us);
   auto& [processes, busy] = crews_[seating.program];
   std::erase_if(busy, [&](const auto& other) { return other->open == 0 || other->due_us <= seating.start_us; });
   // The process that it was booked with has gone. It may wait for another, but not into other chains' slots.
@@ -314,6 +343,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     if (must_wait) turn.finish_by = std::min(turn.finish_by, on_host(seating.due_us, now));
     Call& call = calls_.at(turn.tag);
     call.batch = batch;
+    call.called_us = now.plant;
     batch->has_probationer |= call.is_on_probation;
     batch->run_times.push_back({.chain = turn.instance.chain,
                                 .stage = static_cast<std::uint8_t>(turn.stage - 1),
@@ -360,7 +390,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
     Slowness& slow = slow_jobs_.try_emplace(call.job(), Slowness{call.called_us + call.owed_us()}).first->second;
     slow.until_us = now.plant + kAwaitOverrun + call.key.period_us;
   }
-  if (call.batch) --call.batch->open;
+  if (call.batch && --call.batch->open == 0) lanes_[call.key.node].leave(call.batch->first_tag);
   if (call.fate == Fate::on_time) call.output = std::move(done.output);
   call.is_nothing = done.cause == Cause::nothing;
   observe(call, done);
@@ -454,6 +484,9 @@ void Calls::clear() {
   swept_us_ = -kNever;
   expiries_.clear();
   seated_.clear();
+  lanes_.clear();
+  waiting_.clear();
+  next_start_us_ = kNever;
   quarantine_.clear();
   for (auto& [program, crew] : crews_) crew.busy.clear();
   answered_.clear();

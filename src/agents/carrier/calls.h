@@ -11,6 +11,7 @@
 
 #include "carrier/host.h"
 #include "carrier/instance.h"
+#include "carrier/lanes.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
 #include "carrier/quarantine.h"
@@ -42,6 +43,10 @@ class Calls {
                   const Moment& now);
   // A frame with a seat waits for this, so call it when all that is due has been done.
   void start_batches(const Moment& now);
+  // A job waits for a lane that a late one still has, but for at most half of the time that it can spare. Call this
+  // after a turn has ended, and at the plant time `next_start`.
+  void start_waiting(const Moment& now);
+  [[nodiscard]] Micros next_start() const { return next_start_us_; }
 
   void on_done(attachment::Done done, const Moment& now);
   void on_overrun(const attachment::Overrun& overrun);
@@ -73,8 +78,9 @@ class Calls {
   struct Batch {
     std::vector<RunTime> run_times;  // one for each frame, to be filled in when the last is answered
     std::size_t answered = 0;
-    Micros allowed_us = 0;         // from the hand-over to the end of its slots
-    Micros due_us = 0;             // of those that its own frames need, after which the next batch may be booked
+    Micros allowed_us = 0;  // from the hand-over to the end of its slots
+    Micros due_us = 0;      // of those that its own frames need, after which the next batch may be booked
+    std::uint64_t first_tag = 0;
     std::size_t open = 0;          // turns that have not ended
     bool has_probationer = false;  // one of its frames is on probation, and takes the blame for a death
   };
@@ -92,6 +98,13 @@ class Calls {
     Micros due_us = 0;
     std::vector<std::int32_t> lengths{1};  // in slots, for each number of frames
     auto operator<=>(const Seating&) const = default;
+  };
+
+  // A batch whose slots have begun.
+  struct Waiting {
+    Seating seating;
+    std::vector<attachment::Turn> turns;
+    Micros latest_start_us = kNever;
   };
 
   using Job = std::tuple<ChainKey, NodeIndex, std::uint8_t>;  // with the stage, as in Key
@@ -136,6 +149,7 @@ class Calls {
             std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void observe(const Call& call, const attachment::Done& done);
+  void queue(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, const Label& asked);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
@@ -153,6 +167,9 @@ class Calls {
   Micros swept_us_ = -kNever;
   absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
   absl::btree_map<attachment::Program, Crew> crews_;
+  absl::flat_hash_map<NodeIndex, Lanes> lanes_;
+  std::vector<Waiting> waiting_;  // oldest first
+  Micros next_start_us_ = kNever;
   Quarantine quarantine_;
   std::vector<Answered> answered_;
 };

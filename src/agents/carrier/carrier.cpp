@@ -208,6 +208,7 @@ void Carrier::take(const protocol::Remove& remove) {
 bool Carrier::step(Micros now) {
   set_time(now);
   if (tasks_.empty() || tasks_.begin()->first > now_.plant) {
+    calls_.start_waiting(now_);
     // Only now, since a result that was among the tasks beats the news that there is none.
     outlets_.poll(now_);
     sweep();
@@ -215,6 +216,7 @@ bool Carrier::step(Micros now) {
   }
   auto task = tasks_.extract(tasks_.begin());
   report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, now_.plant - task.key());
+  shedder_.note_lateness(Shedder::timers, now_.plant - task.key(), now);
   std::visit([this](auto& held) { run(std::move(held)); }, task.mapped());
   if (tasks_.empty() || tasks_.begin()->first > now_.plant) calls_.start_batches(now_);
   take_answers();
@@ -222,7 +224,8 @@ bool Carrier::step(Micros now) {
 }
 
 Micros Carrier::next_step() const {
-  const Micros at_us = std::min(tasks_.empty() ? kNever : tasks_.begin()->first, outlets_.next_poll());
+  const Micros at_us =
+      std::min({tasks_.empty() ? kNever : tasks_.begin()->first, outlets_.next_poll(), calls_.next_start()});
   return at_us == kNever ? kNever : at_us - clock_.offset_us;
 }
 
@@ -231,6 +234,7 @@ void Carrier::sweep() {
   inbox_.sweep(now_.plant);
   calls_.sweep(now_.plant);
   while (!crossings_.empty() && crossings_.front().until_us < now_.plant) crossings_.pop_front();
+  if (!refused_.empty()) absl::erase_if(refused_, [this](const auto& entry) { return entry.second < now_.local; });
 }
 
 void Carrier::schedule(Micros at_us, Task task) { tasks_.emplace(std::max(at_us, now_.plant), std::move(task)); }
@@ -264,6 +268,7 @@ void Carrier::on_programs(attachment::Events events, Micros now) {
   for (const attachment::Taken& taken : events.taken) outlets_.on_taken(taken);
   for (const attachment::Presence& presence : events.presence) calls_.on_presence(presence);
   std::ranges::move(events.presence, std::back_inserter(report_.presence));
+  calls_.start_waiting(now_);
   take_answers();
 }
 
@@ -293,8 +298,16 @@ Flow* Carrier::flow_at_hop(const Frame& frame) {
   return flow == nullptr || frame.hop >= flow->hops() || is_stopped(flow->legs[frame.hop].node) ? nullptr : flow;
 }
 
+void Carrier::on_overflow(Micros now) {
+  set_time(now);
+  overflow_us_ = now_.plant;
+  shedder_.note_loss(Shedder::parcels, now);
+  for (auto& [port, traffic] : traffic_) traffic.losses.excuse_gap();
+}
+
 void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   set_time(now);
+  shedder_.note_lateness(Shedder::parcels, std::max<Micros>(waited_us, 0), now);
   try {
     receive(from, bytes, now_.plant - waited_us);
   } catch (const DecodeError&) {
@@ -314,6 +327,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
       note_use({port->out, false}).losses.arrive(head.number))
     report_.lossy_ports.push_back(port->out);
+  if (head.is_refusal) return take_refusal(from, frame);
   Flow* flow = flow_at_place(frame);
   if (flow == nullptr) return;
   flow->parcel_local = now_.local;
@@ -327,7 +341,9 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
     throw DecodeError("a parcel is of no current instance");
 
   Inbox::Messages messages;
-  if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
+  if ((refuses(*flow, head) && !payload.empty()) || (overflow_us_ >= frame.release_us && inbox_.has_gap_before(head))) {
+    if (inbox_.give_up(*flow, head)) messages.emplace_back(Message{head.label, {}, head.lineage}).drop(Fate::host_lag);
+  } else if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
     messages = inbox_.add(*flow, head, payload);
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
     messages.push_back({head.label, {}, head.lineage});
@@ -337,6 +353,33 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
     if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr && !is_lost_on(*entry))
       cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);
   }
+}
+
+// Reading and opening a frame is most of its cost, so the sender is asked to keep the next ones. Its news of those is
+// answered likewise, for as long as the chain is shed.
+bool Carrier::refuses(const Flow& flow, const ParcelHead& head) {
+  const Frame& frame = head.label.frame;
+  if (head.offset != 0 || !shedder_.sheds(flow, frame.hop, now_.local)) return false;
+  ++report_.counters.messages_shed;
+  transmit(*flow.places[frame.hop].entry, {.label = {{frame.grant, frame.hop - 1}}, .is_refusal = true}, {});
+  return true;
+}
+
+void Carrier::take_refusal(std::string_view from, const Frame& frame) {
+  const Flow* flow = flow_at_hop(frame);
+  const Port* port = flow != nullptr ? flow->legs[frame.hop].port : nullptr;
+  if (port != nullptr && port->channel != nullptr && port->channel->address() == from)
+    refused_[{frame.grant, frame.hop}] = now_.local + 3 * Micros{flow->period_us} / 2 + micros(timers::kTick);
+}
+
+// Whether this agent, or the one at the far end of the message's hop, has no time for it.
+bool Carrier::is_unwanted(const Flow& flow, const Message& message) {
+  const Frame& frame = message.label.frame;
+  const Flow::Leg& leg = flow.legs[frame.hop];
+  if (!leg.is_link || leg.port->twin != nullptr || message.is_nothing()) return false;
+  if (!shedder_.sheds(flow, frame.hop + 1, now_.local)) return refused_.contains({frame.grant, frame.hop});
+  ++report_.counters.messages_shed;
+  return true;
 }
 
 // The message is whole at the far end of a link. If it came after its deadline, it has no payload.
@@ -394,11 +437,16 @@ void Carrier::run(Depart task) {
   // lacks.
   if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(*flow, task.held.frame, forwarder_.joins()))
     return schedule(now_.plant, std::move(task));
+  if (now_.plant > task.until_us) shedder_.note_loss(Shedder::timers, now_.local);
   if (task.sent == 0) {
     // Its source has had the turn, so the sink is told.
     if (leg.inputs == 0 ? frame.release_us >= flow->stop_us
                         : leg.shared != nullptr && is_of_former_camera(*flow, frame.release_us)) {
       task.message.drop(Fate::no_grant);
+      return pass_news(*flow, std::move(task.message));
+    }
+    if (is_unwanted(*flow, task.message)) {
+      task.message.drop(Fate::host_lag);
       return pass_news(*flow, std::move(task.message));
     }
     const Passage passage = forwarder_.take_slots(*flow, task.held, now_.plant > task.until_us, frame);
@@ -502,7 +550,7 @@ void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::b
   encoder.put(head);
   encoder.put(bytes.size());
   CHECK(head_.size() <= kMostParcelHead);
-  host_.send(port.channel->address(), head_, bytes);
+  host_.send(port.channel->address(), {}, head_, bytes);
 }
 
 Carrier::Traffic& Carrier::note_use(const PortUse& use) {

@@ -22,6 +22,7 @@
 #include "carrier/loss_meter.h"
 #include "carrier/orders.h"
 #include "carrier/outlets.h"
+#include "carrier/shedder.h"
 #include "carrier/slot_times.h"
 #include "dataplane/forwarder.h"
 
@@ -44,6 +45,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   // came.
   void on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   void on_programs(attachment::Events events, Micros now);
+  // The host has dropped packets that were not read in time. Call it before the first parcel that came after them.
+  void on_overflow(Micros now);
 
   // Does one thing whose time has come, so that the caller can read the clock again. False if there is none.
   bool step(Micros now);
@@ -116,6 +119,9 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Flow* flow_at_place(const protocol::Frame& frame);
   Flow* flow_at_hop(const protocol::Frame& frame);
   void receive(std::string_view from, std::string_view bytes, Micros came_us);
+  void take_refusal(std::string_view from, const protocol::Frame& frame);
+  bool refuses(const Flow& flow, const ParcelHead& head);
+  bool is_unwanted(const Flow& flow, const Message& message);
   void take_answers();
   void cross(const Flow& flow, Message message, Micros at_us);
   void hold(Flow& flow, Message message, const Flow::Held& held) override;
@@ -144,6 +150,10 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Inbox inbox_{host_};
   Calls calls_{host_, report_};
   Outlets outlets_{host_, fabric_, report_};
+  Shedder shedder_{report_};
+  Micros overflow_us_ = -kNever;  // the plant time of the last
+  // By grant and hop: the local time until which the agent at the far end wants no frames.
+  absl::flat_hash_map<std::pair<GrantId, std::uint32_t>, Micros> refused_;
   std::multimap<Micros, Task> tasks_;  // by plant time
   std::deque<Crossing> crossings_;     // recent ones, in slots that a sibling may share
   std::string head_;

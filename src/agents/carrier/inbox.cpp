@@ -18,6 +18,7 @@ Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string
 
   const auto [found, is_new] = entries_.try_emplace({frame.release_us, frame.grant, frame.hop});
   Entry& entry = found->second;
+  if (entry.is_given_up) return {};
   if (is_new) {
     entry.payload = buffer_at(flow, flow.places[frame.hop], head.size);
     entry.missing = head.size;
@@ -39,6 +40,19 @@ Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string
   for (Message& copy : std::exchange(entry.copies, {})) whole.push_back(std::move(copy));
   if (flow.siblings->flows.size() == 1) entries_.erase(found);
   return whole;
+}
+
+bool Inbox::has_gap_before(const ParcelHead& head) const {
+  const protocol::Frame& frame = head.label.frame;
+  const auto found = entries_.find({frame.release_us, frame.grant, frame.hop});
+  return head.offset > (found == entries_.end() ? 0 : found->second.payload.size() - found->second.missing);
+}
+
+bool Inbox::give_up(const Flow& flow, const ParcelHead& head) {
+  const protocol::Frame& frame = head.label.frame;
+  const auto [found, is_new] = entries_.try_emplace({frame.release_us, frame.grant, frame.hop});
+  if (is_new) expiries_.emplace(deadline_of(flow, head.label), found->first);
+  return !std::exchange(found->second, {.is_given_up = true}).is_given_up;
 }
 
 attachment::Buffer Inbox::buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size) {

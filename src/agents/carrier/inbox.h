@@ -22,6 +22,10 @@ class Inbox {
   // is of a live message on a hop of the flow that is here.
   // Throws DecodeError if the parcel does not fit the spec, or the others.
   Messages add(const Flow& flow, const ParcelHead& head, std::string_view bytes);
+  // Whether an earlier parcel of the message has not come.
+  [[nodiscard]] bool has_gap_before(const ParcelHead& head) const;
+  // Lets go of the message, and ignores its further parcels. Returns false if that was done already.
+  bool give_up(const Flow& flow, const ParcelHead& head);
   // Lets go of what has passed its deadline.
   void sweep(Micros now_plant);
   void clear() {
@@ -39,6 +43,7 @@ class Inbox {
     absl::InlinedVector<std::pair<std::size_t, std::size_t>, 1> filled;  // from and to, without overlap
     std::size_t missing = 0;
     std::vector<Message> copies;  // that have overtaken its last parcel
+    bool is_given_up = false;
   };
 
   attachment::Buffer buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size);

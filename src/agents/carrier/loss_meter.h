@@ -22,6 +22,8 @@ class LossMeter {
     debt_ = std::min(debt_ + kParcelsForEachGap, (kExcessGaps + 1) * kParcelsForEachGap);
     return debt_ > kExcessGaps * kParcelsForEachGap;
   }
+  // This host has dropped some itself, so the next gap says nothing about the link.
+  void excuse_gap() { latest_.reset(); }
 
  private:
   // At this rate a path of ten links uses up the 0.1% of its cycles that a chain may miss.

@@ -95,12 +95,14 @@ struct ParcelHead {
   Micros injected_us = 0;    // the receiver holds the message for so long
   ResourceIndex link = 0;    // that it crosses
   std::uint32_t number = 0;  // among that link's parcels
+  // It goes upstream, with no bytes: the receiver is overloaded, and wants only news of the grant's next few messages.
+  bool is_refusal = false;
   PACKED_FIELDS;
 };
 
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
-inline constexpr std::size_t kMostParcelHead = 147;
+inline constexpr std::size_t kMostParcelHead = 256;
 inline constexpr std::size_t kUsualParcelHead = 64;  // the most with any numbers that a plant reaches
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }

@@ -143,11 +143,18 @@ struct PortUse {
   bool has_sent = false;
 };
 
+// This agent is overloaded, and begins to drop all of a chain's frames. Or it carries them again.
+struct Shedding {
+  std::string chain;
+  bool is_shed = false;
+};
+
 // Since the process started.
 struct Counters {
   std::uint64_t messages_sent = 0;      // over a link, to this process or another
   std::uint64_t messages_switched = 0;  // to a fallback
   std::uint64_t parcels_refused = 0;    // malformed, or of no grant that comes from that neighbour
+  std::uint64_t messages_shed = 0;      // since this agent is overloaded
   Micros worst_wake_us = 0;             // after a timer's time
 };
 
@@ -162,6 +169,7 @@ struct Report {
   std::vector<ResourceIndex> lossy_ports;  // each as the direction that leaves here
   std::vector<PortUse> port_uses;
   std::vector<Observation> observations;
+  std::vector<Shedding> sheddings;
   Counters counters;
 };
 

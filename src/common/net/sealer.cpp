@@ -185,6 +185,8 @@ void Sealer::forget(std::string_view contact) {
   peers_.erase(known);
 }
 
+std::uint32_t Sealer::label_of(const Peer& from) { return static_cast<std::uint32_t>(from.in_name); }
+
 std::size_t Sealer::seal(Peer& to, std::span<const std::string_view> parts, std::span<char> packet) {
   std::size_t size = kSealBytes;
   for (const std::string_view part : parts) size += part.size();
@@ -219,8 +221,9 @@ std::optional<Sealer::Opened> Sealer::open(std::span<char> packet) {
   const std::uint64_t counts = boost::endian::load_little_u64(bytes_of(packet.subspan(kNameBytes)));
   const std::uint64_t number = counts % (std::uint64_t{1} << kCountBits);
   if (!from.taken.is_new(number) || !decrypt(from, counts >> kCountBits, packet)) return std::nullopt;
+  const std::uint64_t newly_sent = number - std::min(number, from.taken.greatest());
   from.taken.take(number);
-  return Opened{from.contact, packet.subspan(kSealHeadBytes, packet.size() - kSealBytes)};
+  return Opened{from.contact, packet.subspan(kSealHeadBytes, packet.size() - kSealBytes), newly_sent};
 }
 
 }  // namespace hollowmere::net

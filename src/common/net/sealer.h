@@ -56,6 +56,8 @@ class Sealer {
   struct Opened {
     std::string_view from;  // the sender's contact, valid until it is forgotten
     std::span<char> bytes;  // inside the packet
+    // How many it has sent since the latest that was opened before: 1 unless some are missing, or this was overtaken.
+    std::uint64_t newly_sent = 0;
   };
 
   // `own` is this process's contact, as its neighbours are told it. A key pair gives one Sealer for each purpose, ever.
@@ -68,6 +70,8 @@ class Sealer {
   // opened. Null if the contact is malformed. The pointer is valid until the neighbour is forgotten.
   Peer* meet(std::string_view contact);
   void forget(std::string_view contact);
+  // The first four bytes of each datagram from that neighbour, as a little-endian number.
+  [[nodiscard]] static std::uint32_t label_of(const Peer& from);
 
   // Writes the parts, sealed, to `packet`, which must hold kSealBytes more than they do. Returns its length.
   // A single part may lie in place already, at packet[kSealHeadBytes]; otherwise nothing may overlap.

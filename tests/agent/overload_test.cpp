@@ -1,0 +1,101 @@
+// An agent that has more real frames than it can carry.
+
+#include <gmock/gmock.h>
+
+#include "works.h"
+
+namespace hollowmere::agent {
+namespace {
+
+using attachment::Cause;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+// Three chains pass the first edge node. In each period in which more of their frames are sent there than it has time
+// for, it falls behind until its socket overflows.
+class Overload : public testing::Test, protected Works {
+ protected:
+  Overload() {
+    GrantId id = 0;
+    for (const auto& [chain, priority] : {std::pair("middle", 5), {"low", 2}, {"high", 7}}) {
+      ++id;
+      const auto release_us = static_cast<std::int32_t>(id * 2'000);
+      admit(attached({.id = id, .generation = id, .chain = chain, .release_us = release_us, .priority = priority}));
+    }
+    carriers.delays = [this](const Carriers::Sent& sent) {
+      if (!is_frame_for_edge(sent)) return std::vector<Micros>{0};
+      const bool is_dropped = ++frames_ == dropped_frame_;
+      return is_dropped ? std::vector<Micros>{} : std::vector<Micros>{0};
+    };
+  }
+
+  static bool is_frame_for_edge(const Carriers::Sent& sent) {
+    return sent.to == std::to_string(kEdge1) && sent.payload_bytes > 0;
+  }
+  void run(Micros duration, Micros bearable_frames, bool is_stalled = false) {
+    for (Micros period = 0; period < duration / kPeriod; ++period) {
+      const bool overflows = std::exchange(frames_, 0) > bearable_frames;
+      dropped_frame_ = overflows ? 1 + period % 3 : 0;
+      for (Micros late_us = kStep; late_us <= kPeriod; late_us += kStep) {
+        rig.run(kStep);
+        if (!overflows) continue;
+        if (!is_stalled || late_us == kPeriod) carriers.core_at(kEdge1).on_parcel("", "", rig.now(), late_us);
+        carriers.core_at(kEdge1).on_overflow(rig.now());
+      }
+    }
+  }
+  void forget_the_past() {
+    carriers.heard.clear();
+    carriers.sent.clear();
+  }
+
+  static constexpr Micros kSlow = 2;
+  static constexpr Micros kQuick = 3;
+  static constexpr Micros kStep = 200;
+
+ private:
+  Micros frames_ = 0;  // in this period
+  Micros dropped_frame_ = 0;
+};
+
+TEST_F(Overload, OnlyTheLowestPriorityLosesFramesAndTheyAreNotEvenSent) {
+  run(500 * kMillisecond, kSlow);
+  forget_the_past();
+  run(kSecond, kSlow);
+  EXPECT_THAT(misses("high"), IsEmpty());
+  EXPECT_THAT(misses("middle"), IsEmpty());
+  EXPECT_THAT(misses("low"), ElementsAre(Key(Cause::late)));
+  EXPECT_GT(rig.delivery("low").host_lag, 100);
+  EXPECT_EQ(std::ranges::count_if(carriers.sent, is_frame_for_edge), 200);
+}
+
+TEST_F(Overload, NoLinkIsBlamed) {
+  run(kSecond, kSlow);
+  EXPECT_THAT(carriers.reported.lossy_ports, IsEmpty());
+  for (const NodeIndex node : {kSw1, kEdge1}) EXPECT_THAT(rig.links_in(node, protocol::LinkState::degraded), IsEmpty());
+}
+
+TEST_F(Overload, AShedChainComesBackWhenThereIsTime) {
+  run(500 * kMillisecond, kSlow);
+  run(2'500 * kMillisecond, kQuick);
+  forget_the_past();
+  run(kSecond, kQuick);
+  EXPECT_THAT(misses("low"), IsEmpty());
+  EXPECT_THAT(carriers.reported.sheddings,
+              ElementsAre(testing::FieldsAre("low", true), testing::FieldsAre("low", false)));
+}
+
+TEST_F(Overload, AChainThatStillDoesNotFitIsTriedEverMoreSeldom) {
+  run(15 * kSecond, kSlow);
+  EXPECT_THAT(carriers.reported.sheddings,
+              testing::AllOf(testing::SizeIs(5), testing::Each(testing::Field(&carrier::Shedding::chain, "low"))));
+}
+
+TEST_F(Overload, StallsOfTheHostShedNobody) {
+  run(2 * kSecond, kSlow, true);
+  EXPECT_THAT(carriers.reported.sheddings, IsEmpty());
+}
+
+}  // namespace
+}  // namespace hollowmere::agent
