@@ -14,11 +14,10 @@ using ledger::Retire;
 // kEdgeA has 8,000 MB. Attached chains run on kEdgeB.
 class KeptRoom : public ::testing::Test, protected Bench {
  protected:
-  KeptRoom() : Bench(tables()) {
+  explicit KeptRoom(Layout layout = small_layout()) : Bench(tables(std::move(layout))) {
     for (const char* program : {"v1", "v2"}) attach(kEdgeB, ProgramRole::stage, program);
   }
-  static ledger::Tables tables() {
-    Layout layout = small_layout();
+  static ledger::Tables tables(Layout layout) {
     layout.nodes[kEdgeA].memory_mb = 8'000;
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
@@ -226,6 +225,32 @@ TEST_F(KeptRoom, ARetireThatHoldsFreesTheRest) {
   EXPECT_FALSE(admits_memory(5'000));
   EXPECT_TRUE(admits({{Retire{"old"}}}));
   EXPECT_TRUE(admits_memory(5'000));
+}
+
+class KeptRate : public KeptRoom {
+ protected:
+  KeptRate() : KeptRoom(passive_layout()) {}
+  static Layout passive_layout() {
+    Layout layout = small_layout();
+    layout.nodes[kSwitch].passive = true;
+    layout.nodes[kSwitch].buffer_bytes = 10'000'000;
+    return layout;
+  }
+  // The camera's cable carries 1,250 kB in a period.
+  static Put sending(const std::string& id, std::int32_t kilobytes, NodeIndex edge) {
+    Spec spec = *simulated(id, 1'000, {edge}).spec;
+    spec.bytes = 1'000 * kilobytes;
+    return {share(spec)};
+  }
+};
+
+TEST_F(KeptRate, AcrossAPassiveSwitch) {
+  run_attached("c");
+  ASSERT_TRUE(admits({{sending("old", 800, kEdgeA)}}));
+  begin_trial("c", {Retire{"old"}, sending("new", 400, kEdgeC)});
+  ASSERT_TRUE(ledger.find("old")->grants.empty());
+  EXPECT_FALSE(admits({{sending("thief", 400, kEdgeC)}}));
+  EXPECT_TRUE(runs_after_a_cancel());
 }
 
 TEST_F(KeptRoom, LetsARetiredChainComeBack) { EXPECT_TRUE(is_taken_back(false)); }

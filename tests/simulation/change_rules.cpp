@@ -339,6 +339,11 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
 
 // Only the room of a simulated chain that is being retired may go to the rest of its changeover.
 void ChangeRules::require_old_room(const Account& account, const Chain& status) const {
+  if (account.status && account.status->old_room && !status.old_room && status.committed().has_no_place) {
+    const auto is_usable = [&](const GrantPtr& grant) { return record_.tables().takes_grant(*grant); };
+    world_.require(!std::ranges::all_of((*account.status->old_room)->grants, is_usable),
+                   "{} has not got back the room that its changeover had taken", status.id());
+  }
   if (!account.status || !account.has_run || (status.change_id() == 0 && account.status->change_id() == 0) ||
       (status.state == State::retired && !account.committed->attached))
     return;

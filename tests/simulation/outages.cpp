@@ -472,9 +472,8 @@ void Outages::require_reason(const Account& account, const ledger::StatusChange&
   const Micros soonest = breakdowns_.has_stepped_a_clock(world_.now() - kProvisional)
                              ? micros(timers::kFailAfter - timers::kMostPatience)
                              : kSoonestRevocation;
-  world_.require(
-      !is_in_service(*change.before) || account.gave_up_room || breakdowns_.first_struck_at() + soonest < world_.now(),
-      "{} is revoked before its path has had time to come back", after.id());
+  world_.require(!is_in_service(*change.before) || breakdowns_.first_struck_at() + soonest < world_.now(),
+                 "{} is revoked before its path has had time to come back", after.id());
   require_no_doubted_place(*change.before);
 }
 

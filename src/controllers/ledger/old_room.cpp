@@ -20,7 +20,7 @@ ChainKey next_key(const OldRoom& room) {
   return key_of_name(fmt::format("rest {} of {}", room.rest.size(), room.grants.front()->chain));
 }
 
-// How much of one resource is in use. The amounts repeat, as in Occupancy::row.
+// How much of one resource is in use, in each slot of the hyperperiod.
 struct Level {
   std::vector<std::int32_t> amounts;
   std::int64_t memory_mb = 0;
@@ -28,8 +28,9 @@ struct Level {
 
 Level level_within_capacity(const Occupancy& occupancy, const Plant& plant, ResourceIndex resource) {
   Level level;
-  for (const std::int32_t amount : occupancy.row(resource))
-    level.amounts.push_back(std::min(amount, plant.capacity(resource)));
+  const std::span<const std::int32_t> row = occupancy.row(resource);
+  for (std::int32_t slot = 0; slot < plant.timing().slots(); ++slot)
+    level.amounts.push_back(row.empty() ? 0 : std::min(row[slot % row.size()], plant.capacity(resource)));
   if (!is_link_resource(resource)) {
     const NodeIndex node = index_of_resource(resource);
     level.memory_mb =
@@ -43,7 +44,7 @@ void keep_slots(Level& held, Level needed, ResourceIndex resource, const Timing&
   Hop hop{.resource = resource};
   const auto slots = static_cast<std::int32_t>(needed.amounts.size());
   for (std::int32_t slot = 0; slot < slots; ++slot) {
-    const std::int32_t present = held.amounts.empty() ? 0 : held.amounts[slot % held.amounts.size()];
+    const std::int32_t present = held.amounts[slot];
     const std::int32_t more = needed.amounts[slot] - present;
     Run* last = hop.runs.empty() ? nullptr : &hop.runs.back();
     if (more <= 0) {
@@ -58,8 +59,7 @@ void keep_slots(Level& held, Level needed, ResourceIndex resource, const Timing&
   held = {std::move(needed.amounts), std::max(held.memory_mb, needed.memory_mb)};
   if (hop.runs.empty() && more_mb <= 0) return;
   if (hop.runs.empty()) hop.runs.push_back({0, 1, 0});  // planners expect every job to have a run
-  Grant rest{
-      .period_us = (slots > 0 ? slots : timing.slots()) * timing.slot_us, .hops = {hop}, .chain = next_key(room)};
+  Grant rest{.period_us = timing.hyperperiod_us, .hops = {hop}, .chain = next_key(room)};
   if (more_mb > 0) rest.programs.push_back({index_of_resource(resource), rest.chain, more_mb});
   room.rest.push_back(std::make_shared<const Grant>(std::move(rest)));
 }
