@@ -46,6 +46,34 @@ TEST(ALinesSinks, EachHasARowOfItsOwn) {
   EXPECT_EQ(std::tuple(rows[1].id, rows[1].sink, rows[1].lost), std::tuple(row_id("c", 0, kCamera), kCamera, 100U));
 }
 
+TEST(ALateDuty, IsCountedWholeThoughAStandbyHasBroughtOnlyBadCopies) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  Grant grant = *grant_on(kEdgeA);
+  grant.period_us = kPeriod;
+  sinks.expect({.generation = 1, .spec = share(chain_spec("c")), .grant = std::make_shared<const Grant>(grant)}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  for (Micros at_us = 0; at_us < 3 * kSecond; at_us += kPeriod) {
+    sinks.arrive({1, 0}, at_us, protocol::Fate::no_grant, at_us);
+    sinks.arrive({1, 0}, at_us, protocol::Fate::on_time, at_us);
+  }
+  sinks.end({"c", 1, kSecond});
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 2 * kSecond}}, 3 * kSecond);
+  EXPECT_EQ(sinks.tallies(3 * kSecond + kPeriod, kNever).at(0).on_time, 200);
+}
+
+TEST(ALateEnd, TakesBackCyclesOfWhichEveryOtherWasGood) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  for (Micros at_us = 0; at_us < 10 * kSecond; at_us += Micros{2} * kPeriod)
+    sinks.arrive({1, 0}, at_us, protocol::Fate::on_time, at_us);
+  sinks.end({"c", 1, kSecond});
+  EXPECT_EQ(sinks.tallies(10 * kSecond, kNever).at(0).cycles(), 100);
+}
+
 // As when a timed change comes over an open trial, and is taken back.
 TEST(TrialsInARow, AllTheirCyclesCountForTheOldSpec) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;

@@ -242,8 +242,11 @@ Micros GrantTable::late_start_us(const std::string& chain, Revision generation) 
   const auto found = ordered_.find(chain);
   if (found == ordered_.end()) return 0;
   for (const Entry* entry : found->second) {
-    if (entry->holding.generation == generation && entry->may_release() && entry->term.from_us > entry->ordered.from_us)
-      return entry->term.from_us;
+    if (entry->holding.generation != generation) continue;
+    if (entry->may_release() && entry->term.from_us > entry->ordered.from_us) return entry->term.from_us;
+    // It has heard so late that a timed change comes first.
+    if (entry->term.is_empty() && !entry->ordered.is_empty() && entry->ordered.until_us != kNever)
+      return entry->ordered.until_us;
   }
   return 0;
 }

@@ -35,7 +35,10 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
         other.ended_us = other.until_us = holding.from_us;
     }
   }
-  const Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
+  Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
+  // It has been stopped before its instant, but its source may have had its first turn by then.
+  if (holding.phase == Phase::draining && until_us == holding.from_us && holding.stop_us < until_us)
+    until_us = std::max(until_us, term.cycles.after(holding.stop_us, 1) + 1);
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
   term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us, protocol::end_of_turns(holding)};
   term.follow_grants();
@@ -206,6 +209,13 @@ bool Forecast::is_superseded(const Frame& frame, Revision other) const {
       std::min(later.heard_us, frame.name_us) >= own.end_us())
     return true;
   return later.supersedes(own, frame.name_us) || (later.from_us > own.from_us && frame.name_us >= own.end_us());
+}
+
+bool Forecast::may_both_be_sent(const Frame& earlier, const Frame& later) const {
+  const auto own = terms_.find(later.generation);
+  return own != terms_.end() && terms_.contains(earlier.generation) &&
+         terms_.at(earlier.generation).source != own->second.source && own->second.pause_from_us <= earlier.name_us &&
+         earlier.name_us < own->second.pause_until_us && own->second.pause_until_us <= later.name_us;
 }
 
 bool Forecast::has_begun(Revision generation) const {

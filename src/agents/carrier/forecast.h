@@ -55,6 +55,8 @@ class Forecast {
   [[nodiscard]] Micros unannounced_until(const Frame& frame) const;
   // Whether the other spec has the source at that frame's time, in place of its own.
   [[nodiscard]] bool is_superseded(const Frame& frame, Revision other) const;
+  // The earlier one is another camera's, in a pause of the later one's spec. That may be too short to cost a release.
+  [[nodiscard]] bool may_both_be_sent(const Frame& earlier, const Frame& later) const;
   [[nodiscard]] bool has_begun(Revision generation) const;
   // All of its grants drain.
   [[nodiscard]] bool is_ending() const;

@@ -300,8 +300,10 @@ void Outlets::count(Receipt& receipt) {
 Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   const Forecast& forecast = outlet.forecast;
   const std::optional<Forecast::Frame> scheduled = forecast.next(outlet.last, from_us);
-  const std::optional<Forecast::Frame> unchanged = forecast.unchanged(outlet.last, from_us);
   const Word* first = outlet.waiting.empty() ? nullptr : &outlet.waiting.begin()->second;
+  const bool comes_between = first != nullptr && scheduled && forecast.may_both_be_sent(*scheduled, first->frame);
+  const std::optional<Forecast::Frame> unchanged =
+      comes_between ? std::nullopt : forecast.unchanged(outlet.last, from_us);
   const bool has_gone_on =
       forecast.is_past_its_term(outlet.last) || (first != nullptr && first->frame.generation == outlet.last.generation);
   const std::optional<Forecast::Frame>& due = unchanged && has_gone_on ? unchanged : scheduled;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 #include <utility>
 
 #include "model/timers.h"
@@ -15,7 +16,10 @@ constexpr Micros kMaxLag = micros(timers::kMaxLag);
 // How long after it has been counted a miss can still learn its cause.
 constexpr Micros kMemory = kSecond;
 constexpr std::int64_t kFoldAtOnce = 64;
-constexpr std::size_t kMostRuns = 64;
+// Counts can be taken back only from runs that are still kept. Beyond the first number, each is kept for a minute.
+constexpr std::size_t kUsualRuns = 64;
+constexpr std::size_t kMostRuns = 4'096;
+constexpr Micros kKeepRuns = 60 * kSecond;
 // A frame from further in the future comes from an agent whose clock has stepped before this one's.
 constexpr Micros kMaxEarly = kSecond;
 
@@ -84,10 +88,6 @@ CycleLog::Sum CycleLog::sum_before(std::int64_t period) const {
 void CycleLog::fold_before(std::int64_t period) {
   const auto append = [this](Fate fate, std::int64_t periods) {
     if (!runs_.empty() && runs_.back().fate == fate) return void(runs_.back().periods += periods);
-    if (runs_.size() == kMostRuns) {
-      sum_.add(runs_.front().fate, runs_.front().periods);
-      runs_.erase(runs_.begin());
-    }
     runs_.push_back({fate, periods});
   };
   const std::int64_t recorded = std::min(period - base_, std::ssize(recent_));
@@ -95,6 +95,14 @@ void CycleLog::fold_before(std::int64_t period) {
   if (base_ + recorded < period) append(Fate::lost, period - base_ - recorded);
   recent_.erase(recent_.begin(), recent_.begin() + recorded);
   base_ = period;
+  if (runs_.size() <= kUsualRuns) return;
+  std::size_t kept = 0;
+  for (std::int64_t periods = 0; kept < std::min(runs_.size(), kMostRuns); ++kept) {
+    if (kept >= kUsualRuns && periods > kKeepRuns / duty_.period_us) break;
+    periods += runs_[runs_.size() - 1 - kept].periods;
+  }
+  for (const Run& run : std::span(runs_).first(runs_.size() - kept)) sum_.add(run.fate, run.periods);
+  runs_.erase(runs_.begin(), runs_.end() - static_cast<std::ptrdiff_t>(kept));
 }
 
 void CycleLog::record(Micros release_us, Fate fate, Micros now) {

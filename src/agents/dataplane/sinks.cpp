@@ -38,6 +38,8 @@ Micros Sinks::Account::release_in(const CycleLog& log, const Account& sender, Mi
 }
 
 bool Sinks::Account::record(const Account& sender, Micros release_us, protocol::Fate fate, Micros now) {
+  // The cycles between a slower successor's frames would count as missed, until the ledger ends this duty.
+  if (release_us >= until_us && sender.cycles.length_us() > cycles.length_us()) return false;
   const auto covers = [&](const CycleLog& one) { return one.covers(release_in(one, sender, release_us)); };
   const auto log = std::ranges::find_if(logs, covers);
   if (log != logs.end()) log->record(release_in(*log, sender, release_us), fate, now);
