@@ -9,8 +9,6 @@ namespace {
 
 constexpr Micros kLeastStep = kMillisecond / 2;
 constexpr std::size_t kSocketDatagrams = 200;
-// The real agent reads its socket for no longer than this before it sends what is due.
-constexpr Micros kLongestRead = kMillisecond;
 
 void trace_frames(const World& world, const std::string& sender, const std::string& datagram) {
   Decoder decoder(datagram);
@@ -111,19 +109,15 @@ void Agents::connect(Host& host, Member member) {
 void Agents::turn(std::size_t number) {
   Host& host = hosts_[number];
   const Micros now = host.process.now();
-  auto unread = host.socket.begin();
-  for (Micros spent = 0; unread != host.socket.end() && spent < kLongestRead; spent += time_for_a_datagram_) {
-    const auto& [from, came, bytes] = *unread++;
+  for (const auto& [from, came, bytes] : host.socket)
     host.core->on_datagram(std::to_string(from), bytes, now, world_.now() - came);
-  }
-  host.process.occupy(time_for_a_datagram_ * (unread - host.socket.begin()));
-  host.socket.erase(host.socket.begin(), unread);
-  const bool has_backlog = !host.socket.empty();
+  host.process.occupy(time_for_a_datagram_ * std::ssize(host.socket));
+  host.socket.clear();
   for (const auto& [member, session] : host.sessions) {
     if (controllers_.is_confirmed(*session)) host.core->on_controller_confirmed(member);
   }
   if (host.machine) host.core->on_carrier(host.machine->take_report(), now);
-  agent::Output output = host.core->poll(now, has_backlog);
+  agent::Output output = host.core->poll(now);
   if (host.machine) host.machine->obey(output.for_carrier);
   for (const carrier::Order& order : output.for_carrier) {
     const auto* clock = std::get_if<carrier::SetClock>(&order);
@@ -142,7 +136,7 @@ void Agents::turn(std::size_t number) {
       arrive(neighbour, number, std::move(bytes));
     });
   }
-  host.process.wake(has_backlog ? 0 : host.core->next_poll() - now);
+  host.process.wake(host.core->next_poll() - now);
 }
 
 void Agents::impair(const Host& from, const Host& to, const Impairment& impairment) {
@@ -150,8 +144,7 @@ void Agents::impair(const Host& from, const Host& to, const Impairment& impairme
 }
 
 void Agents::arrive(Host& host, std::size_t from, std::string bytes) {
-  if (host.socket.size() == kSocketDatagrams)
-    return world_.trace("the socket of {} is full", plant_->nodes()[host.node].id);
+  if (host.socket.size() == kSocketDatagrams) return;
   host.socket.emplace_back(from, world_.now(), std::move(bytes));
   if (host.core->listens()) host.process.wake(world_.between(50, 300));
 }

@@ -96,6 +96,7 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
 }
 
 void Breakdowns::heal() {
+  healed_at_ = world_.now();
   for (Breakdown* breakdown : present_) mend(*breakdown);
 }
 
@@ -360,6 +361,10 @@ void Breakdowns::note_overload(Agents::Host& host) {
   if (std::ranges::count(present_, &host, &Breakdown::host) == 0)
     world_.count("excused: an agent that got more datagrams than it could read");
   stall(host, 0);
+  // The notices of its neighbours can keep it overloaded for ever, which is N620 in docs/known-issues.md.
+  if (world_.now() - kPromise < healed_at_) return;
+  world_.count("excused: an overload that did not end by itself");
+  agents_.end_busy_time();
 }
 
 void Breakdowns::watch() {
@@ -525,7 +530,9 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
       return each->kind == Kind::stall &&
              std::max(each->struck_at, each->stalled_again_at) > world_.now() - kAftermath && harms(*each, holding);
     });
-    const bool runs = (chain->state == State::running || is_stalled) && holding.phase == Phase::active;
+    // After an abort it says `admitted` until its sources have confirmed the way back.
+    const bool goes_back = chain->state == State::admitted && !chain->aborting.empty();
+    const bool runs = (chain->state == State::running || is_stalled || goes_back) && holding.phase == Phase::active;
     // A chain stays with a program that answers badly until there is another place, which may have opened only now.
     const bool may_begin_late = startup_of(*chain->spec) > 0 ||
                                 (answers_badly(breakdown.kind) && chain->changed_us + kAftermath > record_.plant_now());

@@ -159,6 +159,7 @@ class Breakdowns {
   Micros no_majority_at_ = 0;  // the last time
   Micros controller_harmed_at_ = 0;
   Micros changed_at_ = 0;
+  Micros healed_at_ = kNever;
   Micros freed_at_ = 0;  // when the ledger last freed a grant
   Micros straight_until_ = 0;
   Micros took_ = 0;

@@ -258,7 +258,7 @@ bool ChangeRules::may_have_failed(const std::string& id, const Wish& wish) const
     if (program.role == Role::stage) return std::ranges::count(wish.spec->stages, program.name, &Stage::program) > 0;
     return std::ranges::any_of(sources_of(*wish.spec), [&](const Source& source) {
       return record_.tables().plant->nodes()[source.node].id == program.node &&
-             !(account.has_run && has_source(account.committed, source));
+             !(account.has_run && has_source(account.committed, source) && has_source(wish.before, source));
     });
   };
   std::map<attachment::Program, int> bad_answers;
@@ -273,8 +273,8 @@ bool ChangeRules::may_have_failed(const std::string& id, const Wish& wish) const
 bool ChangeRules::has_timed_change_due(const std::string& id, ChangeId other_than) const {
   return std::ranges::any_of(changes_, [&](const auto& entry) {
     const std::optional<Instant>& at = entry.second.told->at;
-    return entry.first != other_than && at && at->plant_us <= record_.tables().time_us &&
-           entry.second.wishes.contains(id);
+    return entry.first != other_than && !is_aborted(*entry.second.told) && at &&
+           at->plant_us <= record_.tables().time_us && entry.second.wishes.contains(id);
   });
 }
 

@@ -9,14 +9,16 @@ namespace {
 Micros earliest_end(const Chain& before, const Chain& after) {
   const Revision generation = before.duty->generation;
   Micros end_us = after.changed_us;
+  const Candidate* next = before.immediate();
+  const Spec& unedited = next != nullptr && next->previous ? **next->previous : *before.leading().spec;
   // An interruption gives up the frames that are on their way.
   for (const Holding& old : before.grants) {
     if (old.generation == generation && after.last_change != before.last_change &&
         std::ranges::count(after.grants, old.id, &Holding::id) == 0)
-      end_us = std::min(end_us, after.changed_us - latest_deadline_us(*old.spec));
+      end_us =
+          std::min(end_us, after.changed_us - std::max(latest_deadline_us(*old.spec), latest_deadline_us(unedited)));
   }
   if (before.timed && before.next().is_armed) end_us = std::min(end_us, before.next().at.plant_us);
-  const Candidate* next = before.immediate();
   if (next == nullptr || next->has_switched || next->from_us == 0) return end_us;
   // If the sources have switched late, the old spec was due until then.
   const bool hands_over = next->version && after.duty && after.duty->generation == next->version->generation;

@@ -105,8 +105,8 @@ bool awaits_the_turn(const Holding& old, const Holding& next, Micros now_us) {
   const Micros notice_us = notice_of_phase(old, next);
   if (old.phase != Phase::draining)
     return notice_us != 0 && old.phase == Phase::active && next.phase == Phase::installing;
-  const Micros told_us = old.stop_us - notice_us - 2 * Cycles(*old.grant).length_us();
-  return next.phase == Phase::active && notice_us != 0 && now_us <= told_us + kLongestFlight;
+  const Micros passes_us = old.stop_us - notice_us + kTimeToHear;
+  return next.phase == Phase::active && notice_us != 0 && now_us <= passes_us + latest_deadline_us(*old.spec);
 }
 
 bool has_any(const std::vector<PartIndex>& parts, const std::vector<PartIndex>& wanted) {
@@ -313,7 +313,8 @@ void Outages::allow_for_unconfirmed(Account& account) {
              std::ranges::none_of(sinks_of(*chain.spec), is_aside);
     };
     if (std::ranges::any_of(chain.unconfirmed, is_missed))
-      outlet.allowed.push_back({world_.now(), world_.now() + 2 * kLongestPeriod + kWatchEvery, kAnyNumber});
+      outlet.allowed.push_back({world_.now(), world_.now() + 2 * kLongestPeriod + kWatchEvery, kAnyNumber,
+                                "cycles of a source that could not confirm its order"});
   }
 }
 
@@ -430,24 +431,39 @@ void Outages::on_revision(const ledger::StatusChange& change) {
     account.cover.reset();
     for (auto& [sink, outlet] : account.outlets) allow(account, outlet);
   }
-  if (const ChainPtr& before = change.before; before && before->duty) {
-    if (after.duty && after.duty->generation != before->duty->generation)
-      allow_for_order(account, *before->duty, *after.leading().spec, after.duty->from_us);
-    if (switches_from(*before) != 0 && leaves_its_change(*before, after) && after.spec != before->spec)
-      allow_for_order(account, *before->duty, *before->spec, switches_from(*before));
-  }
+  if (change.before) allow_for_order(account, *change.before);
   review(account);
 }
 
 // A sink is told in order, so the first results of a quicker spec may have to wait for the last of the one before.
-void Outages::allow_for_order(Account& account, const Duty& before, const Spec& spec, Micros from_us) {
-  Micros wait_us = 0;
-  for (const Duty& old : duties_of(before))
-    wait_us = std::max<Micros>(wait_us, old.deadline_us - sinks_of(spec).front().deadline_us);
-  if (!spec.attached || wait_us == 0) return;
-  const Micros switched_at = world_.now() - record_.plant_now() + from_us;
-  for (auto& [sink, outlet] : account.outlets)
-    outlet.allowed.push_back({switched_at, switched_at + kLongestFlight, ceil_div(wait_us, spec.period_us)});
+void Outages::allow_for_order(Account& account, const Chain& before) {
+  const Chain& after = *account.status;
+  const auto allow_from = [&](const Version& next, Micros from_us) {
+    Micros wait_us = 0;
+    for (const Holding& old : before.grants) {
+      if (old.generation == next.generation || !old.spec->attached || old.is_held || old.from_us >= from_us) continue;
+      for (const Sink& sink : sinks_of(*next.spec))
+        wait_us = std::max<Micros>(wait_us, latest_deadline_us(*old.spec) - sink.deadline_us);
+    }
+    if (!next.spec->attached || wait_us == 0) return;
+    const Micros switched_at = world_.now() - record_.plant_now() + from_us;
+    for (auto& [sink, outlet] : account.outlets) {
+      outlet.allowed.push_back({switched_at, switched_at + kLongestFlight, ceil_div(wait_us, next.spec->period_us),
+                                "results that waited for those of a slower spec"});
+    }
+  };
+  for (const Version* next : after.all_versions()) {
+    const auto had_that_start = [&](const Version* was) {
+      return was->generation == next->generation && was->from_us == next->from_us;
+    };
+    const bool becomes_due = after.duty && after.duty->generation == next->generation &&
+                             (!before.duty || before.duty->from_us != after.duty->from_us);
+    if (std::ranges::none_of(before.all_versions(), had_that_start)) {
+      allow_from(*next, next->from_us);
+    } else if (becomes_due && after.duty->from_us >= next->from_us + kLongestFlight) {
+      allow_from(*next, after.duty->from_us);  // its source has switched late
+    }
+  }
 }
 
 void Outages::require_reason(const Account& account, const ledger::StatusChange& change) const {
@@ -527,7 +543,8 @@ void Outages::read(Agents::Host& host, Reader& reader) {
 }
 
 void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
-  std::ranges::stable_sort(outlet.allowed, std::greater(), &Cycles::count);
+  std::ranges::stable_sort(outlet.allowed, std::greater(),
+                           [](const Cycles& one) { return std::pair(one.count, one.excuse == nullptr); });
   for (Cycles& missed : outlet.missed) {
     if (missed.until > breakdowns_.straight_until()) continue;
     bool had_gap = false;
@@ -537,6 +554,7 @@ void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
       allowed.count -= taken;
       missed.count -= taken;
       had_gap = true;
+      if (allowed.excuse != nullptr && taken > 0) world_.count(fmt::format("excused: {}", allowed.excuse), taken);
     }
     world_.require(missed.count == 0, "{} lost {}: {} between {} and {}", id,
                    had_gap ? "more cycles than its gap_us allows" : "cycles on a healthy path", missed.count,

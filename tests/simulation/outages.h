@@ -29,6 +29,7 @@ class Outages {
     Micros from = 0;
     Micros until = 0;
     std::int64_t count = 0;
+    const char* excuse = nullptr;  // for which they are allowed, if that is not a breakdown of their path
   };
   // What a chain was promised about a breakdown that stands alone.
   struct Cover {
@@ -76,7 +77,7 @@ class Outages {
   void allow_for_unconfirmed(Account& account);
   void review(Account& account);
   void allow(Account& account, Outlet& outlet);
-  void allow_for_order(Account& account, const Duty& before, const Spec& spec, Micros from_us);
+  void allow_for_order(Account& account, const Chain& before);
   [[nodiscard]] bool has_switched(const Chain& chain) const;
   [[nodiscard]] bool is_harmed(const Holding& holding, const WalkedHop& hop) const;
   [[nodiscard]] bool delivers(const Holding& holding, NodeIndex sink) const;

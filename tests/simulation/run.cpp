@@ -28,6 +28,14 @@ bool fits(planner::Planner& planner, const Spec& spec) {
   return !std::holds_alternative<Refusal>(planner.plan(spec, {.explain = false}));
 }
 
+// A change that is made in any case stays on trial while its graph lacks the end that an untested program leads to.
+// `left_out` requires that there is no room for that end.
+bool cannot_be_tried(const Chain& chain) {
+  const Candidate* own = chain.immediate();
+  return own != nullptr && own->state == ChangeState::trial && !chain.without.empty() && untested_of(chain) != 0 &&
+         chain.grants.front().checklist.idle == chain.grants.front().checklist.untested;
+}
+
 class Run {
  public:
   Run(World& world, Mix& mix, std::uint32_t members, Layout layout)
@@ -226,10 +234,16 @@ class Run {
       const bool changing =
           std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });
       if (changing || !chain->unconfirmed.empty() ||
-          (!chain->over() && !chain->is_waiting() && !waits_for_free_room(*chain) && chain->state != State::running))
+          (!chain->over() && !chain->is_waiting() && !waits_for_free_room(*chain) && !cannot_be_tried(*chain) &&
+           chain->state != State::running))
         return fmt::format("{} has not settled", chain->id());
     }
     for (const ledger::ChangePtr& change : record_.open_changes()) {
+      const auto needs_attention = [&](const std::string& id) {
+        const ChainPtr chain = record_.status_at(id, record_.revision());
+        return chain && chain->change_id() == change->id && cannot_be_tried(*chain);
+      };
+      if (std::ranges::any_of(change->chains, needs_attention)) continue;
       if (change->state > ChangeState::armed || !change->at ||
           change->at->plant_us < record_.plant_now() + 60 * kSecond)
         return fmt::format("change {} of {} is {}", change->id, fmt::join(change->chains, " "), name_of(change->state));

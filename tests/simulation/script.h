@@ -18,7 +18,8 @@ namespace hollowmere::simulation {
 //   EXPECT_THAT(plant.hears("press", kSecond), ElementsAre("old"));
 //
 // The seed picks only the delays of the network, the disks and the planners. With HOLLOWMERE_TRACE set in the
-// environment, all that happens is printed. A broken rule of the ledger or of a change throws Violation.
+// environment, all that happens is printed, and with the value "frames" each frame too. A broken rule of the ledger or
+// of a change throws Violation.
 class Script {
  public:
   using Words = std::vector<std::string>;

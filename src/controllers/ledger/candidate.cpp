@@ -109,6 +109,7 @@ Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& c
   const bool is_simulated = !spec.attached && !chain.committed.spec->attached && !tables.programs->assumed;
   const Micros back_us = next_instant(tables, spec, *chain.committed.spec, is_simulated ? kTimeToHear : 0);
   if (candidate.has_switched) return std::max({back_us, candidate.from_us, candidate.switched_us});
+  if (candidate.awaits_new_sources) return 0;  // the old sources have not been told to stop
   if (chain.committed.over() && candidate.from_us > tables.time_us) return 0;  // there is nothing to go back to
   return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
 }
@@ -234,15 +235,18 @@ void pass_frames(const Tables& tables, Draft& chain) {
   if (candidate.from_us == 0 && !candidate.overlaps) candidate.from_us = tables.time_us;
   Micros& at_us = candidate.switched_us = std::max(candidate.from_us, candidate.switched_us);
   const bool is_due = chain.duty || candidate.at;
+  Micros due_until_us = first_withheld(chain.committed, at_us);
   if (candidate.overlaps && candidate.version && !candidate.version->grants.empty()) {
     // The old source cannot have heard of it earlier, so it has released everything before then.
     const Holding& best = candidate.version->grants.front();
     const Cycles cycles(*best.spec);
     at_us = cycles.first_release(cycles.phase_of(best.start_us), std::max(tables.time_us, best.start_us));
-    end_duty(chain, end_of_overlap(chain.committed, at_us));
-  } else {
-    end_duty(chain, first_withheld(chain.committed, at_us));
+    due_until_us = end_of_overlap(chain.committed, at_us);
   }
+  // A timed change may have stopped the old version before then.
+  if (chain.timed && chain.timed->from_us != 0)
+    due_until_us = std::min(due_until_us, first_withheld(chain.committed, chain.timed->from_us));
+  end_duty(chain, due_until_us);
   candidate.has_switched = true;
   chain.committed.has_frames = false;
   if (!candidate.version) return;
@@ -327,7 +331,9 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
     // Nobody knows whether its sources switch before they hear, so neither version is due meanwhile.
-    end_duty(chain, first_withheld(committed, candidate.from_us));
+    // Nor do they begin the old one before the way back, if they have not yet.
+    const bool has_begun = chain.duty->from_us <= tables.time_us + lead_of(*committed.spec);
+    end_duty(chain, has_begun ? first_withheld(committed, candidate.from_us) : chain.duty->from_us);
     if (back_us < timed_us) begin_duty(chain, committed, back_us);
   }
   if (candidate.version) {
@@ -337,14 +343,11 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     if (was_shown) committed.spec_revision = tables.revision + 1;
   }
   if (was_shown) give_frames(tables, committed);
-  if (back_us == 0 || committed.over() || committed.is_held || candidate.awaits_new_sources) return;
+  if (back_us == 0 || committed.over() || committed.is_held || committed.until_us != candidate.from_us) return;
   // It has been told to stop, and is `running` again once its sources have confirmed the way back.
-  for (Version* version : chain.all_versions()) {
-    if (version->until_us != candidate.from_us || version->is_held) continue;
-    version->from_us = back_us;
-    if (candidate.has_switched) version->until_us = 0;
-    version->has_run = false;
-  }
+  committed.from_us = back_us;
+  if (candidate.has_switched) committed.until_us = 0;
+  committed.has_run = false;
 }
 
 void stop(const Tables& tables, Draft& chain) {
@@ -353,6 +356,9 @@ void stop(const Tables& tables, Draft& chain) {
     end_duty(chain, has_ended ? first_withheld(*leading, leading->until_us) : tables.time_us);
   }
   undergo(chain.committed, LifeEvent::retire);
+  // The ledger may have made a switch a little before its instant, and the old frames are due until then.
+  const bool has_switched = chain.immediate && chain.immediate->has_switched;
+  const Micros stop_us = std::max(tables.time_us, has_switched ? chain.immediate->switched_us : 0);
   if (chain.immediate) {
     // The status keeps the spec that it has.
     const Revision shown = (chain.immediate->version ? *chain.immediate->version : chain.committed).spec_revision;
@@ -362,7 +368,7 @@ void stop(const Tables& tables, Draft& chain) {
     withdraw(tables, chain, chain.immediate);
     chain.committed.spec_revision = shown;
   }
-  drain_all(chain.committed, tables.time_us);
+  drain_all(chain.committed, stop_us);
 }
 
 void drop_timed_if_done(const Tables& tables, Draft& chain) {

@@ -24,6 +24,15 @@ std::optional<NodeIndex> node_of(Check check, const Spec& spec, const Grant& gra
   return std::ranges::count(grant.without, node) == 0 ? std::optional(node) : std::nullopt;
 }
 
+// A grant does not list a source as lacking if that leads only to sinks which it lacks.
+bool is_unused_source(Check check, const Spec& spec, const Grant& grant) {
+  if (check.kind != Check::source || grant.without.empty()) return false;
+  for (const WalkedHop& hop : walk(spec, grant)) {
+    if (hop.message == sent_by(sources_of(spec)[check.index].node)) return false;
+  }
+  return true;
+}
+
 Checks programs_of(const Spec& spec) {
   Checks all = 0;
   for (std::size_t index = 0; index <= spec.other_sources.size(); ++index) all |= bit(Check::source, index);
@@ -70,7 +79,7 @@ bool is_unchanged(const Version& committed, const Spec& spec, Check check, std::
   return std::ranges::any_of(entries_of(programs_of(old)), [&](Check was) {
     const auto ran_there = [&](const Holding& holding) {
       return holding.generation == committed.generation && !holding.grant->is_fallback() &&
-             holding.phase != Phase::installing && (holding.checklist.failed & bit_of(was)) == 0 &&
+             holding.phase == Phase::active && (holding.checklist.failed & bit_of(was)) == 0 &&
              node_of(was, old, *holding.grant) == node;
     };
     // A source or a sink has its node by the spec, also when its grants are gone.
@@ -110,7 +119,7 @@ Checklist checklist_for(const Version& committed, const Version& version, const 
       list.untested |= bit(Check::arrival, sink);
   }
   for (const Check check : entries_of(list.untested)) {
-    if (!node_of(check, spec, grant)) list.idle |= bit_of(check);
+    if (!node_of(check, spec, grant) || is_unused_source(check, spec, grant)) list.idle |= bit_of(check);
   }
   return list;
 }

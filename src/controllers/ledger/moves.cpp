@@ -50,7 +50,7 @@ bool can_make_way(const Tables& tables, const Chain& chain) {
 }
 
 bool can_be_healed(const Tables& tables, const Chain& chain) {
-  if (!is_at_rest(tables, chain)) return false;
+  if (!is_at_rest(tables, chain) || (!chain.over() && chain.change_id() != 0)) return false;
   const std::optional<Need> need = need_of(tables, chain);
   if (need && need->kind == Need::readmission) return !drained_host_of(tables, *chain.spec);
   return chain.state == State::running && can_stay(need);

@@ -102,20 +102,26 @@ Outcome Ledger::run(const Repair& repair) {
   // A revocation stands only if the room is as its planner has seen it. That planner has known what the round's
   // placements free, but has taken all of them to succeed, and has not known what the end of a change frees.
   const bool was_current = repair.basis == tables_.reliefs;
-  bool is_current = was_current;
-  std::vector<const Repair::Item*> revocations;
-  Outcome outcome;
+  std::vector<const Repair::Item*> rest;
   for (const Repair::Item& item : repair.items) {
+    const ChainPtr before = item.revocation ? find(item.id) : nullptr;
+    if (const Version* version = planned_version(before, item); version == nullptr || version == &before->committed()) {
+      rest.push_back(&item);
+      continue;
+    }
+    revoke(before, item, was_current);
+    advance_changes();
+  }
+  bool is_current = repair.basis == tables_.reliefs;
+  Outcome outcome;
+  for (const Repair::Item* next : rest) {
+    const Repair::Item& item = *next;
     const ChainPtr before = find(item.id);
     const Version* version = planned_version(before, item);
-    if (version != nullptr && item.revocation && version == &before->committed()) {
-      revocations.push_back(&item);
-    } else if (version != nullptr && item.revocation) {
-      const std::uint64_t reliefs = tables_.reliefs;
-      revoke(before, item, was_current);
-      advance_changes();
-      is_current &= tables_.reliefs == reliefs;
-    } else if (auto need = version != nullptr ? need_of(tables_, *before) : std::nullopt) {
+    if (version == nullptr) continue;
+    if (item.revocation) {
+      revoke(before, item, is_current);
+    } else if (auto need = need_of(tables_, *before)) {
       for (const Need& later : later_needs_of(tables_, *before)) {
         if (later.version == version) need = later;
       }
@@ -130,10 +136,6 @@ Outcome Ledger::run(const Repair& repair) {
         outcome.waits |= waits;
       }
     }
-  }
-  for (const Repair::Item* item : revocations) {
-    if (const ChainPtr before = find(item->id); planned_version(before, *item) != nullptr)
-      revoke(before, *item, is_current);
   }
   return outcome;
 }

@@ -1,0 +1,137 @@
+// What sinks count while a chain changes its spec in haste, or while its source hears late.
+
+#include "simulation/coincidences.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+TEST_P(Coincidences, ANewSimulatedCameraThatHearsLateIsNotDueUntilThen) {
+  Spec press = simulated_line("press", 0);
+  Spec gauge = simulated_line("gauge", 1);
+  plant.admit(press);
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    if (change.after->grants.front().from_us != 0 && plant.breakdowns.all().empty())
+      plant.breakdowns.cut_off_hall(2, 600 * kMillisecond);
+  });
+  press.source = camera_of(2);
+  press.sink = plc_of(1);
+  ASSERT_FALSE(plant.changeover({plant.step(press), plant.step(gauge)}).refusal);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ASpecKeepsItsFirstFrameIfTheNextMoveIsCancelledJustThen) {
+  Spec spec = simulated_line("press", 0);
+  spec.period_us *= 2;
+  spec.release_us = 15'000;
+  plant.admit(spec);
+  for (NodeIndex move = 1; move <= 10; ++move) {
+    spec.stages[0].on = {edge_of(move % 2)};
+    plant.admit(spec);
+    plant.run(plant.world.between(5, 20) * kMillisecond);
+    spec.stages[0].on = {edge_of(2)};
+    const ChangeId change = plant.put(spec).changes.at(0);
+    plant.world.run_until(kSecond, [&] { return plant.state_of(change) != ChangeState::preparing; });
+    plant.cancel(change);
+    plant.run(500 * kMillisecond);
+  }
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, AMoveWaitsForTheLastOneToBeginIfItsSourceHasSwitchedLate) {
+  Spec spec = simulated_line("press", 0);
+  const std::int32_t period_us = spec.period_us;
+  plant.admit(spec);
+  set_sync_time(4 * kMillisecond);
+  for (NodeIndex move = 1; move <= 60; ++move) {
+    spec.period_us = move % 2 == 0 ? period_us / 2 : 2 * period_us;
+    spec.release_us = spec.period_us - kMillisecond;
+    spec.sink = plc_of(move % 3);
+    plant.admit(spec);
+    plant.run(plant.world.between(0, 5 * kMillisecond));
+  }
+  plant.run(kSecond);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ATrialsCyclesStayCountedIfAChangeoverRetiresItsChain) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  plant.stop_line(camera_of(0));
+  ASSERT_FALSE(plant.put(plant.line("press", "new")).refusal);
+  plant.run(2 * kSecond);
+  const Micros asked_us = plant.record.plant_now();
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}, plant.step(simulated_line("gauge", 1))}).refusal);
+  EXPECT_GE(plant.status("press")->duty_ended_us, asked_us);
+}
+
+TEST_P(Coincidences, AMoveLosesNothingIfATimedChangeBehindItIsCancelledAtTheLastMoment) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0));
+  plant.start_model("next", edge_of(1));
+  plant.admit(plant.line("press", "old"));
+  plant.stop_line(camera_of(0));
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "next"))}, at).refusal);
+  ASSERT_FALSE(plant.put(plant.line("press", "new")).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - 40 * kMillisecond - shift());
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, AMoveThatOverlapsATimedInstantMakesNoOldCycleDueBeyondIt) {
+  Spec spec = simulated_line("press", 0);
+  spec.period_us /= 2;
+  plant.admit(spec);
+  spec.period_us *= 4;
+  spec.release_us = 39'000;
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
+  spec.source = camera_of(1);
+  spec.release_us = 12'000;
+  spec.rate = Rate::best(29'970, 40, 1'000);
+  spec.deadline_us *= 2;
+  spec.period_us = spec.rate.period() * 1'000;
+  plant.run(at.plant_us - plant.record.plant_now() - 5 * kMillisecond - shift());
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ANewCameraSendsNothingIfItsChangeIsCancelledBeforeItHasHeard) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  plant.admit(plant.line("press", "old"));
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    if (!change.after->unconfirmed.empty() && plant.breakdowns.all().empty()) plant.breakdowns.cut_off_hall(2, kSecond);
+  });
+  Spec spec = plant.line("press", "new");
+  spec.source = camera_of(2);
+  const ChangeId change = plant.put(spec).changes.at(0);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(change) == ChangeState::trial; }));
+  plant.world.after(10 * kMillisecond, [&] { plant.breakdowns.heal(); });
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(std::ranges::count(plant.agents.programs.log_of("press").sent, "cam2", &Programs::Frame::node), 0);
+}
+
+TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFrame) {
+  plant.start_model("old", edge_of(2));
+  Spec spec = plant.line("press", "old", 2);
+  spec.source = camera_of(1);
+  spec.other_sources = {{camera_of(0), 1'000}};
+  spec.stages[0].name = "fuse";
+  spec.stages[0].from = {sent_by(camera_of(1)), sent_by(camera_of(0))};
+  spec.stages[0].startup_us = kSecond;
+  spec.other_sinks = {{plc_of(0), sent_by(camera_of(0))}};
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.breakdowns.inflict(Kind::kill, edge_of(2));
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation

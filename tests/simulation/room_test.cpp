@@ -1,0 +1,92 @@
+// Who has room when a change meets a failure or a drain.
+
+#include "simulation/coincidences.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+TEST_P(Coincidences, NoChainIsRevokedBesideTheOldRoomOfAChangeThatEndsInTheSameRound) {
+  Spec press = simulated_line("press", 0);
+  press.stages[0].wcet_us = press.period_us / 2;
+  press.stages[0].on = {edge_of(0), edge_of(1)};
+  press.priority = 9;
+  Spec saw = simulated_line("saw", 1);
+  saw.stages[0].wcet_us = saw.period_us * 8 / 10;
+  plant.admit(saw);
+  plant.admit(press);
+  ASSERT_FALSE(plant.changeover({plant.step(simulated_line("saw", 0))}, plant.instant_in(2 * kSecond)).refusal);
+  plant.run(1'500 * kMillisecond);
+  plant.breakdowns.inflict(Kind::kill, edge_of(0));
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("saw")->state, State::revoked);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+}
+
+TEST_P(Coincidences, AFailedChangeoverDoesNotRetireAChainThatItInterruptedBeforeItsStart) {
+  plant.start_model("old", edge_of(1));
+  plant.start_model("new", edge_of(1), Mood::failing);
+  plant.admit(plant.line("gauge", "old", 1));
+  Spec press = simulated_line("press", 0);
+  press.stages[0].wcet_us = press.period_us * 8 / 10;
+  press.stages[0].startup_us = kSecond;
+  ASSERT_FALSE(plant.put(press).refusal);
+  press.period_us *= 2;
+  ledger::Put step = plant.step(press);
+  step.interrupt = true;
+  ASSERT_FALSE(plant.changeover({step, plant.step(plant.line("gauge", "new", 1))}).refusal);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+}
+
+// The edit gives the gauge the time to reach another edge node. Its change stays open, since the press stands still.
+ChangeId ease_gauge_in_open_change(Script& plant, Spec gauge) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  gauge.stages[0].on.clear();
+  const std::int32_t deadline_us = std::exchange(gauge.deadline_us, 11'500);
+  plant.admit(gauge);
+  plant.stop_line(camera_of(0));
+  gauge.deadline_us = deadline_us;
+  return plant.changeover({plant.step(plant.line("press", "new")), plant.step(gauge)}).changes.at(0);
+}
+
+TEST_P(Coincidences, ADrainLeavesAnOpenEditItsWayBack) {
+  const ChangeId change = ease_gauge_in_open_change(plant, simulated_line("gauge", 1));
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(1))}, Mode::draining}}});
+  plant.run(kSecond);
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(missed("gauge"), 0);
+}
+
+TEST_P(Coincidences, AnAbortDisplacesAChainWhoseRepairSuitsOnlyTheEdit) {
+  const ChangeId change = ease_gauge_in_open_change(plant, simulated_line("gauge", 1));
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("gauge")->state, State::running);
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(plant.status("gauge")->state, State::displaced);
+  plant.breakdowns.heal();
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("gauge")->state, State::running);
+}
+
+TEST_P(Coincidences, ARepairThatIsLoadingIsNotRevokedForALinkThatBecomesDegraded) {
+  plant.start_model("old", edge_of(0));
+  Spec spec = plant.line("press", "old");
+  spec.stages[0].startup_us = 3 * kSecond;
+  plant.admit(spec);
+  plant.start_model("old", edge_of(1));
+  plant.breakdowns.inflict(Kind::kill, edge_of(0));
+  plant.run(kSecond);
+  const LinkIndex link = plant.plant->ports(edge_of(1)).front().link;
+  plant.breakdowns.impair(link, {.loss = 0.1}, false);
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(plant.status("press")->degraded, link);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
