@@ -28,7 +28,7 @@ add_group(controllers ABOVE hm_common
 add_subdirectory(converter)
 target_link_libraries(hm_server PRIVATE hm_converter)
 # The one program has all three, and its offline commands plan with the controllers' own code.
-add_group(clients ABOVE hm_agents hm_controllers LAYERS measured timetable client offline cluster)
+add_group(clients ABOVE hm_agents hm_controllers LAYERS measured timetable commissioning client offline cluster)
 
 # lab/ generates workloads, replays them and measures. It uses the product, whose libraries cannot include it.
 file(GLOB_RECURSE lab_sources CONFIGURE_DEPENDS lab/*.cpp)

@@ -7,10 +7,10 @@ declare -A packages=(
   [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost-json-dev
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
-  [test]="chromium chromium-driver curl iproute2 nginx openssl promtool strace"
+  [test]="chromium chromium-driver curl iproute2 nftables nginx openssl procps promtool strace"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
-  [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll"
+  [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll iproute2 nftables procps"
   [bench]="python3-pulp coinor-cbc"
 )
 readonly least_boost=81 # 1.81

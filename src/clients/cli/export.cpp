@@ -4,6 +4,7 @@
 
 #include "analysis/audit.h"
 #include "base/error.h"
+#include "cli/export_switches.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "format/read.h"
@@ -59,7 +60,8 @@ Snapshot snapshot_of(const Arguments& arguments) {
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   if (plant->has_segments())
     throw InputError(
-        "a plant with passive switches or hosts books rates on its links, so it has no timetable to export");
+        "a plant with passive switches or hosts books rates on its links, so it has no timetable to export; try "
+        "--switches");
   const std::string path = arguments.text("LEDGER");
   return format::naming(path, [&] { return parse_snapshot(plant, format::read_text(path)); });
 }
@@ -187,16 +189,29 @@ int export_timetables(const Arguments& arguments) {
   return audit.faults.empty() && audit.cutting_frames == 0 ? kOk : kFaultOrChanges;
 }
 
+int run_export(const Arguments& arguments) {
+  if (arguments.has("--switches")) return export_switches(arguments);
+  for (const char* const option : {"--pin", "--first-vlan", "--linux"}) {
+    if (arguments.has(option)) throw InputError(fmt::format("{} goes only with --switches", option));
+  }
+  return export_timetables(arguments);
+}
+
 const Registration kExport({
     "Plant",
     "export",
-    "Write each port's and node's timetable as CSV, or for TSNKit",
+    "Write each port's and node's timetable, or the set-up of passive switches",
     with_connection({{"PLANT", "The plant's file [default: ask the cluster]"},
                      {"LEDGER", "A ledger from `schedule` or GET /v1/ledger, or - for standard input"},
-                     {"--node", "Only this node's lanes and the ports from which it sends"},
+                     {"--node", "Only this node's lanes and the ports from which it sends, or its set-up"},
                      {"--link", "Only the two ports of this link"},
-                     {"--tsnkit", "Write TSNKit's files into this folder instead"}}),
-    export_timetables,
+                     {"--tsnkit", "Write TSNKit's files into this folder instead"},
+                     {"--switches", "Write what to set on each passive switch and host instead; needs no ledger",
+                      Option::flag},
+                     {"--pin", "How those switches pin paths: vlans, macs or routes [default: vlans]"},
+                     {"--first-vlan", "The VLAN of tree 0; each further tree has the next [default: 100]"},
+                     {"--linux", "Write that set-up as a shell script for the Linux machine --node", Option::flag}}),
+    run_export,
 });
 
 }  // namespace

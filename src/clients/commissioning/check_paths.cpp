@@ -1,0 +1,233 @@
+#include <fmt/format.h>
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "commissioning/check.h"
+#include "commissioning/miswiring.h"
+#include "commissioning/setup.h"
+#include "model/frames.h"
+
+namespace hollowmere::commissioning {
+namespace {
+
+constexpr std::int32_t kSmallPacketBytes = 64;
+
+// Several findings of which any one may be the true one.
+Finding any_of(std::span<const Finding> findings) {
+  constexpr std::size_t kMostShown = 4;
+  Finding all{findings.front().kind};
+  for (const Finding& finding : findings.first(std::min(findings.size(), kMostShown))) {
+    all.message += (all.message.empty() ? "" : ", or ") + finding.message;
+    for (const std::string& part : finding.parts) {
+      if (std::ranges::count(all.parts, part) == 0) all.parts.push_back(part);
+    }
+  }
+  if (findings.size() > kMostShown) all.message += fmt::format(", or any of {} more", findings.size() - kMostShown);
+  return all;
+}
+
+class PathCheck {
+ public:
+  PathCheck(const Plant& plant, Hosts& hosts, Report& report) : plant_(plant), hosts_(hosts), report_(report) {}
+
+  std::vector<Path> run(std::span<const NodeIndex> nodes) {
+    const Outcome small = probe(list_paths(nodes), kSmallPacketBytes);
+    std::vector<Path> working = small.marked;
+    working.insert(working.end(), small.unmarked.begin(), small.unmarked.end());
+    const Outcome large = probe(a_few_for_each_port(working), plant_.layout().packets.mtu);
+    working.insert(working.end(), small.echoed.begin(), small.echoed.end());
+    report_.ways = working.size() + small.silent.size();
+    if (!small.silent.empty()) {
+      explain_silence(small.silent, working);
+      return {};  // the other ways may have arrived by wrong links, so they would put the blame on wrong parts
+    }
+
+    const auto blame_all = [&](const std::vector<Path>& bad, const std::vector<Path>& good, const char* kind,
+                               const std::string& symptom) {
+      name_receivers(blame_links(bad, good, kind, symptom), kind, symptom);
+    };
+    blame_all(small.unmarked, small.marked, "mark", "Reserved packets lose their mark");
+    std::vector<Path> roomy = large.marked;
+    roomy.insert(roomy.end(), large.unmarked.begin(), large.unmarked.end());
+    blame_all(large.silent, roomy, "mtu",
+              fmt::format("Small packets pass, but those of {} bytes are lost", plant_.layout().packets.mtu));
+    return small.marked;
+  }
+
+ private:
+  struct Outcome {
+    std::vector<Path> marked;
+    std::vector<Path> unmarked;
+    std::vector<Path> echoed;  // by a hosted device
+    std::vector<Path> silent;
+  };
+
+  [[nodiscard]] const std::string& id_of(NodeIndex node) const { return plant_.nodes()[node].id; }
+
+  // Nothing is sent to an address of a host until that host has said that it is its own.
+  bool has_address(NodeIndex node, ResourceIndex link, std::uint32_t address) {
+    if (plant_.is_hosted(node)) return true;
+    if (const auto known = addresses_.find(address); known != addresses_.end()) return known->second;
+    addresses_[address] = hosts_.has_address(node, address);
+    if (addresses_[address]) return true;
+    const std::string& cable = plant_.part_id(part_of(link));
+    report_.faults.push_back(
+        {"address",
+         {id_of(node), cable},
+         fmt::format("{} lacks its address {} on link {}.", id_of(node), ip_text(address), cable)});
+    return false;
+  }
+
+  std::vector<Path> list_paths(std::span<const NodeIndex> nodes) {
+    std::vector<Path> paths;
+    for (const NodeIndex sender : nodes) {
+      for (NodeIndex receiver = 0; receiver < plant_.nodes().size(); ++receiver) {
+        const bool is_peer = std::ranges::count(nodes, receiver) > 0 && !hosts_.share_a_machine(sender, receiver);
+        if (!is_peer && std::ranges::count(plant_.nodes()[receiver].hosts, sender) == 0) continue;
+        for (const Way& way : ways_between(plant_, sender, receiver)) {
+          if (way.first == way.last) continue;  // a device's own cable to its host passes no switch
+          Path path{way, links_of(plant_, way), address_on(plant_, index_of_resource(way.first), way.tree).value_or(0),
+                    address_on(plant_, index_of_resource(way.last), way.tree).value_or(0)};
+          if (has_address(sender, way.first, path.from) && has_address(receiver, way.last, path.to))
+            paths.push_back(std::move(path));
+        }
+      }
+    }
+    return paths;
+  }
+
+  static std::vector<Path> a_few_for_each_port(const std::vector<Path>& paths) {
+    constexpr int kEnough = 8;
+    std::map<ResourceIndex, int> uses;
+    std::vector<Path> chosen;
+    for (const Path& path : paths) {
+      if (std::ranges::all_of(path.links, [&](ResourceIndex link) { return uses[link] >= kEnough; })) continue;
+      for (const ResourceIndex link : path.links) ++uses[link];
+      chosen.push_back(path);
+    }
+    return chosen;
+  }
+
+  // Sends one packet along each path, and up to two more if it is lost. All hosts together take 2% of the slowest link.
+  Outcome probe(std::vector<Path> paths, std::int32_t ip_bytes) {
+    constexpr int kAttempts = 3;
+    constexpr Micros kRound = 500 * kMillisecond;
+    Micros packet_us = 1;
+    for (const Path& path : paths) {
+      for (const ResourceIndex link : path.links) {
+        const double mbps = 0.02 * plant_.links()[index_of_resource(link)].mbps;
+        packet_us =
+            std::max(packet_us, static_cast<Micros>(static_cast<double>(8 * (ip_bytes + kFrameOverhead)) / mbps));
+      }
+    }
+    Outcome outcome{.silent = std::move(paths)};
+    for (int attempt = 0; attempt < kAttempts; ++attempt) {
+      const std::vector<Path> open = std::exchange(outcome.silent, {});
+      for (std::span rest = open; !rest.empty();) {
+        const auto count = std::clamp<Micros>(kRound / packet_us, 1, std::ssize(rest));
+        probe_once(rest.first(count), ip_bytes, std::min(count * packet_us, kRound), outcome);
+        rest = rest.subspan(count);
+      }
+    }
+    return outcome;
+  }
+
+  void probe_once(std::span<const Path> paths, std::int32_t ip_bytes, Micros spread, Outcome& outcome) {
+    std::vector<Hosts::Sending> sendings;
+    for (const Path& path : paths) {
+      const auto kind = plant_.is_hosted(plant_.to(path.way.last)) ? Flow::Kind::ping : Flow::Kind::even;
+      sendings.push_back({plant_.from(path.way.first),
+                          {0, kind, plant_.layout().packets.dscp, path.from, path.to, ip_bytes, 1, spread * 1'000}});
+    }
+    const std::vector<Count> counts = hosts_.play(sendings, kLongestRound);
+    for (std::size_t i = 0; i < paths.size(); ++i) {
+      const bool is_ping = sendings[i].flow.kind == Flow::Kind::ping;
+      if (is_ping && counts[i].sent == 0) {
+        report_.unchecked.push_back(
+            {"path",
+             {id_of(sendings[i].sender), id_of(plant_.to(paths[i].way.last))},
+             fmt::format("The way {}: only root may send the ping.", way_text(plant_, paths[i].way))});
+      } else if (counts[i].heard == 0) {
+        outcome.silent.push_back(paths[i]);
+      } else if (is_ping) {
+        outcome.echoed.push_back(paths[i]);
+      } else {
+        (counts[i].heard_with_mark > 0 ? outcome.marked : outcome.unmarked).push_back(paths[i]);
+      }
+    }
+  }
+
+  void explain_silence(const std::vector<Path>& silent, const std::vector<Path>& working) {
+    const std::vector<Finding> mistakes = mistakes_that_explain(plant_, silent, working);
+    if (mistakes.empty()) {
+      const std::string symptom = "Packets are lost";
+      return name_receivers(blame_links(silent, working, "cabling", symptom), "path", symptom);
+    }
+    Finding& fault = report_.faults.emplace_back(any_of(mistakes));
+    fault.message = fmt::format("{} of {} ways are silent, exactly as if {}.", silent.size(),
+                                silent.size() + working.size(), fault.message);
+  }
+
+  // Names few links that only bad paths take, and that together lie on as many of them as can be. Returns the rest.
+  std::vector<Path> blame_links(std::vector<Path> bad, const std::vector<Path>& good, const char* kind,
+                                const std::string& symptom) {
+    std::set<ResourceIndex> cleared;
+    for (const Path& path : good) cleared.insert(path.links.begin(), path.links.end());
+    for (;;) {
+      std::map<ResourceIndex, std::set<Way>> suspects;
+      for (const Path& path : bad) {
+        for (const ResourceIndex link : path.links) {
+          if (!cleared.contains(link)) suspects[link].insert(path.way);
+        }
+      }
+      if (suspects.empty()) return bad;
+      const std::set<Way>& most =
+          std::ranges::max_element(suspects, {}, [](const auto& suspect) { return suspect.second.size(); })->second;
+      std::vector<Finding> places;
+      for (const auto& [link, ways] : suspects) {
+        const std::string& cable = plant_.part_id(part_of(link));
+        const std::string& end = id_of(plant_.to(link));
+        if (ways == most) places.push_back({kind, {end, cable}, fmt::format("where link {} enters {}", cable, end)});
+      }
+      Finding& fault = report_.faults.emplace_back(any_of(places));
+      fault.message = fmt::format("{} {}.", symptom, fault.message);
+      std::erase_if(bad, [&](const Path& path) { return most.contains(path.way); });
+    }
+  }
+
+  // For bad paths whose links all carry good ones too. A switch's settings for one address or tree must be wrong.
+  void name_receivers(const std::vector<Path>& bad, const char* kind, const std::string& symptom) {
+    std::map<std::uint32_t, const Path*> shortest;
+    for (const Path& path : bad) {
+      const Path*& best = shortest[path.to];
+      if (best == nullptr || path.links.size() < best->links.size()) best = &path;
+    }
+    for (const auto& [address, path] : shortest) {
+      std::vector<std::string> switches;
+      for (const ResourceIndex link : std::span(path->links).subspan(1)) switches.push_back(id_of(plant_.from(link)));
+      report_.faults.push_back(
+          {kind, switches,
+           fmt::format("{} {}, though its links carry other ways. Compare the settings for {} in {}.", symptom,
+                       way_text(plant_, path->way), ip_text(address), fmt::join(switches, ", "))});
+    }
+  }
+
+  const Plant& plant_;
+  Hosts& hosts_;
+  Report& report_;
+  std::map<std::uint32_t, bool> addresses_;  // whether its host has it
+};
+
+}  // namespace
+
+std::vector<Path> check_paths(const Plant& plant, std::span<const NodeIndex> nodes, Hosts& hosts, Report& report) {
+  return PathCheck(plant, hosts, report).run(nodes);
+}
+
+std::string way_text(const Plant& plant, const Way& way) {
+  return fmt::format("from {} to {} on tree {}", plant.nodes()[plant.from(way.first)].id,
+                     plant.nodes()[plant.to(way.last)].id, way.tree);
+}
+
+}  // namespace hollowmere::commissioning

@@ -1,0 +1,287 @@
+#include "commissioning/linux_commands.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <net/if.h>
+#include <algorithm>
+
+#include "base/error.h"
+#include "format/text.h"
+#include "model/frames.h"
+#include "model/keep_alives.h"
+
+namespace hollowmere::commissioning {
+namespace {
+
+// With routes, every port of every switch has this MAC address, and the next hop over any trunk this IP address. So the
+// trunks need no subnets.
+constexpr std::string_view kRouterMac = "02:48:00:00:00:00";
+constexpr std::string_view kNextHop = "169.254.0.1";
+// Above those that a program without privileges can give its packets.
+constexpr int kReservedPriority = 9;
+constexpr int kKeepAlivePriority = 8;
+constexpr int kFirstRoutingTable = 7400;
+
+// Names go into the script unquoted, so this also keeps a plant's file from running commands.
+bool is_interface_name(std::string_view name) {
+  const auto is_plain = [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
+  };
+  return name.size() < IFNAMSIZ && absl::ascii_isalnum(name.front()) && std::ranges::all_of(name, is_plain);
+}
+
+template <class Items, class Text>
+std::string nft_set(const Items& items, Text text_of) {
+  std::vector<std::string> texts;
+  std::ranges::transform(items, std::back_inserter(texts), text_of);
+  return fmt::format("{{ {} }}", fmt::join(texts, ", "));
+}
+
+class Script {
+ public:
+  Script(const Plant& plant, const NodeSetup& setup, const Method& method)
+      : plant_(plant), packets_(plant.layout().packets), setup_(setup), method_(method) {}
+
+  std::vector<std::string> write() && {
+    add("#!/bin/sh");
+    add("# Sets {} up. Run it as root at each boot, and after each change of the plant.",
+        format::quote(plant_.nodes()[setup_.node].id));
+    add("set -eu");
+    if (plant_.is_hosted(setup_.node)) {
+      write_device();
+    } else if (plant_.is_passive(setup_.node)) {
+      write_switch();
+    } else {
+      write_host();
+    }
+    return std::move(lines_);
+  }
+
+ private:
+  template <class... Values>
+  void add(fmt::format_string<Values...> pattern, Values&&... values) {
+    lines_.push_back(fmt::format(pattern, std::forward<Values>(values)...));
+  }
+
+  void begin_port(const PortSetup& port) {
+    add("");
+    add("# Link {}, to {}", format::quote(plant_.links()[port.link].id), format::quote(plant_.nodes()[port.to].id));
+  }
+
+  void define_queues() {
+    const auto start_of_header = [](std::int32_t dscp) { return fmt::format("{:08x}", 0x4000'0000 | dscp << 18); };
+    const std::string mark = start_of_header(packets_.dscp);
+    add("");
+    add("# Usage: queues PORT KBIT/S BURST_BYTES RESERVED_BYTES ORDINARY_BYTES");
+    add("# Reserved packets go first, then keep-alives and ARP, then the rest. The limit on the rate keeps packets");
+    add("# waiting here, and not in the card, which knows no priority. Sizes count 42 bytes of framing.");
+    add("queues() {{");
+    add(R"(  tc qdisc replace dev "$1" root handle 1: stab overhead 28 tbf rate "$2kbit" burst "$3" limit "$5")");
+    add(R"(  if ! tc filter show dev "$1" parent 2: | grep -q {}; then)", mark);
+    add(R"(    tc qdisc delete dev "$1" parent 1:1 handle 2: 2>/dev/null || true)");
+    add(R"(    tc qdisc add dev "$1" parent 1:1 handle 2: htb default 3)");
+    add(R"(    tc filter add dev "$1" parent 2: protocol all prio 1 u32 match u32 0x{} 0xf0fc0000 flowid 2:1)", mark);
+    add(R"(    tc filter add dev "$1" parent 2: protocol all prio 1 u32 match u32 0x00010800 0xffffffff flowid 2:2)");
+    add(R"(    tc filter add dev "$1" parent 2: protocol all prio 1 u32 match u32 0x{} 0xf0fc0000 flowid 2:2)",
+        start_of_header(keep_alive_dscp(packets_)));
+    add("  fi");
+    add(R"(  for class in 1:"$4" 2:16000 3:"$5"; do)");
+    add("    n=${{class%:*}}");
+    add(R"(    tc class replace dev "$1" parent 2: classid "2:$n" htb rate 400gbit burst 8m cburst 8m quantum 9042 prio "$n")");
+    add(R"(    tc qdisc replace dev "$1" parent "2:$n" handle "2$n:" bfifo limit "${{class#*:}}")");
+    add("  done");
+    add("}}");
+  }
+
+  void add_queues(const PortSetup& port) {
+    constexpr Micros kBurstUs = 200;  // with less, the kernel's timers cannot keep the link full
+    constexpr Micros kOrdinaryQueueUs = 5'000;
+    const double mbps = plant_.links()[port.link].mbps;
+    const auto bytes_in = [&](Micros time, std::int64_t least_frames) {
+      return std::max(static_cast<std::int64_t>(mbps / 8 * static_cast<double>(time)),
+                      least_frames * (packets_.mtu + kFrameOverhead));
+    };
+    add("queues {} {:.0f} {} {} {}", port.name, mbps * 1'000, bytes_in(kBurstUs, 2),
+        std::min<std::int64_t>(port.queue_bytes, INT32_MAX), bytes_in(kOrdinaryQueueUs, 32));
+  }
+
+  // One transaction replaces the rules of an earlier run.
+  void add_rules(std::string_view family, std::string_view hook, const std::vector<std::string>& rules) {
+    add("nft -f - <<'END'");
+    add("table {} hollowmere", family);
+    add("delete table {} hollowmere", family);
+    add("table {} hollowmere {{", family);
+    add("  chain marks {{");
+    add("    type filter hook {} priority -150", hook);
+    for (const std::string& rule : rules) add("    {}", rule);
+    add("  }}");
+    add("}}");
+    add("END");
+  }
+
+  void write_switch() {
+    define_queues();
+    add("");
+    write_trust();
+    add("");
+    if (method_.pinning == Pinning::routes) {
+      add("sysctl -qw net.ipv4.ip_forward=1");
+    } else {
+      add("ip link show dev hollowmere >/dev/null 2>&1 || ip link add name hollowmere up type bridge{}",
+          method_.pinning == Pinning::vlans ? " vlan_filtering 1" : "");
+    }
+    for (const PortSetup& port : setup_.ports) {
+      begin_port(port);
+      add_queues(port);
+      method_.pinning == Pinning::routes ? write_routed_port(port) : write_bridged_port(port);
+    }
+  }
+
+  void write_trust() {
+    std::vector<std::string> rules;
+    for (const PortSetup& port : setup_.ports) {
+      const std::string from = fmt::format(R"(iifname "{}")", port.name);
+      // The far end sends nothing else, unless a cable is in the wrong port. Broadcasts would then circle for ever.
+      if (method_.pinning == Pinning::macs && !port.carries_ordinary_traffic) {
+        const std::string unpinned = " ether daddr != " + nft_set(pinned_macs(), std::identity());
+        rules.push_back(from + (pinned_macs().empty() ? "" : unpinned) + " drop");
+      }
+      if (!plant_.is_hosted(port.to)) {
+        rules.push_back(from + " accept");
+      } else if (!port.marked_destinations.empty()) {
+        rules.push_back(fmt::format("{} ip daddr {} ip dscp set {} accept", from,
+                                    nft_set(port.marked_destinations, ip_text), packets_.dscp));
+      }
+    }
+    rules.push_back(fmt::format("ip dscp {{ {}, {} }} ip dscp set 0", packets_.dscp, keep_alive_dscp(packets_)));
+    add("# Trust the marks of switches and agents, mark for hosted devices, and clear the marks on all other ports.");
+    add_rules(method_.pinning == Pinning::routes ? "ip" : "bridge", "prerouting", rules);
+  }
+
+  [[nodiscard]] std::vector<std::string> pinned_macs() const {
+    std::vector<std::string> macs;
+    for (const PortSetup& port : setup_.ports)
+      std::ranges::transform(port.entries, std::back_inserter(macs), &TreeAddress::mac);
+    return macs;
+  }
+
+  void write_bridged_port(const PortSetup& port) {
+    const bool has_vlans = method_.pinning == Pinning::vlans;
+    add("ip link set dev {} mtu {} master hollowmere", port.name, packets_.mtu);
+    if (has_vlans) {
+      const bool is_untagged = plant_.is_hosted(port.to);
+      if (port.carries_ordinary_traffic && !is_untagged) {
+        add("bridge vlan add dev {} vid 1 pvid untagged", port.name);
+      } else {
+        add("bridge vlan delete dev {} vid 1 2>/dev/null || true", port.name);
+      }
+      for (const TreeIndex tree : port.trees)
+        add("bridge vlan add dev {} vid {}{}", port.name, method_.vlan_of(tree), is_untagged ? " pvid untagged" : "");
+    } else {
+      add("bridge link set dev {0} learning {1} flood {1} mcast_flood {1} bcast_flood {1}", port.name,
+          port.carries_ordinary_traffic ? "on" : "off");
+    }
+    add("ip link set dev {} up", port.name);
+    for (const TreeAddress& entry : port.entries) {
+      add("bridge fdb replace {} dev {}{} master static sticky", entry.mac, port.name,
+          has_vlans ? fmt::format(" vlan {}", method_.vlan_of(entry.tree)) : "");
+    }
+  }
+
+  void write_routed_port(const PortSetup& port) {
+    add("ip link set dev {} mtu {} up", port.name, packets_.mtu);
+    // Setting an address, even the same one, would empty the port's table of neighbours.
+    add("ip link show dev {0} | grep -q {1} || ip link set dev {0} address {1}", port.name, kRouterMac);
+    if (plant_.is_passive(port.to)) {
+      add("ip neighbour replace {} lladdr {} dev {}", kNextHop, kRouterMac, port.name);
+      for (const TreeAddress& entry : port.entries)
+        add("ip route replace {} via {} dev {} onlink", ip_text(entry.ip), kNextHop, port.name);
+      for (const TreeAddress& subnet : port.subnets)
+        add("ip route replace {}/{} via {} dev {} onlink", ip_text(subnet.ip), subnet.prefix_bits, kNextHop, port.name);
+      return;
+    }
+    add("sysctl -qw net/ipv4/conf/{0}/proxy_arp=1 net/ipv4/neigh/{0}/proxy_delay=0", port.name);
+    for (const TreeAddress& entry : port.entries) {
+      add("ip neighbour replace {} lladdr {} dev {}", ip_text(entry.ip), entry.mac, port.name);
+      add("ip route replace {} dev {}", ip_text(entry.ip), port.name);
+    }
+  }
+
+  void write_host() {
+    define_queues();
+    std::vector<std::string> rules;
+    for (const PortSetup& card : setup_.ports) {
+      if (card.marked_destinations.empty()) continue;
+      rules.push_back(
+          fmt::format("ip daddr {} ip dscp set {}", nft_set(card.marked_destinations, ip_text), packets_.dscp));
+    }
+    if (method_.pinning == Pinning::vlans) {  // a VLAN's interface takes the PCP from a packet's priority
+      rules.push_back(fmt::format("meta priority set ip dscp map {{ {} : 0:{}, {} : 0:{} }}", packets_.dscp,
+                                  kReservedPriority, keep_alive_dscp(packets_), kKeepAlivePriority));
+    }
+    add("");
+    add("# The agent marks its own packets. This marks what programs send to the devices that this node hosts.");
+    add_rules("ip", "output", rules);
+    add("# Only the interface that has an address answers ARP for it, since its MAC address stands for its tree.");
+    add("sysctl -qw net.ipv4.conf.all.arp_ignore=1");
+    for (std::size_t card = 0; card < setup_.ports.size(); ++card) {
+      const PortSetup& port = setup_.ports[card];
+      begin_port(port);
+      add_queues(port);
+      add("ip link set dev {} mtu {} up", port.name, packets_.mtu);
+      for (const TreeAddress& own : port.addresses) write_interface(port, own, card);
+    }
+  }
+
+  // A rule sends whatever comes from the address out of its own interface, also if two cards share a subnet.
+  void write_interface(const PortSetup& port, const TreeAddress& own, std::size_t card) {
+    const std::string name = fmt::format("hm{}t{}", card, own.tree);
+    const std::size_t table = kFirstRoutingTable + (card << 8) + own.tree;
+    add("ip link show dev {0} >/dev/null 2>&1 || ip link add name {0} link {1} address {2} up type {3}", name,
+        port.name, own.mac,
+        method_.pinning == Pinning::vlans
+            ? fmt::format("vlan id {} egress-qos-map {}:{} {}:{}", method_.vlan_of(own.tree), kReservedPriority,
+                          packets_.pcp, kKeepAlivePriority, keep_alive_pcp(packets_))
+            : "macvlan");
+    add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, name);
+    add("ip route replace default dev {} table {}", name, table);
+    add("ip rule show from {0} | grep -q . || ip rule add from {0} table {1}", ip_text(own.ip), table);
+    for (const TreeAddress& entry : port.entries) {
+      if (entry.tree == own.tree && method_.pinning != Pinning::routes)
+        add("ip neighbour replace {} lladdr {} dev {}", ip_text(entry.ip), entry.mac, name);
+    }
+  }
+
+  void write_device() {
+    for (const PortSetup& port : setup_.ports) {
+      begin_port(port);
+      for (const TreeAddress& own : port.addresses) {
+        add("ip link show dev {0} | grep -q {1} || ip link set dev {0} address {1}", port.name, own.mac);
+        add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, port.name);
+      }
+      add("ip link set dev {} mtu {} up", port.name, packets_.mtu);
+    }
+  }
+
+  const Plant& plant_;
+  const PacketFormat& packets_;
+  const NodeSetup& setup_;
+  const Method& method_;
+  std::vector<std::string> lines_;
+};
+
+}  // namespace
+
+std::vector<std::string> linux_commands(const Plant& plant, const NodeSetup& setup, const Method& method) {
+  for (const PortSetup& port : setup.ports) {
+    if (is_interface_name(port.name)) continue;
+    const Link& link = plant.links()[port.link];
+    const char* const field = link.a == setup.node ? "a_port" : "b_port";
+    throw InputError(fmt::format(R"(link {}: {} is no name for a Linux interface; state one, such as "eth1", as "{}")",
+                                 format::quote(link.id), format::quote(port.name), field),
+                     field);
+  }
+  return Script(plant, setup, method).write();
+}
+
+}  // namespace hollowmere::commissioning

@@ -1,0 +1,50 @@
+"""The bed's foreign traffic. The bed starts this in one of its namespaces. Each kind ends by itself."""
+import contextlib
+import socket
+import sys
+import time
+
+PORT = 9000
+UDP_SEGMENT, SO_SNDBUFFORCE = 103, 32
+PAYLOAD_BYTES, WIRE_BYTES = 1472, 1542
+PATIENCE_S = 120
+
+
+def flood(address: str, mbps: str, seconds: str, dscp: str) -> None:
+    sender = socket.socket(type=socket.SOCK_DGRAM)
+    sender.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, int(dscp) << 2)
+    # A packet that waits in a virtual switch still counts against its sender's socket.
+    sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 16 << 20)
+    sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, PAYLOAD_BYTES)
+    train = 40 if float(mbps) > 300 else 8  # packets in one call
+    packets, gap = bytes(train * PAYLOAD_BYTES), train * WIRE_BYTES * 8e-6 / float(mbps)
+    due = time.monotonic()
+    end = due + float(seconds)
+    while (now := time.monotonic()) < end:
+        due = max(due, now - 0.02) + gap
+        sender.sendto(packets, (address, PORT))
+        time.sleep(max(0.0, due - time.monotonic()))
+
+
+def send_file(address: str, megabytes: str) -> None:
+    end = time.monotonic() + PATIENCE_S
+    while time.monotonic() < end:
+        with contextlib.suppress(ConnectionRefusedError), socket.create_connection((address, PORT), PATIENCE_S) as peer:
+            megabyte = bytes(1_000_000)
+            for _ in range(int(megabytes)):
+                peer.sendall(megabyte)
+            return
+        time.sleep(0.02)
+
+
+def receive_file(address: str, megabytes: str) -> None:
+    socket.setdefaulttimeout(PATIENCE_S)
+    end, received = time.monotonic() + PATIENCE_S, 0
+    with socket.create_server((address, PORT)) as server, server.accept()[0] as peer:
+        while time.monotonic() < end and (part := peer.recv(1 << 20)):
+            received += len(part)
+    sys.exit(received != int(megabytes) * 1_000_000)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](*sys.argv[2:])

@@ -1,0 +1,114 @@
+"""What `export --switches` writes, and what Linux does when it is set up with that."""
+import contextlib
+import itertools
+import socket
+
+from rings import BedTest, edge, harness, ring, three_servers
+
+MARK = 46 << 2
+
+
+class SetUpNetworks(BedTest):
+    def send(self, bed, sender, source, receiver, destination, tos=0, patience=harness.PATIENCE_S):
+        """The type of service with which a packet arrives, or None."""
+        with bed.inside(receiver):
+            near = socket.socket(type=socket.SOCK_DGRAM)
+        with near, bed.inside(sender), socket.socket(type=socket.SOCK_DGRAM) as far, contextlib.suppress(TimeoutError):
+            near.bind((destination, 0))
+            near.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
+            near.settimeout(patience)
+            far.bind((source, 0))
+            far.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, tos)
+            far.sendto(b"x", near.getsockname())
+            return near.recvmsg(1, 64)[1][0][2][0]
+
+    def ports_passed(self, bed, *arguments):
+        before = bed.queues()
+        self.assertEqual(self.send(bed, *arguments), MARK)
+        return {plug for plug, queue in bed.queues().items() if queue["packets"] > before[plug]["packets"]}
+
+    def ordinary_address(self, bed, machine):
+        return bed.management_address(machine).replace("198.19.0", "198.19.1")
+
+    def check_pinning(self, pin):
+        bed = self.build(three_servers(), pin=pin)
+        one, two = ({own["tree"]: own["ip"] for own in bed.ports[host, f"to-{host}"]["addresses"]}
+                    for host in ("edge-1", "edge-2"))
+        direct = min(bed.ports["sw-1", "r1"]["trees"])
+        around = min(set(one) - set(bed.ports["sw-1", "r1"]["trees"]))
+        ends = {("edge-1", "to-edge-1"), ("sw-2", "to-edge-2")}
+        ways = {tree: ("edge-1", one[tree], "edge-2", two[tree], MARK) for tree in (direct, around)}
+        self.assertEqual(self.ports_passed(bed, *ways[direct]), ends | {("sw-1", "r1")})
+        self.assertEqual(self.ports_passed(bed, *ways[around]), ends | {("sw-1", "r3"), ("sw-3", "r2")})
+        # Neither a camera nor its program marks anything, and only what passes between those two is reserved.
+        for sender, receiver, tos in [("cam-1", "edge-2", MARK), ("edge-2", "cam-1", MARK), ("cam-1", "edge-3", 0)]:
+            self.assertEqual(self.send(bed, sender, bed.address(sender), receiver, bed.address(receiver)), tos)
+        bed.cut("r1")
+        self.assertIsNone(self.send(bed, *ways[direct], patience=0.2))
+        self.assertEqual(self.send(bed, *ways[around]), MARK)
+
+    def test_static_entries_pin_the_ways(self):
+        self.check_pinning("macs")
+
+    def test_static_routes_pin_the_ways(self):
+        self.check_pinning("routes")
+
+    def check_ordinary_traffic(self, bed):
+        for switch, host in itertools.product(bed.named("switch"), bed.named("host")):
+            self.assertEqual(self.send(bed, f"pc@{switch}", "", host, self.ordinary_address(bed, host), MARK), 0)
+
+    def test_a_foreign_machine_reaches_every_host_but_loses_the_mark(self):
+        self.check_ordinary_traffic(self.build(three_servers()))
+
+    def test_no_broadcast_circles_even_if_two_trunks_are_swapped(self):
+        for swapped in [None, *(((f"sw-{n}", f"r{n}"), (f"sw-{n}", f"r{(n + 1) % 3 + 1}")) for n in (1, 2, 3))]:
+            bed = self.build(three_servers(), swapped=swapped)
+            for switch in bed.named("switch"):
+                with bed.inside(f"pc@{switch}"), socket.socket(type=socket.SOCK_DGRAM) as caller:
+                    caller.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+                    caller.sendto(b"x", ("198.19.1.255", 9))
+            self.assertLess(max(queue["packets"] for queue in bed.queues("ordinary").values()), 20, swapped)
+            bed.close()
+
+    def test_a_host_with_two_cards_sends_from_the_one_whose_address_it_uses(self):
+        plant = ring(3, [(edge(1), 1), (edge(2), 2)])
+        plant["links"].append({"id": "spare", "a": "sw-2", "b": "edge-1", "mbps": 100, "address": "198.18.0.99/24"})
+        bed = self.build(plant)
+        for link, source in [("to-edge-1", "198.18.0.11"), ("spare", "198.18.0.99")]:
+            self.assertIn(("edge-1", link), self.ports_passed(bed, "edge-1", source, "edge-2", "198.18.0.12", MARK))
+
+
+class Export(harness.TestCase):
+    def export(self, plant, *options, expect=0):
+        done = harness.run("export", self.write("plant.json", plant), "--switches", *options, expect=expect)
+        return done.stderr if expect else done.stdout
+
+    def test_the_table_has_what_a_person_must_set(self):
+        table = self.export(three_servers(), "--first-vlan", 700)
+        self.assertIn("DSCP 46, PCP 5", table)
+        self.assertRegex(table, r"to-cam-1 +cam-1 +100 +128000 +700 untagged +\w+ +set, for 198.18.0.11, 198.18.0.12")
+        self.assertRegex(table, r"to-edge-1 +edge-1 +100 +128000 +700,701,702 +passes +trust")
+        self.assertRegex(table, r"eth1 +to-edge-2 +sw-2 +701 +198.18.1.12/24 +02:48:c6:12:01:0c")
+        self.assertRegex(table, r"02:48:c6:12:01:0c +701 +to-edge-2 +edge-2")
+
+    def test_the_order_of_the_plants_lists_changes_no_setting(self):
+        plant = three_servers()
+        backwards = {**plant, "nodes": plant["nodes"][::-1], "links": plant["links"][::-1]}
+        one, other = (self.export(each, "--linux", "--node", "sw-2").splitlines() for each in (plant, backwards))
+        self.assertCountEqual(one, other)
+
+    def test_what_cannot_be_set_up_is_refused_by_name(self):
+        for link, change, words in [("to-edge-1", {"address": None}, 'needs an "address"'),
+                                    ("to-cam-1", {"mac": None}, 'needs its "mac"'),
+                                    ("to-cam-1", {"mac": "02:00:00:00:00:15"}, "02:00:00:00:00:15"),
+                                    ("to-edge-2", {"address": "198.18.1.11/24"}, "198.18.1.11"),
+                                    ("r1", {"a_port": "r3"}, "has another link on the port"),
+                                    ("r1", {"a_port": "Gi1/0/3"}, '"a_port"'),
+                                    ("r1", {"a_port": "a;b"}, '"a_port"')]:
+            plant = three_servers()
+            plant["links"] = [{key: value for key, value in {**each, **change}.items() if value is not None}
+                              if each["id"] == link else each for each in plant["links"]]
+            self.assertIn(words, self.export(plant, "--linux", "--node", "sw-1", expect=2))
+        self.assertIn("no passive switch", self.export(harness.plant(), expect=2))
+        for options in [["--linux"], ["--pin", "tape"], ["--first-vlan", 4093], ["--node", "nobody"]]:
+            self.assertIn(options[0], self.export(three_servers(), *options, expect=2))
