@@ -135,7 +135,7 @@ constexpr std::array<Column, 15> kNodeColumns{{{"id", Column::text, true},
                                                {"host", Column::list, false, "", true},
                                                {"carry_mbps", Column::number, false, "carry", true},
                                                {"description"}}};
-constexpr std::array<Column, 9> kLinkColumns{
+constexpr std::array<Column, 13> kLinkColumns{
     {{"id", Column::text, true},
      {"a", Column::text, true},
      {"b", Column::text, true},
@@ -144,6 +144,10 @@ constexpr std::array<Column, 9> kLinkColumns{
      {"jitter", Column::text, false, "pdv profile"},
      {"reservable", Column::number, false, "reserve reserved bookable usable share percent"},
      {"other_bytes", Column::number, false, "", true},
+     {"address", Column::text, false, "", true},
+     {"mac", Column::text, false, "", true},
+     {"a_port", Column::text, false, "", true},
+     {"b_port", Column::text, false, "", true},
      {"description"}}};
 
 class LayoutReader {
