@@ -102,6 +102,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [effects-log](effects-log.md): why the log holds effects and no commands, and what that costs.
 - [revoked-tokens](revoked-tokens.md): a token at a controller that has not heard of its revocation.
 - [overload](overload.md): shedding by waiting time, advice that delays nobody, and controllers that stand aside.
+- [bursts-and-elections](bursts-and-elections.md): why a burst on a full network started one election after another, and the two cures.
 
 ## Speed and scale
 

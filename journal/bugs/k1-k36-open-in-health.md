@@ -18,3 +18,4 @@ K31 is a limit for a lone controller. With several, it and K30 are open. `tests/
 | K46 | `OpenUpgrades` in `agent_test` shows the wait and the misses. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |
 
 **In 0.5.0.** K46 has ended, since no cluster [runs by the rules of 0.2.0](../converter.md) any more. Its tests are gone.
+K1 and K2 were [repeated and mended](../bursts-and-elections.md).

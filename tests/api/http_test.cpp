@@ -44,6 +44,17 @@ TEST_F(Http, APutThatWouldWaitTooLongIsTurnedAwayUnparsedAndKeepsItsConnection) 
   EXPECT_EQ(client.read_answer().status, 200);
 }
 
+TEST_F(Http, WhileTheLogIsSlowAClientIsHeldToItsRetryAfter) {
+  service.room_for_puts = 0;
+  service.has_slow_log = true;
+  const Micros began = monotonic_now();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    client.request("PUT", "/v1/chains/a", spec_text("a"));
+    EXPECT_EQ(client.read_answer().status, 429);
+  }
+  EXPECT_GE(monotonic_now() - began, kSecond);
+}
+
 TEST_F(Http, AWaitingPutIsToldThatItsClientHasLeft) {
   Client patient(server);
   patient.request("PUT", "/v1/chains/a", spec_text("a"));

@@ -38,6 +38,8 @@ class ScriptedService : public server::Service {
 
   void call(controller::Request request, std::function<void(controller::Reply)> done) override;
   [[nodiscard]] bool takes_put() override { return room_for_puts-- > 0; }
+  [[nodiscard]] bool is_log_slow() const override { return has_slow_log; }
+  std::atomic<bool> has_slow_log = false;
   [[nodiscard]] PlantPtr plant() const override;
   [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;

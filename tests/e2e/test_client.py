@@ -70,6 +70,26 @@ class ClientTest(harness.TestCase):
         self.run_at(endpoints)
         self.assertEqual([key == self.keys[0] for key in self.keys], [True, True, True, True, False])
 
+    def test_a_flood_waits_in_the_client_once_it_has_been_told_that_the_controller_is_busy(self):
+        refused, until = [], time.monotonic() + 3
+
+        def answer():
+            if time.monotonic() > until:
+                return 409, {"reason": "no_room", "message": "full"}
+            refused.append(1)
+            return 429, {"reason": "busy", "message": "later"}
+
+        server = self.enterContext(StandIn(answer, self.keys))
+        server.socket.listen(200)
+        handler = server.RequestHandlerClass
+        handler.do_PUT = handler.do_POST
+        handler.do_GET = lambda one: one.reply((200, harness.plant()))
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        self.addCleanup(server.shutdown)
+        adds = "".join(json.dumps({"at_ms": 1, "op": "put", "chain": harness.chain(f"c{n}")}) + "\n" for n in range(100))
+        self.run_at([f"127.0.0.1:{server.server_port}"], "replay", self.write("adds.jsonl", adds), "--no-events")
+        self.assertLess(len(refused), 400)  # one try each, and 50 a second
+
     def test_the_outcome_stays_unknown_if_a_retry_finds_its_token_revoked(self):
         revoked = (401, {"reason": "unauthorized", "message": "revoked"})
         for answers in [(503, {}), revoked], [None, revoked], [None, (400, {"reason": "bad_input", "message": "no"})]:

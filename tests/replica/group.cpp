@@ -94,6 +94,13 @@ void Group::turn(Member member) {
     carry(member, message.to,
           [&peer = hosts_[message.to], bytes = message.bytes] { peer.replica->receive(*bytes, peer.process.now()); });
   }
+  for (const auto& [to, bytes, is_bulk] : output.spare_heartbeats) {
+    if (!carries_spare_heartbeats || host.cut_to[to] || world_.percent(weather_.loss)) continue;
+    const Micros longest = world_.percent(weather_.stragglers) ? 2 * kSecond : 2 * weather_.delay;
+    world_.at(world_.now() + world_.between(weather_.delay / 2, longest), [&peer = hosts_[to], bytes = bytes] {
+      peer.process.give([&peer, bytes] { peer.replica->receive(*bytes, peer.process.now()); });
+    });
+  }
   start_writes(host, output);
   for (const replica::Notice& notice : output.notices) {
     std::visit([&](const auto& held) { check(member, held); }, notice);

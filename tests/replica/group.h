@@ -91,6 +91,8 @@ class Group {
     }
   }
 
+  bool carries_spare_heartbeats = false;  // in no order with the other messages
+
  private:
   struct History {
     std::vector<replica::Entry> entries;  // by index

@@ -49,6 +49,18 @@ TEST(Replication, AProposalForAnotherTermIsDropped) {
   for (Member member = 0; member < 3; ++member) EXPECT_EQ(run.group[member].replica->status().last_index, last);
 }
 
+// As when TCP has lost packets of each, and waits before it sends them again.
+TEST(Replication, TheLeaderStaysWhileTheConnectionsOfItsLogStandStill) {
+  for (const std::uint32_t members : {3, 5}) {
+    Running run({.members = members});
+    const replica::Term term = run.term();
+    for (Member member = 0; member < members; ++member)
+      std::ranges::fill(run.group[member].last_arrival, run.world.now() + 700 * kMillisecond);
+    EXPECT_TRUE(run.tally.commit("entry") && run.tally.settle());
+    EXPECT_EQ(run.term(), term) << members;
+  }
+}
+
 // Whether the followers replace a leader that stops for so long.
 bool replaces(Running& run, Micros pause, bool hurried) {
   const replica::Term term = run.term();

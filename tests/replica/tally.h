@@ -27,6 +27,7 @@ class Tally final : public Tenant {
   // Seeds member 0.
   Tally(World& world, const replica::Options& options, replica::Index snapshot_every = 25)
       : group(world, options, *this), world_(world), snapshot_every_(snapshot_every), states_(options.members) {
+    group.carries_spare_heartbeats = true;
     group.seed(0, kLineage, bytes_of("genesis"));
   }
 

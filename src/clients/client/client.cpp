@@ -25,6 +25,7 @@ constexpr Micros kShunFor = 300 * kMillisecond;
 constexpr Micros kLongestBackoff = 200 * kMillisecond;
 constexpr Micros kWorthTelling = 2 * kSecond;
 constexpr std::size_t kMaxConnections = 1024;  // to each controller
+constexpr double kRoomPerAnswer = 1.0 / 16;
 // A TLS handshake takes as long as a hundred requests. Meeting a backlog with ever more of them would only add to it,
 // so past this many connections to a controller, one is opened each tick.
 constexpr std::size_t kPromptHandshakes = 96;
@@ -77,7 +78,8 @@ Client::Client(Settings settings, std::shared_ptr<Loop> loop)
       next_peer_(net::random_number() % settings_.endpoints.size()),
       key_prefix_(absl::BytesToHexString(net::random_bytes(12))) {
   require_header_text(settings_.token, "a token");
-  for (const Endpoint& endpoint : settings_.endpoints) peers_.push_back({endpoint});
+  for (const Endpoint& endpoint : settings_.endpoints)
+    peers_.push_back({.endpoint = endpoint, .room = kMaxConnections});
 }
 
 std::string Client::head(const Request& request) {
@@ -149,7 +151,9 @@ Client::Peer* Client::choose(Micros now) {
   for (std::size_t i = 1; i <= peers_.size(); ++i) {
     Peer& peer = peers_[(next_peer_ + i) % peers_.size()];
     if (any_in_favour && peer.shunned_until > now) continue;
-    if (peer.busy() >= kMaxConnections || (needs_extra_handshake(peer) && now < next_handshake_)) continue;
+    if (peer.busy() >= std::min(static_cast<std::size_t>(peer.room), kMaxConnections) ||
+        (needs_extra_handshake(peer) && now < next_handshake_))
+      continue;
     if (best == nullptr || rank(peer) < rank(*best)) best = &peer;
   }
   if (best != nullptr) next_peer_ = best - peers_.data();
@@ -221,6 +225,8 @@ void Client::answered(Peer& peer, const CallPtr& call, Response response) {
     peer.quiet_since = peer.ready_at = now;
     peer.probed_at.reset();
   }
+  peer.room =
+      response.status == 429 ? static_cast<double>(std::max<std::size_t>(peer.busy(), 1)) : peer.room + kRoomPerAnswer;
   const bool again = response.status == 0 || response.status == 429 || response.status == 503;
   // A controller that has restarted keeps fewer revisions than the others.
   if (call->on_line && (response.status == 410 || (call->lacking > 0 && again))) {
@@ -288,6 +294,7 @@ void Client::tick() {
   for (Peer& peer : peers_) {
     if (peers_.size() > 1 && (any_quiet || peer.probed_at)) probe(peer, now);
     leave_if_silent(peer, now);
+    ++peer.room;
     for (; !peer.unwanted.empty() && now - peer.unwanted.front().second > kProbeTimeout; peer.unwanted.pop_front())
       peer.unwanted.front().first->abandon();
   }

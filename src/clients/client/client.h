@@ -82,6 +82,9 @@ class Client {
     bool probing = false;
     std::optional<Micros> probed_at;  // the first probe since it was last ready
     Micros probe_due = 0;
+    // How many calls it gets at once. A 429 lowers that to those it has, so that a flood waits here instead of filling
+    // the controllers' network with retries. It grows slowly with each answer, and with time.
+    double room = 0;
 
     [[nodiscard]] std::size_t busy() const { return calls.size() + unwanted.size(); }
     void take_back(ConnectionPtr connection, const Response& response);

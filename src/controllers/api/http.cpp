@@ -118,7 +118,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     write_head(response, response.status == 304 ? "" : fmt::format("Content-Length: {}\r\n", response.body.size()));
     if (!head_only_) body_ = std::move(response.body);
-    write({asio::buffer(head_), asio::buffer(body_)}, [this] { finish(); });
+    const Micros pause_us = response.status == 429 && keep_alive_ ? site_->handler.pause_after_busy() : 0;
+    write({asio::buffer(head_), asio::buffer(body_)}, [this, pause_us] {
+      pause_us == 0 ? finish() : loop_->post_after(pause_us, [self = shared_from_this()] { self->finish(); });
+    });
   }
 
   void begin(Response start, Executor::Task sent) {

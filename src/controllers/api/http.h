@@ -91,6 +91,8 @@ class Handler {
   virtual std::optional<Verdict> on_head(Request request, Exchange exchange) = 0;
   // The answer to what is not HTTP (400) or is too large (413).
   virtual Response on_fault(unsigned status, std::string message) = 0;
+  // For how long a connection is not read after it has been answered with 429.
+  [[nodiscard]] virtual Micros pause_after_busy() const = 0;
 };
 
 class Listener {

@@ -157,6 +157,9 @@ class Server::Parts : public http::Handler {
     return turn_away({status == 413 ? Reason::too_large : Reason::bad_input, std::move(message)});
   }
 
+  // Retries that ignore Retry-After can fill the network, and leave no room on it for the log.
+  [[nodiscard]] Micros pause_after_busy() const override { return context_.service.is_log_slow() ? kSecond : 0; }
+
  private:
   // What is cached keeps old statuses alive, so it goes once nobody asks for it.
   void tidy() {

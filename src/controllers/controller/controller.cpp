@@ -480,6 +480,8 @@ void Controller::on_request(RequestId id, Request request, Micros now) {
 
 std::int64_t Controller::room_for_puts() const { return parts_->admissions.room_for_puts(); }
 
+bool Controller::is_log_slow() const { return parts_->proposer.is_slow(); }
+
 void Controller::on_turned_away(std::uint64_t puts) { parts_->counters.turned_away += puts; }
 
 void Controller::on_agent(SessionId session, std::string_view bytes, Micros now, ledger::ShortKey key) {

@@ -38,6 +38,7 @@ class Controller {
   void on_request(RequestId id, Request request, Micros now);
   // How many more puts it would take now. The host may turn further ones away unread, and then says how many.
   [[nodiscard]] std::int64_t room_for_puts() const;
+  [[nodiscard]] bool is_log_slow() const;
   void on_turned_away(std::uint64_t puts);
   // One frame. A session begins with its first frame; one that makes no sense is closed.
   void on_agent(SessionId session, std::string_view bytes, Micros now, ledger::ShortKey key = 0);

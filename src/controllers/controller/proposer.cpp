@@ -10,6 +10,8 @@ namespace {
 
 // A lost batch shows only when a later one is applied, so an empty one follows a batch that is slow.
 constexpr Micros kProbeAfter = 25 * kMillisecond;
+constexpr Micros kSlowAfter = 200 * kMillisecond;
+constexpr Micros kSlowFor = 5 * kSecond;
 constexpr std::size_t kMostFlights = 4'096;
 
 }  // namespace
@@ -43,7 +45,7 @@ bool Proposer::admits(replica::Term term, const Batch& batch) {
 void Proposer::on_proposal(Proposal proposal) {
   Batch& batch = proposal.decoded.value;
   if (!admits(proposal.term, batch)) return;
-  Flight& flight = flights_.emplace_back(Flight{batch.origin, batch.sequence, proposal.term});
+  Flight& flight = flights_.emplace_back(Flight{batch.origin, batch.sequence, proposal.term, standing_.now});
   for (const ledger::Command& command : batch.commands)
     flight.callbacks.of_commands.push_back(hold_until_applied(command));
   entry_.push_back(std::move(batch));
@@ -58,6 +60,7 @@ void Proposer::send_batch() {
   open_.origin = boot_;
   open_.sequence = ++sequence_;
   open_.term = standing_.role.term;
+  open_.sent_at = standing_.now;
   Batch batch{open_.origin, open_.sequence, std::exchange(commands_, {})};
   commands_.reserve(batch.commands.size());
   if (!standing_.leading()) {
@@ -70,6 +73,8 @@ void Proposer::send_batch() {
 }
 
 std::optional<ProposedEntry> Proposer::flush() {
+  if (!flights_.empty() && standing_.now - flights_.front().sent_at > kSlowAfter)
+    slow_until_ = standing_.now + kSlowFor;
   if (!standing_.serving()) return std::nullopt;
   const bool probe = !flights_.empty() && standing_.now - last_sent_ >= kProbeAfter;
   const bool wanted = !commands_.empty() || !open_.callbacks.barriers.empty();

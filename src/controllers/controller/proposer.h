@@ -35,6 +35,8 @@ class Proposer final : public ledger::CommandLog {
   void propose(ledger::Command command, Done done = {}) override;
   void barrier(std::function<void()> done) override { open_.callbacks.barriers.push_back(std::move(done)); }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
+  // Whether a batch has lately taken longer than a repair can spare.
+  [[nodiscard]] bool is_slow() const { return standing_.now < slow_until_; }
   // How many commands of its own did not reach the log.
   [[nodiscard]] std::uint64_t lost() const { return lost_; }
 
@@ -52,6 +54,7 @@ class Proposer final : public ledger::CommandLog {
     std::uint64_t origin = 0;
     std::uint64_t sequence = 0;
     replica::Term term = 0;
+    Micros sent_at = 0;
     Callbacks callbacks;
   };
 
@@ -73,6 +76,7 @@ class Proposer final : public ledger::CommandLog {
   std::deque<Flight> flights_;
   std::uint64_t sequence_ = 0;
   Micros last_sent_ = 0;
+  Micros slow_until_ = 0;
 
   std::vector<Batch> entry_;
   replica::Term entry_term_ = 0;

@@ -199,6 +199,7 @@ Output Core::flush(Micros now) {
     commit_with_leader();
     hand_out();
     send_round();
+    send_spare_heartbeats();
     supply_snapshot();
     writes_.start(hard_state(), now_, output_);
   } else if (joining_ && !joining_->writing) {
@@ -208,7 +209,7 @@ Output Core::flush(Micros now) {
   return std::exchange(output_, {});
 }
 
-void Core::send(Member to, Boot boot, const Body& body) {
+Outgoing Core::message_for(Member to, Boot boot, const Body& body) const {
   const Term term = writes_.durable().term;
   std::string bytes;
   bytes.reserve(128);
@@ -218,7 +219,19 @@ void Core::send(Member to, Boot boot, const Body& body) {
                      term == consensus_->term() ? leader_ : std::nullopt, recovery(), !self_check_.is_well(), replaces_,
                      disk_is_stuck()});
   encoder.put(body);
-  output_.messages.push_back({to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)});
+  return {to, std::make_shared<const std::string>(std::move(bytes)), is_bulk(body)};
+}
+
+void Core::send(Member to, Boot boot, const Body& body) { output_.messages.push_back(message_for(to, boot, body)); }
+
+void Core::send_spare_heartbeats() {
+  if (!leader_ || clock_ < spare_heartbeats_at_) return;
+  // They need no timer of their own, since the others wake this member at least as often.
+  spare_heartbeats_at_ = clock_ + options_.heartbeat / 2;
+  for (Member member = 0; member < options_.members; ++member) {
+    if (member != options_.self && (leads() || member == leader_) && alive(peers_[member]))
+      output_.spare_heartbeats.push_back(message_for(member, peers_[member].boot, Heartbeat{}));
+  }
 }
 
 void Core::send_round() {

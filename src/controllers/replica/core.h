@@ -69,8 +69,10 @@ class Core {
   void hear(const Header& header);
   void dispatch(const Header& header, const Body& body);
   void complain(std::string remark);
+  [[nodiscard]] Outgoing message_for(Member to, Boot boot, const Body& body) const;
   void send(Member to, Boot boot, const Body& body);
   void send_round();
+  void send_spare_heartbeats();
   void announce_role();
   [[nodiscard]] HardState hard_state() const;
   [[nodiscard]] bool vote_is_durable() const;
@@ -146,6 +148,7 @@ class Core {
   Micros applier_stuck_at_ = kNever;
   bool leader_hears_ = false;
   Micros election_at_ = 0;
+  Micros spare_heartbeats_at_ = 0;
   unsigned leaderless_terms_ = 0;
   std::optional<VoteTally> tally_;
   Index term_start_ = 0;  // the leader's first entry

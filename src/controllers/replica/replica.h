@@ -40,6 +40,9 @@ struct Outgoing {
 
 struct Output {
   std::vector<Outgoing> messages;
+  // Between the leader and its followers, for another connection than the log's. On a full network that one can stand
+  // still for longer than a follower waits, while TCP sends its lost packets again.
+  std::vector<Outgoing> spare_heartbeats;
   std::vector<Notice> notices;
   // At most one write of each kind is under way. The two kinds may overlap, so give each its own thread.
   std::optional<LogWrite> log_write;            // for Store::write, and then Replica::log_written

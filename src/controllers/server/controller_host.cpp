@@ -127,6 +127,7 @@ Micros ControllerHost::round() {
   if (outbox.decide) decide(std::move(outbox.decide));
   if (outbox.hurry) replica_.hurry();
   const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
+  is_log_slow_ = core_.is_log_slow();
   if (room_left < 0) core_.on_turned_away(-room_left);
   for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
   if (outbox.notes) {

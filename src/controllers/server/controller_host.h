@@ -37,6 +37,7 @@ class ControllerHost final : public Service {
 
   void call(controller::Request request, std::function<void(controller::Reply)> done) override;
   [[nodiscard]] bool takes_put() override { return room_for_puts_-- > 0; }
+  [[nodiscard]] bool is_log_slow() const override { return is_log_slow_; }
   [[nodiscard]] PlantPtr plant() const override;
   [[nodiscard]] ledger::AccessPtr access() const override;
   [[nodiscard]] std::optional<std::vector<ChainPtr>> events(Revision after, std::size_t most) const override;
@@ -89,6 +90,7 @@ class ControllerHost final : public Service {
 
   // As of the last round, less the puts since. Below zero it counts those that were turned away.
   std::atomic<std::int64_t> room_for_puts_ = core_.room_for_puts();
+  std::atomic<bool> is_log_slow_ = false;
   std::mutex calls_mutex_;
   std::vector<Call> calls_;
   mutable std::mutex plant_mutex_;

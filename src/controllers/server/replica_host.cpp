@@ -95,6 +95,7 @@ Micros ReplicaHost::round() {
   for (const replica::Outgoing& message : output.messages) {
     (message.bulk ? bulk_peers_ : peers_).send(message.to, *message.bytes);
   }
+  for (const replica::Outgoing& heartbeat : output.spare_heartbeats) bulk_peers_.send(heartbeat.to, *heartbeat.bytes);
   for (const std::string& remark : output.remarks) log(Level::info, "replica", {{"message", remark}});
   return std::min({replica_.deadline(), peers_.redial(now), bulk_peers_.redial(now)});
 }

@@ -19,6 +19,8 @@ class Service {
 
   // Asked before a put is parsed. If it is false, the put would wait too long, and is counted as turned away.
   [[nodiscard]] virtual bool takes_put() = 0;
+  // Whether a proposal has lately taken longer than a repair can spare.
+  [[nodiscard]] virtual bool is_log_slow() const = 0;
 
   // The newest plant that this controller has applied, for reading specs and writing events. Null before the first.
   [[nodiscard]] virtual PlantPtr plant() const = 0;
