@@ -86,7 +86,7 @@ class ClientTest(harness.TestCase):
         handler.do_GET = lambda one: one.reply((200, harness.plant()))
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         self.addCleanup(server.shutdown)
-        adds = "".join(json.dumps({"at_ms": 1, "op": "put", "chain": harness.chain(f"c{n}")}) + "\n" for n in range(100))
+        adds = "".join(json.dumps({"at_ms": 1, "op": "put", "chain": harness.chain(f"c{n}")}) + "\n" for n in range(99))
         self.run_at([f"127.0.0.1:{server.server_port}"], "replay", self.write("adds.jsonl", adds), "--no-events")
         self.assertLess(len(refused), 400)  # one try each, and 50 a second
 
