@@ -1,6 +1,6 @@
 # N304, N305: a chain went back to a spec that could not run
 
-**In 0.5.0.** N304 is a stated limit now. An old spec is repaired during the trial, into free room, and needs attention if there is none. The rest of this page tells of 0.4.0.
+**In 0.5.0.** N304 is a stated limit now. An old spec is repaired during the trial, into free room, and needs attention if there is none. `LostWayBack` in `repair_test` tests that. The rest of this page tells of 0.4.0.
 
 **Found by** an independent tester that is a model, in the retest of the [dormant way back](n167-restart-passes-trial.md), which caused both. It was never released.
 

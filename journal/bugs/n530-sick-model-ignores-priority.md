@@ -1,4 +1,4 @@
-# N530 (open): a low priority leaves a sick model first, and keeps the only room
+# N530: a low priority left a sick model first, and kept the only room
 
 **Found by** an independent tester that is a model, on 0.4.0.
 
@@ -6,7 +6,15 @@
 
 **Cause.** A chain is doubted by its own frames, so the quicker one leaves after 0.4 s. Its move is no repair of an outage, and is not flagged for [the final solve](../final-solve.md).
 
-**No fix was tried.** A flag alone would not do: the slow chain is doubted only after two of its frames, and by then the other's two seconds are over. The quick chain would have to wait for the slow one's next frame,
-and one failure would have to count while another chain is doubted on the same copy.
+| Option | Verdict |
+|---|---|
+| Flag the move, and take it back | The slow chain is doubted only after the quick one's two seconds are over. Not built. |
+| Doubt all chains on the copy at once | One bad camera would then move healthy neighbours. Not built. |
+| Let the quick chain wait for the slow one's frames | It would wait even where there is room for both. Not built. |
+| **Plan the higher priorities first, and keep their room without moving them** | Chosen. It stores nothing, and lies in the leader alone (`repair/untried.h`). |
 
-**Test.** `Programs.TheOnlySoundCopyGoesToTheHigherPriority` is expected to fail.
+The room is kept until each of them would have been doubted by its own frames: three periods, a deadline and 0.3 s. One period would do if the copy fails on all chains, but not if a third does well there.
+
+**Cost.** If there is room for only one, and the higher priority turns out to be well, the lower one has waited that long for nothing. Nothing can know that before the higher one has had a frame.
+
+**Tests.** `SickCopy` in `repair_test`.

@@ -1,7 +1,6 @@
 // Attached chains go only where their programs are, and leave when those go.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <array>
 #include <functional>
 #include <memory>
@@ -11,7 +10,6 @@
 
 #include "fixture.h"
 #include "repair/what_if.h"
-#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -296,25 +294,52 @@ TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
   EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing), std::pair(kEdgeA, Phase::active)));
 }
 
-// The chain with the shorter period is doubted first.
-TEST_F(Programs, TheOnlySoundCopyGoesToTheHigherPriority) {
-  attach(kEdgeA);
-  Spec high = attached("high");
-  high.priority = 9;
-  for (Spec spec : {high, attached("low")}) {
-    spec.stages[0].wcet_us = 6'000;
-    run(spec);
+// Two chains call one copy of a model, and the lower priority is doubted first, as one with a shorter period is.
+class SickCopy : public Programs {
+ protected:
+  void doubt_low_beside(std::int32_t sound_processes) {
+    attach(kEdgeA);
+    Spec high = attached("high");
+    high.priority = 9;
+    for (Spec spec : {high, attached("low")}) {
+      spec.stages[0].wcet_us = 6'000;
+      run(spec);
+    }
+    attach(kEdgeB, "find", sound_processes);
+    doubt("low");
   }
-  attach(kEdgeB, "find", 1);
-  AttachedProgram sick{kEdgeA, ProgramRole::stage, "find", 3};
-  for (const char* id : {"low", "high"}) {
-    sick.streaks.push_back({.chain = chain_key(id), .goes_on = true, .stage = 1});
+  void doubt(const char* id) {
+    sick.streaks.push_back({.chain = chain_key(id), .from_us = ledger.tables().time_us, .goes_on = true, .stage = 1});
     leader.apply({SetHealth{.programs = {sick}}});
     leader.mend();
     start(id);
   }
-  ASSERT_TRUE(grants("low").front().first == kEdgeB || grants("high").front().first == kEdgeB);
-  expected_failure("N530", grants("high").front().first == kEdgeB);
+
+  AttachedProgram sick{kEdgeA, ProgramRole::stage, "find", 3};
+};
+
+TEST_F(SickCopy, TheOnlySoundCopyGoesToTheHigherPriority) {
+  doubt_low_beside(1);
+  doubt("high");
+  leader.pass(5 * kSecond);
+  leader.mend();
+  EXPECT_EQ(grants("high").front().first, kEdgeB);
+  EXPECT_THAT(grants("low"), ElementsAre(std::pair(kEdgeA, Phase::active)));
+}
+
+TEST_F(SickCopy, TheLowerPriorityGetsItIfTheHigherOneDoesWellWhereItIs) {
+  doubt_low_beside(1);
+  const ChainPtr high = ledger.find("high");
+  leader.now += std::chrono::seconds(1);
+  leader.mend();
+  EXPECT_EQ(grants("low").front().first, kEdgeB);
+  EXPECT_EQ(ledger.find("high"), high);
+}
+
+TEST_F(SickCopy, NobodyWaitsIfThereIsRoomForBoth) {
+  doubt_low_beside(2);
+  EXPECT_EQ(grants("low").front().first, kEdgeB);
+  EXPECT_THAT(grants("high"), ElementsAre(std::pair(kEdgeA, Phase::active)));
 }
 
 TEST_F(Programs, ADeadProgramDisplacesOnlyItsOwnChains) {
@@ -462,6 +487,59 @@ TEST_F(Programs, AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard) {
   EXPECT_EQ(state("a"), State::running);
   set_camera(Condition::unreachable);
   EXPECT_EQ(state("a"), State::running);
+}
+
+// The old spec's node fails during a trial, and another chain has all of the only other copy of its model.
+class LostWayBack : public Programs {
+ protected:
+  LostWayBack() {
+    attach(kEdgeA);
+    run(attached("a"));
+    attach(kEdgeC, "find", 1);
+    Spec other = attached("other");
+    other.stages[0].wcet_us = 9'000;
+    other.stages[0].on = {kEdgeC};
+    other.priority = 0;
+    run(other);
+    attach(kEdgeB, "next");
+    change = leader.apply({decide(attached("a", "next"))}).changes.at(0);
+    leader.apply({Started{"a", ledger.find("a")->grants.front().id, ledger.tables().time_us}});
+    confirm();
+    leader.pass(kSecond);
+    judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+    leader.pass(10 * kSecond);
+  }
+  void confirm() { leader.apply({Confirm{"a", ledger.find("a")->order, {kCamera}}}); }
+  void abort_and_wait_two_seconds() {
+    ASSERT_EQ(ledger.find_change(change)->state, ChangeState::trial);
+    leader.apply({Cancel{.change = change}});
+    for (int step = 0; step < 19; ++step) {
+      start("a");
+      leader.pass(100 * kMillisecond);
+      leader.mend();
+    }
+    EXPECT_EQ(ledger.find_change(change)->state, ChangeState::aborted);
+    EXPECT_EQ(*ledger.find("a")->spec, attached("a"));
+  }
+
+  ChangeId change = 0;
+};
+
+TEST_F(LostWayBack, AnAbortGetsTheChainRevokedWithItsOldSpecAndEvictsNobody) {
+  const ChainPtr other = ledger.find("other");
+  abort_and_wait_two_seconds();
+  EXPECT_EQ(state("a"), State::revoked);
+  EXPECT_THAT(grants("a"), IsEmpty());
+  EXPECT_EQ(ledger.find("other"), other);
+}
+
+TEST_F(LostWayBack, UnlessRoomHasOpenedDuringTheTrial) {
+  retire("other");
+  leader.pass(kSecond);
+  leader.mend();
+  abort_and_wait_two_seconds();
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeC, Phase::active)));
 }
 
 TEST_F(Programs, AnIdleChainThatWasMovedOutlastsAnAgentsAbsence) {

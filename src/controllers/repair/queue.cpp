@@ -276,6 +276,30 @@ std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<
   return found;
 }
 
+// The chains that those tasks leave room for. A task that then finds none is tried again when the last of them has had
+// its time.
+std::vector<UntriedChain> Queue::await_untried(const ledger::Ledger& ledger, std::span<const Task> tasks,
+                                               HostTime now) {
+  std::vector<UntriedChain> found;
+  absl::flat_hash_set<const Chain*> seen;
+  untried_until_ = now;
+  for (const Task& task : tasks) {
+    std::vector<UntriedChain> before = untried_before(ledger, task.need);
+    if (before.empty()) continue;
+    // The ledger's time stands still while nothing is logged, so the wait is fixed once, by the host's clock.
+    std::optional<HostTime>& until = entries_.at(task.chain->id()).waits_until;
+    const Micros last_us = std::ranges::max_element(before, {}, &UntriedChain::until_us)->until_us;
+    if (!until) until = now + Duration(last_us - ledger.tables().time_us);
+    if (now >= *until) continue;
+    untried_until_ = std::max(untried_until_, *until);
+    for (UntriedChain& one : before) {
+      if (seen.insert(one.chain.get()).second) found.push_back(std::move(one));
+    }
+  }
+  std::ranges::stable_sort(found, {}, [](const UntriedChain& one) { return ledger::turn_of(*one.chain); });
+  return found;
+}
+
 std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now, Round::Options& options) {
   const ledger::Tables& tables = ledger.tables();
   const ChainPtr first = ledger.find(std::get<std::string>(*due_.begin()));
@@ -323,6 +347,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     next = due_.erase(next);
   }
   if (rank == Class::last_chance && !tasks.empty()) options.hit = hit_chains(ledger, tasks);
+  if (rank == Class::escape || rank == Class::protection) options.untried = await_untried(ledger, tasks, now);
   return tasks;
 }
 
@@ -389,7 +414,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     if (task.result == Result::placed && chain != task.chain) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !round_->parts_changed) {
-      rest(id, task.awaits_drains ? now + kRestInVain : *entry.waits_until);
+      rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
     } else if (!task.only_explains() && !is_decisive && (refused || was_held)) {
       park(task);
     } else if (was_held || (refused && was_in_vain)) {

@@ -103,6 +103,8 @@ class Queue {
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
   [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks);
+  [[nodiscard]] std::vector<UntriedChain> await_untried(const ledger::Ledger& ledger, std::span<const Task> tasks,
+                                                        HostTime now);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
                                              Round::Options& options);
 
@@ -114,6 +116,7 @@ class Queue {
   absl::flat_hash_set<PartIndex> closed_;      // the parts that take no grants
   absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time
   HostTime doubts_end_ = host_time(kNever);
+  HostTime untried_until_ = kLongAgo;         // when the round under way would no longer keep room for untried chains
   absl::flat_hash_set<std::string> flagged_;  // every chain with a flagged repair, and some that had one
 
   // The revoked chains that have yet to say what was short, and what has opened since the first of them.

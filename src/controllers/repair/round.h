@@ -13,6 +13,7 @@
 #include "repair/connectivity.h"
 #include "repair/split_plant.h"
 #include "repair/trial.h"
+#include "repair/untried.h"
 
 namespace hollowmere::repair {
 
@@ -23,7 +24,7 @@ struct Task {
     placed,
     no_room,
     cut_off,   // no room can help it until a part or a program is back
-    in_doubt,  // its only place is on a part that may yet turn out to work
+    in_doubt,  // its only place is on a part that may yet turn out to work, or is kept for an untried chain
   };
 
   ChainPtr chain;
@@ -84,6 +85,7 @@ class Round {
     std::vector<PartIndex> doubted;         // it cannot use these, but may wait for them
     std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
     Opened opened;                          // it is left out of their explanations
+    std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
   };
 
   using Share = std::pair<std::uint32_t, std::uint32_t>;  // `shares` and `share` of planner::PlanOptions
@@ -101,6 +103,7 @@ class Round {
   void discard();
 
   [[nodiscard]] const std::vector<Task>& tasks() const { return tasks_; }
+  [[nodiscard]] bool keeps_room() const { return !options_.untried.empty(); }
   [[nodiscard]] const ledger::Repair& command() const { return command_; }
 
  private:

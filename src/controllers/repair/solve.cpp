@@ -56,6 +56,7 @@ class Round::Solve {
     for (desperate_.clear(); next_ < order_.size(); ++next_) {
       Task& task = *order_[next_];
       if (stands(task)) continue;
+      keep_room_before(task);
       const std::size_t before = trial_.mark();
       try_free_room(task);
       if (task.result == Result::placed && first) {
@@ -70,6 +71,14 @@ class Round::Solve {
     return first;
   }
 
+  void keep_room_before(const Task& task) {
+    const auto end = std::ranges::find_if(untried_, [&](const UntriedChain& one) {
+      return ledger::priority_of(*one.chain) <= task.need.spec().priority;
+    });
+    keeps_room_ |= keep_room_for(tables_, trial_, {untried_.begin(), end});
+    untried_ = {end, untried_.end()};
+  }
+
   void try_free_room(Task& task) {
     // No chain is placed before an earlier one has been tried.
     has_stopped_ |= task.result == Result::untried || refusals_ == kMostRefusals || workspace_.progress.abandoned;
@@ -82,9 +91,8 @@ class Round::Solve {
       task.result = Result::placed;
     } else {
       const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(round_.options_.doubted, part); };
-      const bool waits = task.may_wait && std::ranges::any_of(drafted, [&](const GrantPtr& grant) {
-                           return any_part(*tables_.plant, *grant, is_doubted);
-                         });
+      const auto is_in_doubt = [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_doubted); };
+      const bool waits = keeps_room_ || (task.may_wait && std::ranges::any_of(drafted, is_in_doubt));
       task.result = waits ? Result::in_doubt : Result::no_room;
       ++refusals_;
     }
@@ -186,6 +194,8 @@ class Round::Solve {
   std::size_t refusals_ = 0;
   bool has_stopped_ = false;  // the rest are left to the next round
   bool has_placed_ = false;
+  std::span<const UntriedChain> untried_ = round_.options_.untried;  // those for which no room has been kept yet
+  bool keeps_room_ = false;
 };
 
 std::vector<Task*> Round::solve(job_pool::Workspace& workspace, Trial& trial) {
