@@ -1,7 +1,6 @@
 // What a chain once held shows it a way that the search misses.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "fixture.h"
 #include "repair/protect_again.h"
@@ -89,8 +88,8 @@ TEST_F(FormerPlace, LeavesOutADrainingFallbackWhileNoFramesFlow) {
   EXPECT_TRUE(idle.protection_missing);
 }
 
-// The rest of K37. Its grant is as late as a promoted fallback's, so no fallback of its own could be on time.
-TEST_F(RepairTest, IsExpectedToFailToProtectAChainWhoseOwnGrantIsInTheWay) {
+// Its grant is as late as a promoted fallback's, so no fallback of its own could be on time.
+TEST_F(RepairTest, AChainWhoseOwnGrantIsInTheWayOfItsProtectionStepsAside) {
   leader.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});
   Spec spec = chain_spec("c");
   spec.protection = Protection::edge;
@@ -113,7 +112,7 @@ TEST_F(RepairTest, IsExpectedToFailToProtectAChainWhoseOwnGrantIsInTheWay) {
     leader.mend();
   }
   ASSERT_EQ(state("c"), State::running);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ledger.find("c")->protection_missing), "protection_missing");
+  EXPECT_FALSE(ledger.find("c")->protection_missing);
 }
 
 }  // namespace

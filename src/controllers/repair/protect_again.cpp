@@ -46,13 +46,8 @@ Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Ve
   return if_free(planner, proven_again(tables, version, grants));
 }
 
-// The search is a heuristic, and a chain's own slots can lead it astray. So two sure signs of room are tried as well:
-// the grants that last protected the chain, and those that a new chain like it would get.
-Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
-  // A graph would not leave its grant for one that lacks more.
-  if (Grants former = if_free(tables, planner, version, version.former_grants);
-      !former.empty() && former.front()->without.size() <= version.without.size())
-    return former;
+// The grants that a new chain with the same spec would get.
+Grants as_a_new_chain(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
   Spec stranger = *version.spec;
   stranger.id += '\n';
   const planner::Plan plan = planner.plan(stranger, {.explain = false});
@@ -60,23 +55,58 @@ Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const
   return grants != nullptr ? if_free(tables, planner, version, *grants) : Grants();
 }
 
+// The search is a heuristic, and a chain's own slots can lead it astray. So two sure signs of room are tried as well:
+// the grants that last protected the chain, and those that a new chain like it would get.
+Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
+  // A graph would not leave its grant for one that lacks more.
+  if (Grants former = if_free(tables, planner, version, version.former_grants);
+      !former.empty() && former.front()->without.size() <= version.without.size())
+    return former;
+  return as_a_new_chain(tables, planner, version);
+}
+
 bool is_same_way(const Grant& one, const Grant& other) {
   return one.release_us == other.release_us && std::ranges::equal(one.hops, other.hops);
 }
 
-// A promoted fallback can hold the very room that the chain's fallbacks need. Then the chain first goes back to its
-// former grant alone, and gets its fallbacks when the room is free.
-Grants way_back(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
-                const GrantPtr& present) {
-  Grants former = [&] {
+// A grant that is free beside the present one, and leaves the room of `target` free too.
+Grants step_aside(planner::Planner& planner, const Version& version, const GrantPtr& present, const GrantPtr& target) {
+  Trial trial(planner);
+  trial.book(target);
+  const planner::Plan plan =
+      planner.plan(*version.spec,
+                   {.release_us = present->release_us, .alone = true, .may_lack = present->without, .explain = false});
+  const auto* aside = std::get_if<Grants>(&plan);
+  if (aside == nullptr) return {};
+  trial.release(present);
+  const bool leaves_room = trial.book(aside->front());
+  trial.undo_to(0);
+  return leaves_room ? if_free(planner, *aside) : Grants();
+}
+
+// A chain's own grant, such as a promoted fallback, can hold the very room that its protection needs. The chain then
+// gets there in up to three moves, none of which loses a cycle: to any grant that is out of the way, to the grant that
+// it is to have, and to that with its fallbacks. This is the next of those.
+Grants next_step(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
+                 const GrantPtr& present) {
+  // What the last move has left behind would steer the search to another target each time.
+  const auto is_leaving = [](const Holding& holding) { return holding.superseded || holding.phase == Phase::draining; };
+  if (std::ranges::any_of(version.grants, is_leaving)) return {};
+  const auto step_to = [&](auto find_target) {
     Trial without_present(planner);
     without_present.release(present);
-    return if_free(tables, planner, version, version.former_grants);
-  }();
-  if (former.empty() || former.front()->without.size() > version.without.size() ||
-      is_same_way(*former.front(), *present) || !Trial(planner).book(former.front()))
-    return {};
-  return {former.front()};
+    Grants target = find_target();
+    without_present.undo_to(0);
+    if (target.empty() || target.front()->without.size() > version.without.size() ||
+        !exposure_with(*tables.plant, *version.spec, target, {}).missing.empty())
+      return Grants();
+    if (!if_free(planner, target).empty()) return target;
+    if (is_same_way(*target.front(), *present)) return Grants();
+    Grants alone = if_free(planner, {target.front()});
+    return alone.empty() ? step_aside(planner, version, present, target.front()) : alone;
+  };
+  const Grants step = step_to([&] { return if_free(tables, planner, version, version.former_grants); });
+  return step.empty() ? step_to([&] { return as_a_new_chain(tables, planner, version); }) : step;
 }
 
 // The standby that the chain last had beside this grant, if its room is free.
@@ -203,7 +233,7 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
         twin = need.best->id;
         return grants;
       }
-      if (Grants grants = way_back(tables, planner, version, need.best->grant); !grants.empty()) return grants;
+      if (Grants grants = next_step(tables, planner, version, need.best->grant); !grants.empty()) return grants;
     }
     // Fallbacks that are too slow are better than none.
     if (added == nullptr || left.exposed.size() >= exposure_with(*tables.plant, spec, sound, {}).exposed.size())
