@@ -17,4 +17,6 @@ So does a new chain, or one on its fallback, whose start cannot be reported. Two
 **K28 in 0.5.0.** A timed change that is not ready is no longer made. A chain that has yet to run, and waits only for unreachable agents, now stays `admitted` and names them in `unconfirmed`.
 Nobody can know whether it runs, so neither `displaced` nor a revocation would be true.
 
-**Still open.** A chain that has run, and whose only repair passes such an agent, can stay `displaced` past its two seconds. The simulation excuses that in `waits_for_an_agent`. It has no marked test.
+**The rest of K28.** Two functions said when no verdict would come for a stranded grant: one for the state, and one for the repairs. The first left out chains that had run, specs on trial, and chains that also held a dead grant.
+Those stayed `displaced`, and nothing was due to end it. The state now asks the second, so a chain is `displaced` only while a verdict is due or final. A repair of a failure that lasts was never among them: it waits 1.5 s for the agent, and its chain is revoked.
+`LateNews.AChainThatHasRun…` failed before. The simulation's excuse `waits_for_an_agent` is deleted. I had expected the seeds to show the bug without it, but about 2,500 did not, of which 1,700 had agents that were cut off.

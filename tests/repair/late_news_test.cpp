@@ -84,6 +84,37 @@ TEST_F(LateNews, NorIsOneWhoseFallbackCannotReportItsStart) {
   expect_it_to_await(kCamera);
 }
 
+TEST_F(LateNews, AnArmedChangeWhoseCameraLosesTheControllersIsMadeAndKeepsItsFallback) {
+  Spec spec = spec_on({kEdgeA, kEdgeB}, 2 * kSecond);
+  spec.protection = Protection::edge;
+  put(spec, Instant{10 * kSecond, 6});
+  start("c");
+  ASSERT_TRUE(ledger.find("c")->next().is_armed);
+  set(kCamera, Condition::unreachable);
+  wait(11);
+  const NodeIndex edge = grants("c").at(0).first;
+  for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) set(edge, condition);
+  wait(10);
+  EXPECT_EQ(grants("c", true).size(), 1U);
+  EXPECT_EQ(state("c"), State::running);
+}
+
+// The new grant may well be running, so a revocation would be as untrue as `displaced`.
+TEST_F(LateNews, AChainThatHasRunAndIsLeftWithAMoveThatCannotReportItsStartNamesTheAgent) {
+  put(spec_on({kEdgeA, kEdgeB}));
+  start("c");
+  const NodeIndex old = grants("c").at(0).first;
+  leader.apply({SetMode{{node_part(old)}, Mode::draining}});
+  leader.mend();
+  leader.apply({SetHealth{{{node_part(kCamera), Condition::unreachable}, {node_part(old), Condition::failed}}}});
+  wait(2);
+  expect_it_to_await(kCamera);
+  set(kCamera, Condition::healthy);
+  EXPECT_EQ(state("c"), State::admitted);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+}
+
 // kEdgeA has two lanes and two cables, the second by way of another switch. Only kEdgeB is beside it.
 class MuteNode : public RepairTest {
  protected:

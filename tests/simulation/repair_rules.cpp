@@ -119,22 +119,8 @@ void RepairRules::require_no_tries_in_vain(const ledger::Command& command) {
   }
 }
 
-// No grant can be installed at an agent that has lost the controllers, and doubt never revokes. So a chain waits if it
-// has no place without such agents.
-bool RepairRules::waits_for_an_agent(const Chain& chain) const {
-  const auto is_cut_off = [&](NodeIndex node) { return breakdowns_.has_lost_controllers(node); };
-  const auto crosses_one = [&](const Holding& holding) {
-    return any_part(*record_.tables().plant, *holding.grant,
-                    [&](PartIndex part) { return !is_link_part(part) && is_cut_off(index_of_part(part)); });
-  };
-  const Spec& spec = *chain.leading().spec;
-  return std::ranges::any_of(ends_of(spec), is_cut_off) ||
-         (std::ranges::any_of(chain.leading().grants, crosses_one) &&
-          std::holds_alternative<Refusal>(
-              job_pool::planner_for(record_.tables()).plan(spec, {.alone = true, .explain = false})));
-}
-
-// However many breakdowns there are, no chain stays displaced while they stay the same.
+// However many breakdowns there are, no chain stays displaced while they stay the same. Only if no witness is
+// left does it say `unheard` instead.
 void RepairRules::watch() {
   for (const auto& [id, outage] : outages_) {
     const ChainPtr chain = record_.status_at(id, record_.revision());
@@ -142,9 +128,8 @@ void RepairRules::watch() {
     if (waits_for_free_room(*chain)) continue;
     const Micros since = std::max(outage.began_at, breakdowns_.unchanged_since());
     const Micros startup_us = std::max(startup_of(*chain->spec), startup_of(*chain->leading().spec));
-    world_.require(
-        world_.now() < since + kPromise + startup_us || breakdowns_.time_was_bent() || waits_for_an_agent(*chain),
-        "{} is neither repaired nor revoked", id);
+    world_.require(world_.now() < since + kPromise + startup_us || breakdowns_.time_was_bent() || chain->unheard,
+                   "{} is neither repaired nor revoked", id);
   }
   world_.after(kWatchEvery, [this] { watch(); });
 }

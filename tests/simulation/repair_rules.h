@@ -27,7 +27,6 @@ class RepairRules {
   void on_revision(const ledger::StatusChange& change);
   void on_applied(const ledger::Command* command, const ledger::Outcome& outcome);
   void watch();
-  [[nodiscard]] bool waits_for_an_agent(const Chain& chain) const;
   void require_same_two_seconds(const Chain& before, const Chain& after) const;
   void require_no_right_to_room(const Revocation& revocation) const;
   void require_no_tries_in_vain(const ledger::Command& command);

@@ -8,6 +8,7 @@
 #include "ledger/exposure.h"
 #include "ledger/failing.h"
 #include "ledger/hit.h"
+#include "ledger/need.h"
 #include "ledger/roster.h"
 #include "ledger/turns.h"
 #include "model/hosts.h"
@@ -207,18 +208,14 @@ void explain_displacement(const Tables& tables, const Roster& roster, Version& v
   version.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 
-// The agents that are out of touch, if they alone keep a version from running for the first time. No verdict comes on
-// them, and they may well be running it. So it is not displaced, though it moves if there is another place.
+// The agents that are out of touch, if they alone keep a version that has just been found displaced from running. No
+// verdict comes on them, and they may well be running it.
 std::vector<NodeIndex> agents_before_start(const Tables& tables, const Version& version, const Roster& roster) {
-  const auto is_stranded = [](const Ranked& ranked) { return ranked.grade == Grade::stranded; };
-  if (version.has_run || !version.has_frames || version.is_candidate || roster.grants.empty() ||
-      !std::ranges::all_of(roster.grants, is_stranded))
+  if (roster.kept == 0 || roster.grants[0].grade != Grade::stranded || version.has_no_place ||
+      need_of_version(tables, version)->verdict != Condition::healthy)
     return {};
-  const Holding& best = *roster.grants[0].holding;
-  const bool has_failed = version.trouble && (*version.trouble)->reason == Reason::path_failed;
-  if (has_failed && (best.repairs || !version.displacement || lasts(tables, *version.displacement))) return {};
   std::vector<NodeIndex> nodes;
-  for (const PartIndex part : parts_on(*tables.plant, *best.grant)) {
+  for (const PartIndex part : parts_on(*tables.plant, *roster.grants[0].holding->grant)) {
     if (!is_link_part(part) && tables.health[part].condition == Condition::unreachable)
       nodes.push_back(index_of_part(part));
   }
@@ -226,11 +223,11 @@ std::vector<NodeIndex> agents_before_start(const Tables& tables, const Version& 
 }
 
 State state_of(const Version& version, const Roster& roster) {
-  if (!roster.works()) return version.awaited_agents.empty() ? State::displaced : State::admitted;
+  if (!roster.works()) return State::displaced;
   if (!is_in_service(version)) return State::admitted;
   if (roster.delivers()) return version.awaited_agents.empty() ? State::running : State::admitted;
-  // An attached chain may have been given this grant while it was idle.
-  return version.spec->attached && version.state == State::admitted ? State::admitted : State::displaced;
+  // It may have been given this grant while it was idle, or while it waited for an agent.
+  return version.state == State::admitted ? State::admitted : State::displaced;
 }
 
 // Empty as soon as one grant is sure to deliver.
@@ -379,16 +376,19 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     const Roster roster(tables, version);
     version.has_run = version.has_run || begins_to_run(version, roster, is_confirmed);
     version.has_no_place &= !roster.works();
-    version.awaited_agents =
-        roster.works() ? unrestored_nodes(tables, roster) : agents_before_start(tables, version, roster);
+    version.awaited_agents = unrestored_nodes(tables, roster);
     version.state = state_of(version, roster);
+    // A version stays displaced only while a verdict will end that. It still moves if there is another place.
+    if (version.state == State::displaced) {
+      explain_displacement(tables, roster, version);
+      version.awaited_agents = agents_before_start(tables, version, roster);
+      if (!version.awaited_agents.empty()) version.state = State::admitted;
+    }
     const bool is_starting = version.state == State::admitted && !version.has_run;
     version.is_failing = (version.state == State::running || is_starting) && gives_no_results(tables, version);
     if (version.is_failing) version.state = State::admitted;
     note_health(tables, roster, version);
-    if (version.state == State::displaced) {
-      explain_displacement(tables, roster, version);
-    } else {
+    if (version.state != State::displaced) {
       version.trouble.reset();
       explain_lost_sink(tables, roster, version);
     }
