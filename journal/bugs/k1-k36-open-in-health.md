@@ -1,7 +1,7 @@
 # K1, K2, K23 to K27, K30, K31, K35, K36, K46 and K49: older bugs of judging failures
 
 The simulation and the runs on separate machines found these before 0.3.0. No code was changed for them. The tests are in `tests/known/test_open_health.py`, and are expected to fail.
-K31 is a limit for a lone controller. With several, it and K30 are open. `tests/e2e/test_clock_limits.py` checks that the plant recovers.
+The end of this page tells what has become of K26, K27, K30 and K31 since.
 
 | Bug | What was seen now | Why it is open |
 |---|---|---|
@@ -19,3 +19,20 @@ K31 is a limit for a lone controller. With several, it and K30 are open. `tests/
 
 **In 0.5.0.** K46 has ended, since no cluster [runs by the rules of 0.2.0](../converter.md) any more. Its tests are gone.
 K1 and K2 were [repeated and mended](../bursts-and-elections.md).
+
+**K30 and K31 are mended by one rule.** A clock is in doubt after a gap of more than 100 ms, until another controller has answered a later ping. Meanwhile it sets no other clock and dates no entry.
+
+| Option | Verdict |
+|---|---|
+| Forget the time after each stall, as after a restart | If all controllers stall together, the agents would have to vote, which takes a second of the two. Not built. |
+| Stop the clock for the gap until it is confirmed | After a real pause, the backlog of heartbeats would seem to come from the future. Not built. |
+| Agents follow a step only on two controllers' word | The log would still get the wrong time, and timed changes with it. Not built. |
+| **Keep reading the clock, and only withhold it** | Chosen. A real pause costs one round trip. |
+
+Some gap has to pass unasked, since a thread always sleeps between two events, so a shorter jump is a limit. I chose 100 ms, which is what agents call a step, and did not measure what a lower bound would cost a busy leader.
+A controller that reaches no other cannot tell at all. The tests are in `Offers` of `health_test` and in `test_clock_limits.py`, and the simulation's `--clocks` now steps the leader too.
+
+**K26 and K27 are limits of any system,** and promise 6 assumes both away. With one follower stopped, no decision can be saved on a majority faster than the other follower runs, and acting before it is saved breaks promises 1 and 3.
+While all witnesses stand still or their reports are lost, a dead node and a live one send the controllers the same nothing, and revoking on that breaks promise 4. Their scenes are now in `tests/e2e/test_starved_hosts.py`, which demands the right outcome once the hosts run again.
+
+**K49 stays open.** A fixed window for all streams' unacknowledged bytes would end it, but would slow distant watchers and those that delay their acknowledgements. The window would have to follow the queueing delay. That was not built.

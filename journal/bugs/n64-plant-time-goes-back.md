@@ -16,7 +16,6 @@ goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0
 **Not chosen.** A margin on top of the log's time cannot work: chains run on without controllers for any length of time, and agents have no disk.
 
 **What is left.** If no two controllers' wall clocks have kept time through the outage, nothing knows how long it was, and plant time goes on from the log.
-`WallClocks.PlantTimeDoesNotGoBackIfOnlyOneOfThemIsRight` shows it, and is expected to fail. So is `PlantClock.N64…`, in which the agents that know the time call only after the vote has closed.
 
 **Cost.** New fields in the notes, the snapshot and the controllers' pongs. A restart with a controller missing waits up to 300 ms for it.
 
@@ -25,4 +24,11 @@ controller can tell from a long outage. Now only one of them jumps, and all stil
 The simulation then showed that a lone controller believed its wall clock after 300 ms, before running agents had dialled again. It now gives them 3 s.
 If they have restarted too, its clock is the only one, and is believed. So in the simulation a lone controller's does not jump.
 
-**In 0.5.0.** That one wall clock in the data of 0.3.0 can set plant time back is a stated limit of [the conversion](../converter.md). The two cases above stay open.
+**In 0.5.0.** That one wall clock in the data of 0.3.0 can set plant time back is a stated limit of [the conversion](../converter.md).
+
+With no wall clocks to go by, the vote used to close 0.9 s after the first agent had called. Running agents that had yet to dial again were then set back. It now stays open for 3 s while a known agent is absent, which is what dialling again can take.
+`PlantClock.AgentsThatHaveToDialAgainAreNotSetBack` failed before.
+
+**The rest is a limit of any system.** Take three wall clocks that are a day apart, and no agent that knows the time. The controllers see the same whether the middle one is right or the last.
+Following the last makes timed changes come a day early in the first case, and following any other names instances twice in the second. And an absent agent may be dead, so every wait for it must end.
+

@@ -20,7 +20,7 @@ class Offers : public ::testing::Test, ledger::CommandLog {
   void barrier(std::function<void()> /*done*/) override {}
 
   Monitor::Situation at(replica::Member member) {
-    return {member == 1 ? now + step : now, &tables, {1, 0, false}, applied.at(member), true};
+    return {member == stepping ? now + step : now, &tables, {1, 0, false}, applied.at(member), true};
   }
 
   void pass(Duration time) {
@@ -44,7 +44,8 @@ class Offers : public ::testing::Test, ledger::CommandLog {
   std::array<replica::Index, 2> applied{};
   std::array<bool, 2> mute{};
   HostTime now{1s};
-  Duration step{};  // of the follower's clock
+  replica::Member stepping = 1;
+  Duration step{};  // of that member's clock
 };
 
 TEST_F(Offers, AFollowerThatLagsMakesNoneUntilItHasCaughtUp) {
@@ -66,6 +67,33 @@ TEST_F(Offers, NorDoesOneThatIsCutOffFromTheLeaderInEitherDirection) {
     cut = false;
     pass(110ms);
     EXPECT_EQ(ask(1).offer, Offer::follower);
+  }
+}
+
+TEST_F(Offers, AJumpOfOneControllersClockReachesNoAgentAndNoOtherController) {
+  const auto error = [this, right = *clocks[0].read(now) - plant_time(micros(now))](PlantTime told) {
+    return std::chrono::abs(told - plant_time(micros(now)) - right);
+  };
+  stepping = 0;
+  for (const Duration jump : {Duration(120ms), Duration(1h)}) {
+    step += jump;
+    EXPECT_FALSE(ask(0).clock);
+    for (int tick = 0; tick < 50; ++tick) {
+      pass(10ms);
+      EXPECT_LT(error(*clocks[1].read(now)), 1ms);
+      EXPECT_LT(error(plant_time(ask(0).clock.value().plant_us)), 1ms);
+    }
+  }
+}
+
+TEST_F(Offers, ARealPauseOfTheLeaderStaysInPlantTimeAndHoldsItUpOnlyUntilAnAnswerOrNone) {
+  for (const bool is_alone : {false, true}) {
+    mute[1] = is_alone;
+    const PlantTime later = *clocks[0].read(now + 1h);
+    now += 1s;
+    pass(is_alone ? 310ms : 10ms);
+    EXPECT_FALSE(clocks[0].is_in_doubt());
+    EXPECT_EQ(clocks[0].read(now + 1h), later + (is_alone ? 1'310ms : 1'010ms));
   }
 }
 

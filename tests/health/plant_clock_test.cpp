@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 #include <algorithm>
 
-#include "support/known.h"
-
 namespace hollowmere::health {
 namespace {
 
@@ -15,18 +13,21 @@ constexpr PlantTime kLogged(5s);
 constexpr PlantTime kTrue(60s);
 
 // All controllers have restarted. Returns the time that they agree on, as of the start.
-PlantTime after_votes(const std::vector<std::optional<PlantTime>>& votes, std::size_t agents) {
+PlantTime after_votes(const std::vector<std::optional<PlantTime>>& votes, std::size_t agents,
+                      bool has_wall_clocks = false) {
   PlantClock clock;
   clock.lead(kLogged, kStart);
   EXPECT_FALSE(clock.read(kStart));
   HostTime now = kStart;
+  Reckoning wall;
   for (; !clock.is_sure() && now < kStart + 5s; now += 10ms) {
     for (std::size_t boot = 0; boot < votes.size() && (now - kStart) % 100ms == 0ms; ++boot)
       clock.take_vote(boot, votes[boot] ? std::optional(*votes[boot] + (now - kStart)) : std::nullopt, now);
-    clock.count_votes(agents, kLogged + (now - kStart), now);
+    if (has_wall_clocks) wall.time = kTrue + (now - kStart);
+    clock.count_votes(agents, kLogged + (now - kStart), now, wall);
   }
   const bool is_alone = agents > 1 && std::ssize(votes) - std::ranges::count(votes, std::optional<PlantTime>()) == 1;
-  EXPECT_LE(now, kStart + (is_alone ? 1'250ms : 1s));
+  EXPECT_LE(now, kStart + (!is_alone ? 1s : wall.time ? 1'250ms : 3'010ms));
   return *clock.read(kStart);
 }
 
@@ -35,6 +36,7 @@ TEST(PlantClock, GoesOnFromTheAgentsTimeWhateverOneOfThemSays) {
   EXPECT_EQ(after_votes({kTrue - 30s, kTrue, kTrue}, 100), kTrue);
   EXPECT_EQ(after_votes({kTrue + 1h, kTrue}, 2), kTrue);
   EXPECT_EQ(after_votes({kTrue + 1h, std::nullopt}, 100), kLogged);
+  EXPECT_EQ(after_votes({kTrue + 1h, std::nullopt}, 100, true), kTrue);
   EXPECT_EQ(after_votes({kTrue}, 1), kTrue);
   EXPECT_EQ(after_votes({PlantTime(1s), PlantTime(1s)}, 2), kLogged);
 }
@@ -51,7 +53,7 @@ TEST(PlantClock, ALoneVoteWaitsForASecondWhileAgentsWithoutAClockGetIn) {
 }
 
 // No wall clock is of use, and the first agent to call has restarted too.
-TEST(PlantClock, N64AgentsThatAreHeardAfterTheVoteAreNotSetBack) {
+TEST(PlantClock, AgentsThatHaveToDialAgainAreNotSetBack) {
   PlantClock clock;
   for (Duration after{}; after < 4s; after += 100ms) {
     clock.take_vote(0, std::nullopt, kStart + after);
@@ -61,7 +63,7 @@ TEST(PlantClock, N64AgentsThatAreHeardAfterTheVoteAreNotSetBack) {
     clock.count_votes(3, kLogged, kStart + after);
   }
   ASSERT_TRUE(clock.is_sure());
-  expected_failure("N64", clock.read(kStart) >= kTrue);
+  EXPECT_EQ(clock.read(kStart), kTrue);
 }
 
 TEST(PlantClock, HeartbeatsThatHaveWaitedDoNotSetItBack) {

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::health {
@@ -49,8 +48,9 @@ TEST(WallClocks, CountForNothingAloneOrAgainstAgentsThatKnowTheTime) {
   EXPECT_EQ(resumed({kTrue, kTrue}, kTrue - 20s), kTrue - 20s);
 }
 
-TEST(WallClocks, PlantTimeDoesNotGoBackIfOnlyOneOfThemIsRight) {
-  expected_failure("N64", resumed({kTrue - 24h, kTrue + 24h}) >= kTrue);
+// Nothing tells which one that is, and the latest would make timed changes come a day early.
+TEST(WallClocks, PlantTimeGoesOnFromTheLogIfOnlyOneOfThemIsRight) {
+  EXPECT_EQ(resumed({kTrue - 24h, kTrue + 24h}), kLogged);
 }
 
 TEST(WallClocks, CountAgainstAgentsWhoseTimeIsAnotherClusters) {

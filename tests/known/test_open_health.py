@@ -1,8 +1,5 @@
 """Open bugs of the agents and of judging failures."""
-import datetime
 import json
-import os
-import signal
 import time
 
 import harness
@@ -42,44 +39,3 @@ class OpenHealth(harness.TestCase):
         self.tell(cluster, "sw-2", "silence", links=["edge-1:sw-2"])
         time.sleep(2.5)
         demand(cluster.status("c")["state"] != "revoked", "a chain on a healthy path was revoked")
-
-    @expected_failure("K27", by_chance=True)
-    def test_agents_that_stand_still_delay_no_verdict_past_two_seconds(self):
-        cluster = self.cluster_with_a_chain_through_sw_1()
-        others = [agent["pid"] for agent in cluster.manifest["agents"] if "edge-1" not in agent["nodes"]]
-        try:
-            for pid in others:
-                os.kill(pid, signal.SIGSTOP)
-            cluster.kill(cluster.agent("edge-1"))
-            time.sleep(1.8)
-        finally:
-            for pid in others:
-                os.kill(pid, signal.SIGCONT)
-        time.sleep(0.2)
-        status = cluster.status("c")
-        demand(status["state"] == "revoked", f"the chain is {status['state']}")
-
-    @expected_failure("K26", by_chance=True)
-    def test_a_starved_follower_delays_no_repair_while_the_other_is_stalled(self):
-        cluster = self.start(agents=6)
-        [node] = harness.edge_nodes(cluster.put(harness.chain("c"), wait="running"))
-        leader = cluster.leader()
-        stalled, starved = (cluster.controller(index)["pid"] for index in range(3) if index != leader)
-        try:
-            os.kill(stalled, signal.SIGSTOP)
-            cluster.kill(cluster.agent(node))
-            for _ in range(3):
-                os.kill(starved, signal.SIGSTOP)
-                time.sleep(0.7)
-                os.kill(starved, signal.SIGCONT)
-                time.sleep(0.001)
-            until_us = time.time() * 1e6
-        finally:
-            for pid in (stalled, starved):
-                os.kill(pid, signal.SIGCONT)
-
-        def repaired():
-            status = cluster.status("c")
-            return status["state"] in ("running", "revoked") and node not in harness.edge_nodes(status) and status
-        at = datetime.datetime.fromisoformat(wait_for(repaired, "the repair")["changed"]["at"])
-        demand(at.timestamp() * 1e6 < until_us, "the repair waited until the follower had recovered")

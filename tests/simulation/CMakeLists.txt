@@ -62,6 +62,7 @@ add_test(NAME simulation.regions
                  "chains that were kept and said unheard")
 add_test(NAME simulation.clocks
          COMMAND simulation --clocks --runs ${scenes} --threads 4 --reach "steps of a follower's clock"
+                 "steps of the leader's clock"
                  "steps of an agent's clock around a restart of all controllers"
                  "steps of an agent's clock around a restart of one controller")
 add_test(NAME simulation.shifts

@@ -34,7 +34,7 @@ constexpr std::array<Flag, 12> kFlags{{
     {"--contests", "A drill that leaves too little room for several priorities"},
     {"--bad-links", "One link loses or delays what it carries"},
     {"--regions", "Most of the plant falls silent, at once or region by region"},
-    {"--clocks", "The clock of an agent or a follower steps, around restarts of controllers"},
+    {"--clocks", "The clock of an agent or a controller steps, around restarts of controllers"},
     {"--shifts", "Every chain begins, changes and ends at a set time"},
     {"--readmissions", "Room is freed while revoked chains of several priorities wait for it"},
     {"--haste", "Changes, moves and a breakdown hit one chain within a few periods"},

@@ -12,11 +12,11 @@ void play_clock_step(const Scene& scene) {
 
   const std::uint32_t draw = world.below(4);
   if (draw == 0) {
-    world.count("steps of a follower's clock");
-    const Member follower = (group.leader().value_or(0) + 1 + world.below(group.size() - 1)) % group.size();
+    const Member member = world.below(group.size());
+    world.count(member == group.leader() ? "steps of the leader's clock" : "steps of a follower's clock");
     const Micros step = world.spread(kMillisecond, 3'600 * kSecond);
-    world.trace("{} steps its clock by {} us", follower, step);
-    group[follower].process.step_clock(step);
+    world.trace("{} steps its clock by {} us", member, step);
+    group[member].process.step_clock(step);
     return world.run_for(3 * kSecond);
   }
   const Micros down_for = world.spread(kMillisecond, kSecond);

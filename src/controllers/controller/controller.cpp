@@ -152,7 +152,8 @@ class Controller::Parts final : private admission::Context {
     if (standing.ledger) {
       monitor.work(situation());
       standing.lags = monitor.lags(situation());
-      if (standing.serving()) feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
+      if (standing.serving() && !standing.clock.is_in_doubt())
+        feed.work(*standing.ledger, host_time(standing.now), plant_time(standing.plant_now()));
       repairs.set_homecoming(groomer.is_homecoming(standing.now));
       repairs.set_alarmed(is_alarmed());
       repairs.work(*standing.ledger, host_time(standing.now), standing.leading());

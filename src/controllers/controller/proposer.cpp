@@ -81,7 +81,7 @@ std::optional<ProposedEntry> Proposer::flush() {
   if (probe || (wanted && flights_.size() < kMostFlights)) send_batch();
   // What was gathered in a term that is over must not be decided.
   if (!standing_.leading() || entry_term_ != standing_.role.term) entry_.clear();
-  if (entry_.empty()) return std::nullopt;
+  if (entry_.empty() || standing_.clock.is_in_doubt()) return std::nullopt;
   last_sent_ = standing_.now;
   return ProposedEntry{standing_.plant_now(), std::exchange(entry_, {}), standing_.wall_us};
 }

@@ -33,6 +33,7 @@ std::size_t count_agents(const ledger::Tables& tables) {
 }  // namespace
 
 protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+  watch_clock(at.now);
   const bool has_clock = heartbeat.plant_us && is_instant(*heartbeat.plant_us);
   clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
   if (!clock_.is_sure() || at.tables == nullptr) {
@@ -45,9 +46,14 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   if (heartbeat.controller == self_ || lacks_relay(heartbeat, at.now)) relay_.items.push_back({boot, heartbeat});
   // Out of touch with the leader, it would not notice a step of its own clock.
   const Offer service = offer(at);
-  return service == Offer::none
-             ? protocol::Ack{}
-             : protocol::Ack{service, clock_.answer(heartbeat.local_us, at.now), at.tables->feature_version};
+  if (service == Offer::none) return {};
+  protocol::Ack ack{service, clock_.answer(heartbeat.local_us, at.now), at.tables->feature_version};
+  if (clock_.is_in_doubt()) ack.clock.reset();
+  return ack;
+}
+
+void Monitor::watch_clock(HostTime now) {
+  if (peers_.size() > 1 && clock_.watch(now)) next_ping_ = std::min(next_ping_, now);
 }
 
 void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
@@ -134,6 +140,7 @@ void Monitor::age_marks(HostTime now) {
 }
 
 void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage message) {
+  watch_clock(at.now);
   peers_[from].last_message = at.now;
   if (const Pong* answer = std::get_if<Pong>(&message)) return take(at, from, *answer);
   if (const Relay* relayed = std::get_if<Relay>(&message)) {
@@ -154,7 +161,7 @@ void Monitor::pong(const Situation& at, replica::Member to) {
   out_.to_peers.emplace_back(to, Pong{clock_.answer(peers_[to].echo_us, at.now), clock_.source(),
                                       leads(at) ? std::optional(at.applied) : std::nullopt,
                                       resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt,
-                                      by_wall ? std::optional(micros(*by_wall)) : std::nullopt});
+                                      by_wall ? std::optional(micros(*by_wall)) : std::nullopt, clock_.is_in_doubt()});
 }
 
 void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) {
@@ -164,7 +171,8 @@ void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) 
   // It was meant for an earlier process, whose clock may have been another.
   if (asked > at.now || asked < first_ping_) return;
   const bool from_leader = pong.leader_applied && at.role.leader == from;
-  clock_.hear(pong.clock, pong.source, from_leader, at.now, at.role.term);
+  if (pong.source >= TimeSource::agents) clock_.compare(pong.clock, at.now);
+  if (!pong.is_in_doubt) clock_.hear(pong.clock, pong.source, from_leader, at.now, at.role.term);
   if (pong.resumed_ago_us && is_instant(*pong.resumed_ago_us) && clock_.is_sure())
     clock_.note_resumed(at.now - Duration(*pong.resumed_ago_us));
   if (from_leader) {
@@ -175,6 +183,7 @@ void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) 
 }
 
 void Monitor::keep_time(const Situation& at) {
+  watch_clock(at.now);
   const PlantTime logged = plant_time(at.tables->time_us);
   Reckoning wall;
   if (at.caught_up && !clock_.is_sure()) {
@@ -222,7 +231,7 @@ void Monitor::work(const Situation& at) {
     if (is_news && peers_[member].heard != kLongAgo) pong(at, member);
   }
   if (at.now >= held_until_) next_ruling_ = std::exchange(held_until_, host_time(kNever));
-  if (leads(at) && now && !ruling_ && (is_news || at.now >= next_ruling_)) rule(at, *now);
+  if (leads(at) && now && !ruling_ && !clock_.is_in_doubt() && (is_news || at.now >= next_ruling_)) rule(at, *now);
 }
 
 void Monitor::rule(const Situation& at, PlantTime now) {

@@ -118,6 +118,7 @@ class Monitor {
   void relay(HostTime now);
   void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
   void drop_settled_alarms(const ledger::Tables& tables, PlantTime now);
+  void watch_clock(HostTime now);
   void keep_time(const Situation& at);
   void rule(const Situation& at, PlantTime now);
 

@@ -24,7 +24,8 @@ struct Pong {
   std::optional<replica::Index> leader_applied;  // only from a leader
   std::optional<Micros> resumed_ago_us;    // as PlantClock::resumed_at, since a follower may be the first to resume
   std::optional<Micros> by_wall_clock_us;  // plant time, from one that has restarted
-  TAGS(clock = 1, source = 2, leader_applied = 3, resumed_ago_us = 4, by_wall_clock_us = 5);
+  bool is_in_doubt = false;                // as PlantClock::is_in_doubt
+  TAGS(clock = 1, source = 2, leader_applied = 3, resumed_ago_us = 4, by_wall_clock_us = 5, is_in_doubt = 20);
 };
 
 // The heartbeats of the sender's subscribers. One message for many costs far less than a packet from each agent.

@@ -20,6 +20,8 @@ constexpr Duration kToNextVoter = timers::kLease + timers::kOverdueAfter;
 constexpr Duration kToCall = timers::kConnectionTimeout + 2 * timers::kRedialAfter;
 // A leader has several heartbeats from each agent by then.
 constexpr Duration kToSettle = 4 * timers::kDirectEvery;
+// A controller runs ten times as often. On a busy host shorter pauses are too common to ask the others about each.
+constexpr Duration kLeastJump = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -33,6 +35,32 @@ protocol::Clock PlantClock::answer(std::optional<Micros> asked_us, HostTime now)
 }
 
 void PlantClock::raise(Micros offset_us) { offset_us_ = std::max(offset_us_.value_or(offset_us), offset_us); }
+
+bool PlantClock::watch(HostTime now) {
+  const Duration gap = now - std::exchange(watched_at_, now).value_or(now);
+  // The others' logs may work though they do not answer, and then a leader must go on.
+  if (doubt_) doubt_->waited += std::min(gap, kLeastJump);
+  if (doubt_ && doubt_->waited >= timers::kOverdueAfter) {
+    doubt_.reset();
+    return false;
+  }
+  if (gap <= kLeastJump || !is_sure()) return false;
+  const bool begins = !doubt_;
+  if (begins) doubt_ = Doubt{now};
+  doubt_->skipped += gap;
+  return begins;
+}
+
+void PlantClock::compare(const protocol::Clock& other, HostTime now) {
+  if (!doubt_ || other.echo_local_us < micros(doubt_->since)) return;
+  const Micros most_us = protocol::corrected_offset(kNever, other, micros(now));
+  if (*offset_us_ > most_us + micros(kAgreement)) {
+    const Micros jump_us = std::min(*offset_us_ - most_us, micros(doubt_->skipped));
+    *offset_us_ -= jump_us;
+    most_offset_us_ = std::min(most_offset_us_, *offset_us_);
+  }
+  doubt_.reset();
+}
 
 void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now,
                       std::uint64_t term) {
@@ -125,7 +153,10 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now,
   // Agents whose time lies before the log's have it from another cluster, which a restore has replaced.
   const bool agents_know =
       offsets.size() >= needed && offsets[(offsets.size() - 1) / 2] > micros(logged - timers::kLease) - micros(now);
-  if (!agents_know && wall.is_awaited) return;
+  // With no wall clocks to go by either, an agent that has yet to call may be the only one to know.
+  const bool awaits_callers =
+      wall.time < logged && votes_.size() < agents && now < *closes_at_ - timers::kLease + kToCall;
+  if (!agents_know && (wall.is_awaited || awaits_callers)) return;
   raise(micros(logged) - micros(now));
   if (agents_know) {
     raise(offsets[(offsets.size() - 1) / 2]);

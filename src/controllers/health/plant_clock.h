@@ -32,6 +32,9 @@ struct Reckoning {
 //
 // A time that was read over the network is behind by its journey. Whoever passes it on says by how much at most, so
 // that no agent is set back for it. Within that margin, a new leader follows the agents' median once more.
+//
+// A faulty hypervisor can make the host's clock jump, which to this process looks just like a pause. So after either,
+// the clock is in doubt until another controller's has been compared with it.
 class PlantClock {
  public:
   [[nodiscard]] std::optional<PlantTime> read(HostTime now) const;
@@ -45,6 +48,13 @@ class PlantClock {
   [[nodiscard]] std::optional<HostTime> resumed_at() const { return resumed_at_; }
   // Another controller did.
   void note_resumed(HostTime then) { resumed_at_ = resumed_at_.value_or(then); }
+
+  // Call it whenever the controller runs, if there are others. True if a doubt has just begun.
+  bool watch(HostTime now);
+  // Meanwhile no other clock is set by this one, and no entry of the log is dated by it.
+  [[nodiscard]] bool is_in_doubt() const { return doubt_.has_value(); }
+  // Ends the doubt by another controller's answer, and takes back a jump that this shows.
+  void compare(const protocol::Clock& other, HostTime now);
 
   // From another controller, in that term.
   void hear(const protocol::Clock& clock, TimeSource source, bool from_leader, HostTime now, std::uint64_t term = 0);
@@ -65,6 +75,12 @@ class PlantClock {
     bool is_confirmed = false;
   };
 
+  struct Doubt {
+    HostTime since;
+    Duration skipped{};  // the most by which the clock can have jumped
+    Duration waited{};   // for an answer
+  };
+
   void raise(Micros offset_us);
   void settle(HostTime now);
   [[nodiscard]] std::vector<Micros> sorted_offsets(bool only_confirmed) const;
@@ -83,6 +99,8 @@ class PlantClock {
   std::optional<HostTime> counted_at_;
   std::optional<HostTime> resumed_at_;
   std::optional<HostTime> waiting_since_;  // as the leader
+  std::optional<HostTime> watched_at_;
+  std::optional<Doubt> doubt_;
 };
 
 }  // namespace hollowmere::health
