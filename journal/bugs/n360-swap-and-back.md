@@ -4,8 +4,9 @@
 
 **Cause.** A row of 0.3.0 names only a place, and goes to the sink that has left that place since. After two swaps both have, and no row says which had it first.
 
-**No fix was tried.** Going by the row's process cannot tell two sinks of one agent apart, and would bring N354 back. Each row would need the time at which it began, which changes what agents send and controllers store.
+**In 0.4.0 no fix was tried.** Going by the row's process cannot tell two sinks of one agent apart, and would bring N354 back. Each row would need the time at which it began, which changes what agents send and controllers store.
 
-**Test.** `Rows.N360SinksThatSwapAndSwapBackKeepWhatAnEarlierReleaseCounted`, expected to fail.
+**Fix, in 0.5.0.** No old agent counts any more, so each old row gets its sink once, in the first round in which a majority has answered. It keeps its id, since a renamed row would count twice beside a controller that has yet to rename it.
+Doing that as the notes are converted would not do: they are read before the ledger, and a controller that starts after a swap would name them otherwise. Two swaps under 0.4.0 have left nothing by which to tell.
 
-**In 0.5.0.** It is still open, and its marked test is gone. [The conversion](../converter.md) could give each old row its sink once, so that no later swap moves it.
+**Test.** `Rows.SinksThatSwapAndSwapBackKeepWhatAnEarlierReleaseCounted`.

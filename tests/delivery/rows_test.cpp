@@ -5,8 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "model/delivery.h"
-#include "support/known.h"
+#include "delivery/store.h"
 
 namespace hollowmere {
 namespace {
@@ -83,6 +82,27 @@ TEST_F(Rows, AnotherOrderAfterTheUpgradeMovesNoEarlierCounts) {
   EXPECT_EQ(read(), (Lost{{"fan", {110, 2'020, 111}}}));
   count("fan", 0, kPlc, 2);
   EXPECT_EQ(read(), (Lost{{"fan", {112, 2'022, 111}}}));
+}
+
+TEST_F(Rows, SinksThatSwapAndSwapBackKeepWhatAnEarlierReleaseCounted) {
+  rows = {{.id = "fan 0", .lost = 100}, {.id = "fan 1", .lost = 2'000}};
+  put("fan", kPlc, {{kDisplay}});
+  ledger::Tables tables;
+  tables.chains.push_back(std::make_shared<const Chain>(Chain{{.spec = specs["fan"]}, {}, {}}));
+  delivery::Store late;
+  late.merge({.boot = 1, .chains = std::make_shared<const std::vector<Delivery>>(rows)});
+  delivery::Store first = late;
+  first.name_old_rows(tables);
+  for (const delivery::SinkRecord& record : first.records_other_than(late.digests())) late.merge(record);
+  rows = *late.counts().tallies.at(0);
+  for (const int place : {0, 1}) {
+    count("fan", place, kPlc, 0);
+    count("fan", place, kDisplay, 0);
+  }
+  put("fan", kDisplay, {{kPlc}});
+  EXPECT_EQ(read(), (Lost{{"fan", {100, 2'000, 100}}}));
+  put("fan", kPlc, {{kDisplay}});
+  EXPECT_EQ(read(), (Lost{{"fan", {100, 100, 2'000}}}));
 }
 
 TEST_F(Rows, WhatALineCountedAtEachOfItsSinksStaysThere) {

@@ -32,10 +32,10 @@ std::vector<std::optional<NodeIndex>> order_of(const SpecPtr& spec, const std::v
 
 // For a row of a release before 0.4.0, which names no sink. Nothing if it is of whichever has its place.
 std::optional<NodeIndex> sink_of(const SinkRow& row, const std::vector<SinkRow>& rows,
-                                 const std::vector<Delivery>& sinks) {
-  if (row.index >= sinks.size()) return std::nullopt;
+                                 const std::vector<std::optional<NodeIndex>>& order) {
+  if (row.index >= order.size()) return std::nullopt;
   // It is older than those that name theirs. So it is of the one that has left its place since, if any.
-  const std::optional<NodeIndex> present = sinks[row.index].sink;
+  const std::optional<NodeIndex> present = order[row.index];
   const auto left = std::ranges::find_if(rows, [&](const SinkRow& other) {
     return other.index == row.index && other.counts.sink && other.counts.sink != present;
   });
@@ -45,11 +45,30 @@ std::optional<NodeIndex> sink_of(const SinkRow& row, const std::vector<SinkRow>&
 void add_sinks(Delivery& chain, const std::vector<SinkRow>& rows, const SpecPtr& spec) {
   std::vector<Delivery>& sinks = chain.sinks.value;
   std::vector<Delivery>& former = chain.former_sinks.value;
-  for (const std::optional<NodeIndex> node : order_of(spec, rows)) sinks.push_back({.id = chain.id, .sink = node});
+  const std::vector<std::optional<NodeIndex>> order = order_of(spec, rows);
+  for (const std::optional<NodeIndex> node : order) sinks.push_back({.id = chain.id, .sink = node});
   for (const SinkRow& row : rows) {
-    const std::optional<NodeIndex> node = row.counts.sink ? row.counts.sink : sink_of(row, rows, sinks);
+    const std::optional<NodeIndex> node = row.counts.sink ? row.counts.sink : sink_of(row, rows, order);
     const std::size_t index = node ? std::ranges::find(sinks, node, &Delivery::sink) - sinks.begin() : row.index;
     index < sinks.size() ? sinks[index].add(row.counts) : former.push_back(row.counts);
+  }
+}
+
+// Visits each chain's id with its rows, in the order of the ids.
+void for_each_chain(const std::vector<Delivery>& rows, FindSpec find_spec,
+                    absl::FunctionRef<void(std::string_view, const std::vector<SinkRow>&)> visit) {
+  std::vector<std::pair<std::string_view, const Delivery*>> sorted;
+  sorted.reserve(rows.size());
+  for (const Delivery& row : rows) sorted.emplace_back(chain_of(row, find_spec), &row);
+  std::ranges::sort(sorted);
+  std::vector<SinkRow> own;
+  for (auto next = sorted.begin(); next != sorted.end(); own.clear()) {
+    const std::string_view id = next->first;
+    for (; next != sorted.end() && next->first == id; ++next) {
+      const Delivery& row = *next->second;
+      own.push_back({row.id != id ? static_cast<std::size_t>(row.id.back() - '0') : 0, row});
+    }
+    visit(id, own);
   }
 }
 
@@ -72,30 +91,35 @@ std::string_view chain_of(const Delivery& row, FindSpec find_spec) {
   if (id.size() < 3 || static_cast<std::size_t>(id.back() - '0') >= kMaxSinks) return id;
   if (const std::size_t end = id.find(kBeforeSink); end != std::string::npos) return id.substr(0, end);
   // Release 0.3.0 named a graph's row by the id, a space and the sink's index. That may also be another chain's id.
-  const bool is_former = !row.sink && id[id.size() - 2] == ' ' && !find_spec(id);
+  const bool is_former = (!row.sink || row.is_named_later) && id[id.size() - 2] == ' ' && !find_spec(id);
   return is_former ? id.substr(0, id.size() - 2) : id;
 }
 
 std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec) {
-  std::vector<std::pair<std::string_view, const Delivery*>> sorted;
-  sorted.reserve(rows.size());
-  for (const Delivery& row : rows) sorted.emplace_back(chain_of(row, find_spec), &row);
-  std::ranges::sort(sorted);
   std::vector<Delivery> chains;
-  std::vector<SinkRow> own;
-  for (auto next = sorted.begin(); next != sorted.end(); own.clear()) {
-    Delivery& chain = chains.emplace_back(Delivery{std::string(next->first)});
+  for_each_chain(rows, find_spec, [&](std::string_view id, const std::vector<SinkRow>& own) {
+    Delivery& chain = chains.emplace_back(Delivery{std::string(id)});
     bool has_sinks = false;
-    for (; next != sorted.end() && next->first == chain.id; ++next) {
-      const Delivery& row = *next->second;
-      const bool is_placed = row.id != chain.id;
-      own.push_back({is_placed ? static_cast<std::size_t>(row.id.back() - '0') : 0, row});
-      if (own.back().index == 0) chain.add(row);
-      has_sinks |= is_placed;
+    for (const auto& [index, row] : own) {
+      if (index == 0) chain.add(row);
+      has_sinks |= row.id != id;
     }
-    if (has_sinks) add_sinks(chain, own, find_spec(chain.id));
-  }
+    if (has_sinks) add_sinks(chain, own, find_spec(id));
+  });
   return chains;
+}
+
+void name_old_rows(std::vector<Delivery>& rows, FindSpec find_spec) {
+  const std::vector<Delivery> before = rows;
+  for_each_chain(before, find_spec, [&](std::string_view id, const std::vector<SinkRow>& own) {
+    const std::vector<std::optional<NodeIndex>> order = order_of(find_spec(id), own);
+    for (const SinkRow& old : own) {
+      if (old.counts.sink) continue;
+      Delivery& row = rows[&old.counts - before.data()];
+      row.sink = sink_of(old, own, order);
+      row.is_named_later = true;
+    }
+  });
 }
 
 Delivery counts_at(const Delivery& chain, NodeIndex sink) {

@@ -36,6 +36,7 @@ struct Delivery {
   std::uint32_t sink_key = 0;  // tells that node from one that has its index in another epoch; 0 if it is not known
   // Cycles in which neither the sink's agent nor a controller was watching. They are not among `cycles`.
   std::uint64_t unobserved = 0;
+  bool is_named_later = false;  // it is a row of release 0.3.0, and has its `sink` from name_old_rows
   // Of a graph, as users see it: in the spec's order. The counts above are of whichever was the first at the time.
   Unstored<std::vector<Delivery>> sinks = {};
   Unstored<std::vector<Delivery>> former_sinks = {};
@@ -46,7 +47,7 @@ struct Delivery {
   void add(const Delivery& other);
 
   TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
-       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30, unobserved = 31);
+       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30, unobserved = 31, is_named_later = 32);
 };
 
 // Agents and controllers count a line in a row with its id, and a graph in one for each sink and place in the spec.
@@ -62,6 +63,9 @@ using FindSpec = absl::FunctionRef<SpecPtr(std::string_view id)>;
 std::string_view chain_of(const Delivery& row, FindSpec find_spec);
 // Adds up the rows of any number of processes. Sorted by id.
 std::vector<Delivery> by_chain(const std::vector<Delivery>& rows, FindSpec find_spec);
+// Gives the rows of release 0.3.0 for good the sinks under which they would be shown now, so that no later order of a
+// graph's sinks can move them.
+void name_old_rows(std::vector<Delivery>& rows, FindSpec find_spec);
 // Of a graph's counts, or the line's own. Nothing counted if it has no such sink.
 Delivery counts_at(const Delivery& chain, NodeIndex sink);
 
@@ -94,6 +98,7 @@ inline void Delivery::add(const Delivery& other) {
   for (const MissCause& cause : kMissCauses) this->*cause.count += other.*cause.count;
   longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
   if (other.sink) sink = other.sink;
+  is_named_later |= other.is_named_later;
   if (other.sink_key != 0) sink_key = other.sink_key;
 }
 

@@ -14,6 +14,7 @@ Delivery greater_of(const Delivery& one, const Delivery& other) {
   row.longest_gap_cycles = std::max(one.longest_gap_cycles, other.longest_gap_cycles);
   row.unobserved = std::max(one.unobserved, other.unobserved);
   row.sink = other.sink ? other.sink : one.sink;
+  row.is_named_later = one.is_named_later || other.is_named_later;
   row.sink_key = other.sink_key != 0 ? other.sink_key : one.sink_key;
   return row;
 }

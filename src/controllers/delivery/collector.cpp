@@ -178,6 +178,7 @@ bool Collector::advance_round(const ledger::Tables& tables, Micros now) {
     // Whichever controller the process comes back to must know what has been counted for it.
     std::vector<SinkRecord> presumed = store_.presume_lost(tables, links_.absent_at);
     if (!presumed.empty()) links_.send_to_all(Push{.records = std::move(presumed)});
+    store_.name_old_rows(tables);
     store_.sum_up_old_records();
   }
   if (readers_.empty()) return true;

@@ -33,6 +33,8 @@ bool is_sound(const SinkRecord& record) {
          std::ranges::adjacent_find(*record.chains, std::greater_equal(), &Delivery::id) == record.chains->end();
 }
 
+bool is_old_row(const Delivery& row) { return !row.sink && !row.is_named_later; }
+
 const Delivery* find_row(const SinkRecord& record, const std::string& id) {
   const auto found = std::ranges::lower_bound(*record.chains, id, {}, &Delivery::id);
   return found != record.chains->end() && found->id == id ? &*found : nullptr;
@@ -109,6 +111,7 @@ void Store::put(const SinkRecord& record) {
   entry.record = is_new ? record : delivery::merge(entry.record, record);
   entry.checksum = checksum(entry.record);
   has_newcomer_ |= is_new;
+  may_have_old_rows_ |= is_new && std::ranges::any_of(*record.chains, is_old_row);
   if (record.sum_for) entry.replaced_us = 0;
 }
 
@@ -141,6 +144,30 @@ void Store::sum_up_old_records() {
   for (auto& [node, times] : starts) {
     std::ranges::sort(times, std::greater());
     if (std::ssize(times) > kKeptApart) sum_up(node, times[kKeptApart]);
+  }
+}
+
+void Store::name_old_rows(const ledger::Tables& tables) {
+  if (!std::exchange(may_have_old_rows_, false)) return;
+  std::vector<SinkRecord> records = records_other_than({});
+  std::vector<Delivery> rows;
+  for (const SinkRecord& record : records) rows.insert(rows.end(), record.chains->begin(), record.chains->end());
+  if (std::ranges::none_of(rows, is_old_row)) return;
+  absl::flat_hash_map<std::string_view, SpecPtr> live;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (chain) live.emplace(chain->id(), chain->spec);
+  });
+  absl::flat_hash_map<std::string_view, std::size_t> retired;
+  for (std::size_t at = tables.retired.begin_position(); at < tables.retired.end_position(); ++at)
+    retired.emplace(tables.retired.label(at), at);
+  hollowmere::name_old_rows(rows, [&](std::string_view id) {
+    return live.contains(id) ? live.at(id) : retired.contains(id) ? tables.retired.item(retired.at(id))->spec : nullptr;
+  });
+  auto next = rows.begin();
+  for (SinkRecord& record : records) {
+    const auto first = std::exchange(next, next + std::ssize(*record.chains));
+    record.chains = std::make_shared<const std::vector<Delivery>>(first, next);
+    put(record);
   }
 }
 

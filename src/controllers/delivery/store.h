@@ -32,6 +32,9 @@ class Store {
   // If there are too many records, adds those of each node's former processes into one. Call it only after a majority
   // of the controllers has been asked, so that the sum has all that a client can have seen.
   void sum_up_old_records();
+  // See name_old_rows in model/delivery.h. Call it only after a majority has been asked, which may have done it
+  // already.
+  void name_old_rows(const ledger::Tables& tables);
   // A later process has counted at one of its nodes.
   [[nodiscard]] bool has_successor(std::uint64_t boot) const;
   // With that id and sink.
@@ -66,6 +69,7 @@ class Store {
   std::map<std::uint64_t, Entry> entries_;                // by boot
   absl::flat_hash_map<NodeIndex, std::uint64_t> latest_;  // the process that has each node
   bool has_newcomer_ = false;                             // so `latest_` and `replaced_us` are out of date
+  bool may_have_old_rows_ = false;
   double traffic_ = 1;
 };
 
