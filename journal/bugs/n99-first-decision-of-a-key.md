@@ -16,7 +16,11 @@ makes room, and from feature version 3 its profiles are sorted for the key. A re
 
 **Zones.** The retry of a maintenance call got `key_reused` if its zone's parts had changed. From feature version 3 its key goes with the zone's name.
 
-**What is left.** A controller that has restarted may lack the revisions, and then a retry that waits still says `admitted`. Its answer has `"outdated": true`, which `test_retries.py` checks.
+**After a restart** a controller may lack the revisions, and a retry that waited still said `admitted`.
 A key's decision never changes once it is stored, so I tried keeping each replaced spec's last status in its entry of the history. The retry then said `running` after a restart.
 But after 90,000 puts the backup had 16.4 MB instead of 11.2, and the retry took 160 ms instead of 3, since it reads the whole history. It also changes what every put stores.
 That was too much to add untested to a release, so it was dropped.
+
+In 0.5.0 those statuses have a list of their own, `Tables::last_statuses`, which also has the first status that tells of each abort. Every controller fills it as it replays, so the log does not grow.
+Its labels are the hashes of the ids, so a retry decodes only a few statuses of its own chain. Keeping only the state would have been smaller, but the answer would then be a status that no revision ever had.
+`outdated` remains for a spec that was replaced more than 250,000 such statuses ago, or by an earlier release.

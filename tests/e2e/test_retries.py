@@ -113,23 +113,26 @@ class Retries(harness.TestCase):
             for name in "ab":
                 cluster.put(chain(name, priority=7))
 
-    def test_a_retry_that_waits_is_told_if_the_controller_has_forgotten_whether_its_spec_ran(self):
+    def test_a_retry_that_waits_gets_the_last_status_of_its_spec_also_after_a_restart(self):
         cluster = self.start_alone()
         calls = [("a", "PUT", "/v1/chains/a?wait=running", chain("a"))]
         for name, atomic in (("b", True), ("c", False)):
             body = {"atomic": atomic, "changes": [{"op": "put", "chain": chain(name)}]}
             calls.append((name, "POST", "/v1/changeovers?wait=running", body))
 
-        def outdated():
-            return [(status, body.get("outdated")) for status, body in (self.send(*call) for call in calls)]
-        self.assertEqual(outdated(), [(200, None)] * 3)
+        def statuses():
+            bodies = [self.send(*call)[1] for call in calls]
+            self.assertFalse(any("outdated" in body for body in bodies))
+            return [body.get("results", [body])[0] for body in bodies]
+        first = statuses()
+        self.assertEqual([status["state"] for status in first], ["running"] * 3)
         for name in "abc":
             cluster.put(chain(name, priority=7))
-        self.assertEqual(outdated(), [(200, None)] * 3)
+        self.assertEqual(statuses(), first)
         cluster.cli("token", "create", "makes-a-snapshot", "--role", "read")
         cluster.down()
         cluster.up()
-        self.assertEqual(outdated(), [(200, True)] * 3)
+        self.assertEqual(statuses(), first)
 
     def test_a_retry_is_not_made_stale_by_the_moves_of_its_first_attempt(self):
         cluster = self.start(harness.plant(edges=2, lanes=1), agents=1, traffic=0)

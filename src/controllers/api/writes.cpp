@@ -72,6 +72,29 @@ bool follow_events(const server::Service& service, Unstarted unstarted) {
   return true;
 }
 
+// The same from the few statuses that the ledger keeps for this. False if it lacks one of them too.
+bool follow_last_statuses(const ledger::Tables& tables, const Unstarted& unstarted) {
+  absl::flat_hash_map<std::uint64_t, std::vector<std::size_t>> positions;
+  for (const auto& [id, results] : unstarted) positions[key_of_name(id)];
+  const auto& kept = tables.last_statuses;
+  for (std::size_t position = kept.begin_position(); position < kept.end_position(); ++position) {
+    if (const auto found = positions.find(kept.label(position)); found != positions.end())
+      found->second.push_back(position);
+  }
+  const auto revision_at = [&](std::size_t position) { return kept.item(position)->revision; };
+  bool has_all = true;
+  for (const auto& [id, results] : unstarted) {
+    const std::vector<std::size_t>& own = positions.at(key_of_name(id));
+    for (controller::Result* result : results) {
+      const auto first = std::ranges::lower_bound(own, result->status->revision, {}, revision_at);
+      auto next = first;
+      while (next != own.end() && !result->refusal && admission::follow(kept.item(*next), *result)) ++next;
+      has_all &= next != first || result->refusal;
+    }
+  }
+  return has_all;
+}
+
 }  // namespace
 
 WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key), dry_run(call.target.flag("dry_run")) {
@@ -147,8 +170,11 @@ void with_last_statuses(Call& call, controller::Reply& reply, const Call::OnRepl
   if (unstarted_in(reply).empty()) return then(call, reply);
   call.executor = call.context.pool;
   call.post([then, kept = std::make_shared<controller::Reply>(std::move(reply))](Call& call) {
-    call.is_outdated = !follow_events(call.context.service, unstarted_in(*kept));
-    then(call, *kept);
+    if (follow_events(call.context.service, unstarted_in(*kept))) return then(call, *kept);
+    call.with_ledger([then, kept](Call& call, const ledger::View& view) {
+      call.is_outdated = !follow_last_statuses(*view, unstarted_in(*kept));
+      then(call, *kept);
+    });
   });
 }
 

@@ -200,9 +200,11 @@ struct SetPlant {
   std::uint64_t plant_version = 0;       // of the present one
   GrantId proven_below = 0;              // earlier grants have been proven against the new layout
   std::vector<WaysAround> ways_around;
-  Revision proven_at = 0;  // so have the specs of this revision, since an edit gives an old grant a new one
-  Revision ways_at = 0;    // the ledger works out the ways of the chains that have changed since
-  TAGS(layout = 1, plant_version = 2, proven_below = 3, ways_around = 4, proven_at = 5, ways_at = 6);
+  Revision proven_at = 0;      // so have the specs of this revision, since an edit gives an old grant a new one
+  Revision ways_at = 0;        // the ledger works out the ways of the chains that have changed since
+  bool may_interrupt = false;  // simulated chains whose devices pass to another agent
+  TAGS(layout = 1, plant_version = 2, proven_below = 3, ways_around = 4, proven_at = 5, ways_at = 6,
+       may_interrupt = 20);
 };
 
 // Where an agent receives frames.
@@ -261,7 +263,8 @@ struct Forget {
   std::uint64_t results = 0;  // of keys. The keys themselves all stay.
   std::uint64_t changeover_statuses = 0;
   std::vector<std::uint64_t> history;  // by topic
-  TAGS(retired = 1, results = 2, changeover_statuses = 3, history = 4);
+  std::uint64_t last_statuses = 0;
+  TAGS(retired = 1, results = 2, changeover_statuses = 3, history = 4, last_statuses = 5);
 };
 
 // An Idempotency-Key and the request that it came with, both hashed.

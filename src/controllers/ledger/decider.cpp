@@ -5,6 +5,7 @@ namespace {
 
 Tables without_the_past(Tables tables) {
   tables.retired.thaw();
+  tables.last_statuses = {};
   tables.decisions.thaw();
   tables.decisions.blank_before(tables.decisions.end_position(), {});
   tables.changeovers = {};

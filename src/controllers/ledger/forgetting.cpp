@@ -22,11 +22,13 @@ std::optional<Forget> what_to_forget(const Tables& tables, std::size_t most_byte
   forget.changeover_statuses =
       tables.changeovers.size() > 1 ? to_keep(tables.changeover_statuses, 2 * most_bytes) : kAll;
   for (const auto& entries : tables.history.topics) forget.history.push_back(to_keep(entries, most_bytes / 2));
+  forget.last_statuses = to_keep(tables.last_statuses, most_bytes / 2);
   return is_needed ? std::optional(forget) : std::nullopt;
 }
 
 Outcome Ledger::run(const Forget& forget) {
   while (tables_.retired.size() > forget.retired) store_.forget_oldest(tables_);
+  while (tables_.last_statuses.size() > forget.last_statuses) tables_.last_statuses.pop_front();
   if (tables_.decisions.size() > forget.results) {
     const RefusalPtr gone =
         make_refusal(Reason::history_gone, "a request with this key has been decided; its result is no longer kept");

@@ -233,7 +233,8 @@ Tables Ledger::frozen_tables() {
           tables_.open_changes.freeze(),
           {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
           tables_.past_their_condition,
-          tables_.agent_keys.freeze()};
+          tables_.agent_keys.freeze(),
+          tables_.last_statuses.freeze()};
 }
 
 std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) const {
@@ -349,6 +350,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   replace_expiry(before.get(), *published);
   store_.store(tables_, published);
   changes_.push_back({before, published});
+  if (keeps_the_past_) tables_.note_last_statuses(before, published, remembered_);
   return published;
 }
 

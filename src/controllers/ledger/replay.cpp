@@ -111,6 +111,7 @@ void Ledger::replay_statuses(const Effects& effects) {
     replace_expiry(before.get(), *after);
     store_.store(tables_, after);
     if (keeps_the_past_) changes_.push_back({before, after});
+    if (keeps_the_past_) tables_.note_last_statuses(before, after, remembered_);
   }
   store_changes();
   // The leader has taken these changes as far as they go.

@@ -135,6 +135,11 @@ void read_items(Decoder& in, Tables& tables) {
     do_chores(tables);
   });
   read_all(in, [&] {
+    const auto label = in.get<std::uint64_t>();
+    tables.last_statuses.push_back(label, in.get<ChainPtr>());
+    do_chores(tables);
+  });
+  read_all(in, [&] {
     const auto claim = in.get<Claim>();
     tables.add_decision(claim, in.get<Outcome>());
     do_chores(tables);
@@ -160,6 +165,7 @@ void read_pages(Decoder& in, Tables& tables) {
     tables.chains.push_back(read_chain(item));
   }
   tables.retired.load(in);
+  tables.last_statuses.load(in);
   tables.decisions.load(in);
   tables.changeover_statuses.load(in);
   std::size_t next = tables.changeover_statuses.begin_position();
@@ -184,6 +190,18 @@ void Tables::note_past_its_condition(const Claim& claim) {
   if (claims.size() == kMostPastTheirCondition) claims.erase(claims.begin());
   claims.push_back(claim);
   past_their_condition = std::make_shared<const std::vector<Claim>>(std::move(claims));
+}
+
+void Tables::note_last_statuses(const ChainPtr& before, const ChainPtr& after, std::size_t most) {
+  // A ledger with no wall clock is a rehearsal or an offline one, which nobody retries anything at.
+  if (!before || after->changed.wall_us == 0) return;
+  const auto failed_spec = [](const Chain& chain) {
+    return chain.failed_change ? (*chain.failed_change)->spec_revision : 0;
+  };
+  if (before->spec_revision != after->spec_revision) last_statuses.push_back(key_of_name(before->id()), before);
+  if (after->failed_change && (!before->failed_change || failed_spec(*before) != failed_spec(*after)))
+    last_statuses.push_back(key_of_name(after->id()), after);
+  while (last_statuses.size() > most) last_statuses.pop_front();
 }
 
 void Tables::add_decision(const Claim& claim, Outcome outcome) {
@@ -294,6 +312,7 @@ void Tables::for_each_ended(Micros since_us, absl::FunctionRef<void(const EndedD
 std::vector<Chore> Tables::take_chores() {
   std::vector<Chore> chores;
   retired.take_chores(chores);
+  last_statuses.take_chores(chores);
   decisions.take_chores(chores);
   changeover_statuses.take_chores(chores);
   for (auto& entries : history.topics) entries.take_chores(chores);
@@ -378,6 +397,10 @@ void encode_tables(const Tables& tables, const std::function<void(std::string_vi
     out.put(stands);
     if (stands) tables.retired.write_item(position, piece);
   });
+  put_each(tables.last_statuses.begin_position(), tables.last_statuses.end_position(), [&](std::size_t position) {
+    out.put(tables.last_statuses.label(position));
+    tables.last_statuses.write_item(position, piece);
+  });
   put_each(tables.decisions.begin_position(), tables.decisions.end_position(), [&](std::size_t position) {
     out.put(tables.decisions.label(position));
     changeover_at(tables, position) != nullptr ? out.put(tables.outcome_at(position))
@@ -410,6 +433,7 @@ void save_tables(const Tables& tables, const std::function<void(std::string_view
   for (ChainPtr& chain : tables.sorted_chains()) chains.push_back({}, std::move(chain));
   chains.save(out, between);
   tables.retired.save(out, between);
+  tables.last_statuses.save(out, between);
   tables.decisions.save(out, between);
   tables.changeover_statuses.save(out, between);
   out.put(tables.changeovers.size());

@@ -75,6 +75,13 @@ struct Tables {
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   SharedVector<ShortKey> agent_keys;  // by node, as far as any has one: whose certificate has vouched for its address
 
+  // The last status of each spec that has been replaced, and the first that tells of each abort, by the hash of the
+  // chain's id. A retry that waits is answered from these when the revisions are gone, as after a restart.
+  Archive<std::uint64_t, ChainPtr> last_statuses;
+
+  // For each new revision. No more than `most` are kept.
+  void note_last_statuses(const ChainPtr& before, const ChainPtr& after, std::size_t most);
+
   [[nodiscard]] ShortKey agent_key(NodeIndex node) const { return node < agent_keys.size() ? agent_keys[node] : 0; }
 
   [[nodiscard]] bool is_past_its_condition(const std::optional<Claim>& claim) const {
