@@ -11,7 +11,6 @@ And a switch's report on the cable of its own device does not count while that d
 
 **Tests.** `test_two_cables.test_no_device_goes_to_an_agent_that_has_just_been_cut_off`, `Verdicts.AnAgentThatHasYetToHearOfItsNewDeviceDoesNotFailItsCable`.
 
-**What is left.** A cut that begins in the moment between that word and the change still stops the chain until the agent is back, as in [N75](n75-sink-counted-again.md). It no longer revokes it.
-That moment cannot be aimed at from outside, so `DevicePasses.NorAreAllWhileThatAgentHearsNothing`, which is expected to fail, withholds the change from the agent in the rig.
+**A later cut,** between that word and the change, still stops the chain until the agent is back. So the change now [has to be asked for as an interruption](n75-sink-counted-again.md).
 
 **Cost.** That change takes up to a heartbeat longer.

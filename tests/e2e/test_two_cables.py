@@ -62,10 +62,10 @@ class TwoCables(harness.TestCase):
         cluster.cli("drain", "plc-1:sw-1")
         ask(cluster.agent("sw-2"), '{"op": "cut"}')
         change = self.write("next.json", plant(without="plc-1:sw-1"))
-        refused = cluster.cli("plant", "-f", change, expect=None)
+        refused = cluster.cli("plant", "-f", change, "--interrupt", expect=None)
         self.assertIn("plc-1 would go to the agent of sw-2, which is not heard", refused.stdout + refused.stderr)
         ask(cluster.agent("sw-2"), '{"op": "restore"}')
-        wait_for(lambda: cluster.cli("plant", "-f", change, expect=None).returncode == 0, "the change")
+        wait_for(lambda: cluster.cli("plant", "-f", change, "--interrupt", expect=None).returncode == 0, "the change")
         cluster.wait_state("c", "running")
 
     def test_a_sink_that_changes_agents_is_not_counted_again(self):
@@ -74,6 +74,8 @@ class TwoCables(harness.TestCase):
         wait_for(lambda: cluster.delivery().get("c", {}).get("cycles", 0) > 200, "two seconds of cycles")
         cluster.cli("drain", "plc-1:sw-1")
         before = cluster.delivery()["c"]
-        cluster.call("PUT", "/v1/plant", plant(without="plc-1:sw-1"))
+        refused = cluster.request("PUT", "/v1/plant", plant(without="plc-1:sw-1")).body
+        self.assertIn("which can cost cycles; allow that with interrupt", refused["message"])
+        cluster.call("PUT", "/v1/plant?interrupt=true", plant(without="plc-1:sw-1"))
         wait_for(lambda: cluster.delivery()["c"]["on_time"] > before["on_time"] + 150, "the new agent's counts")
         self.assertLess(cluster.delivery()["c"]["longest_gap_cycles"], before["cycles"])

@@ -60,9 +60,11 @@ TEST_F(DeviceHome, ItMayChangeSwitchesWithinOneAgent) {
   EXPECT_TRUE(is_taken());
 }
 
-TEST_F(DeviceHome, ASimulatedOneMayChangeAgents) {
+TEST_F(DeviceHome, ASimulatedOneMayChangeAgentsOnlyAsAnInterruption) {
   add_chain(false);
-  EXPECT_TRUE(is_taken());
+  EXPECT_FALSE(is_taken());
+  EXPECT_FALSE(admission::moves_for_plant(tables, next));
+  EXPECT_TRUE(std::holds_alternative<SetPlant>(admission::change_plant(tables, next, true)));
 }
 
 class DrainedHome : public RepairTest {

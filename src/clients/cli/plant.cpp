@@ -75,8 +75,8 @@ void print_difference(const json::value& result, bool dry_run) {
 
 int change(const Arguments& arguments, const Target& target, client::Client& client) {
   const bool dry_run = arguments.has("--dry-run");
-  client::Request request{"PUT",
-                          fmt::format("/v1/plant?dry_run={}&make_room={}", dry_run, arguments.has("--make-room"))};
+  client::Request request{"PUT", fmt::format("/v1/plant?dry_run={}&make_room={}&interrupt={}", dry_run,
+                                             arguments.has("--make-room"), arguments.has("--interrupt"))};
   format::write_layout(request.body, load_plant_file(arguments.text("--file"))->layout());
   if (arguments.has("--if-version")) request.if_match = arguments.integer("--if-version", 1, INT64_MAX);
   const json::value result = client::body_of(client.call(request));
@@ -94,7 +94,8 @@ int plant(const Arguments& arguments) {
   const Target target = target_of(arguments);
   client::Client client(target.settings);
   if (arguments.has("--file")) return change(arguments, target, client);
-  if (arguments.has("--dry-run") || arguments.has("--if-version") || arguments.has("--make-room"))
+  if (arguments.has("--dry-run") || arguments.has("--if-version") || arguments.has("--make-room") ||
+      arguments.has("--interrupt"))
     throw InputError("name the new plant's file with -f");
   if (arguments.has("--zone")) {
     const json::value zone = client::get(client, "/v1/parts?zone=" + client::escape(arguments.text("--zone")));
@@ -113,6 +114,8 @@ const Registration kPlant({
                      {"-f,--file", "Make this file the plant, unless that would break a grant"},
                      {"--dry-run", "Only say what would change; exit 1 if something would", Option::flag},
                      {"--make-room", "First move the chains that it would break, with no lost cycle", Option::flag},
+                     {"--interrupt", "Let simulated chains lose cycles while their devices change agents",
+                      Option::flag},
                      {"--if-version", "Only if the plant is still at this version"},
                      kMessage}),
     plant,

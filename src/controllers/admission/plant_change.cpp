@@ -147,8 +147,9 @@ bool is_heard(const ledger::Tables& tables, NodeIndex node) {
 }
 
 // A device's program attaches to the agent in which the device lives, and cannot follow it to another. A simulated
-// device can, but stops until that agent has heard of it.
-std::optional<std::string> eviction_of(const ledger::Tables& tables, const Plant& next, const Chain& chain) {
+// device can, but stops until that agent has heard of it, which is an interruption.
+std::optional<std::string> eviction_of(const ledger::Tables& tables, const Plant& next, const Chain& chain,
+                                       bool may_interrupt) {
   const Plant& present = *tables.plant;
   for (const Holding& holding : chain.grants) {
     if (holding.phase == Phase::draining) continue;
@@ -161,6 +162,9 @@ std::optional<std::string> eviction_of(const ledger::Tables& tables, const Plant
       }
       if (!is_heard(tables, next.home(end)))
         return fmt::format("{} would go to the agent of {}, which is not heard; wait until it is", device, to);
+      if (!may_interrupt)
+        return fmt::format("{} would go to the agent of {}, which can cost cycles; allow that with interrupt", device,
+                           to);
     }
   }
   return std::nullopt;
@@ -183,7 +187,8 @@ Grants plan_beside(planner::Planner& planner, const Plant& next, const Spec& spe
 
 }  // namespace
 
-std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted) {
+std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted,
+                                                        bool may_interrupt) {
   const Plant& present = *tables.plant;
   if (wanted.timing.slot_us != present.timing().slot_us ||
       wanted.timing.hyperperiod_us != present.timing().hyperperiod_us) {
@@ -221,7 +226,7 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
       if (!fault) fault = loads.overload_of(*holding.grant);
     }
     if (!fault) fault = slowdown_of(present, next, *chain);
-    if (!fault) fault = eviction_of(tables, next, *chain);
+    if (!fault) fault = eviction_of(tables, next, *chain, may_interrupt);
     if (!fault) continue;
     if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", chain->id(), *fault);
     refusal.chains.push_back(chain->id());
@@ -237,7 +242,8 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
                             .proven_below = tables.next_grant,
                             .ways_around = ledger::changed_ways_around(tables, next, can_part),
                             .proven_at = tables.revision,
-                            .ways_at = tables.revision};
+                            .ways_at = tables.revision,
+                            .may_interrupt = may_interrupt};
   }
   refusal.message =
       fmt::format("the change would break {} chain{}, such as {}; drain the parts or move the chains first",
@@ -245,7 +251,8 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
   return std::make_shared<const Refusal>(std::move(refusal));
 }
 
-std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted) {
+std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted,
+                                                         bool may_interrupt) {
   const Plant& present = *tables.plant;
   const auto next = std::make_shared<const Plant>(renumber(present, wanted));
   const std::vector<PartIndex> altered = sorted_alterations(present, *next);
@@ -260,8 +267,8 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
 
   // Where a part shrinks, the higher priorities stay.
   std::vector<ChainPtr> chains = tables.sorted_chains();
-  if (std::ranges::any_of(chains,
-                          [&](const ChainPtr& chain) { return eviction_of(tables, *next, *chain).has_value(); }))
+  if (std::ranges::any_of(
+          chains, [&](const ChainPtr& chain) { return eviction_of(tables, *next, *chain, may_interrupt).has_value(); }))
     return std::nullopt;
   std::ranges::stable_sort(chains, std::greater(), [](const ChainPtr& chain) { return chain->spec->priority; });
   const Occupancy nothing(tables.plant);
@@ -308,8 +315,12 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
 bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change) {
   if (change.plant_version != ledger.tables().plant_version) return false;
   const auto next = std::make_shared<const Plant>(*change.layout);
-  Waiting waiting{next, sorted_alterations(ledger.plant(), *next), change.plant_version, change.proven_below,
-                  change.proven_at};
+  Waiting waiting{next,
+                  sorted_alterations(ledger.plant(), *next),
+                  change.plant_version,
+                  change.proven_below,
+                  change.proven_at,
+                  change.may_interrupt};
   if (waiting.altered.empty()) return false;
   std::vector<PartIndex> parts = waiting.altered;
   for (NodeIndex node = 0; node < ledger.plant().nodes().size(); ++node) {
@@ -367,7 +378,7 @@ void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& cha
   };
   spoilt = spoilt || plant_version != ledger.tables().plant_version || std::ranges::any_of(chain.grants, breaks) ||
            (chain.revision > proven_at &&
-            (slowdown_of(present, *next, chain) || eviction_of(ledger.tables(), *next, chain)));
+            (slowdown_of(present, *next, chain) || eviction_of(ledger.tables(), *next, chain, may_interrupt)));
   if (spoilt) return;
   for (const Holding& holding : chain.grants) {
     if (holding.phase == Phase::draining) continue;

@@ -17,11 +17,13 @@ namespace hollowmere::admission {
 // The command that makes `wanted`, as read from a user's file, the running plant; or why it cannot be. If the Write
 // that carries it is refused with stale_revision, grants were made meanwhile: ask again with a newer view.
 // It reads every chain, so it does not belong on the controller's thread.
-std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted);
+std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& tables, const Layout& wanted,
+                                                        bool may_interrupt = false);
 
 // For a change that would break grants: the moves after which it would break none. Nothing if some chain has no place
 // that holds both before and after the change.
-std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted);
+std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& tables, const Layout& wanted,
+                                                         bool may_interrupt = false);
 
 // Changes of the plant that are waiting to be proposed. A budget is freed by plant time, but an agent that lags may
 // still hold its last frames, so a change waits for those. It was checked against the grants of a moment ago, and this
@@ -53,6 +55,7 @@ class PlantChanges {
     std::uint64_t plant_version = 0;
     GrantId proven_below = 0;
     Revision proven_at = 0;
+    bool may_interrupt = false;
     bool spoilt = false;
     absl::flat_hash_set<NodeIndex> hosts;  // the switches whose agents take over a chain's device
     Micros ready_us = kNever;              // when it had waited for the frames

@@ -81,7 +81,8 @@ Layout with_sorted_profiles(const Layout& given) {
 // One PUT of the plant. It starts again when grants were made on the changed parts while it was being checked.
 class PlantChange : public std::enable_shared_from_this<PlantChange> {
  public:
-  explicit PlantChange(Call& call) : options_(call), wanted_(format::read_layout(call.json())) {
+  explicit PlantChange(Call& call)
+      : options_(call), may_interrupt_(call.target.flag("interrupt")), wanted_(format::read_layout(call.json())) {
     call.forget_body();
     require_runnable(wanted_);
   }
@@ -96,7 +97,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   [[nodiscard]] std::variant<ledger::SetPlant, RefusalPtr> judge() const {
     if (RefusalPtr refusal = misspelling_in(wanted_, *view_)) return refusal;
     const std::uint64_t version = view_->plant_version;
-    if (options_.if_match.value_or(version) == version) return admission::change_plant(*view_, wanted_);
+    if (options_.if_match.value_or(version) == version) return admission::change_plant(*view_, wanted_, may_interrupt_);
     return make_refusal(Reason::stale_revision,
                         fmt::format("the plant is at version {}, not {}", version, *options_.if_match));
   }
@@ -120,7 +121,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
 
   // False if that cannot be done.
   bool make_room(Call& call) {
-    auto moves = ++attempts_ < kAttempts ? admission::moves_for_plant(*view_, wanted_) : std::nullopt;
+    auto moves = ++attempts_ < kAttempts ? admission::moves_for_plant(*view_, wanted_, may_interrupt_) : std::nullopt;
     if (!moves || moves->empty()) return false;
     if (options_.dry_run) {
       for (const ledger::Move& move : *moves) moved_.insert(move.id);
@@ -136,7 +137,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   }
 
   [[nodiscard]] std::string describe(const Layout& layout) const {
-    std::string text = "plant\n" + api::describe(options_.if_match);
+    std::string text = "plant\n" + api::describe(options_.if_match) + (may_interrupt_ ? "interrupt\n" : "");
     format::write_layout(text, layout);
     return text;
   }
@@ -178,6 +179,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   }
 
   const WriteOptions options_;
+  const bool may_interrupt_;
   const Layout wanted_;
   int attempts_ = 0;
   std::set<std::string> moved_;

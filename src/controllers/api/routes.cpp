@@ -52,7 +52,7 @@ std::span<const Route> routes() {
       {"POST",   "/v1/what-if/capacity",    post_capacity,    read,   search, {}, kLarge, true},
       {"POST",   "/v1/what-if/plant",       post_other_plant, read,   search, {}, kLarge, true},
       {"GET",    "/v1/plant",               get_plant,        read,   heavy, {"removed"}},
-      {"PUT",    "/v1/plant",               put_plant,        full,   huge,  {"dry_run", "make_room"}, kLarge},
+      {"PUT",    "/v1/plant",               put_plant,        full,   huge,  {"dry_run", "make_room", "interrupt"}, kLarge},
       {"GET",    "/v1/backup",              get_backup,       full,   huge},
       {"GET",    "/v1/nodes/{id}",          get_node,         read,   heavy, {"id"}},
       {"GET",    "/v1/links/{id}",          get_link,         read,   heavy, {"id"}},
