@@ -103,20 +103,27 @@ No system could avoid N72, N339 or the rest of N274. N70 and N350 turn on facts 
 
 | Check | What it lets pass |
 |---|---|
-| Simulation, `waits_for_an_agent` | Any displaced chain that has an end without controllers, for any time. It does not ask whether that end is what the chain waits for. |
 | Simulation, `gave_up_room` and `returns_without_its_room` | A revocation after an abort, whoever took the room. So the simulation cannot find N550. |
 | Simulation, `allow_for_unconfirmed` | Any number of misses once a source has been unconfirmed for 100 ms, even if it is in touch. Only the check at rest bounds that. |
 | Simulation, `has_broken_model` | A chain loses the check of its `gap_us`, and may be displaced, if any of its grants has a broken model. That includes a timed spec that has no frames yet. |
 | Simulation, `may_stay` | A graph stays on a sick program if any of its cameras was stopped, even one that does not feed that program. |
 | Simulation, `looks_failed` | A healthy chain is displaced beside any breakdown next to an agent without controllers. That is wider than K36. |
 | Simulation, `Dues` | It takes the end of a duty from the ledger's own `duty_ended_us`, where it used to work that out. A duty that ends too early hides its misses. |
-| Checker, `_judge_lateness` | A timed change that is never armed, if there was any fault anywhere between its request and its time. |
-| Checker, `_abort_has_a_cause` | An abort after any fault that touches one of its chains, even on the old path alone. |
-| Checker, `nothing_untried_is_committed` | A stage whose node, output size, time or `params` alone have changed, and every sink. Any turn counts as a try, also one that was late. |
-| Converter, `expect_kept` | The state and spec of every chain with `failed_change`, also from a trial that failed long before. It compares no grants; the tests of stored directories do. |
-| `NorIsOneWhoseFallbackCannotReportItsStart` (K28) | Its put is no longer timed, so it does not cover an armed change whose camera then loses the controllers. |
-| `ANewStandbyDoesNotWaitForAQuietSpareCamera` (N342) | The standby comes from a put, and not from a degraded link as in the bug. |
-| `AChainGoesBackOnlyToASpecThatHasRoom` (N304), `DormantSpec.*` | They are deleted, and their page names no other test of an abort to an old spec that has lost its room. |
+
+These were in that table too, and have been tightened since:
+
+| Check | What it let pass | Now |
+|---|---|---|
+| Simulation, `waits_for_an_agent` | Any displaced chain with an end without controllers, for any time. | It is deleted. Only a chain that says `unheard` may stay displaced. |
+| Checker, `_judge_lateness` | A timed change that is never armed, after any fault anywhere. | The fault must lie on a new spec's paths. Faults of controllers, and of the management network on its paths, excuse only their own time. |
+| Checker, `_abort_has_a_cause` | An abort after a fault on the old path alone, or beside any deaf agent. | The fault must hit a grant of the new spec, and a deaf agent must be on that chain's paths. |
+| Checker, `nothing_untried_is_committed` | Sinks, late turns, and a stage with only another node, size, time or `params`. | Each such program needs a good answer in time, on its node and after the request. |
+| Converter, `expect_kept` | Any chain with `failed_change`, and all grants. | It works out from the old ledger which chains are undone, and to which spec. Of the others it compares every proven grant. |
+| `NorIsOneWhoseFallbackCannotReportItsStart` (K28) | An armed change whose camera loses the controllers. | `AnArmedChangeWhoseCameraLosesTheControllers…` has it. |
+| `ANewStandbyDoesNotWaitForAQuietSpareCamera` (N342) | A standby that leaves a degraded link. | `DegradedLink.NorDoesAStandbyThatReplacesOneOnIt` has it. |
+| `AChainGoesBackOnlyToASpecThatHasRoom` (N304), `DormantSpec.*` | An abort to an old spec that has lost its room. | `LostWayBack` in `repair_test` follows it to its end, with room and without. |
+
+The checker's three have planted records in `test_checker_timed.py` and `test_checker_changes.py`.
 
 The tests of K10, K11, K15 and K39 allow 0.4 s, so the manual now says that instead of "about 0.3 s".
 

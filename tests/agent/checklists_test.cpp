@@ -5,6 +5,7 @@
 #include <set>
 
 #include "changes.h"
+#include "model/protection.h"
 #include "model/walk.h"
 
 namespace hollowmere::agent {
@@ -597,6 +598,36 @@ TEST_F(Checklists, ANewStandbyDoesNotWaitForAQuietSpareCamera) {
   ASSERT_EQ(chain().grants.size(), 2);
   EXPECT_THAT(chain().grants, testing::Each(testing::Field(&Holding::phase, Phase::active)));
   EXPECT_FALSE(chain().standby_missing);
+}
+
+TEST_F(DegradedLink, NorDoesAStandbyThatReplacesOneOnIt) {
+  add_join();
+  spec.standby = true;
+  begin();
+  cameras["cam"].cause = Cause::nothing;
+  run(2 * kSecond);
+  // It is a link of the first grant that a standby of the second has a way around.
+  const Holding twin = chain().grants.at(1);
+  PartIndex link = 0;
+  planner::Plan plan;
+  ASSERT_TRUE(any_part(ledger.plant(), *chain().grants.at(0).grant, [&](PartIndex part) {
+    if (!is_link_part(part) || uses(ledger.plant(), *twin.grant, part)) return false;
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    planner.set_open(link = part, false);
+    plan = planner.plan(spec, {.twin = twin.grant, .may_be_close = true});
+    return !std::holds_alternative<Refusal>(plan);
+  }));
+  ledger.apply({ledger::SetHealth{{{link, Condition::degraded}}}});
+  apply_repair({.id = "c",
+                .spec_revision = chain().spec_revision,
+                .grants = std::get<std::vector<GrantPtr>>(plan),
+                .twin = twin.id});
+  run(2 * kSecond);
+  ASSERT_EQ(chain().grants.size(), 2);
+  for (const Holding& holding : chain().grants) {
+    EXPECT_EQ(holding.phase, Phase::active);
+    EXPECT_FALSE(any_part(ledger.plant(), *holding.grant, [&](PartIndex part) { return part == link; }));
+  }
 }
 
 TEST_F(DegradedLink, ButNotForABrokenModelThatIsInUse) {

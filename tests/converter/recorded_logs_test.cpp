@@ -8,6 +8,8 @@
 #include <set>
 
 #include "analysis/audit.h"
+#include "converter/by_tags.h"
+#include "converter/frozen/analysis/service.h"
 #include "converter/frozen/base/codec.h"
 #include "converter/frozen/ledger/fingerprint.h"
 #include "converter/frozen/ledger/ledger.h"
@@ -90,17 +92,75 @@ std::vector<std::string> faults_of(const ledger::Ledger& ledger) {
   return faults;
 }
 
-void expect_kept(const frozen::Chain& old, const ChainPtr& chain) {
+bool is_same_spec(const Spec& spec, const frozen::Spec& old) { return spec == decode<Spec>(frozen::encode(old)); }
+
+// The chain's part in a changeover whose undo was due, if it has one.
+const old::WayBack::Member* part_in_an_undo(const old::Ledger& original, const std::string& id) {
+  for (const old::WayBackPtr& way : original.tables().ways_back) {
+    if (!way->is_due() || way->is_made) continue;
+    for (const old::WayBack::Member* member : old::left_to_undo(original, *way)) {
+      if (member->id == id) return member;
+    }
+  }
+  return nullptr;
+}
+
+void expect_undone(const old::WayBack::Member& member, const Chain& chain) {
+  EXPECT_EQ(chain.over(), !member.spec);
+  if (!member.spec) return;
+  EXPECT_TRUE(is_same_spec(*chain.spec, *(member.earlier ? member.earlier->spec : *member.spec)));
+}
+
+// It overbooked its path, or it had yet to start beside a newer one that does the same.
+bool may_be_dropped(const ledger::Ledger& ledger, const Chain& chain, const frozen::Holding& holding) {
+  const auto takes_its_place = [&](const Holding& other) {
+    return other.id > holding.id && other.generation == holding.generation && other.twin == holding.twin;
+  };
+  if (holding.phase == frozen::Phase::installing && std::ranges::any_of(chain.grants, takes_its_place)) return true;
+  Occupancy booked(ledger.tables().plant);
+  for (const ChainPtr& one : ledger.tables().sorted_chains()) {
+    for (const Holding& other : one->grants) booked.book(other.grant);
+  }
+  return !booked.book(by_tags<GrantPtr>(holding.grant));
+}
+
+// Every other grant that has a proof keeps its id and its slots.
+void expect_same_grants(const ledger::Ledger& ledger, const frozen::Plant& plant, const frozen::Chain& old) {
+  const ChainPtr chain = ledger.find(old.id());
+  for (const frozen::Holding& holding : old.grants) {
+    if (holding.phase == frozen::Phase::draining || frozen::analysis::grant_fault(plant, *holding.spec, *holding.grant))
+      continue;
+    SCOPED_TRACE(holding.id);
+    const auto kept = std::ranges::find(chain->grants, holding.id, &Holding::id);
+    if (kept == chain->grants.end()) {
+      EXPECT_TRUE(may_be_dropped(ledger, *chain, holding));
+      continue;
+    }
+    EXPECT_NE(kept->phase, Phase::draining);
+    const auto grant = decode<Grant>(frozen::encode(*holding.grant));
+    EXPECT_TRUE(kept->grant->hops == grant.hops && kept->grant->release_us == grant.release_us);
+  }
+}
+
+void expect_kept(const old::Ledger& original, const frozen::Chain& old, const ledger::Ledger& converted) {
   SCOPED_TRACE(old.id());
+  const ChainPtr chain = converted.find(old.id());
   ASSERT_NE(chain, nullptr);
   for (const Version* version : chain->all_versions()) EXPECT_TRUE(ledger::is_consistent(*version));
   EXPECT_EQ(chain->timed ? chain->next().at.plant_us : 0, old.timed ? old.next().at.plant_us : 0);
-  // A changeover whose undo was due has been undone, and a revoked chain no longer shows its timed spec as its own.
-  if (chain->failed_change || (old.is_waiting() && old.next().revoked)) return;
+  if (const auto* member = part_in_an_undo(original, old.id())) return expect_undone(*member, *chain);
+  EXPECT_EQ(chain->failed_change.has_value(), old.failed_change.has_value());
+  expect_same_grants(converted, original.plant(), old);
+  // A revoked chain no longer shows its timed spec as its own.
+  if (old.is_waiting() && old.next().revoked) {
+    EXPECT_EQ(chain->state, State::revoked);
+    EXPECT_TRUE(is_same_spec(**chain->next().spec, *old.spec));
+    return;
+  }
   EXPECT_EQ(chain->over(), old.over());
   // A chain that an open changeover retires shows the spec that an abort would bring back.
   if (chain->immediate() != nullptr && chain->immediate()->kind == Candidate::retire) return;
-  EXPECT_TRUE(*chain->spec == decode<Spec>(frozen::encode(*old.spec)));
+  EXPECT_TRUE(is_same_spec(*chain->spec, *old.spec));
 }
 
 // An operator can end every change that was imported, and the ledger is sound afterwards.
@@ -138,8 +198,7 @@ TEST(OldLogs, ConvertToASoundLedgerWhereverTheyEnd) {
       ledger::Ledger ledger(ledger::decode_tables(ledger::save_tables(std::move(stopped).convert())));
       EXPECT_THAT(faults_of(ledger), testing::IsEmpty());
       EXPECT_EQ(ledger.tables().decisions.size(), original.tables().decisions.size());
-      for (const frozen::ChainPtr& chain : original.tables().sorted_chains())
-        expect_kept(*chain, ledger.find(chain->id()));
+      for (const frozen::ChainPtr& chain : original.tables().sorted_chains()) expect_kept(original, *chain, ledger);
       expect_changes_to_end(ledger);
     }
   }

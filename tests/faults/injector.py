@@ -27,7 +27,7 @@ class Stage:
         self.cluster, self.record, self.rng = cluster, record, random.Random(seed)
 
     @contextmanager
-    def in_force(self, how, controllers=(), nodes=(), links=(), begun=None):
+    def in_force(self, how, controllers=(), nodes=(), links=(), begun=None, **more):
         """On a busy host the cluster can answer a fault in the plant before its maker runs again. So its two seconds
         count from `begun`, just before it was caused."""
         start = now()
@@ -35,7 +35,7 @@ class Stage:
             yield
         finally:
             self.record.add("fault", how=how, controllers=list(controllers), nodes=list(nodes), links=list(links),
-                            begun=begun if begun and not controllers else start, start=start, end=now())
+                            begun=begun if begun and not controllers else start, start=start, end=now(), **more)
 
     def hold(self, shortest=0.05, longest=1.5):
         time.sleep(self.rng.uniform(shortest, longest))
@@ -63,14 +63,14 @@ class Stage:
             process.start()
 
     @contextmanager
-    def told(self, node, command, how, **target):
-        """A fault that the node's agent simulates."""
+    def told(self, node, command, how, noted=None, **target):
+        """A fault that the node's agent simulates. `noted` goes only into the record."""
         agent = self.cluster.agent_of(node)
         if not wait_for(lambda: json.loads(agent.ask('{"op": "status"}'))["serving"], RECOVERY_S):
             raise RuntimeError(f"{agent.name} had no table {RECOVERY_S} s after its restart")
         begun = now()
         agent.command(json.dumps(command))
-        with self.in_force(how, begun=begun, **target):
+        with self.in_force(how, begun=begun, **target, **noted or {}):
             yield
         agent.command(json.dumps({"op": "restore", **target}))
 
@@ -282,7 +282,8 @@ class AgentStage(Stage):
 
     def lose_management(self):
         """Its neighbours still hear it, so it is healthy and its chains must not notice."""
-        self.tell(self.rng.choice([*arena.SAFE, "east", "east"]), {"op": "cut"}, "management cut")
+        node = self.rng.choice([*arena.SAFE, "east", "east"])
+        self.tell(node, {"op": "cut"}, "management cut", noted={"deaf_nodes": [node]})
 
 
 def mixed_stages(cluster, record, seed):

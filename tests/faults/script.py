@@ -73,9 +73,9 @@ class Script:
         counts = {"cycles": cycles, "on_time": cycles - jitter - lost, "missed": {"jitter": jitter, "lost": lost}}
         self.call("GET", "/v1/delivery", 200, {"chains": [{"id": "a", **counts}]})
 
-    def fault(self, how, seconds, controllers=(), nodes=()):
+    def fault(self, how, seconds, controllers=(), nodes=(), **more):
         self.entries.append({"kind": "fault", "how": how, "controllers": controllers, "nodes": list(nodes), "links": [],
-                             "start": self.time + 0.1, "end": self.time + seconds})
+                             "start": self.time + 0.1, "end": self.time + seconds, **more})
 
     def stall(self, seconds, node, of="agent", ago=0):
         self.entries.append({"kind": "stall", "of": of, "nodes": [node], "seconds": seconds, "at": self.time - ago})

@@ -27,12 +27,13 @@ class OpenChange(ScriptedTest):
     def go_back(self, chain, **more):
         self.script.tell(chain, "running", [SLOTS[chain["id"]]], **more)
 
-    def send_frame(self, chain, after=0.1):
+    def send_frame(self, chain, after=0.1, is_good=True, cause=None):
         at = self.script.time + after
         both = {"name": chain["id"], "chain": chain["id"], "pid": at, "instance": round(at * 1e6), "at": at}
         self.script.entries += [
-            {"kind": "turn", "role": "source", "node": "cam-0", "version": chain["bytes"], **both},
-            {"kind": "result", "role": "sink", "node": "plc-0", "content": [chain["bytes"], 0], "cause": None,
+            {"kind": "turn", "role": "source", "node": "cam-0", "version": chain["bytes"], "stage": 0,
+             "is_good": is_good, **both},
+            {"kind": "result", "role": "sink", "node": "plc-0", "content": [chain["bytes"], 0], "cause": cause,
              "programs": [], "age_us": 1000, "late_us": -1000, **both}]
 
     def keep(self, chain, is_tried=True):
@@ -133,6 +134,42 @@ class OpenChange(ScriptedTest):
             self.script.call("POST", f"/v1/changes/{CHANGE}/commit", 200 if is_asked else 409, {})
             self.keep(NEW_A, is_tried=False)
             self.assert_finds(*["nothing_untried_is_committed"] * (not is_asked))
+
+    def test_a_late_turn_is_no_try_and_a_sink_is_tried_too(self):
+        for flaw in ({"is_good": False}, {"cause": "late"}):
+            self.setUp()
+            self.open_change(NEW_A)
+            self.send_frame(NEW_A, **flaw)
+            self.keep(NEW_A, is_tried=False)
+            self.assertIn("nothing_untried_is_committed", self.broken_rules())
+
+    def test_a_stage_is_tried_again_for_anything_that_its_program_can_notice(self):
+        def on(node):
+            return [{"release_us": 0, "hops": [grant(20)["hops"][0], {"node": node, "runs": [[30, 1, 1]]}]}]
+
+        stage = {"program": "find", "wcet_us": 100, "out_bytes": 64}
+        old = {**spec("d", 1), "attached": True, "stages": [stage]}
+        for node, of_stage, of_spec in [("safe-1", {}, {}), ("safe-2", {}, {}), ("safe-1", {"out_bytes": 65}, {}),
+                                        ("safe-1", {"wcet_us": 90}, {}), ("safe-1", {}, {"params": {"limit": 1}})]:
+            self.setUp()
+            self.script.tell(old, "running", [], grants=on("safe-1"))
+            new = {**old, "deadline_us": 40000, "stages": [stage | of_stage], **of_spec}
+            self.script.tell(new, "running", [], grants=on(node))
+            self.assertEqual("nothing_untried_is_committed" in self.broken_rules(),
+                             bool(node != "safe-1" or of_stage or of_spec))
+
+    def test_a_fault_explains_an_abort_only_on_the_new_path(self):
+        from_sensor = {**NEW_A, "source": "sensor"}
+        way = {"release_us": 0, "phase": "installing",
+               "hops": [{"link": "sensor.east", "from": "sensor", "runs": [[10, 1, 1042]]}, grant(10)["hops"][2]]}
+        for how in ("kill", "management cut"):
+            for node in ("west" if how == "kill" else "busy", "east"):
+                self.setUp()
+                self.script.tell(from_sensor, "admitted", [], grants=[way, {**grant(0), "spec": A}], change_id=CHANGE)
+                self.script.fault(how, 0.5, **{"nodes" if how == "kill" else "deaf_nodes": [node]})
+                self.go_back(A)
+                self.script.read_change(CHANGE, "aborted", reason="no_result")
+                self.assertEqual("aborts_have_a_cause" in self.broken_rules(), node != "east")
 
     def test_a_spec_that_gets_no_trial(self):
         self.script.put(NEW_A, 10)

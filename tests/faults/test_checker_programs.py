@@ -24,7 +24,8 @@ class Frames(ScriptedTest):
         for k in range(FRAMES):
             both = {"name": "a", "chain": "a", "pid": 1, "instance": k * PERIOD_US, "at": 6 + (k - SWITCH) / 100}
             version = (OLD if k < SWITCH else NEW)["bytes"]
-            self.turns.append({"kind": "turn", "role": "source", "node": "cam-0", "version": version, **both})
+            self.turns.append({"kind": "turn", "role": "source", "node": "cam-0", "version": version, "stage": 0,
+                               "is_good": True, **both})
             self.results.append({"kind": "result", "role": "sink", "node": "plc-0", "content": [version, 0], **both,
                                  "cause": None, "programs": [], "age_us": 1000, "late_us": -1000})
 

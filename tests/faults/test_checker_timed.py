@@ -18,7 +18,7 @@ class TimedHistories(ScriptedTest):
         grants = [grant(0), {**grant(2), "spec": NEXT_A, "upcoming": True}]
         results = [script.tell(A, "running", [], grants=grants, next={"change": "move", "spec": NEXT_A, **when}),
                    script.tell(B, "running", [1], next={"change": "retire", **when})]
-        body = {"at": AT, "changes": [{"op": "put", "chain": NEXT_A}, {"op": "retire", "id": "b"}]}
+        body = {"at": when["at"], "changes": [{"op": "put", "chain": NEXT_A}, {"op": "retire", "id": "b"}]}
         script.call("POST", "/v1/changeovers", code, {"results": results} if code == 200 else {}, body, since)
 
     def switch(self, at=LATE):
@@ -83,6 +83,21 @@ class TimedHistories(ScriptedTest):
                 self.script.tell(chain, "running", [slot], changed={"at": f"1970-01-01T00:00:{ended}Z"})
             self.script.read_change(5, "aborted", reason="too_late")
             self.assert_breaks(*broken)
+
+    def test_only_a_fault_in_its_way_explains_that_one_was_not_armed(self):
+        at = "1970-01-01T00:00:20.000Z"
+        for fault, is_in_the_way in [({"nodes": ["west"]}, True), ({"nodes": ["busy"]}, False),
+                                     ({"controllers": [1], "seconds": 12}, True), ({"controllers": [1]}, False),
+                                     ({"how": "management cut", "deaf_nodes": ["east"], "seconds": 12}, True),
+                                     ({"how": "management cut", "deaf_nodes": ["busy"], "seconds": 12}, False)]:
+            self.setUp()
+            self.set_changeover(at=at, ready=False, change_id=5)
+            self.script.fault(**{"how": "pause", "seconds": 0.2, **fault})
+            self.script.time = 18
+            for slot, chain in enumerate((A, B)):
+                self.script.tell(chain, "running", [slot], changed={"at": "1970-01-01T00:00:19.000Z"})
+            self.script.read_change(5, "aborted", reason="too_late")
+            self.assert_breaks(*["timed"] * (not is_in_the_way))
 
     def come_back(self, chain):
         self.script.put(chain, 3)

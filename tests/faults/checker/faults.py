@@ -11,7 +11,7 @@ from checker.statuses import fallbacks, parts_of, spec_of
 PARTIAL = ("partial cut", "slow disk", "lossy", "bad link", "clock step")
 # These name no part, and excuse only what a rule says:
 WALL_CLOCK = "wall clock"  # some processes' wall clocks are wrong
-DEAF = "management cut"  # an agent cannot reach the controllers
+DEAF = "management cut"  # the agent of its `deaf_nodes` cannot reach the controllers
 FAINT = "faint"  # its `faint_links` lose or delay more than real frames can bear, but not more than simulated ones
 # A fault of an attached program has `program`, with its role, node and name.
 
@@ -110,12 +110,25 @@ class Faults:
             (node, stage.get("program")) == (program["node"], program["name"])
             for node, _, stage in specs.jobs(spec, grant))
 
-    def touching(self, chain_id, start, end, sink=None):
-        """The faults on the chain's path that may have had an effect in that time."""
+    def touching(self, chain_id, start, end, sink=None, spec=None):
+        """The faults on the chain's paths, or on those of that spec, that may have had an effect in that time."""
         return [fault for fault in self.in_plant
                 if begun(fault) <= end and start <= self.settled_at(fault["end"]) and any(
                     self.hits(fault, status, grant, sink) for status in
-                    self._history.story(chain_id, min(start, begun(fault)), end) for grant in status["grants"])]
+                    self._history.story(chain_id, min(start, begun(fault)), end) for grant in status["grants"]
+                    if spec in (None, spec_of(status, grant)))]
+
+    def deaf_on(self, statuses, start, end):
+        """The faults that kept an agent on a path of these statuses from the controllers."""
+        paths, parts = self._history.paths, self.parts_under(statuses)
+        # A device lives in the agent of a switch that its frames need not pass.
+        parts = parts.union(*(paths.neighbours(part) for part in parts
+                              if paths.nodes.get(part, {}).get("kind") == "device"))
+        return [fault for fault in self.during(start, end, DEAF) if not parts.isdisjoint(fault["deaf_nodes"])]
+
+    def parts_under(self, statuses):
+        return set().union(*(self._history.paths.parts(grant) for status in statuses
+                             for grant in status["grants"] + fallbacks(status)))
 
     def _stalls_in(self, start, end):
         first, last = (bisect_left(self._stalls, time, key=lambda stall: stall["at"])
@@ -124,8 +137,7 @@ class Faults:
 
     def stall_on(self, statuses, start, end, of=("agent",)):
         """The longest of a process on a path of these statuses."""
-        parts = set().union(*(self._history.paths.parts(grant) for status in statuses
-                              for grant in status["grants"] + fallbacks(status)))
+        parts = self.parts_under(statuses)
         return max((stall["seconds"] for stall in self._stalls_in(start, end)
                     if stall["of"] in of and not parts.isdisjoint(stall["nodes"])), default=0)
 

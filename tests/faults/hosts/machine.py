@@ -130,8 +130,8 @@ class Machine:
         self.record.add("fault", how=fault["how"], begun=begun, start=start, end=end, scene=fault["number"],
                         controllers=[about["index"]] if "index" in about else [], nodes=about.get("nodes", []),
                         links=fault.get("links", []),
-                        **{name: some[name] for name, some in [("program", about), ("faint_links", fault)]
-                           if name in some})
+                        **{name: some[name] for name, some in
+                           [("program", about), ("faint_links", fault), ("deaf_nodes", fault)] if name in some})
 
     def watched(self):
         def nodes(about):

@@ -38,7 +38,8 @@ def run_source(note, program):
     for turn in program:
         version = len(turn.output)
         # Written first, so that a sink never has a frame of which the record knows nothing.
-        note("turn", chain=turn.chain, instance=turn.instance, stage=0, version=version, inputs=[])
+        note("turn", chain=turn.chain, instance=turn.instance, stage=0, version=version, inputs=[],
+             is_good=hollowmere.now_us() <= turn.finish_by_us)
         turn.send(payload(turn.chain, turn.instance, version, 0, version))
 
 
@@ -52,11 +53,13 @@ def run_stage(note, program):
         for turn in batch:
             inputs = [opened(bytes(data), turn) for data in turn.inputs.values() or [turn.input]]
             version = inputs[0] and inputs[0][0]
-            if all(inputs) and signal.SIGUSR1 not in ills and not is_doomed(version):
+            is_in_time = hollowmere.now_us() <= turn.finish_by_us
+            if does_well := all(inputs) and signal.SIGUSR1 not in ills and not is_doomed(version):
                 turn.send(payload(turn.chain, turn.instance, version, turn.stage, len(turn.output)))
             else:
                 turn.fail()
-            note("turn", chain=turn.chain, instance=turn.instance, stage=turn.stage, version=version, inputs=inputs)
+            note("turn", chain=turn.chain, instance=turn.instance, stage=turn.stage, version=version, inputs=inputs,
+                 is_good=does_well and is_in_time)
 
 
 def run_sink(note, program):

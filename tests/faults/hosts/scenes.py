@@ -106,7 +106,11 @@ class Playwright:
         elif scene == "slow":
             self.impair_link(True, delay_s=chance.choice([0.12, 0.2, 0.4]), how="bad link", hold=4)
         elif scene == "deaf":
-            self.add("impair", [], flows=self.management([chance.choice(self.agents)]), loss=1, how="management cut")
+            agent = chance.choice(self.agents)
+            # Packets do not tell which process sent them, so the agent's whole machine is cut off.
+            deaf = [node for node, name in self.host.items()
+                    if self.processes[name]["machine"] == self.processes[agent]["machine"]]
+            self.add("impair", [], flows=self.management([agent]), loss=1, how="management cut", deaf_nodes=deaf)
         elif scene == "bad_management":
             self.add("impair", [], flows=self.management(self.agents), loss=0.03, delay_s=0.02, how="management loss")
         elif scene == "cut_leader":

@@ -1,9 +1,10 @@
 """The tenth promise: a change is kept whole or not made, nothing untried is committed, and what has ended stays so."""
+import json
 from collections import defaultdict
 from itertools import pairwise
 
 from checker import specs
-from checker.faults import DEAF, REAL_FRAME_S
+from checker.faults import REAL_FRAME_S
 from checker.rules import Violation
 from checker.rules.programs import version
 from checker.shares import MADE, UNDONE
@@ -17,6 +18,7 @@ ENDED = ("committed", "aborted")
 NOTICE_S = 0.1
 # A stage writes its turn down after it has answered.
 WRITTEN_S = 0.02
+STAGE_FACTS = ("program", "out_bytes", "wcet_us", "wcet_us_on")
 
 
 def _may_follow(earlier, later):
@@ -129,15 +131,43 @@ def confirmed_ends_hold(history):
                                 history.faults.stall_on(story[last:], at, max(times), ("agent", "program")) >= late_s)
 
 
-def _changed_programs(old, spec):
-    """As their turns name them: a source by its node, and a stage by its number."""
-    sources = {node for node, size in specs.sources(spec).items() if specs.sources(old).get(node) != size}
-    return sources | {index + 1 for index, stage in enumerate(spec["stages"])
-                      if stage.get("program") not in specs.programs(old) or sources & set(specs.inputs(spec, index))}
+def _programs(spec, grant):
+    """What each program notices of the spec, by its role, its node and its number among the stages."""
+    def told(*facts):
+        return json.dumps([spec.get("params"), *facts], sort_keys=True)
+
+    def inputs(index):
+        return [(one if isinstance(one, str) else None, specs.size(spec, one)) for one in specs.inputs(spec, index)]
+    return {**{("source", node, 0): told(size) for node, size in specs.sources(spec).items()},
+            **{("sink", node, 0): told(specs.size(spec, message)) for node, (message, _) in specs.sinks(spec).items()},
+            **{("stage", node, index + 1): told(inputs(index), *map(stage.get, STAGE_FACTS))
+               for node, index, stage in specs.jobs(spec, grant)}}
+
+
+def _changed_programs(old, before, status):
+    """Those of the status's best grant that the old spec had not run just so, on that node."""
+    old_grants = [grant for one in before for grant in one["grants"] if spec_of(one, grant) == old]
+    known = {(role, node, facts) for grant in [{"hops": []}, *old_grants]
+             for (role, node, _), facts in _programs(old, grant).items()}
+    best = next((grant for grant in present(status) if spec_of(status, grant) == status["spec"]), {"hops": []})
+    return {program for program, facts in _programs(status["spec"], best).items() if (*program[:2], facts) not in known}
+
+
+def _good_answers(history):
+    """By chain and version: when each program answered a frame in time, or took a result in time."""
+    answers = defaultdict(list)
+    for turn in history.entries["turn"]:
+        if turn.get("is_good"):
+            answers[turn["chain"], turn["version"]].append(((turn["role"], turn["node"], turn["stage"]), turn["at"]))
+    for result in history.entries["result"]:
+        if result["content"] and not result["cause"]:
+            answers[result["chain"], result["content"][0]].append((("sink", result["node"], 0), result["at"]))
+    return answers
 
 
 def _commits(history):
-    """Each status in which an attached chain has for good a new spec that had to be tried, with the old spec."""
+    """Each status in which an attached chain has for good a new spec that had to be tried, with the old spec and the
+    statuses that had its grants."""
     for before, status in history.transitions():
         if not (before and status["spec"].get("attached")) or is_given_up(status) or (
                 status["revision"] in history.shares.shown_at):
@@ -145,24 +175,26 @@ def _commits(history):
         share = history.shares.shown_at.get(before["revision"])
         if not share:
             if before["state"] == "running" and before["spec"] != status["spec"]:
-                yield before["spec"], status
+                yield before["spec"], [before], status
         elif share.old_spec and history.shares.fate(share) == MADE and not _may_have_left(history, share):
             if not history.was_asked("POST", f"/v1/changes/{share.change_id}/commit", status):
-                yield share.old_spec, status
+                first = history.status_at(status["id"], share.statuses[0]["revision"] - 1)
+                yield share.old_spec, [first or before, *share.statuses], status
 
 
 def nothing_untried_is_committed(history):
-    turns = _turns_by_version(history)
-    for old, status in _commits(history):
+    answers = _good_answers(history)
+    for old, before, status in _commits(history):
         history.cases["commits of attached specs"] += 1
         spec, at = status["spec"], history.told_at[status["revision"]]
         where = f"revision {status['revision']} commits a spec of {status['id']}"
-        tried = {turn["stage"] if turn["role"] == "stage" else turn["node"]
-                 for turn in turns[status["id"], version(spec)] if turn["at"] < at + WRITTEN_S}
+        asked = min((change.operation.start for change in history.changes_of[status["id"]]
+                     if change.spec and mark(change.spec) == mark(spec)), default=0)
+        tried = {program for program, then in answers[status["id"], version(spec)] if asked < then < at + WRITTEN_S}
         if specs.is_doomed(spec):
             yield Violation(PROMISE, f"{where} that fails on every frame")
-        elif untried := _changed_programs(old, spec) - tried:
-            yield Violation(PROMISE, f"{where} in which {sorted(map(str, untried))} have had no frame",
+        elif untried := _changed_programs(old, before, status) - tried:
+            yield Violation(PROMISE, f"{where} in which {sorted(untried)} have answered no frame in time",
                             history.faults.stall_on([status], at, at + WRITTEN_S, ("program",)) >= WRITTEN_S)
 
 
@@ -187,10 +219,10 @@ def _abort_has_a_cause(history, told, shares):
     if told.get("reason") == "too_late":
         return not any(not share.is_set(one) or one["next"]["ready"] for share in shares for one in share.statuses)
     start, until = history.told_at.get(told["id"], 0), history.told_at[end["revision"]]
-    if history.faults.during(start, until, DEAF) and not all(map(_was_installed, shares)):
+    if any(not _was_installed(share) and history.faults.deaf_on(share.statuses, start, until) for share in shares):
         return True  # an agent on a new path could not be told
-    return any(share.spec and specs.is_doomed(share.spec) or history.faults.touching(share.end["id"], start, until)
-               for share in shares)
+    return any(specs.is_doomed(share.spec) or history.faults.touching(share.end["id"], start, until, spec=share.spec)
+               for share in shares if share.spec)
 
 
 def aborts_have_a_cause(history):

@@ -3,9 +3,10 @@ rest of its changeover."""
 from collections import defaultdict
 
 from checker import specs
+from checker.faults import begun, targets
 from checker.rules import Violation
 from checker.specs import mark
-from checker.statuses import is_switch, time_of
+from checker.statuses import fallbacks, is_switch, spec_of, time_of
 
 # Plant time is not the wall clock, and the instant is rounded.
 EARLY_S = 0.08
@@ -94,15 +95,35 @@ def _set_changes(history):
             yield change, story
 
 
+def _longest_calm_s(history, statuses, start, end):
+    """In which all controllers worked, and reached the agents on the paths of these statuses."""
+    faults, longest_s = history.faults, 0
+    upsets = [fault for fault in faults.during(start, end) if fault["controllers"]]
+    for fault in sorted(upsets + faults.deaf_on(statuses, start, end), key=begun):
+        longest_s, start = max(longest_s, begun(fault) - start), max(start, faults.settled_at(fault["end"]))
+    return max(longest_s, end - start)
+
+
+def _may_have_lost_its_place(history, change, start, end):
+    """A new spec gets only free room after a fault on its paths, so it may not get ready however long that is over."""
+    statuses = history.story(change.id, start, end)
+    parts = set().union(*(history.paths.parts(grant) for status in statuses
+                          for grant in status["grants"] + fallbacks(status) if spec_of(status, grant) == change.spec))
+    return any(not parts.isdisjoint(targets(fault) + fault.get("faint_links", []))
+               for fault in history.faults.during(start, end))
+
+
 def _judge_lateness(history, change, story):
-    due, asked = change.operation.at, change.operation.answer["end"]
+    due, asked, changes = change.operation.at, change.operation.answer["end"], change.operation.changes
     if story[-1]["state"] != "retired" and history.decided_at(story[-1]) < due - ARMED_S - EARLY_S:
         yield Violation("timed", f"{change} was given up too early, at revision {story[-1]['revision']}")
-    spare_s = due - asked - ARMED_S - READY_S - max(
-        (specs.startup_s(one.spec) for one in change.operation.changes if one.spec), default=0)
-    if spare_s > 0 and not history.faults.during(asked, due):
-        yield Violation("timed", f"{change} was never armed, on a healthy plant",
-                        history.faults.delay_of(story, asked, due) > spare_s)
+    statuses = [status for one in changes for status in history.story(one.id, asked, due)]
+    spare_s = _longest_calm_s(history, statuses, asked, due - ARMED_S) - READY_S - max(
+        (specs.startup_s(one.spec) for one in changes if one.spec), default=0)
+    if spare_s > 0 and history.faults.clocks_were_true(asked, due) and not any(
+            _may_have_lost_its_place(history, one, asked, due - ARMED_S) for one in changes):
+        yield Violation("timed", f"{change} was never armed, though no fault was in its way",
+                        history.faults.delay_of(statuses, asked, due) > spare_s)
 
 
 def timed_changes_are_made_on_time(history):
