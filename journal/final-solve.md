@@ -57,3 +57,22 @@ The estimate is now nowhere worse than the gate in the other areas, so it stays,
 
 On a full plant whose areas reach each other, both stop all admissions until the verdict. That follows from promise 6: any room that opens there is the displaced chains'.
 In the last row, deadlines of 150 and 200 ms still reach the other areas, which is the likely reason. I did not trace it.
+
+### How long they wait
+
+`bench/failover/other_halls.py` silences five edge nodes of the steelworks in turn, and puts a small chain in another area meanwhile. It ran once for each row, with six agents on six cores of a busy machine.
+
+| Chains | Median put | The longest put of each failure |
+|---|---|---|
+| 3,000 | 4 to 5 ms | 7 to 13 ms |
+| 4,570, which is full | 5 to 8 ms | 856 to 886 ms |
+
+So one failure holds the others back from `suspect` until its verdict, and no longer: a chain's stake ends with that verdict, even if it then waits for a place in doubt. Failures that overlap add up, since promise 6 holds for each.
+
+I looked for a way to end the wait, and built none of these:
+
+| Option | Why not |
+|---|---|
+| A chain that was searched in vain claims none of the room that was free then | At the verdict it also gets old room and lower priorities' repairs, and can need a far lane together with those. It would be revoked for room that a request took. |
+| Search it with all those means at `suspect`, and let only hopeless chains claim nothing | It is sound. But one chain that can win by its priority keeps the whole wait, and each retire begins the searches again. |
+| Rehearse the final solve, and keep only the room that it would use | It has the same trouble with retires, which a changeover makes all the time. |

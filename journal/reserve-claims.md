@@ -41,8 +41,12 @@ Cycles that the chain with the better claim lost, in the scenes of `agent_test`.
 
 ## What no arbiter can do
 
-While a link is silent, a late one and a dead one look alike. If two silences want one slot, one fallback loses it, and that may be the real failure's. That rest of K40 stays among [the known issues](../docs/known-issues.md).
+While a link is silent, a late one and a dead one look alike. If two silences want one slot, one fallback loses it, and that may be the real failure's.
 K40's test asked for no loss at all beyond `gap_us`. It now allows the cycles in which both links are silent, and none after that.
+
+The same goes for the 45 ms that a higher priority waits. Say a low priority's fallback carries frames after a real failure, and a keep-alive is late under a high one. For the next 45 ms a hop sees the same whether that is a second failure or a false alarm.
+If it gives the slot to the high priority, a false alarm makes the low one pass its `gap_us` after a single failure, which promise 7 forbids. If it does not, the high one passes its `gap_us` after a double failure, for which nothing is promised.
+So no order avoids both, and only this one keeps the promise. Separate room for each fallback would, and that is a standby. The rest of K40 is therefore [a stated limit](../docs/protection.md#the-reserve).
 
 ## Wrong guesses
 

@@ -16,3 +16,6 @@ frames end. Its last, short frame could then miss the slot that the proof counts
 the share passes one in each. The planner would have to book only whole frames on such links, which changes what fits. That was not tried.
 
 The same tester read that `decisions_total` had no series for `no_result` or `not_upgraded`. It now has those, and `undone` ([N353](n353-failed-trial-counts-as-accepted.md)).
+
+**A second try, on paper.** A slot's share could be split between its start and its end, so that a frame really lies across the boundary. That keeps to the share, but where it is split depends on the slot in which the message begins.
+So it mends only hops that allow for no jitter, and was not built. No gates can mend the rest while the contract lets a frame lie across such slots.

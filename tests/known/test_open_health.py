@@ -3,7 +3,6 @@ import json
 import time
 
 import harness
-from harness import wait_for
 from known import demand, expected_failure
 from test_agent import ask
 
