@@ -120,7 +120,7 @@ These were in that table too, and have been tightened since:
 | Checker, `nothing_untried_is_committed` | Sinks, late turns, and a stage with only another node, size, time or `params`. | Each such program needs a good answer in time, on its node and after the request. |
 | Converter, `expect_kept` | Any chain with `failed_change`, and all grants. | It works out from the old ledger which chains are undone, and to which spec. Of the others it compares every proven grant. |
 | `NorIsOneWhoseFallbackCannotReportItsStart` (K28) | An armed change whose camera loses the controllers. | `AnArmedChangeWhoseCameraLosesTheControllers…` has it. |
-| `ANewStandbyDoesNotWaitForAQuietSpareCamera` (N342) | A standby that leaves a degraded link. | `DegradedLink.NorDoesAStandbyThatReplacesOneOnIt` has it. |
+| `ANewStandbyDoesNotWaitForAQuietSpareCamera` (N342) | A standby that leaves a degraded link. | `DegradedStandby` has it. |
 | `AChainGoesBackOnlyToASpecThatHasRoom` (N304), `DormantSpec.*` | An abort to an old spec that has lost its room. | `LostWayBack` in `repair_test` follows it to its end, with room and without. |
 
 The checker's three have planted records in `test_checker_timed.py` and `test_checker_changes.py`.

@@ -34,8 +34,9 @@ inline bool is_on_trial(const Chain& chain) { return instant_of(chain) != 0; }
 // A controller's ledger, planner and feed, for a rig whose two edge nodes have one lane each.
 class Changes : public testing::Test {
  protected:
-  explicit Changes(bool one_process = false, double traffic = 0, std::int32_t hyperperiod_us = 2 * kPeriod)
-      : rig(one_process, traffic, {}, 1, hyperperiod_us) {
+  explicit Changes(bool one_process = false, double traffic = 0, std::int32_t hyperperiod_us = 2 * kPeriod,
+                   const std::vector<Link>& more_links = {})
+      : rig(one_process, traffic, {}, 1, hyperperiod_us, more_links) {
     ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
     tables.programs = std::make_shared<const AttachedPrograms>();
     ledger = ledger::Ledger(std::move(tables));

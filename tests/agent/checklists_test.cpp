@@ -13,7 +13,8 @@ namespace {
 
 class Checklists : public Changes {
  protected:
-  explicit Checklists(bool one_process = true) : Changes(one_process) {
+  explicit Checklists(bool one_process = true, const std::vector<Link>& more_links = {})
+      : Changes(one_process, 0, 2 * kPeriod, more_links) {
     run_us = 800;
     spec = spec_of("c");
     carriers.answer = [this](const Carriers::Called& call) {
@@ -600,7 +601,13 @@ TEST_F(Checklists, ANewStandbyDoesNotWaitForAQuietSpareCamera) {
   EXPECT_FALSE(chain().standby_missing);
 }
 
-TEST_F(DegradedLink, NorDoesAStandbyThatReplacesOneOnIt) {
+// A link between the two switches leads around any one link of an edge node.
+class DegradedStandby : public Checklists {
+ protected:
+  DegradedStandby() : Checklists(true, {{.id = "trunk", .a = kSw1, .b = kSw2, .slot_bytes = 1500}}) {}
+};
+
+TEST_F(DegradedStandby, ItsReplacementDoesNotWaitForAQuietSpareCamera) {
   add_join();
   spec.standby = true;
   begin();

@@ -69,8 +69,10 @@ BeginDuty Way::duty(Micros from_us) const {
   return {chain, {generation, sink, period_us, deadline_us, from_us}, attached};
 }
 
-Rig::Rig(bool one_process, double traffic, Jitter link_jitter, std::int32_t lanes, std::int32_t hyperperiod_us)
+Rig::Rig(bool one_process, double traffic, Jitter link_jitter, std::int32_t lanes, std::int32_t hyperperiod_us,
+         const std::vector<Link>& more_links)
     : layout_(small_plant(std::move(link_jitter), lanes, hyperperiod_us)), traffic_(traffic) {
+  layout_.links.insert(layout_.links.end(), more_links.begin(), more_links.end());
   using Groups = std::vector<std::vector<NodeIndex>>;
   for (const auto& nodes : one_process ? Groups{{kSw1, kCam, kEdge1, kEdge2, kSw2, kPlc}}
                                        : Groups{{kSw1, kCam}, {kEdge1}, {kEdge2}, {kSw2, kPlc}}) {

@@ -57,7 +57,7 @@ class Rig {
 
   // By default each switch and edge node has a process.
   explicit Rig(bool one_process = false, double traffic = 1, Jitter link_jitter = {}, std::int32_t lanes = 2,
-               std::int32_t hyperperiod_us = 2 * kPeriod);
+               std::int32_t hyperperiod_us = 2 * kPeriod, const std::vector<Link>& more_links = {});
 
   [[nodiscard]] Micros plant_time() const { return now_ + plant_offset; }
   [[nodiscard]] Micros now() const { return now_; }
