@@ -111,17 +111,23 @@ void expect_undone(const old::WayBack::Member& member, const Chain& chain) {
   EXPECT_TRUE(is_same_spec(*chain.spec, *(member.earlier ? member.earlier->spec : *member.spec)));
 }
 
-// It overbooked its path, or it had yet to start beside a newer one that does the same.
+// It overbooked its path, it had yet to start beside a newer one that does the same, or it was a spare that is dead or
+// that its spec does not ask for.
 bool may_be_dropped(const ledger::Ledger& ledger, const Chain& chain, const frozen::Holding& holding) {
   const auto takes_its_place = [&](const Holding& other) {
     return other.id > holding.id && other.generation == holding.generation && other.twin == holding.twin;
   };
   if (holding.phase == frozen::Phase::installing && std::ranges::any_of(chain.grants, takes_its_place)) return true;
+  const auto grant = by_tags<GrantPtr>(holding.grant);
+  const auto is_dead = [&](PartIndex part) { return is_silent(ledger.tables().health[part].condition); };
+  const bool is_of_use = (holding.spec->standby || holding.spec->protection != frozen::Protection::none) &&
+                         !any_part(ledger.plant(), *grant, is_dead) && ledger.tables().programs->can_run(*grant);
+  if (holding.twin != 0 && !is_of_use) return true;
   Occupancy booked(ledger.tables().plant);
   for (const ChainPtr& one : ledger.tables().sorted_chains()) {
     for (const Holding& other : one->grants) booked.book(other.grant);
   }
-  return !booked.book(by_tags<GrantPtr>(holding.grant));
+  return !booked.book(grant);
 }
 
 // Every other grant that has a proof keeps its id and its slots.
