@@ -29,6 +29,7 @@ class ProbeChoice {
       : plant_(plant), strands_(plant.part_bound()), loads_(plant.links().size()), companions_(plant.part_bound()) {
     find_useful_trees();
     join_strands();
+    find_borders();
     for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
       if (plant.is_passive(node)) add_circle(node);
     }
@@ -90,6 +91,27 @@ class ProbeChoice {
 
   std::size_t strand_of(PartIndex part) { return strands_.find_set(std::size_t{part}); }
 
+  // The agents on one switch, or in one zone, can be lost together, and their switches with them or not. So each such
+  // group counts as one more strand, numbered after the real ones.
+  [[nodiscard]] std::size_t agents_on(NodeIndex passive_switch) const { return plant_.part_bound() + passive_switch; }
+  [[nodiscard]] std::size_t agents_in(std::uint32_t zone) const { return 2 * plant_.part_bound() + zone; }
+
+  bool belongs_to(PartIndex part, std::size_t strand) {
+    if (strand < agents_on(0)) return strand_of(part) == strand;
+    if (strand < agents_in(0)) return is_cable_of(strand - agents_on(0), part);
+    return !is_link_part(part) && !plant_.is_passive(index_of_part(part)) &&
+           agents_in(plant_.zone_of(index_of_part(part))) == strand;
+  }
+
+  // A probe that avoids a whole zone's agents is long, so only the trunks at the borders of zones get one.
+  void find_borders() {
+    for (LinkIndex index = 0; index < plant_.links().size(); ++index) {
+      const Link& link = plant_.links()[index];
+      if (plant_.is_passive(link.a) && plant_.is_passive(link.b) && plant_.zone_of(link.a) != plant_.zone_of(link.b))
+        borders_.insert(strand_of(link_part(index)));
+    }
+  }
+
   void add(const Path& path) {
     const std::optional<Way> way = way_of(plant_, path);
     if (!way || !chosen_.insert(undirected(*way)).second) return;
@@ -98,6 +120,8 @@ class ProbeChoice {
       ++loads_[index_of_resource(link)];
       strands.insert(strands.end(), {strand_of(part_of(link)), strand_of(node_part(plant_.to(link)))});
     }
+    for (const ResourceIndex cable : {opposite(path.front()), path.back()})
+      strands.insert(strands.end(), {agents_on(plant_.from(cable)), agents_in(plant_.zone_of(plant_.to(cable)))});
     sort_and_drop_repeats(strands);
     for (const ResourceIndex link : path) {
       std::optional<std::vector<std::size_t>>& companions = companions_[strand_of(part_of(link))];
@@ -129,10 +153,7 @@ class ProbeChoice {
     const std::pair place(cable->to, plant_.zone_of(node));
     std::optional<Reach> witness;
     if (!without_other_zones_.contains(place))
-      witness = search([&](PartIndex part) {
-        return !is_link_part(part) && !plant_.is_passive(index_of_part(part)) &&
-               plant_.zone_of(index_of_part(part)) == place.second;
-      });
+      witness = search([&](PartIndex part) { return belongs_to(part, agents_in(place.second)); });
     if (!witness) {
       without_other_zones_.insert(place);
       witness = search([&](PartIndex part) { return part != link_part(cable->link) && is_cable_of(cable->to, part); });
@@ -154,9 +175,10 @@ class ProbeChoice {
     while (companions_[own] && !companions_[own]->empty()) {
       const std::size_t other = companions_[own]->back();
       companions_[own]->pop_back();
+      if (other >= agents_in(0) && !borders_.contains(own)) continue;
       const Link& ends = plant_.links()[link];
       if (other != own && other != strand_of(node_part(ends.a)) && other != strand_of(node_part(ends.b)))
-        add_way_over(link, [&](PartIndex part) { return strand_of(part) == other; });
+        add_way_over(link, [&](PartIndex part) { return belongs_to(part, other); });
     }
   }
 
@@ -230,6 +252,7 @@ class ProbeChoice {
   // By strand, once it has a probe: the strands that all its probes pass, and that no search has tried to avoid.
   std::vector<std::optional<std::vector<std::size_t>>> companions_;
   absl::flat_hash_set<std::pair<NodeIndex, std::uint32_t>> without_other_zones_;  // a switch and its agents' zone
+  absl::flat_hash_set<std::size_t> borders_;                                      // strands
   absl::flat_hash_set<Way> chosen_;
 };
 

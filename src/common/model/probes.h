@@ -14,6 +14,8 @@ namespace hollowmere {
 // - If any way between two agents passes one part and avoids another, then so does a probe. So each part has its own
 //   pattern of silence, and no single failure hides another part, as far as the plant's trees allow.
 // - The agents on one switch watch each other in a circle.
+// - A switch is also crossed by a probe between other switches' agents, and the border of a zone by one between other
+// zones'.
 // - Each agent that is no device has a witness in another zone, or else on another switch, who may outlive it.
 class Probes {
  public:

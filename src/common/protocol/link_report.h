@@ -3,10 +3,12 @@
 // What an agent's link monitor tells the controllers.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "model/attached.h"
 #include "model/plant.h"
+#include "model/ways.h"
 
 namespace hollowmere::protocol {
 
@@ -19,26 +21,28 @@ enum class LinkState : std::uint8_t {
   silent,    // no keep-alive passes in time, in one direction or in both
 };
 
-// One end's view of a link.
+// One end's view of a cable, or of a way that a grant or a probe uses. Nothing is reported of a stretch.
 struct LinkReport {
-  LinkIndex link = 0;
+  LinkIndex link = 0;  // for a way, the witness's own cable
   NodeIndex witness = 0;
   LinkState state = LinkState::silent;
   Micros since_us = 0;  // plant time; for a silence, when the link was last heard
   // The latest measurements, for people. No verdict depends on them.
   std::uint32_t loss_ppm = 0;
-  Micros delay_us = 0;   // half the round trip
-  Micros offset_us = 0;  // how far the other end's clock is ahead, give or take `delay_us`
+  Micros delay_us = 0;     // half the round trip
+  Micros offset_us = 0;    // how far the other end's clock is ahead, give or take `delay_us`
+  std::optional<Way> way;  // from the witness on
   bool operator==(const LinkReport&) const = default;
-  TAGS(link = 1, witness = 2, state = 3, since_us = 4, loss_ppm = 5, delay_us = 6, offset_us = 7);
+  TAGS(link = 1, witness = 2, state = 3, since_us = 4, loss_ppm = 5, delay_us = 6, offset_us = 7, way = 8);
 };
 
 // All that one agent knows now. Each node listed is alive, and vouches for those of its links that have no report.
 struct LinkReports {
-  std::vector<NodeIndex> nodes;           // ascending, devices included
+  std::vector<NodeIndex> nodes;           // ascending, with the devices that are not hosted
   std::vector<LinkReport> reports;        // of the links that are not up
   std::vector<AttachedProgram> programs;  // on those nodes; with no process if one has just gone
-  TAGS(nodes = 1, reports = 2, programs = 3);
+  Micros stall_us = 0;                    // the longest of its host's recent stalls
+  TAGS(nodes = 1, reports = 2, programs = 3, stall_us = 4);
 };
 
 }  // namespace hollowmere::protocol

@@ -377,6 +377,7 @@ class Controller::Parts final : private admission::Context {
     pool.on_changes(changes);
     for (ledger::StatusChange& change : changes) {
       repairs.on_change(*standing.ledger, change);
+      monitor.on_change(change.before.get(), change.after.get());
       admissions.on_change(change.after);
       groomer.on_change(change, standing.now);
       if (is_news()) outages_.on_change(change);
@@ -387,6 +388,7 @@ class Controller::Parts final : private admission::Context {
 
   void on_new_plant() {
     feed.start_over(standing.tables());
+    monitor.on_new_plant();
     out_.plant = standing.tables().plant;
   }
 

@@ -13,6 +13,14 @@ Duration AlarmDelay::extra_at(PlantTime now) const {
   return std::max(Duration(memory_.extra_us) - faded, Duration::zero());
 }
 
+bool AlarmDelay::is_unsettled(PlantTime now) const {
+  return std::chrono::abs(now - unsettled_at_) < timers::kUnsettledFor;
+}
+
+Duration AlarmDelay::at(PlantTime now) const {
+  return is_unsettled(now) ? timers::kDownAfter : timers::kLeastPatience + extra_at(now);
+}
+
 void AlarmDelay::learn(Duration silence, PlantTime now) {
   // The news of its end takes a while too, so a near miss counts.
   const bool was_alarm = silence + timers::kAlarmStep / 2 >= timers::kLeastPatience + extra_at(now);
@@ -29,8 +37,7 @@ std::optional<PlantTime> AlarmDelay::hold_back(ledger::SetHealth& set, const Sha
     return verdict.condition == Condition::suspect && !is_silent(present[verdict.part].condition);
   };
   // A witness that still misses its link soon says that it is down, and that passes.
-  const bool is_unsettled = std::chrono::abs(now - unsettled_at_) < timers::kUnsettledFor;
-  const Duration extra = is_unsettled ? timers::kFailAfter - timers::kLeastPatience : extra_at(now);
+  const Duration extra = is_unsettled(now) ? timers::kFailAfter - timers::kLeastPatience : extra_at(now);
   std::optional<PlantTime> due;
   for (const auto& verdict : set.verdicts) {
     if (!is_link_part(verdict.part) || !is_new_suspicion(verdict)) continue;

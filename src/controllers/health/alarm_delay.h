@@ -29,10 +29,13 @@ class AlarmDelay {
   void expect_stalls(PlantTime now) { unsettled_at_ = now; }
   // A silence that was reported has ended after this long.
   void learn(Duration silence, PlantTime now);
+  // How old a silence must be at present.
+  [[nodiscard]] Duration at(PlantTime now) const;
   // Takes new suspicions out of the set unless one is old enough, and then returns when one will be.
   std::optional<PlantTime> hold_back(ledger::SetHealth& set, const SharedVector<Health>& present, PlantTime now);
 
  private:
+  [[nodiscard]] bool is_unsettled(PlantTime now) const;
   [[nodiscard]] Duration since_raised(PlantTime now) const;
   [[nodiscard]] Duration extra_at(PlantTime now) const;
 

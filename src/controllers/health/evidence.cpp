@@ -11,6 +11,9 @@ using protocol::LinkState;
 
 bool is_own_word(const Plant& plant, const LinkReport& report) {
   if (!plant.has_part(link_part(report.link))) return false;
+  if (report.way &&
+      (part_of(report.way->first) != link_part(report.link) || plant.from(report.way->first) != report.witness))
+    return false;
   const Link& link = plant.links()[report.link];
   return (link.a == report.witness || link.b == report.witness) && report.state > LinkState::up &&
          report.state <= LinkState::silent && is_instant(report.since_us);
@@ -38,7 +41,8 @@ AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const Attached
 bool say_the_same(const Testimony& a, const Testimony& b) {
   const auto gist_in = [](const Testimony& testimony) {
     return [&testimony](const LinkReport& report) {
-      return std::tuple(report.link, report.state, condition_after(testimony.sent() - plant_time(report.since_us)));
+      return std::tuple(report.link, report.way, report.state,
+                        condition_after(testimony.sent() - plant_time(report.since_us)));
     };
   };
   const auto count_in = [](const Testimony& testimony) {
@@ -55,7 +59,12 @@ bool say_the_same(const Testimony& a, const Testimony& b) {
 
 const LinkReport* Testimony::report_on(LinkIndex link) const {
   const auto found = std::ranges::find(reports, link, &LinkReport::link);
-  return found == reports.end() ? nullptr : &*found;
+  return found == reports.end() || found->way ? nullptr : &*found;
+}
+
+const LinkReport* Testimony::report_on(const Way& way) const {
+  const auto found = std::ranges::lower_bound(reports, std::optional(way), {}, &LinkReport::way);
+  return found == reports.end() || found->way != way ? nullptr : &*found;
 }
 
 Condition condition_after(Duration silence) {
@@ -68,15 +77,24 @@ std::optional<PlantTime> Evidence::absent_at(NodeIndex node) const {
   return is_informed() && of(node).sent() < read_until ? std::optional(read_until) : std::nullopt;
 }
 
+// Thousands of agents may return at once. Words only get newer, so one count answers for all of them.
+bool Evidence::are_most_absent(PlantTime now) {
+  if (now < half_heard_until_) return false;
+  std::vector<PlantTime> words;
+  for (const Testimony& each : nodes_) {
+    if (each.exists()) words.push_back(each.sent());
+  }
+  if (words.empty()) return false;
+  const auto middle = words.begin() + std::ssize(words) / 2;
+  std::ranges::nth_element(words, middle);
+  half_heard_until_ = *middle + timers::kOverdueAfter;
+  return now >= half_heard_until_;
+}
+
 void Evidence::note_return(const Testimony& last, PlantTime now) {
-  const auto is_absent = [&](const Testimony& each) {
-    return each.exists() && now - each.sent() >= timers::kOverdueAfter;
-  };
   // Words that all come late, but keep coming, are no return. The roll call would never end.
   const bool was_away = now - last.read_at >= timers::kOverdueAfter;
-  if (was_away && is_informed() &&
-      2 * std::ranges::count_if(nodes_, is_absent) > std::ranges::count_if(nodes_, &Testimony::exists))
-    call_roll(now);
+  if (was_away && is_informed() && are_most_absent(now)) call_roll(now);
   if (last.sent() < roll_called_ && (!is_informed() || now - last_answer_ < timers::kLease)) last_answer_ = now;
 }
 
@@ -102,7 +120,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     report.since_us -= ahead_us;
     reports.push_back(report);
   }
-  std::ranges::stable_sort(reports, {}, &LinkReport::witness);
+  std::ranges::stable_sort(
+      reports, {}, [](const LinkReport& report) { return std::pair(std::uint32_t{report.witness}, report.way); });
   AttachedPrograms programs{heartbeat.links.programs};
   std::ranges::stable_sort(programs.all, {}, &AttachedProgram::node);
 
@@ -125,9 +144,12 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
         program.since_us = std::min(program.since_us - ahead_us, sent_us);
       changed |= !say_the_same(last, word);
       for (const LinkReport& report : last.reports) {
-        if (report.state == LinkState::silent && word.report_on(report.link) == nullptr)
+        const LinkReport* next = report.way ? word.report_on(*report.way) : word.report_on(report.link);
+        if (report.state == LinkState::silent && next == nullptr)
           ended_silences_.emplace_back(sent_us - report.since_us);
       }
+      if (word.reports.empty()) reporters_.erase(node);
+      if (!word.reports.empty()) reporters_.insert(node);
       word.has_called = last.has_called;
       last = std::move(word);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -15,10 +16,10 @@ namespace hollowmere::health {
 // What the latest heartbeat that listed a node said of it.
 struct Testimony {
   NodeIndex node = 0;
-  std::uint64_t boot = 0;                   // of its agent
-  Micros sent_us = -kNever;                 // by the agent's own stamp, so one that was held up is no newer for that
-  std::optional<std::uint32_t> controller;  // that its agent subscribes to
-  std::vector<protocol::LinkReport> reports;
+  std::uint64_t boot = 0;                     // of its agent
+  Micros sent_us = -kNever;                   // by the agent's own stamp, so one that was held up is no newer for that
+  std::optional<std::uint32_t> controller;    // that its agent subscribes to
+  std::vector<protocol::LinkReport> reports;  // those of cables, and then those of ways in ascending order
   AttachedPrograms programs;
   Micros local_us = 0;      // orders those of one boot, which come by several ways
   bool has_called = false;  // its agent has had a connection to this controller
@@ -26,7 +27,10 @@ struct Testimony {
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
-  // Null if it vouches for the link.
+  [[nodiscard]] bool is_heard(PlantTime now) const { return now - sent() < timers::kOverdueAfter; }
+  [[nodiscard]] bool has_lease(PlantTime now) const { return now - sent() < timers::kLease; }
+  // Null if it vouches for the cable, or for the way that leaves it by that name.
+  [[nodiscard]] const protocol::LinkReport* report_on(const Way& way) const;
   [[nodiscard]] const protocol::LinkReport* report_on(LinkIndex link) const;
 };
 
@@ -52,6 +56,9 @@ class Evidence {
   // An empty one for a node that has never been heard.
   [[nodiscard]] const Testimony& of(NodeIndex node) const { return node < nodes_.size() ? nodes_[node] : nothing_; }
 
+  // The nodes whose testimony has any report, in no order.
+  [[nodiscard]] const absl::flat_hash_set<NodeIndex>& reporters() const { return reporters_; }
+
   // This controller has started, or been stalled. Agents that it does not hear may be waiting for it: in a backlog, or
   // for a handshake. So it calls the roll, which goes on for as long as absent agents keep answering. Each counts
   // once, so it ends. One also begins when an agent returns while most are absent.
@@ -71,13 +78,16 @@ class Evidence {
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
 
  private:
+  bool are_most_absent(PlantTime now);
   void note_return(const Testimony& last, PlantTime now);
 
   PlantTime roll_called_;
   PlantTime last_answer_;
   PlantTime last_newcomer_ = plant_time(-kNever);
   PlantTime newest_word_ = plant_time(-kNever);
+  PlantTime half_heard_until_ = plant_time(-kNever);  // even if no further word comes
   std::vector<Testimony> nodes_;
+  absl::flat_hash_set<NodeIndex> reporters_;
   std::vector<Duration> ended_silences_;
   Testimony nothing_;
 };

@@ -1,6 +1,7 @@
 #include "health/judge.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -14,30 +15,37 @@ namespace {
 using protocol::LinkReport;
 using protocol::LinkState;
 
-struct Verdict {
-  Condition condition = Condition::healthy;
-  PlantTime since;
+// Another agent's node with which a node exchanges keep-alives, over a cable or over a way across passive switches.
+struct Neighbour {
+  NodeIndex node;
+  Verdict link;
+  bool is_starting = false;  // it says nothing of that link either way
+  bool is_missed = false;    // the last heartbeat of the first node reported their link as silent
 };
 
 // All conditions short of silence let a message pass.
 Condition silence_of(Condition condition) { return is_silent(condition) ? condition : Condition::healthy; }
 
-// Only links are witnessed. Nodes are judged from them, and from when their agents were last heard.
+// Only cables between agents and ways are witnessed. Nodes are judged from them, and from when their agents were last
+// heard.
 class Evaluation {
  public:
-  Evaluation(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present, PlantTime now)
+  Evaluation(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present, PlantTime now,
+             const PassiveEvidence* passive)
       : plant_(plant),
+        passive_(passive),
         evidence_(evidence),
         present_(present),
         now_(now),
         links_(plant.links().size()),
         of_note_(plant.nodes().size()),
         missed_(plant.nodes().size(), Condition::healthy),
-        ways_(plant.nodes().size()) {
+        paths_(plant.nodes().size()) {
     judge_links();
     find_missed_agents();
-    find_ways();
+    find_paths();
     if (!all_alive_) list_last_words();
+    if (passive_ != nullptr) judge_passive_parts();
   }
 
   [[nodiscard]] ledger::SetHealth verdicts() const {
@@ -47,9 +55,17 @@ class Evaluation {
         set.verdicts.push_back({part, verdict.condition, micros(verdict.since)});
     };
     for (const LinkIndex link : judged_links_) add(link_part(link), links_[link]);
-    for (NodeIndex node = 0; node < ways_.size(); ++node) {
-      if (of_note_[node] || !is_alive(node)) add(node_part(node), judge_node(node));
+    for (NodeIndex node = 0; node < paths_.size(); ++node) {
+      if (plant_.is_hosted(node)) {
+        if (of_note_[node] || !all_alive_ || !judged_links_.empty()) add(node_part(node), judge_hosted_device(node));
+      } else if (!plant_.is_passive(node) && (of_note_[node] || !is_alive(node))) {
+        add(node_part(node), judge_node(node));
+      }
     }
+    for (const auto& [part, verdict] : passive_verdicts_.parts) {
+      if (!is_link_part(part)) add(part, verdict);
+    }
+    set.ways = passive_verdicts_.ways;
     return set;
   }
 
@@ -58,8 +74,9 @@ class Evaluation {
     return {present_[part].condition, plant_time(present_[part].since_us)};
   }
   [[nodiscard]] Duration unheard_for(NodeIndex node) const { return now_ - evidence_.of(node).sent(); }
-  [[nodiscard]] bool is_heard(NodeIndex node) const { return unheard_for(node) < timers::kOverdueAfter; }
-  [[nodiscard]] bool has_lease(NodeIndex node) const { return unheard_for(node) < timers::kLease; }
+  [[nodiscard]] bool is_heard(NodeIndex node) const { return evidence_.of(node).is_heard(now_); }
+  [[nodiscard]] bool has_lease(NodeIndex node) const { return evidence_.of(node).has_lease(now_); }
+  [[nodiscard]] bool has_agent(NodeIndex node) const { return !plant_.is_passive(node) && !plant_.is_hosted(node); }
 
   [[nodiscard]] bool is_informed() const { return evidence_.is_informed(); }
   // One that had been missed before the roll call is in no queue, so it gets no new lease from the others' answers.
@@ -76,18 +93,61 @@ class Evaluation {
     return report != nullptr && report->state == LinkState::starting;
   }
 
+  [[nodiscard]] absl::InlinedVector<Neighbour, 8> neighbours_of(NodeIndex node) const {
+    absl::InlinedVector<Neighbour, 8> all;
+    const auto says = [](const LinkReport* report, LinkState state) {
+      return report != nullptr && report->state == state;
+    };
+    for (const Plant::Port& port : plant_.ports(node)) {
+      if (!plant_.is_paced(port.out))
+        all.push_back({port.to, links_[port.link], is_starting(port.to, port.link),
+                       says(evidence_.of(node).report_on(port.link), LinkState::silent)});
+    }
+    if (passive_ == nullptr) return all;
+    for (const KnownWay* way : passive_->words.ways().on(node_part(node))) {
+      if (way->is_stretch || way->settled_uses == 0) continue;
+      const NodeIndex other = way->ends[way->ends[0] == node ? 1 : 0];
+      const bool has_not_started =
+          evidence_.of(other).exists()
+              ? has_lease(other) && says(report_on(evidence_, *way, other), LinkState::starting)
+              : evidence_.of(node).exists();
+      all.push_back(
+          {other, judge_way(*way), has_not_started, says(report_on(evidence_, *way, node), LinkState::silent)});
+    }
+    return all;
+  }
+
+  // As a link between its two agents. With no word from either, it is as silent as they have been.
+  [[nodiscard]] Verdict judge_way(const KnownWay& way) const {
+    const WayWord& word = passive_->words.of(way);
+    const Verdict ends =
+        std::ranges::max({present(node_part(way.ends[0])), present(node_part(way.ends[1]))}, {}, &Verdict::condition);
+    if (word.kind == WayWord::none && is_silent(ends.condition)) return ends;
+    if (!word.is_silent() || !(is_silent(ends.condition) || passive_->words.is_ripe(word.since))) return {};
+    return {std::min(condition_after(word.said - word.since), is_informed() ? Condition::failed : Condition::down),
+            word.since};
+  }
+
   // Nearly all of a plant is healthy and unreported, and stays so.
   void judge_links() {
     PartIndex part = 0;
     present_.for_each([&](const Health& health) {
       if (health.condition != Condition::healthy && plant_.has_part(part)) {
-        if (is_link_part(part)) judged_links_.push_back(index_of_part(part));
-        if (!is_link_part(part)) of_note_[index_of_part(part)] = true;
+        const std::uint32_t index = index_of_part(part);
+        if (is_link_part(part) ? plant_.is_paced(link_resource(index, false)) : plant_.is_passive(index)) {
+          unwell_passive_parts_.push_back(part);
+        } else if (is_link_part(part)) {
+          judged_links_.emplace_back(index);
+        } else {
+          of_note_[index] = true;
+        }
       }
       ++part;
     });
-    for (NodeIndex node = 0; node < of_note_.size(); ++node) {
-      for (const LinkReport& report : evidence_.of(node).reports) judged_links_.push_back(report.link);
+    for (const NodeIndex node : evidence_.reporters()) {
+      for (const LinkReport& report : evidence_.of(node).reports) {
+        if (!report.way && !plant_.is_paced(link_resource(report.link, false))) judged_links_.push_back(report.link);
+      }
     }
     std::ranges::sort(judged_links_);
     judged_links_.erase(std::ranges::unique(judged_links_).begin(), judged_links_.end());
@@ -167,10 +227,10 @@ class Evaluation {
     std::vector<NodeIndex> nodes{start};
     seen[start] = true;
     for (std::size_t next = 0; next < nodes.size(); ++next) {
-      for (const Plant::Port& port : plant_.ports(nodes[next])) {
-        if (seen[port.to] || !share_heartbeat(start, port.to)) continue;
-        seen[port.to] = true;
-        nodes.push_back(port.to);
+      for (const Neighbour& other : neighbours_of(nodes[next])) {
+        if (seen[other.node] || !share_heartbeat(start, other.node)) continue;
+        seen[other.node] = true;
+        nodes.push_back(other.node);
       }
     }
     return nodes;
@@ -189,25 +249,23 @@ class Evaluation {
     bool lacks_a_witness = false;
     Duration longest{};
     for (const NodeIndex node : agent) {
-      for (const Plant::Port& port : plant_.ports(node)) {
+      for (const Neighbour& other : neighbours_of(node)) {
         // A switch's own devices notice its failure no sooner than other agents, and must not vouch for it meanwhile.
-        if (share_heartbeat(node, port.to) || plant_.home(port.to) == node) continue;
-        const Verdict& link = links_[port.link];
+        if (share_heartbeat(node, other.node) || plant_.home(other.node) == node) continue;
+        const Verdict& link = other.link;
         // With no heartbeat to go by, every link must say so.
         const bool may_wait = is_awaited(node);
         if ((may_wait || !evidence_.of(node).exists()) && !is_silent(link.condition)) return Condition::healthy;
         lacks_a_witness |= !is_silent(link.condition);
-        if (!has_lease(port.to) || is_starting(port.to, port.link)) continue;
+        if (!has_lease(other.node) || other.is_starting) continue;
         if (!is_silent(link.condition)) {
-          if (is_heard(port.to)) return Condition::healthy;
+          if (is_heard(other.node)) return Condition::healthy;
           continue;
         }
         best = std::min(best, link.condition);
         longest = std::max(longest, now_ - link.since);
         const Testimony& own = evidence_.of(node);
-        const LinkReport* report = own.report_on(port.link);
-        const bool outlived_it = (report != nullptr && report->state == LinkState::silent) ||
-                                 own.sent() > link.since + timers::kHeartbeatEvery;
+        const bool outlived_it = other.is_missed || own.sent() > link.since + timers::kHeartbeatEvery;
         together |= !outlived_it && (may_wait || link.since - own.sent() < timers::kOverdueAfter);
       }
     }
@@ -219,42 +277,47 @@ class Evaluation {
 
   void find_missed_agents() {
     std::vector<bool> seen(missed_.size());
+    const auto look_at = [&](NodeIndex end) {
+      if (seen[end]) return;
+      const std::vector<NodeIndex> agent = agent_of(end, seen);
+      const Condition condition = missed(agent);
+      for (const NodeIndex node : agent) missed_[node] = condition;
+    };
     for (const LinkIndex link : judged_links_) {
-      if (!is_silent(links_[link].condition)) continue;
-      for (const NodeIndex end : {plant_.links()[link].a, plant_.links()[link].b}) {
-        if (seen[end]) continue;
-        const std::vector<NodeIndex> agent = agent_of(end, seen);
-        const Condition condition = missed(agent);
-        for (const NodeIndex node : agent) missed_[node] = condition;
-      }
+      if (is_silent(links_[link].condition))
+        std::ranges::for_each(std::array{plant_.links()[link].a, plant_.links()[link].b}, look_at);
     }
+    if (passive_ == nullptr) return;
+    for (const KnownWay* way : passive_->words.unwell()) std::ranges::for_each(way->ends, look_at);
   }
 
   [[nodiscard]] bool is_alive(NodeIndex node) const { return is_heard(node) && !is_silent(missed_[node]); }
 
-  // For each node, the best way to it from one that is alive. A way is as bad as its worst silence.
-  void find_ways() {
+  // For each node, the best path to it from one that is alive. A path is as bad as its worst silence.
+  void find_paths() {
     std::vector<NodeIndex> pending;
-    for (NodeIndex node = 0; node < ways_.size(); ++node) {
+    for (NodeIndex node = 0; node < paths_.size(); ++node) {
       if (is_alive(node)) {
-        ways_[node] = Condition::healthy;
-      } else {
+        paths_[node] = Condition::healthy;
+      } else if (has_agent(node)) {
         pending.push_back(node);
       }
     }
     all_alive_ = pending.empty();
+    if (passive_ != nullptr) not_alive_ = pending;
     for (std::size_t next = 0; next < pending.size(); ++next) {
       const NodeIndex node = pending[next];
-      const std::optional<Condition> before = ways_[node];
-      for (const Plant::Port& port : plant_.ports(node)) {
-        const Condition link = silence_of(links_[port.link].condition);
-        if (!ways_[port.to] || (!is_silent(link) && is_starting(port.to, port.link))) continue;
-        const Condition way = std::max({*ways_[port.to], link, missed_[node]});
-        ways_[node] = std::min(way, ways_[node].value_or(way));
+      const std::optional<Condition> before = paths_[node];
+      const auto neighbours = neighbours_of(node);
+      for (const Neighbour& other : neighbours) {
+        const Condition link = silence_of(other.link.condition);
+        if (!paths_[other.node] || (!is_silent(link) && other.is_starting)) continue;
+        const Condition path = std::max({*paths_[other.node], link, missed_[node]});
+        paths_[node] = std::min(path, paths_[node].value_or(path));
       }
-      if (ways_[node] == before) continue;
-      for (const Plant::Port& port : plant_.ports(node)) {
-        if (!ways_[port.to] || *ways_[port.to] > *ways_[node]) pending.push_back(port.to);
+      if (paths_[node] == before) continue;
+      for (const Neighbour& other : neighbours) {
+        if (!paths_[other.node] || *paths_[other.node] > *paths_[node]) pending.push_back(other.node);
       }
     }
   }
@@ -265,8 +328,8 @@ class Evaluation {
   }
 
   void list_last_words() {
-    for (NodeIndex node = 0; node < ways_.size(); ++node) {
-      if (!plant_.has_part(node_part(node)) || plant_.nodes()[node].kind == NodeKind::device || is_new(node)) continue;
+    for (NodeIndex node = 0; node < paths_.size(); ++node) {
+      if (!plant_.has_part(node_part(node)) || !has_agent(node) || plant_.home(node) != node || is_new(node)) continue;
       ++plant_size_;
       const Testimony& last = evidence_.of(node);
       if (!is_heard(node)) last_words_.push_back(last.sent());
@@ -311,6 +374,43 @@ class Evaluation {
     return silence_of(link.condition) > own.condition ? link : own;
   }
 
+  // Nobody can witness it or its cable. It is no better than its switch, or than the best of its hosts.
+  [[nodiscard]] Verdict judge_hosted_device(NodeIndex device) const {
+    std::optional<Verdict> best;
+    for (const NodeIndex host : plant_.nodes()[device].hosts) {
+      const Verdict own = judge_node(host);
+      if (!best || own.condition < best->condition) best = own;
+    }
+    const Verdict link = best_link(device);
+    return !best || silence_of(link.condition) > best->condition ? link : *best;
+  }
+
+  void judge_passive_parts() {
+    absl::btree_map<NodeIndex, Verdict> lost;
+    for (const NodeIndex node : not_alive_) {
+      const Verdict own = judge_silent_node(node);
+      if (is_silent(own.condition) && plant_.has_part(node_part(node))) lost.emplace(node, own);
+    }
+    passive_verdicts_ = judge_passive(*passive_, evidence_, present_, unwell_passive_parts_, lost, now_);
+    for (const auto& [part, verdict] : passive_verdicts_.parts) {
+      if (!is_link_part(part)) continue;
+      const LinkIndex link = index_of_part(part);
+      judged_links_.push_back(link);
+      links_[link] = verdict;
+      of_note_[plant_.links()[link].a] = of_note_[plant_.links()[link].b] = true;
+    }
+  }
+
+  // An agent that is out of touch works on until its ways fall silent, and no link's verdict has that date.
+  [[nodiscard]] PlantTime last_sign_of_life(NodeIndex node, PlantTime heard) const {
+    if (passive_ == nullptr) return heard;
+    for (const KnownWay* way : passive_->words.ways().on(node_part(node))) {
+      const WayWord& word = passive_->words.of(*way);
+      if (word.is_silent() && way->settled_uses > 0) heard = std::max(heard, word.since);
+    }
+    return heard;
+  }
+
   [[nodiscard]] Verdict judge_silent_node(NodeIndex node) const {
     const Verdict was = present(node_part(node));
     const Testimony& last = evidence_.of(node);
@@ -328,33 +428,37 @@ class Evaluation {
     // So too while it may only be on its way here, after the controller that relayed it has gone.
     const bool may_wait =
         (evidence_.may_be_in_line(node, now_) || may_be_changing_controller(node)) && !is_silent(was.condition);
-    const Condition way = is_informed() && !island && !may_wait ? ways_[node].value_or(missed_[node]) : missed_[node];
-    if (is_silent(way)) {
+    const Condition path = is_informed() && !island && !may_wait ? paths_[node].value_or(missed_[node]) : missed_[node];
+    if (is_silent(path)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
-      return {std::max(floor, std::min(way, condition_after(silence))), since};
+      return {std::max(floor, std::min(path, condition_after(silence))), last_sign_of_life(node, since)};
     }
     if (has_lease(node)) return {Condition::healthy, now_};
-    const bool reached = ways_[node] == Condition::healthy;
+    const bool reached = paths_[node] == Condition::healthy;
     if (silence < timers::kLease || evidence_.may_be_in_line(node, now_) ||
         (was.condition == Condition::failed && !reached))
       return was;
 
     const bool has_witness =
-        std::ranges::any_of(plant_.ports(node), [&](const auto& port) { return is_heard(port.to); });
-    const bool unheard = (island || !ways_[node]) && !has_witness && !is_new(node);
+        std::ranges::any_of(neighbours_of(node), [&](const Neighbour& other) { return is_heard(other.node); });
+    const bool unheard = (island || !paths_[node]) && !has_witness && !is_new(node);
     return {unheard ? Condition::unheard : Condition::unreachable, since};
   }
 
   const Plant& plant_;
+  const PassiveEvidence* passive_;
   const Evidence& evidence_;
   const SharedVector<Health>& present_;
   PlantTime now_;
   std::vector<Verdict> links_;
-  std::vector<LinkIndex> judged_links_;         // the others are healthy
-  std::vector<bool> of_note_;                   // by node: it is not healthy, or one of its links was judged
-  std::vector<Condition> missed_;               // by node
-  std::vector<std::optional<Condition>> ways_;  // by node; nothing if there is no way at all
+  std::vector<LinkIndex> judged_links_;          // the others are healthy
+  std::vector<bool> of_note_;                    // by node: it is not healthy, or one of its links was judged
+  std::vector<Condition> missed_;                // by node
+  std::vector<std::optional<Condition>> paths_;  // by node; nothing if there is no path at all
   bool all_alive_ = false;
+  std::vector<NodeIndex> not_alive_;  // these three only in a plant with segments
+  std::vector<PartIndex> unwell_passive_parts_;
+  PassiveVerdicts passive_verdicts_;
   std::ptrdiff_t plant_size_ = 0;                                 // in switches and edge nodes
   std::vector<PlantTime> last_words_;                             // of those that are not heard, ascending
   absl::flat_hash_map<std::uint32_t, PlantTime> newest_through_;  // by controller
@@ -363,8 +467,8 @@ class Evaluation {
 }  // namespace
 
 ledger::SetHealth judge(const Plant& plant, const Evidence& evidence, const SharedVector<Health>& present,
-                        PlantTime now) {
-  return Evaluation(plant, evidence, present, now).verdicts();
+                        PlantTime now, const PassiveEvidence* passive) {
+  return Evaluation(plant, evidence, present, now, passive).verdicts();
 }
 
 }  // namespace hollowmere::health

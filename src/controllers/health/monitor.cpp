@@ -82,33 +82,7 @@ void Monitor::relay(HostTime now) {
 
 void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports) {
   next_ruling_ = at.now;
-  const PlantTime now = *clock_.read(at.now);
-  const auto has_chains_out = [&](const protocol::LinkReport& report) {
-    if (report.state != protocol::LinkState::silent || !at.tables->plant->has_part(link_part(report.link)))
-      return false;
-    const Health& health = at.tables->health[link_part(report.link)];
-    return health.condition != Condition::failed || now - plant_time(health.since_us) < timers::kPromise;
-  };
-  out_.hurry |= !leads(at) && std::ranges::any_of(reports, has_chains_out);
-  for (const protocol::LinkReport& report : reports) {
-    if (has_chains_out(report) && !is_silent(at.tables->health[link_part(report.link)].condition))
-      alarms_.try_emplace(report.link, now);
-  }
-}
-
-// One that the leader has not shared within the two seconds must not hold up the plant.
-void Monitor::drop_settled_alarms(const ledger::Tables& tables, PlantTime now) {
-  absl::erase_if(alarms_, [&](const auto& alarm) {
-    const LinkIndex link = alarm.first;
-    if (!tables.plant->has_part(link_part(link)) || is_silent(tables.health[link_part(link)].condition)) return true;
-    const auto reports_it = [&](NodeIndex end) {
-      const protocol::LinkReport* report = evidence_.of(end).report_on(link);
-      return report != nullptr && report->state == protocol::LinkState::silent &&
-             now - evidence_.of(end).sent() < timers::kLease;
-    };
-    return std::chrono::abs(now - alarm.second) >= timers::kPromise ||
-           !(reports_it(tables.plant->links()[link].a) || reports_it(tables.plant->links()[link].b));
-  });
+  out_.hurry |= alarms_.note(*at.tables, reports, *clock_.read(at.now)) && !leads(at);
 }
 
 bool Monitor::is_alarmed(HostTime now) const {
@@ -117,9 +91,10 @@ bool Monitor::is_alarmed(HostTime now) const {
 
 bool Monitor::doubts(const Plant& plant, const Grant& grant, HostTime now) const {
   const std::optional<PlantTime> plant_now = clock_.read(now);
+  if (alarms_.concern(plant, grant)) return true;
   return plant_now && any_part(plant, grant, [&](PartIndex part) {
            const std::uint32_t index = index_of_part(part);
-           if (is_link_part(part)) return alarms_.contains(index);
+           if (is_link_part(part) || plant.is_passive(index) || plant.is_hosted(index)) return false;
            return evidence_.awaits(index, *plant_now) && evidence_.of(index).sent() < evidence_.roll_called();
          });
 }
@@ -214,7 +189,7 @@ void Monitor::work(const Situation& at) {
     if (gap < -timers::kHeartbeatEvery) evidence_ = {};
     if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery || is_deaf_leader(at)) evidence_.call_roll(*now);
     if (gap >= timers::kOverdueAfter && at.tables->chains.size() > 0) back_at_ = at.now;
-    drop_settled_alarms(*at.tables, *now);
+    alarms_.drop_settled(*at.tables, evidence_, *now);
     // One that only rejoins a working group has upset nobody.
     if (leads(at) && at.now - back_at_ < timers::kLease) alarm_delay_.expect_stalls(*now);
   }
@@ -230,19 +205,51 @@ void Monitor::work(const Situation& at) {
     if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at)});
     if (is_news && peers_[member].heard != kLongAgo) pong(at, member);
   }
+  const std::uint64_t plant_version = std::exchange(plant_version_, at.tables->plant_version);
+  if (plant_version != 0 && plant_version != plant_version_) plant_changed_at_ = at.now;
+  if (!leads(at)) ways_in_use_.reset();
   if (at.now >= held_until_) next_ruling_ = std::exchange(held_until_, host_time(kNever));
   if (leads(at) && now && !ruling_ && !clock_.is_in_doubt() && (is_news || at.now >= next_ruling_)) rule(at, *now);
+}
+
+void Monitor::on_change(const Chain* before, const Chain* after) {
+  if (ways_in_use_) ways_in_use_->follow(before, after);
+}
+
+const WaysInUse& Monitor::ways_in_use(const ledger::Tables& tables) {
+  if (!ways_in_use_ || &ways_in_use_->plant() != tables.plant.get()) {
+    ways_in_use_ = std::make_unique<WaysInUse>(tables.plant);
+    tables.chains.for_each([&](const ChainPtr& chain) { ways_in_use_->follow(nullptr, chain.get()); });
+  }
+  return *ways_in_use_;
+}
+
+ledger::SetHealth Monitor::judge_parts(const Situation& at, PlantTime now) {
+  const ledger::Tables& tables = *at.tables;
+  held_until_ = host_time(kNever);
+  const auto judge_again_at = [&](std::optional<PlantTime> due) {
+    if (due) held_until_ = std::min(held_until_, at.now + (*due - now));
+  };
+  ledger::SetHealth set;
+  if (tables.plant->has_segments()) {
+    const WayWords words(ways_in_use(tables), evidence_, now, alarm_delay_.at(now));
+    const PassiveEvidence passive{words, tables.bad_ways, at.now - plant_changed_at_ < timers::kLease};
+    set = judge(*tables.plant, evidence_, tables.health, now, &passive);
+    judge_again_at(words.next_ripe());
+  } else {
+    set = judge(*tables.plant, evidence_, tables.health, now);
+  }
+  judge_again_at(alarm_delay_.hold_back(set, tables.health, now));
+  return set;
 }
 
 void Monitor::rule(const Situation& at, PlantTime now) {
   next_ruling_ = at.now + timers::kHeartbeatEvery / 2;
   const Plant& plant = *at.tables->plant;
-  ledger::SetHealth set = judge(plant, evidence_, at.tables->health, now);
-  const std::optional<PlantTime> due = alarm_delay_.hold_back(set, at.tables->health, now);
-  held_until_ = due ? at.now + (*due - now) : host_time(kNever);
+  ledger::SetHealth set = judge_parts(at, now);
   set.programs = judge_programs(plant, evidence_, *at.tables->programs, now, starting_grants(*at.tables));
   set.suspects = judge_deaths(*at.tables, evidence_, set.programs, now);
-  if (set.verdicts.empty() && set.programs.empty() && set.suspects.empty()) return;
+  if (set.verdicts.empty() && set.ways.empty() && set.programs.empty() && set.suspects.empty()) return;
   std::vector<VerdictRecord> records;
   records.reserve(set.verdicts.size());
   for (const auto& verdict : set.verdicts) records.push_back(record_of(verdict, plant, evidence_, now));

@@ -4,16 +4,19 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "health/alarm_delay.h"
+#include "health/alarms.h"
 #include "health/evidence.h"
 #include "health/peer_messages.h"
 #include "health/verdict_log.h"
 #include "health/wall_clocks.h"
+#include "health/ways_in_use.h"
 #include "ledger/command_log.h"
 #include "ledger/tables.h"
 #include "replica/replica.h"
@@ -57,6 +60,10 @@ class Monitor {
   void work(const Situation& at);
   // When `work` has a verdict to give though nothing else happens.
   [[nodiscard]] HostTime next_work() const { return held_until_; }
+  // The leader follows which ways the grants take.
+  void on_change(const Chain* before, const Chain* after);
+  // Call it for a snapshot too.
+  void on_new_plant() { ways_in_use_.reset(); }
   // The ledger has begun a new history.
   void forget_evidence() {
     evidence_ = {};
@@ -117,9 +124,10 @@ class Monitor {
   [[nodiscard]] bool lacks_relay(const protocol::Heartbeat& heartbeat, HostTime now) const;
   void relay(HostTime now);
   void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
-  void drop_settled_alarms(const ledger::Tables& tables, PlantTime now);
   void watch_clock(HostTime now);
   void keep_time(const Situation& at);
+  const WaysInUse& ways_in_use(const ledger::Tables& tables);
+  ledger::SetHealth judge_parts(const Situation& at, PlantTime now);
   void rule(const Situation& at, PlantTime now);
 
   replica::Member self_;
@@ -128,7 +136,10 @@ class Monitor {
   WallClocks wall_clocks_;
   Evidence evidence_;
   AlarmDelay alarm_delay_;
-  absl::flat_hash_map<LinkIndex, PlantTime> alarms_;  // when each was first heard of
+  Alarms alarms_;
+  std::unique_ptr<WaysInUse> ways_in_use_;  // only while it leads
+  std::uint64_t plant_version_ = 0;
+  HostTime plant_changed_at_ = kLongAgo;
   HostTime held_until_ = host_time(kNever);
   std::vector<Peer> peers_;
   std::deque<Mark> marks_;                         // oldest first

@@ -65,6 +65,7 @@ planner::Planner planner_for(const ledger::Tables& tables) {
     for (const GrantPtr& rest : rest_of_old_room(chain.get())) updates.push_back({rest, true});
   });
   planner.set_attached(tables.programs);
+  planner.set_closed_ways(tables.closed_ways());
   follow_all(planner, updates);
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
     if (!tables.health[part].takes_grants()) planner.set_open(part, false);

@@ -178,7 +178,7 @@ void Pool::on_changes(std::span<const ledger::StatusChange> changes) {
 void Pool::on_parts(std::span<const PartIndex> parts) {
   view_ = nullptr;
   if (parts.empty()) return;
-  task::SetOpen set{.programs = ledger_->tables().programs};
+  task::SetOpen set{.programs = ledger_->tables().programs, .closed_ways = ledger_->tables().closed_ways()};
   for (const PartIndex part : parts) set.parts.emplace_back(part, ledger_->tables().health[part].takes_grants());
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
     if (threads_[worker].loaded) tasks_[worker].emplace_back(set);

@@ -12,6 +12,7 @@ std::optional<Finished> Worker::run(Task task) {
                  [&](const task::SetOpen& set) {
                    for (const auto& [part, open] : set.parts) planner_->set_open(part, open);
                    planner_->set_attached(set.programs);
+                   planner_->set_closed_ways(set.closed_ways);
                  },
                  [&](const task::Run& job) { finished = run_job(job); }},
       task);

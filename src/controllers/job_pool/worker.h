@@ -27,6 +27,7 @@ using Updates = std::shared_ptr<const std::vector<Update>>;
 struct SetOpen {
   std::vector<std::pair<PartIndex, bool>> parts;
   AttachedProgramsPtr programs;
+  std::vector<Way> closed_ways;
 };
 
 struct Run {

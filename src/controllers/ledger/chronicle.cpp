@@ -42,11 +42,11 @@ std::vector<NodeIndex> edge_nodes_of(const Holding* holding) {
 // Of the parts and programs that take no grants. A node explains the links around it, and the programs on it.
 std::optional<Displacement> worst_on(const Tables& tables, const Grant& grant) {
   const auto badness = [&](PartIndex part) {
-    const Health& health = tables.health[part];
+    const Health health = tables.health_on(grant, part);
     return std::tuple(is_silent(health.condition), !health.takes_grants(), !is_link_part(part), health.condition);
   };
   const PartIndex worst = std::ranges::max(parts_on(*tables.plant, grant), {}, badness);
-  const Health& health = tables.health[worst];
+  const Health health = tables.health_on(grant, worst);
   for (const ProgramUse& use : grant.programs) {
     if (!grant.attached || is_silent(health.condition) || tables.programs->serves(use.node, use.program, grant.chain))
       continue;

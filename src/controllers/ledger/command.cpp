@@ -20,6 +20,7 @@ std::vector<PartIndex> parts_changed_by(const Command& command, const Plant& pla
   std::vector<PartIndex> parts;
   if (const auto* set = std::get_if<SetHealth>(&command.action)) {
     for (const SetHealth::Verdict& verdict : set->verdicts) parts.push_back(verdict.part);
+    for (const BadWay& bad : set->ways) parts.push_back(link_part(bad.link));
     for (const AttachedProgram& program : set->programs) parts.push_back(node_part(program.node));
     for (const Suspect& suspect : set->suspects) {
       for (const Death& death : suspect.deaths) parts.push_back(node_part(death.node));

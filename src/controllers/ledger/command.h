@@ -10,6 +10,7 @@
 
 #include "base/tags.h"
 #include "ledger/access.h"
+#include "ledger/bad_way.h"
 #include "ledger/below_promise.h"
 #include "model/attached.h"
 #include "model/chain.h"
@@ -148,7 +149,8 @@ struct SetHealth {
   std::vector<Verdict> verdicts;
   std::vector<AttachedProgram> programs;
   std::vector<Suspect> suspects;
-  TAGS(verdicts = 1, programs = 2, suspects = 3);
+  std::vector<BadWay> ways;  // a healthy one is bad no more
+  TAGS(verdicts = 1, programs = 2, suspects = 3, ways = 4);
 };
 
 struct SetMode {

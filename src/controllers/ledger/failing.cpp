@@ -29,7 +29,7 @@ bool has_failing_program(const Tables& tables, const Holding& holding, const Wal
 
 bool is_dead(const Tables& tables, const Holding& holding, const WalkedHop& hop) {
   const PartIndex part = part_of(hop.resource);
-  return has_failing_program(tables, holding, hop) || is_silent(tables.health[part].condition) ||
+  return has_failing_program(tables, holding, hop) || is_silent(tables.health_on(*holding.grant, part).condition) ||
          (hop.is_job() && is_silent(tables.health_of(part, program_key(*holding.spec, hop.stage())).condition));
 }
 

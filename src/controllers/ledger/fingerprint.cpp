@@ -61,6 +61,8 @@ std::uint64_t fingerprint(const Tables& tables) {
            tables.openings, tables.reliefs, tables.feature_version, tables.nominations.size(), tables.retired.size(),
            tables.decisions.size(), tables.ended.size(), tables.history.count);
   tables.health.for_each([&](const Health& health) { hash.add(health.condition, health.mode, health.since_us); });
+  for (const BadWay& bad : tables.bad_ways)
+    hash.add(bad.way.first, bad.way.last, bad.way.tree, bad.condition, bad.since_us);
   tables.addresses.for_each([&](const std::string& address) { hash.add(address); });
   for (const Token& token : tables.access->tokens) hash.add(token.sha256, token.role);
   for (const RevokedKey& key : tables.access->revoked) hash.add(key.sha256);

@@ -234,6 +234,7 @@ Tables Ledger::frozen_tables() {
           {tables_.ended_changes[0].freeze(), tables_.ended_changes[1].freeze()},
           tables_.past_their_condition,
           tables_.agent_keys.freeze(),
+          tables_.bad_ways,
           tables_.last_statuses.freeze()};
 }
 

@@ -19,7 +19,8 @@ namespace hollowmere::ledger {
 namespace {
 
 Displacement failure_of(const Tables& tables, const Ranked& ranked) {
-  const Micros since_us = tables.health_of(ranked.worst_part, ranked.worst_program).since_us;
+  const Micros since_us = ranked.worst_program ? tables.health_of(ranked.worst_part, ranked.worst_program).since_us
+                                               : tables.health_on(*ranked.holding->grant, ranked.worst_part).since_us;
   Displacement failure{ranked.worst_part, since_us, ranked.worst_program,
                        std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
   any_part(*tables.plant, *ranked.holding->grant, [&](PartIndex part) {
@@ -204,7 +205,10 @@ void explain_displacement(const Tables& tables, const Roster& roster, Version& v
   if (!named.program && worst.grade != Grade::stranded) named.cause = cause_of_silence(tables, named.cause);
   Refusal trouble{.reason = reason, .part = named.cause};
   const char* fate = worst.worst_program ? "has gone" : reason == Reason::path_failed ? "has failed" : "is not heard";
-  trouble.message = fmt::format("{} on its path {}", describe(*tables.plant, *version.spec, named), fate);
+  const bool is_only_its_way = is_link_part(named.cause) && is_silent(tables.health_of(named).condition) &&
+                               !is_silent(tables.health[named.cause].condition);
+  trouble.message = fmt::format("{}{} on its path {}", is_only_its_way ? "the way over " : "",
+                                describe(*tables.plant, *version.spec, named), fate);
   version.trouble = std::make_shared<const Refusal>(std::move(trouble));
 }
 
@@ -271,11 +275,12 @@ void note_health(const Tables& tables, const Roster& roster, Version& version) {
   const auto carrier = std::ranges::find_if(roster.grants, &Ranked::delivers);
   const Ranked& best = carrier != roster.grants.end() ? *carrier : roster.grants[0];
   version.without = ends_lacking(tables, best);
-  if (tables.closed_parts == 0) return;
+  if (tables.is_all_open()) return;
   if (best.grade == Grade::degraded && !best.worst_program) version.degraded = index_of_part(best.worst_part);
   const Holding& in_use = best.fallback != nullptr ? *best.fallback : *best.holding;
   version.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
-    return !is_link_part(part) && tables.health[part].condition != Condition::unheard;
+    return !is_link_part(part) && !tables.plant->is_passive(index_of_part(part)) &&
+           tables.health[part].condition != Condition::unheard;
   });
   if (version.state == State::displaced)
     version.unheard |=

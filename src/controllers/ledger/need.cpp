@@ -40,7 +40,7 @@ Condition verdict_on(const Tables& tables, const Version& version, const Roster&
   // The failure that displaced it may be over, and its repair held up by another that has only just begun.
   const auto is_doubted = [&](const Ranked& ranked) {
     return any_part(*tables.plant, *ranked.holding->grant,
-                    [&](PartIndex part) { return awaits_verdict(tables.health[part]); });
+                    [&](PartIndex part) { return awaits_verdict(tables.health_on(*ranked.holding->grant, part)); });
   };
   if (is_over && std::ranges::any_of(roster.grants, is_doubted)) return Condition::down;
   const bool in_doubt = (version.displacement && awaits_verdict(tables.health_of(*version.displacement))) ||
@@ -107,9 +107,9 @@ std::optional<Need> present_need(const Tables& tables, const Version& version) {
                ? std::optional(Need{Need::readmission})
                : std::nullopt;
   }
-  if (tables.closed_parts == 0 && version.state != State::displaced && !version.spec->standby &&
-      !version.spec->attached && !version.protection_missing && !version.grants.front().grant->cuts_frames &&
-      version.without.empty() && version.grants.front().flaw == Flaw::none) {
+  if (tables.is_all_open() && version.state != State::displaced && !version.spec->standby && !version.spec->attached &&
+      !version.protection_missing && !version.grants.front().grant->cuts_frames && version.without.empty() &&
+      version.grants.front().flaw == Flaw::none) {
     return std::nullopt;
   }
   const Roster roster(tables, version);

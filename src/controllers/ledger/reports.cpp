@@ -26,7 +26,9 @@ bool is_news(const Tables& tables, const Chain& chain, const Checked& checked) {
   const auto holding = std::ranges::find(chain.grants, checked.grant, &Holding::id);
   if (holding == chain.grants.end() || holding->phase == Phase::draining) return false;
   // Frames that a bad path loses say nothing against the spec.
-  const auto is_unwell = [&](PartIndex part) { return tables.health[part].condition > Condition::held; };
+  const auto is_unwell = [&](PartIndex part) {
+    return tables.health_on(*holding->grant, part).condition > Condition::held;
+  };
   const bool blames_path = checked.finding == Finding::failed && checked.check.kind == Check::arrival &&
                            any_part(*tables.plant, *holding->grant, is_unwell);
   return !blames_path && Checklist(holding->checklist).note(checked.check, checked.finding);

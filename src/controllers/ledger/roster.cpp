@@ -44,8 +44,11 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
-    Grade grade = grade_of(tables.health[part], holding.phase);
+    Grade grade = grade_of(tables.health_on(*holding.grant, part), holding.phase);
     if (grade == Grade::degraded && is_in_vain(tables, holding, part)) grade = Grade::failed;
+    // Nothing tells whether a stretch still gets over a doubted link. So its chain leaves if it can, and else stays.
+    if (tables.health[part].condition == Condition::doubted && is_link_part(part))
+      grade = std::max(grade, Grade::degraded);
     if (may_have_dropped_grants(tables, part)) grade = std::max(grade, Grade::evacuated);
     if (grade > worst ||
         (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
@@ -54,7 +57,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
     }
     return false;
   };
-  if (tables.closed_parts > 0) any_part(plant, *holding.grant, weigh);
+  if (!tables.is_all_open()) any_part(plant, *holding.grant, weigh);
   Ranked ranked{&holding, worst, worst, worst_part};
   for (const ProgramUse& use : called_programs(*holding.grant)) {
     const Grade grade = tables.programs->is_in_doubt(use.node, use.program, holding.grant->chain)
@@ -67,7 +70,7 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
 
 // To one grant, a node on which its program has gone is as silent as a dead one.
 bool is_silent_to(const Tables& tables, const Grant& grant, PartIndex part) {
-  return is_silent(tables.health[part].condition) ||
+  return is_silent(tables.health_on(grant, part).condition) ||
          std::ranges::any_of(called_programs(grant), [&](const ProgramUse& use) {
            return node_part(use.node) == part && is_silent(tables.health_of(part, use.program).condition);
          });
@@ -133,7 +136,7 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
     return Trigger::none;
   const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
   const auto broken = std::ranges::find_if(grant.grant->hops, [&](const Hop& hop) {
-    return is_silent(tables.health[part_of(hop.resource)].condition) ||
+    return is_silent(tables.health_on(*grant.grant, part_of(hop.resource)).condition) ||
            is_silent_to(tables, *grant.grant, far_end(hop));
   });
   if (broken == grant.grant->hops.end()) return Trigger::none;
@@ -153,7 +156,7 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
 Remnant remnant_of(const Tables& tables, const Holding& holding) {
   const Plant& plant = *tables.plant;
   const Spec& spec = *holding.spec;
-  const auto is_dead = [&](PartIndex part) { return is_silent(tables.health[part].condition); };
+  const auto is_dead = [&](PartIndex part) { return is_silent(tables.health_on(*holding.grant, part).condition); };
   return remnant_of(plant, spec, *holding.grant, [&](const WalkedHop& hop) {
     const PartIndex part = part_of(hop.resource);
     // A program that has gone takes no other stage of its node with it.

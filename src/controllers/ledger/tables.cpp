@@ -42,10 +42,11 @@ struct Head {
   std::vector<ChangePtr> notable_changes;
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   std::vector<ShortKey> agent_keys;
+  std::vector<BadWay> bad_ways;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
        inherited = 100, in_pages = 101, open_changes = 112, plain_changes = 113, notable_changes = 114,
-       past_their_condition = 111, agent_keys = 102);
+       past_their_condition = 111, agent_keys = 102, bad_ways = 130);
 };
 
 // Of a Head or of Tables.
@@ -53,7 +54,7 @@ template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
                   self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
-                  self.wall_us, self.inherited, self.past_their_condition);
+                  self.wall_us, self.inherited, self.past_their_condition, self.bad_ways);
 }
 
 template <class T>
@@ -253,9 +254,37 @@ Health Tables::health_of(PartIndex part, std::optional<ProgramKey> program) cons
                           : Health{.condition = Condition::failed, .since_us = time_us};
 }
 
+Health Tables::health_of(const Displacement& failure) const {
+  Health worst = health_of(failure.cause, failure.program);
+  for (const BadWay& bad : bad_ways) {
+    if (link_part(bad.link) == failure.cause && bad.since_us == failure.since_us && bad.condition > worst.condition)
+      worst = {bad.condition, worst.mode, bad.since_us};
+  }
+  return worst;
+}
+
+Health Tables::health_of_link_on(const Grant& grant, LinkIndex link) const {
+  Health worst = health[link_part(link)];
+  const auto is_on_it = [&](const Hop& hop) { return part_of(hop.resource) == link_part(link); };
+  for (const Segment& segment : segments_of(grant.hops)) {
+    const auto way = std::ranges::any_of(segment.hops, is_on_it) ? way_of(*plant, segment) : std::nullopt;
+    const BadWay* bad = way ? find_bad_way(bad_ways, undirected(*way)) : nullptr;
+    if (bad != nullptr && bad->link == link && bad->condition > worst.condition)
+      worst = {bad->condition, worst.mode, bad->since_us};
+  }
+  return worst;
+}
+
+std::vector<Way> Tables::closed_ways() const {
+  std::vector<Way> ways(bad_ways.size());
+  std::ranges::transform(bad_ways, ways.begin(), &BadWay::way);
+  return ways;
+}
+
 bool Tables::takes_grant(const Grant& grant) const {
   if (!programs->can_run(grant) || (plant->has_segments() && !keeps_to_ways(*plant, grant))) return false;
-  return closed_parts == 0 || !any_part(*plant, grant, [&](PartIndex part) { return !health[part].takes_grants(); });
+  return is_all_open() ||
+         !any_part(*plant, grant, [&](PartIndex part) { return !health_on(grant, part).takes_grants(); });
 }
 
 // Newest first, since most are asked for just after they have ended.

@@ -74,6 +74,7 @@ struct Tables {
   // The last requests whose own moves have taken the ledger past the revision that they name; oldest first.
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   SharedVector<ShortKey> agent_keys;  // by node, as far as any has one: whose certificate has vouched for its address
+  std::vector<BadWay> bad_ways;       // ascending
 
   // The last status of each spec that has been replaced, and the first that tells of each abort, by the hash of the
   // chain's id. A retry that waits is answered from these when the revisions are gone, as after a restart.
@@ -100,9 +101,15 @@ struct Tables {
   void set_health(PartIndex part, const Health& value);
   // Of a node or a link, or of one stage's program on a node.
   [[nodiscard]] Health health_of(PartIndex part, std::optional<ProgramKey> program) const;
-  [[nodiscard]] Health health_of(const Displacement& failure) const {
-    return health_of(failure.cause, failure.program);
+  [[nodiscard]] Health health_of(const Displacement& failure) const;
+  // Of one of the grant's parts, which may stand for a bad way that the grant takes.
+  [[nodiscard]] Health health_on(const Grant& grant, PartIndex part) const {
+    return bad_ways.empty() || !is_link_part(part) ? health[part] : health_of_link_on(grant, index_of_part(part));
   }
+  [[nodiscard]] Health health_of_link_on(const Grant& grant, LinkIndex link) const;
+  [[nodiscard]] std::vector<Way> closed_ways() const;
+  // Every part and every way takes grants.
+  [[nodiscard]] bool is_all_open() const { return closed_parts == 0 && bad_ways.empty(); }
   [[nodiscard]] bool takes_grant(const Grant& grant) const;
   // Null if it is not among the recent ones, or for the second not among those and the open ones.
   [[nodiscard]] ChangePtr find_ended_change(ChangeId id) const;

@@ -10,6 +10,15 @@
 #include "model/protection.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+void set_way_health(std::vector<BadWay>& all, const BadWay& verdict) {
+  auto place = std::ranges::lower_bound(all, verdict.way, {}, &BadWay::way);
+  if (place != all.end() && place->way == verdict.way) place = all.erase(place);
+  if (verdict.condition != Condition::healthy) all.insert(place, verdict);
+}
+
+}  // namespace
 
 void Ledger::resettle(const std::vector<PartIndex>& parts) {
   const Revision before = tables_.revision;
@@ -18,7 +27,10 @@ void Ledger::resettle(const std::vector<PartIndex>& parts) {
   const auto is_lost = [&](PartIndex part) {
     const auto programs =
         is_link_part(part) ? std::span<const AttachedProgram>() : tables_.programs->on(index_of_part(part));
-    return tables_.health[part].condition >= Condition::down ||
+    const auto is_lost_way = [&](const BadWay& bad) {
+      return link_part(bad.link) == part && bad.condition >= Condition::down;
+    };
+    return tables_.health[part].condition >= Condition::down || std::ranges::any_of(tables_.bad_ways, is_lost_way) ||
            std::ranges::any_of(programs, [](const AttachedProgram& one) { return one.condition >= Condition::down; });
   };
   if (std::ranges::any_of(parts, is_lost)) free_lost_grants(resettled_);
@@ -43,6 +55,12 @@ Outcome Ledger::run(const SetHealth& set) {
     tables_.set_health(verdict.part, {verdict.condition, tables_.health[verdict.part].mode, verdict.since_us});
     if (verdict.condition <= Condition::held) count_opening();
     changed.push_back(verdict.part);
+  }
+  for (const BadWay& verdict : set.ways) {
+    const bool is_in_plant = plant().has_part(link_part(verdict.link));
+    if (verdict.condition == Condition::healthy) count_opening();
+    if (verdict.condition == Condition::healthy || is_in_plant) set_way_health(tables_.bad_ways, verdict);
+    if (is_in_plant) changed.push_back(link_part(verdict.link));
   }
   for (const AttachedProgram& program : set.programs) {
     if (!plant().has_part(node_part(program.node))) continue;

@@ -33,7 +33,7 @@ constexpr Duration kRestInVain = 2 * timers::kGatherFor;
 // It takes no grant now, but may turn out to work.
 bool is_in_doubt(const Health& health) {
   return health.mode == Mode::open && health.condition != Condition::failed &&
-         (is_silent(health.condition) || is_out_of_touch(health.condition));
+         (health.condition >= Condition::doubted || is_out_of_touch(health.condition));
 }
 
 std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
