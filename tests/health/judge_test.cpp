@@ -58,6 +58,7 @@ class Verdicts : public ::testing::Test {
 
   void beat(NodeIndex home, Duration journey = {}) {
     protocol::LinkReports links{home == sw(home / 3) ? std::vector<NodeIndex>{home, home + 2} : std::vector{home}};
+    links.is_behind = behind.contains(home);
     for (const Plant::Port& port : plant.ports(home)) {
       std::optional<PlantTime> since;
       if (cut.contains(port.link)) since = cut.at(port.link);
@@ -91,6 +92,7 @@ class Verdicts : public ::testing::Test {
   std::map<NodeIndex, PlantTime> dead;
   std::map<LinkIndex, PlantTime> cut;
   std::set<NodeIndex> out_of_touch;
+  std::set<NodeIndex> behind;
   std::map<NodeIndex, std::optional<std::uint32_t>> controllers;  // that the agents subscribe to
   std::map<std::pair<NodeIndex, LinkIndex>, LinkState> says;
 };
@@ -112,6 +114,20 @@ TEST_F(Verdicts, ASilenceIsSuspectThenDownThenFailedByItsAgeAlone) {
   dead.clear();
   pass(10ms);
   EXPECT_TRUE(all_is_well());
+}
+
+TEST_F(Verdicts, AShortSilenceOfAHostThatIsBehindIsNoEvidenceButItsDeathIsFinalInTime) {
+  behind = {edge(0)};
+  pass(10ms);
+  dead[edge(0)] = dead[edge(1)] = now;
+  pass(260ms);
+  EXPECT_EQ(link(edge_link(0)), Condition::healthy);
+  EXPECT_EQ(node(edge(0)), Condition::healthy);
+  EXPECT_EQ(node(edge(1)), Condition::suspect);
+  pass(10ms);
+  EXPECT_EQ(node(edge(0)), Condition::down);
+  pass(630ms);
+  EXPECT_EQ(node(edge(0)), Condition::failed);
 }
 
 TEST_F(Verdicts, AnAgentThatHasYetToHearOfItsNewDeviceDoesNotFailItsCable) {

@@ -96,6 +96,7 @@ class PassiveRig {
   std::set<PartIndex> broken;
   std::set<Way> blocked;  // only in that direction
   std::set<NodeIndex> out_of_touch;
+  std::set<NodeIndex> behind;
   std::map<PartIndex, protocol::LinkState> poor;  // what agents say of the ways over it
   std::set<Way> lossy;
 
@@ -143,7 +144,7 @@ class PassiveRig {
   void run_agent(NodeIndex node) {
     Agent& agent = agents_[node];
     const Duration own_time = now.time_since_epoch() + agent.phase;
-    protocol::LinkReports links{{node}};
+    protocol::LinkReports links{.nodes = {node}, .is_behind = behind.contains(node)};
     bool beats = own_time % timers::kHeartbeatEvery == Duration::zero();
     for (auto& [way, session] : agent.sessions) {
       if (own_time % timers::kTick == Duration::zero()) send_keep_alive(way, session);

@@ -188,6 +188,17 @@ TEST_F(PassiveRing, AHostedDeviceLivesAsLongAsOneOfItsHosts) {
   EXPECT_EQ(rig.node(kCamera), Condition::failed);
 }
 
+TEST_F(PassiveRing, AHostThatIsBehindMayStallUntilItIsDown) {
+  PassiveRig& rig = start();
+  rig.behind = {server(0)};
+  rig.pass(100ms);
+  rig.broken = {node_part(server(0))};
+  rig.pass(250ms);
+  EXPECT_TRUE(rig.all_is_healthy());
+  rig.pass(660ms);
+  EXPECT_EQ(rig.worse_than(Condition::down), rig.broken);
+}
+
 TEST_F(PassiveRing, LosingOnlyTheControllersFailsNothing) {
   PassiveRig& rig = start();
   rig.out_of_touch = {server(0), server(0, 1), server(3)};

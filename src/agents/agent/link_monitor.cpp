@@ -95,6 +95,7 @@ void LinkMonitor::set_backlog(bool has_backlog, Micros now_local) {
 void LinkMonitor::tick(Micros late_us, const Moment& now) {
   note_lateness(now);
   note_stall(late_us);
+  has_news_ |= lost_time_.add(late_us, shared_.tick_us);
   awake_ += shared_.tick_us;
   tick_local_ = now.local;
 }
@@ -187,7 +188,7 @@ Micros LinkMonitor::next_defect(const Moment& now) const {
 }
 
 protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
-  protocol::LinkReports all;
+  protocol::LinkReports all{.is_behind = lost_time_.is_behind()};
   std::ranges::copy_if(nodes_, std::back_inserter(all.nodes),
                        [this](NodeIndex node) { return dataplane_.is_running(node); });
   for (const PortIndex port : active_) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "agent/link_session.h"
+#include "agent/lost_time.h"
 #include "agent/settings.h"
 
 namespace hollowmere::agent {
@@ -88,6 +89,7 @@ class LinkMonitor {
   Micros longest_stall_us_ = 0;  // fading
   Micros awake_ = 0;             // these two at the last tick
   Micros tick_local_ = 0;
+  LostTime lost_time_;
   Micros backlog_since_ = kNever;
   Micros all_read_local_ = -kNever;
   Micros next_look_ = kNever;

@@ -276,6 +276,13 @@ const Probes& probes_of(const Plant& plant) {
   return *trees.probes_;
 }
 
+bool has_witness(const Plant& plant, PartIndex part) {
+  const std::uint32_t index = index_of_part(part);
+  const bool needs_probe = is_link_part(part) ? plant.is_paced(link_resource(index, false))
+                                              : plant.is_passive(index) || plant.is_hosted(index);
+  return !needs_probe || probes_of(plant).pass(part);
+}
+
 std::vector<PartIndex> parts_between_ends(const Plant& plant, std::span<const ResourceIndex> links) {
   std::vector<PartIndex> parts;
   for (const ResourceIndex link : links) {

@@ -40,6 +40,10 @@ class Probes {
 // Chosen at the first call, and kept with the plant. Any thread may call it.
 const Probes& probes_of(const Plant& plant);
 
+// Whether the part's failure would be noticed. That is not so for a hosted device, or for a link or a passive switch
+// that lies on no way between two agents.
+bool has_witness(const Plant& plant, PartIndex part);
+
 // The links and passive switches of a way, in order, without the nodes at its ends.
 std::vector<PartIndex> parts_between_ends(const Plant& plant, std::span<const ResourceIndex> links);
 

@@ -42,7 +42,8 @@ struct LinkReports {
   std::vector<LinkReport> reports;        // of the links that are not up
   std::vector<AttachedProgram> programs;  // on those nodes; with no process if one has just gone
   Micros stall_us = 0;                    // the longest of its host's recent stalls
-  TAGS(nodes = 1, reports = 2, programs = 3, stall_us = 4);
+  bool is_behind = false;                 // its host is short of processor time (agent/lost_time.h)
+  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, stall_us = 4);
 };
 
 }  // namespace hollowmere::protocol

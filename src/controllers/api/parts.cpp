@@ -7,6 +7,8 @@
 
 #include "base/error.h"
 
+#include "model/probes.h"
+
 namespace hollowmere::api {
 namespace {
 
@@ -72,6 +74,7 @@ void add_part(Object& out, const ledger::Tables& tables, PartIndex part) {
       .add("condition", name_of(health.condition))
       .add("mode", name_of(health.mode))
       .add("since_us", health.since_us);
+  if (health.condition == Condition::unwatched || !has_witness(*tables.plant, part)) out.add("watched", false);
 }
 
 void add_resource(Object& out, const Plant& plant, ResourceIndex resource) {

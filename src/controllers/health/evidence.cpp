@@ -155,6 +155,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     }
     last.node = node;
     last.read_at = now;
+    last.is_behind = heartbeat.links.is_behind;
     last.boot = boot;
     last.local_us = heartbeat.local_us;
     last.sent_us = sent_us;

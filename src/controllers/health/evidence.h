@@ -23,6 +23,7 @@ struct Testimony {
   AttachedPrograms programs;
   Micros local_us = 0;      // orders those of one boot, which come by several ways
   bool has_called = false;  // its agent has had a connection to this controller
+  bool is_behind = false;   // its host is short of processor time
   PlantTime read_at;
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
@@ -36,6 +37,12 @@ struct Testimony {
 
 // Suspect, down or failed.
 Condition condition_after(Duration silence);
+
+// Whether a silence of that length between two agents may only be a stall of a host that has said it is behind. Until
+// it is `down` such a stall loses no frame, and repairs would only add to the load.
+inline bool may_be_stall(const Testimony& one, const Testimony& other, Duration silence) {
+  return (one.is_behind || other.is_behind) && silence < timers::kDownAfter;
+}
 
 // All that one controller has heard from the agents, directly or through another.
 class Evidence {

@@ -211,6 +211,8 @@ class Evaluation {
       // The first witness dates a silence, so a verdict is the same whoever hears of it, and however late. That date
       // stands, also if the witness then restarts or its clock steps.
       const PlantTime since = is_silent(was.condition) ? was.since : std::min(plant_time(report->since_us), sent);
+      if (!is_silent(was.condition) && may_be_stall(evidence_.of(end), evidence_.of(other), sent - since))
+        return std::nullopt;
       // A final verdict revokes chains, whose places may be on the nodes that have yet to answer.
       const Condition by_age =
           std::min(condition_after(sent - since), is_informed() ? Condition::failed : Condition::down);
@@ -439,9 +441,9 @@ class Evaluation {
         (was.condition == Condition::failed && !reached))
       return was;
 
-    const bool has_witness =
+    const bool has_neighbour =
         std::ranges::any_of(neighbours_of(node), [&](const Neighbour& other) { return is_heard(other.node); });
-    const bool unheard = (island || !paths_[node]) && !has_witness && !is_new(node);
+    const bool unheard = (island || !paths_[node]) && !has_neighbour && !is_new(node);
     return {unheard ? Condition::unheard : Condition::unreachable, since};
   }
 

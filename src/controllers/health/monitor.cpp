@@ -252,7 +252,9 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   if (set.verdicts.empty() && set.ways.empty() && set.programs.empty() && set.suspects.empty()) return;
   std::vector<VerdictRecord> records;
   records.reserve(set.verdicts.size());
-  for (const auto& verdict : set.verdicts) records.push_back(record_of(verdict, plant, evidence_, now));
+  for (const auto& verdict : set.verdicts)
+    records.push_back(record_of(verdict, plant, evidence_, now, ways_in_use_.get()));
+  for (const auto& verdict : set.ways) records.push_back(record_of_way(verdict, plant, evidence_, now));
   ruling_ = true;
   log_.propose({std::move(set)}, [this, records = std::move(records)](const ledger::CommitResult& result) mutable {
     ruling_ = false;

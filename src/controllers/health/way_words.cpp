@@ -54,6 +54,7 @@ WayWord WayWords::word_of_end(const KnownWay& way, std::size_t end) const {
     const PlantTime since = std::min(plant_time(report->since_us), own.sent());
     // By now the other end knows of the silence too, so its word alone says whether that goes on.
     if (!own.is_heard(now_) && other.is_heard(now_) && other.sent() - since >= timers::kFailAfter) return {};
+    if (may_be_stall(own, other, own.sent() - since)) return {.kind = WayWord::works, .said = since};
     return {WayWord::missed, since, own.sent()};
   }
   if (!own.is_heard(now_)) return {};
