@@ -190,6 +190,19 @@ TEST(Witness, IsNoSlowerAfterASingleStallOrAfterFaults) {
   EXPECT_LT(time_to_notice(rig, kEdge1), 60 * kMs);
 }
 
+TEST(Witness, SaysThatItsHostIsBehindAfterRepeatedStallsAndUntilItHasCaughtUp) {
+  Rig rig;
+  rig.run(50 * kMs);
+  stall(rig, kEdge1, 200 * kMs);
+  rig.run(100 * kMs);
+  EXPECT_FALSE(rig.at(kEdge1).links.is_behind);
+  for (int count = 0; count < 4; ++count) stall(rig, kEdge1, 20 * kMs);
+  EXPECT_TRUE(rig.at(kEdge1).links.is_behind);
+  EXPECT_FALSE(rig.at(kSw1).links.is_behind);
+  rig.run(13 * kSecond);
+  EXPECT_FALSE(rig.at(kEdge1).links.is_behind);
+}
+
 // The last keep-alives wait in the socket, so a witness that went by when it read them would be late by its stall.
 TEST(Witness, DatesASilenceThatItSleptThroughAsEarlyAsLeavesTheAccusedHalfASecond) {
   Rig rig;

@@ -1,0 +1,74 @@
+// What the ledger and the repairs make of verdicts on single ways, and of doubted parts.
+
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+
+namespace hollowmere::repair {
+namespace {
+
+constexpr NodeIndex kCameraSwitch = 6;
+
+// The small plant with passive switches. The camera hangs on a second one, which two trunks join to the first.
+PlantPtr two_trunks() {
+  Layout layout = small_layout();
+  layout.nodes.push_back({"sw-cam", NodeKind::network_switch});
+  for (const NodeIndex node : {kSwitch, kCameraSwitch}) {
+    layout.nodes[node].passive = true;
+    layout.nodes[node].buffer_bytes = 1 << 22;
+  }
+  layout.links[link_to(kCamera)].b = kCameraSwitch;
+  for (const char* id : {"trunk-1", "trunk-2"}) layout.links.push_back({id, kCameraSwitch, kSwitch, 1'000, 1, 125'000});
+  return std::make_shared<const Plant>(std::move(layout));
+}
+
+class BadWays : public RepairTest {
+ protected:
+  BadWays() : RepairTest(two_trunks()) {
+    for (const auto& [edge, id] : {std::pair(kEdgeA, "a"), {kEdgeB, "b"}, {kEdgeC, "c"}}) run_on(edge, id, 5);
+  }
+
+  Way way_from_camera(const std::string& id) {
+    return undirected(*way_of(ledger.plant(), segment_at(ledger.find(id)->grants.back().grant->hops, 0)));
+  }
+  LinkIndex trunk_of(const Way& way) { return index_of_resource(links_of(ledger.plant(), way)[1]); }
+  void judge_way(const Way& way, Condition condition) {
+    leader.apply({SetHealth{.ways = {{way, trunk_of(way), condition, ledger.tables().time_us}}}});
+  }
+};
+
+TEST_F(BadWays, DisplaceOnlyTheirOwnChainsWhichComeBackAfterAFalseAlarm) {
+  const Way way = way_from_camera("a");
+  judge_way(way, Condition::suspect);
+  EXPECT_EQ(state("a"), State::displaced);
+  EXPECT_THAT(reason("a"), ::testing::StartsWith("the way over link trunk-"));
+  for (const char* id : {"b", "c"}) EXPECT_EQ(state(id), State::running);
+  EXPECT_EQ(decode_tables(save_tables(ledger.tables())).bad_ways, ledger.tables().bad_ways);
+  judge_way(way, Condition::healthy);
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_TRUE(ledger.tables().is_all_open());
+}
+
+TEST_F(BadWays, AreAvoidedByTheRepairUntilNoWayIsLeft) {
+  const Way first = way_from_camera("a");
+  judge_way(first, Condition::failed);
+  leader.mend();
+  start("a");
+  ASSERT_EQ(state("a"), State::running);
+  ASSERT_NE(way_from_camera("a"), first);
+  judge_way(way_from_camera("a"), Condition::failed);
+  leader.mend();
+  EXPECT_EQ(state("a"), State::revoked);
+}
+
+TEST_F(BadWays, ADoubtedLinkTakesNoGrantButStopsNoChain) {
+  leader.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::doubted}}}});
+  leader.pass(3 * kSecond);
+  leader.mend();
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_EQ(ledger.find("a")->degraded, link_to(kEdgeA));
+  EXPECT_FALSE(ledger.tables().takes_grant(*ledger.find("a")->grants.front().grant));
+}
+
+}  // namespace
+}  // namespace hollowmere::repair
