@@ -4,10 +4,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "agent/checklist_facts.h"
 #include "agent/clocks.h"
+#include "agent/fold.h"
 #include "agent/hearsay.h"
 #include "agent/link_monitor.h"
 #include "agent/link_notices.h"
@@ -16,6 +18,7 @@
 #include "agent/protection.h"
 #include "agent/shut_out.h"
 #include "agent/stopwatch.h"
+#include "agent/ways.h"
 #include "base/codec.h"
 #include "carrier/mixed_dataplane.h"
 #include "model/timers.h"
@@ -78,6 +81,7 @@ class Agent::Parts final : private dataplane::Listener {
       output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", controller, error.what()));
       session.failed(controller, host_time(now_.local));
     }
+    if (ways.take_change() && slice_) configure();
   }
 
   void on_fault(const Fault& fault) {
@@ -112,7 +116,7 @@ class Agent::Parts final : private dataplane::Listener {
     for (const carrier::PortUse& use : report.port_uses) dataplane.note(use, now_);
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const auto& [link, jitter_us, allowed_us] : report.delays) {
-      stopwatch_.add({link}, jitter_us, now_.local);
+      if (!Ways::is_way(index_of_resource(link))) stopwatch_.add({link}, jitter_us, now_.local);
       if (jitter_us > allowed_us) monitor.note_late_frame(protocol::reversed(link), allowed_us, now_);
     }
     for (const carrier::RunTime& run : report.run_times) {
@@ -142,8 +146,11 @@ class Agent::Parts final : private dataplane::Listener {
       const Micros switched_us = grants.late_start_us(ask.chain, ask.generation);
       session.send(protocol::Confirmed{std::move(ask.chain), ask.order, switched_us});
     }
-    if (const protocol::Slice* slice = shut_out_.poll(now_.local, session.is_served()))
-      dataplane.configure(*slice, now_);
+    if (shut_out_.poll(now_.local, session.is_served())) configure();
+    if (const std::vector<LinkIndex> unused = ways.close_unused(now_.local); !unused.empty()) {
+      dataplane.close_ports(unused, now_);
+      monitor.close_ports(unused, now_);
+    }
     if (now_.local >= next_tick_) begin_tick();
     const bool tick = std::exchange(has_begun_tick_, false);
     notices.on_changes(grants.take_changed_twins());
@@ -193,7 +200,8 @@ class Agent::Parts final : private dataplane::Listener {
   ProtectionSwitch protection{grants, dataplane};
   LinkNotices notices{grants, dataplane};
   Hearsay hearsay{grants, dataplane};
-  LinkMonitor monitor{settings, dataplane};
+  Ways ways;
+  LinkMonitor monitor{settings, dataplane, ways};
 
  private:
   void on_keep_alive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive,
@@ -208,7 +216,15 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_notice(const protocol::DefectNotice& notice) override { protection.receive(notice, now_); }
 
-  void on_notice(const protocol::LinkNotice& notice) override { notices.receive(notice, now_); }
+  void on_notice(protocol::LinkNotice notice) override {
+    if (notice.failed_way != 0) {
+      const std::optional<LinkIndex> way = ways.index_of(notice.failed_way);
+      if (!way) return;
+      const bool is_from_b = notice.failed == link_resource(index_of_resource(notice.failed), true);
+      notice.failed = link_resource(*way, is_from_b);
+    }
+    notices.receive(notice, now_);
+  }
 
   void on_terms(const protocol::Terms& terms, ResourceIndex back) override {
     if (!terms.is_answer) return hearsay.answer(terms, back, now_);
@@ -292,15 +308,37 @@ class Agent::Parts final : private dataplane::Listener {
         port.far_address = found->second;
       if (!port.far_address.empty()) far_addresses_.emplace(port.link.id, port.far_address);
     }
-    dataplane.configure(shut_out_.take(slice), now_);
+    require(std::ranges::none_of(slice.ports, [](const auto& port) { return port.way || Ways::is_way(port.index); }),
+            "the slice of the plant has more than cables");
+    dataplane::check(slice);
+    ways.set_nodes(slice);
     grants.set_nodes(slice);
     programs_.set_nodes(slice);
+    slice_ = std::move(slice);
+    configure();
+  }
+
+  void take(protocol::Contact contact) { ways.set_contact(std::move(contact)); }
+
+  void configure() {
+    protocol::Slice slice = *slice_;
+    std::ranges::move(ways.ports(), std::back_inserter(slice.ports));
+    dataplane.configure(shut_out_.take(slice), now_);
     monitor.configure(slice, now_);
-    has_slice_ = true;
+  }
+
+  // The far ends of the ways that are new have `grace` to open them too.
+  Ways::Links use_ways(GrantId grant, std::span<const protocol::WayView> views, Duration grace) {
+    std::vector<protocol::Slice::Port> opened;
+    Ways::Links links = ways.use(grant, views, now_.local, opened);
+    if (opened.empty()) return links;
+    dataplane.open_ports(opened, now_);
+    monitor.open_ports(opened, grace, now_);
+    return links;
   }
 
   void take(protocol::Table table) {
-    require(has_slice_ && clock_.known(), "the table came before the clock or the plant");
+    require(slice_ && clock_.known(), "the table came before the clock or the plant");
     require(is_instant(table.at_us), "the time is out of range");
     std::ranges::for_each(table.duties, check_duty);
     std::ranges::for_each(table.ended, check_end);
@@ -308,9 +346,10 @@ class Agent::Parts final : private dataplane::Listener {
     absl::flat_hash_set<GrantId> kept;
     for (const protocol::Install& install : table.grants) kept.insert(install.holding.id);
     for (const GrantId grant : grants.ids()) {
-      if (!kept.contains(grant)) grants.remove(grant, table.at_us, now_);
+      if (!kept.contains(grant)) remove(grant, table.at_us);
     }
-    for (protocol::Install& install : table.grants) take(std::move(install));
+    use_ways(Ways::kProbes, table.probes, timers::kNewcomerGrace);
+    for (protocol::Install& install : table.grants) take(std::move(install), timers::kNewcomerGrace);
     dataplane.set_duties(table, now_);
     hearsay.on_table(table.at_us);
     ++tables_;
@@ -325,8 +364,16 @@ class Agent::Parts final : private dataplane::Listener {
                                           table.revision, table.grants.size()));
   }
 
-  void take(protocol::Install install) {
+  void remove(GrantId grant, Micros at_us) {
+    grants.remove(grant, at_us, now_);
+    ways.release(grant, now_.local);
+  }
+
+  void take(protocol::Install install, Duration grace_of_new_ways = timers::kMostPatience) {
     (*meanwhile_)();
+    check_segments(install);
+    const Ways::Links links = use_ways(install.holding.id, install.ways, grace_of_new_ways);
+    if (!links.empty()) fold_segments(install, links);
     hearsay.on_news(install.at_us);
     follow(grants.install(std::move(install), now_));
   }
@@ -338,10 +385,10 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(protocol::AskConfirm ask) { to_confirm_.push_back(std::move(ask)); }
 
-  void take(const protocol::Remove& remove) {
+  void take(const protocol::Remove& message) {
     (*meanwhile_)();
-    hearsay.on_news(remove.at_us);
-    grants.remove(remove.grant, remove.at_us, now_);
+    hearsay.on_news(message.at_us);
+    remove(message.grant, message.at_us);
   }
 
   void take(const protocol::BeginDuty& begin) {
@@ -379,7 +426,7 @@ class Agent::Parts final : private dataplane::Listener {
   std::optional<absl::FunctionRef<void()>> meanwhile_;
 
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
-  bool has_slice_ = false;
+  std::optional<protocol::Slice> slice_;  // without the ways
   bool has_table_ = false;
   Micros table_local_ = 0;
   Micros counting_from_ = 0;

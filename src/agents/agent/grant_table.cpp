@@ -98,7 +98,7 @@ void GrantTable::load_programs(Entry& entry, Micros now_local) {
 
 bool GrantTable::is_source(const Entry& entry) const {
   return std::ranges::any_of(entry.branches,
-                             [this](const protocol::Branch& branch) { return has_node(branch.source); });
+                             [this](const protocol::Branch& branch) { return has_node(branch.host); });
 }
 
 void GrantTable::index(const Entry& entry, bool is_present) {
@@ -219,7 +219,7 @@ void GrantTable::follow_order(const std::string& chain, const Moment& now) {
   entries.erase(std::ranges::remove_if(entries, &Entry::is_withdrawn).begin(), entries.end());
   absl::InlinedVector<OrderedGrant, 4> grants;
   for (const Entry* entry : entries) {
-    const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.source); };
+    const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.host); };
     grants.push_back(
         {&entry->holding, entry->ordered, entry->term, entry->pause_us, std::ranges::all_of(entry->branches, is_here)});
   }

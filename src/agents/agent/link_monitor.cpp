@@ -13,8 +13,8 @@ using dataplane::Moment;
 using dataplane::PortIndex;
 using protocol::LinkState;
 
-LinkMonitor::LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane)
-    : dataplane_(dataplane),
+LinkMonitor::LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane, const Ways& ways)
+    : dataplane_(dataplane), ways_(ways),
       shared_{.tick_us = settings.tick_us,
               .detect_multiplier = settings.silent_ticks,
               .discriminator = static_cast<std::uint16_t>(settings.boot)} {}
@@ -23,26 +23,32 @@ MonitorTime LinkMonitor::time_at(const Moment& now, Micros local) const {
   return {now.local, awake_ + std::clamp<Micros>(local - tick_local_, 0, shared_.tick_us), now.plant - now.local};
 }
 
-std::optional<LinkSession> LinkMonitor::new_session(const protocol::Slice::Port& port, const MonitorTime& now) const {
+std::optional<LinkSession> LinkMonitor::new_session(const protocol::Slice::Port& port, const MonitorTime& now, Duration grace) const {
+  if (port.way && port.way->device) return std::nullopt;
   const bool inner = std::ranges::binary_search(nodes_, port.node == port.link.a ? port.link.b : port.link.a);
   if (!dataplane_.is_running(port.node) || (!inner && port.far_address.empty())) return std::nullopt;
-  return LinkSession(port.index, port.node, inner, port.link.delay_us, now);
+  return LinkSession(port.index, port.node, inner, port.link.delay_us, grace, now);
+}
+
+bool LinkMonitor::is_judged(PortIndex port) const {
+  const protocol::Slice::Port& end = ports_[port];
+  return !end.way || (!end.way->device && ways_.is_used(end.index));
 }
 
 void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
   end_rest(now);
   shared_.clock_error_us = slice.timing.clock_error_us;
   nodes_.clear();
-  for (const auto& hosted : slice.nodes) nodes_.push_back(hosted.index);
+  for (const auto& hosted : slice.nodes) {
+    if (hosted.node.hosts.empty()) nodes_.push_back(hosted.index);
+  }
   std::ranges::sort(nodes_);
 
   const auto old_ports = std::exchange(ports_, slice.ports);
   const auto old_sessions = std::exchange(sessions_, {});
   std::map<std::pair<LinkIndex, NodeIndex>, PortIndex> old_places;
   for (PortIndex old = 0; old < old_ports.size(); ++old) old_places[{old_ports[old].index, old_ports[old].node}] = old;
-  port_counts_.clear();
   for (const protocol::Slice::Port& port : ports_) {
-    ++port_counts_[port.node];
     const auto old = old_places.find({port.index, port.node});
     std::optional<LinkSession> session = old == old_places.end() ? std::nullopt : old_sessions[old->second];
     // A new address is no sign of life.
@@ -53,6 +59,31 @@ void LinkMonitor::configure(const protocol::Slice& slice, const Moment& now) {
     if (session) session->set_link_delay(port.link.delay_us);
     sessions_.push_back(session);
   }
+  start_rounds();
+}
+
+void LinkMonitor::open_ports(std::span<const protocol::Slice::Port> ports, Duration grace, const Moment& now) {
+  for (const protocol::Slice::Port& port : ports) {
+    active_.push_back(ports_.size());
+    ports_.push_back(port);
+    sessions_.push_back(new_session(port, time_at(now, now.local), grace));
+  }
+  rounds_ = 0;
+}
+
+void LinkMonitor::close_ports(std::span<const LinkIndex> links, const Moment& now) {
+  end_rest(now);
+  auto old_ports = std::exchange(ports_, {});
+  const auto old_sessions = std::exchange(sessions_, {});
+  for (PortIndex old = 0; old < old_ports.size(); ++old) {
+    if (std::ranges::binary_search(links, old_ports[old].index)) continue;
+    ports_.push_back(std::move(old_ports[old]));
+    sessions_.push_back(old_sessions[old]);
+  }
+  start_rounds();
+}
+
+void LinkMonitor::start_rounds() {
   active_.resize(sessions_.size());
   std::iota(active_.begin(), active_.end(), 0);
   rounds_ = 0;
@@ -142,7 +173,7 @@ void LinkMonitor::judge(const Moment& now) {
   if (has_backlog()) return;
   for (const PortIndex port : active_) {
     std::optional<LinkSession>& session = sessions_[port];
-    if (!session) continue;
+    if (!session || !is_judged(port)) continue;
     const Micros due = session->due(shared_);
     if (due > time.awake) {
       if (due < awake_ + shared_.tick_us) next_look_ = std::min(next_look_, tick_local_ + due - awake_);
@@ -159,21 +190,28 @@ void LinkMonitor::judge(const Moment& now) {
 std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, bool may_wait) {
   const MonitorTime time = time_at(now, now.local);
   std::vector<std::pair<PortIndex, protocol::Defect>> defects;
-  std::map<NodeIndex, std::size_t> missed;
+  std::map<NodeIndex, std::ptrdiff_t> missed;
   for (const PortIndex port : active_) {
     const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;
-    if (!defect) continue;
+    if (!defect || !is_judged(port)) continue;
     if (!defect->ended) ++missed[ports_[port].node];
     if (!may_wait || !sessions_[port]->may_be_stall(*defect, shared_)) defects.emplace_back(port, *defect);
   }
   // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take the
   // reserve from the ones around it.
+  std::map<NodeIndex, std::ptrdiff_t> judged;
+  for (PortIndex port = 0; !defects.empty() && port < ports_.size(); ++port)
+    judged[ports_[port].node] += is_judged(port) ? 1 : 0;
   std::vector<protocol::LinkNotice> notices;
   for (const auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
-    if (missed[node] >= 2 && missed[node] >= port_counts_.at(node)) continue;
+    if (missed[node] >= 2 && missed[node] >= judged[node]) continue;
     const ResourceIndex link = protocol::way_out(ports_[port]);
-    notices.push_back({link, link, defect, ports_[port].index, sessions_[port]->heard_before(defect, shared_)});
+    notices.push_back({.failed = link,
+                       .towards = link,
+                       .defect = defect,
+                       .heard_us = sessions_[port]->heard_before(defect, shared_),
+                       .failed_way = ports_[port].way ? ports_[port].name() : 0});
   }
   return notices;
 }
@@ -187,14 +225,25 @@ Micros LinkMonitor::next_defect(const Moment& now) const {
   return next;
 }
 
+// A way whose far end has never had an agent has no session, and must not be taken to work.
+protocol::LinkReport LinkMonitor::report_on(PortIndex port, const Moment& now) const {
+  const protocol::Slice::Port& end = ports_[port];
+  protocol::LinkReport report = sessions_[port] ? sessions_[port]->report(time_at(now, now.local))
+                                                : protocol::LinkReport{.witness = end.node, .state = LinkState::starting};
+  if (!end.way) return report;
+  report.way = end.node == end.way->a ? end.way->way : reversed(end.way->way);
+  report.link = index_of_resource(report.way->first);
+  return report;
+}
+
 protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
   protocol::LinkReports all{.is_behind = lost_time_.is_behind()};
   std::ranges::copy_if(nodes_, std::back_inserter(all.nodes),
                        [this](NodeIndex node) { return dataplane_.is_running(node); });
   for (const PortIndex port : active_) {
     const std::optional<LinkSession>& session = sessions_[port];
-    if (session && session->state() != LinkState::up && dataplane_.is_running(ports_[port].node))
-      all.reports.push_back(session->report(time_at(now, now.local)));
+    const bool is_unwell = session ? session->state() != LinkState::up : ports_[port].way.has_value();
+    if (is_unwell && is_judged(port) && dataplane_.is_running(ports_[port].node)) all.reports.push_back(report_on(port, now));
   }
   return all;
 }
@@ -202,7 +251,7 @@ protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
 std::vector<std::pair<std::string, protocol::LinkReport>> LinkMonitor::measurements(const Moment& now) const {
   std::vector<std::pair<std::string, protocol::LinkReport>> all;
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
-    if (sessions_[port]) all.emplace_back(ports_[port].link.id, sessions_[port]->report(time_at(now, now.local)));
+    if (sessions_[port] && is_judged(port)) all.emplace_back(ports_[port].link.id, report_on(port, now));
   }
   return all;
 }

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -11,18 +11,24 @@
 #include "agent/link_session.h"
 #include "agent/lost_time.h"
 #include "agent/settings.h"
+#include "agent/ways.h"
+#include "model/timers.h"
 
 namespace hollowmere::agent {
 
-// Runs a session on each link of this process's nodes, and reports those that are not up.
+// Runs a session on each link of this process's nodes, and reports those that are not up. A way that nothing uses
+// any more still gets its keep-alives, but is not judged. A stretch has no session, since no device would answer.
 //
 // A host that is short of processor time makes its agents late, and a false alarm there only adds to its load. So each
 // agent tells its neighbours how late it has been, and a link is given more time while either end is unsteady.
 class LinkMonitor {
  public:
-  LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane);
+  LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane, const Ways& ways);
 
   void configure(const protocol::Slice& slice, const dataplane::Moment& now);
+  // As Dataplane's calls of the same names. The far ends have `grace` to be heard for the first time.
+  void open_ports(std::span<const protocol::Slice::Port> ports, Duration grace, const dataplane::Moment& now);
+  void close_ports(std::span<const LinkIndex> links, const dataplane::Moment& now);
   // A link within the process cannot fail by itself, so its sessions rest once they are up. Call this before the
   // first simulated fault, and they never rest again.
   void watch_inner_links(const dataplane::Moment& now);
@@ -69,7 +75,10 @@ class LinkMonitor {
 
  private:
   [[nodiscard]] MonitorTime time_at(const dataplane::Moment& now, Micros local) const;
-  [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now) const;
+  [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now, Duration grace = timers::kNewcomerGrace) const;
+  [[nodiscard]] bool is_judged(dataplane::PortIndex port) const;
+  [[nodiscard]] protocol::LinkReport report_on(dataplane::PortIndex port, const dataplane::Moment& now) const;
+  void start_rounds();
   void end_rest(const dataplane::Moment& now);
   // Null if there is none.
   LinkSession* session_on(ResourceIndex link);
@@ -77,10 +86,10 @@ class LinkMonitor {
   void note_stall(Micros late_us);
 
   dataplane::Dataplane& dataplane_;
+  const Ways& ways_;
   MonitorSettings shared_;
-  std::vector<NodeIndex> nodes_;  // ascending
+  std::vector<NodeIndex> nodes_;  // ascending, without hosted devices
   std::vector<protocol::Slice::Port> ports_;
-  std::map<NodeIndex, std::size_t> port_counts_;
   // By port. There is none while the node has stopped, or its neighbour has never had an agent.
   std::vector<std::optional<LinkSession>> sessions_;
   std::vector<dataplane::PortIndex> active_;  // those that do not rest

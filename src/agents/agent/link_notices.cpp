@@ -51,10 +51,8 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
     return false;
   });
   // A copy, since a notice to a node in this process comes back here before `send` returns.
-  for (const ResourceIndex link : std::vector(response.upstream.begin(), response.upstream.end())) {
-    const protocol::LinkNotice passed{notice.failed, link, notice.defect, index_of_resource(link), notice.heard_us};
-    dataplane_.send(protocol::reversed(link), passed, now);
-  }
+  for (const ResourceIndex link : std::vector(response.upstream.begin(), response.upstream.end()))
+    dataplane_.send(protocol::reversed(link), notice, now);
 }
 
 LinkNotices::Failure& LinkNotices::failure_of(ResourceIndex link) {
@@ -87,7 +85,7 @@ void LinkNotices::learn(ResourceIndex link, Failure& failure) {
 void LinkNotices::follow(Failure& failure, const GrantTable::Entry& entry, const FailedHop& failed,
                          Switching::Upstream at) {
   const Switching switching = failed.switching_at(at.place);
-  if (grants_.has_node(entry.path[at.place])) {
+  if (grants_.has_node(entry.host_of(at.place))) {
     Response& response = failure.responses[at.link];
     for (const Switch& each : switching.switches)
       response.switches.insert_or_assign(each.fallback, Takeover{each, failed.clearance()});

@@ -49,12 +49,11 @@ Micros missed_at(Micros heard, const MonitorSettings& settings) {
 
 }  // namespace
 
-// A new neighbour may still be starting, or waiting to be told this agent's address.
-LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, const MonitorTime& now)
+LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, Duration grace, const MonitorTime& now)
     : link_(link),
       node_(node),
       inner_(inner),
-      confirmed_awake_(now.awake + (inner ? 0 : micros(timers::kNewcomerGrace))),
+      confirmed_awake_(now.awake + (inner ? 0 : micros(grace))),
       confirmed_local_(now.local),
       heard_local_(now.local),
       worked_local_(now.local),
@@ -81,8 +80,7 @@ protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, con
   } else if (now.local - late_local_ <= 2 * settings.tick_us && now.local - lost_local_ > micros(timers::kMaxLag)) {
     deaf_ms = protocol::KeepAlive::kOnlyLate;
   }
-  return {.link = link_,
-          .discriminator = settings.discriminator,
+  return {.discriminator = settings.discriminator,
           .sequence = static_cast<std::uint16_t>(now.awake / settings.tick_us),
           .deaf_ms = static_cast<std::uint16_t>(deaf_ms),
           .stalls_ms = static_cast<std::uint8_t>(settings.stalls_us / kMillisecond),

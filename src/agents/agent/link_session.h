@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "agent/clock_offset.h"
+#include "base/clocks.h"
 #include "dataplane/dataplane.h"
 #include "protocol/link_report.h"
 
@@ -45,8 +46,9 @@ class LeakyBucket {
 // One end of one link: a BFD session that also measures loss, delay and clock offset.
 class LinkSession {
  public:
-  // `inner` says that both ends are in this process, and so stall together.
-  LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, const MonitorTime& now);
+  // `inner` says that both ends are in this process, and so stall together. Any other far end has `grace` to be
+  // heard for the first time: it may still be starting, or waiting to be told this agent's address.
+  LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, Duration grace, const MonitorTime& now);
 
   // The neighbour has restarted. That does not end the time for which the link has brought nothing.
   void succeed(const LinkSession& old);

@@ -54,7 +54,7 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   if (launch.first_release_us)
     launch.first_release_us = std::min(*launch.first_release_us, entry.release_from(now.plant));
   const auto first_release_us = launch.first_release_us;
-  const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::source);
+  const bool has_all_sources = std::ranges::all_of(entry.branches, is_here, &protocol::Branch::host);
   // A status may promise a new way's protection only once the frames that left before it have arrived.
   const bool protects_now = first_release_us && entry.protects && entry.term.from_us <= now.plant;
   const Micros report_from_us = protects_now ? *first_release_us - Cycles(*entry.holding.grant).length_us() +
@@ -75,7 +75,7 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   }
   launch.answers.resize(entry.branches.size());
   for (std::uint32_t branch = 0; branch < entry.branches.size(); ++branch) {
-    if (!is_here(entry.branches[branch].source)) launch.answers[branch] = Answer::flowing;
+    if (!is_here(entry.branches[branch].host)) launch.answers[branch] = Answer::flowing;
   }
   for (std::uint32_t branch = 0; branch < entry.branches.size(); ++branch) {
     if (launch.answers[branch] != Answer::flowing) pass(entry, Probe{entry.holding.id, branch * kForEachBranch}, now);
@@ -119,7 +119,6 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
     if (probe.answer && entry.branches.size() == 1 &&
         std::ranges::none_of(std::span(entry.path).first(behind), is_here))
       expected_.erase(probe.grant);
-    probe.link = index_of_resource(crossed);
     return dataplane_.send(probe.answer ? protocol::reversed(crossed) : crossed, probe, !entry.in_flood, now);
   }
 }

@@ -16,6 +16,12 @@ void ProgramWatch::set_nodes(const protocol::Slice& slice) {
     ids_.emplace(hosted.index, hosted.node.id);
     if (hosted.node.kind == NodeKind::edge) edge_nodes_.push_back(hosted.index);
   }
+  hosts_.clear();
+  for (const auto& [index, node] : slice.nodes) {
+    for (const NodeIndex host : node.hosts) {
+      if (ids_.contains(host)) hosts_[index].push_back(host);
+    }
+  }
 }
 
 bool ProgramWatch::is_ready(NodeIndex node, const std::string& program) const {
@@ -93,14 +99,19 @@ std::vector<AttachedProgram> ProgramWatch::reports(const dataplane::Moment& now)
     if (state.processes > 0 && now.local - state.since_local_us > micros(timers::kHoldFor)) state.short_lives = 0;
     const auto hosted = nodes_.find(node);
     if (hosted == nodes_.end()) continue;
-    AttachedProgram& report = reports.emplace_back(
-        AttachedProgram{hosted->second, role, name, state.processes, now.plant - (now.local - state.since_local_us)});
+    AttachedProgram report{hosted->second, role, name, state.processes, now.plant - (now.local - state.since_local_us)};
     if (const auto since_us = state.streaks.failing_since()) report.set_ailment(Ailment::fails, *since_us);
     if (state.hung_since_us) report.set_ailment(Ailment::hangs, *state.hung_since_us);
     if (role == ProgramRole::stage) report.streaks = state.streaks.reports(now.local);
     report.failing = state.droughts.report(now.local);
     report.deaths = state.deaths;
     report.keeps_dying = state.keeps_dying();
+    const auto hosts = hosts_.find(report.node);
+    if (hosts == hosts_.end()) {
+      reports.push_back(std::move(report));
+      continue;
+    }
+    for (const NodeIndex host : hosts->second) reports.emplace_back(report).host = host;
   }
   return reports;
 }

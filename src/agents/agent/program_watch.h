@@ -51,6 +51,7 @@ class ProgramWatch {
 
   absl::flat_hash_map<std::string, NodeIndex> nodes_;
   absl::flat_hash_map<NodeIndex, std::string> ids_;
+  absl::flat_hash_map<NodeIndex, std::vector<NodeIndex>> hosts_;  // of each hosted device, those that are here
   std::vector<NodeIndex> edge_nodes_;
   absl::btree_map<std::tuple<std::string, ProgramRole, std::string>, State> programs_;  // by node, role and name
 };

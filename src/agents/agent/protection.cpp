@@ -47,13 +47,12 @@ void ProtectionSwitch::receive(const DefectNotice& notice, const Moment& now) {
 }
 
 void ProtectionSwitch::pass(const GrantTable::Entry& entry, DefectNotice notice, const Moment& now) {
-  const Switching switching = FailedHop(grants_, entry, notice.hop).switching_at(notice.place);
+  const Switching switching = FailedHop(grants_, entry, notice.hop, true).switching_at(notice.place);
   for (Switch each : switching.switches) {
     each.bypass.far_node.reset();  // it has sent the notice
     each.apply(grants_, dataplane_, notice.defect, now);
   }
   for (const auto& [link, place] : switching.upstream) {
-    notice.link = index_of_resource(link);
     notice.place = place;
     dataplane_.send(protocol::reversed(link), notice, now);
   }

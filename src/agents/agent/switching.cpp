@@ -1,6 +1,8 @@
 #include "agent/switching.h"
 
 #include <algorithm>
+#include <array>
+#include <vector>
 
 #include "model/timers.h"
 
@@ -8,6 +10,16 @@ namespace hollowmere::agent {
 
 using protocol::Bypass;
 using protocol::PlaceIndex;
+
+namespace {
+
+// What lies between the two ends of that hop.
+std::vector<PartIndex> parts_within(const GrantTable::Entry& entry, HopIndex hop) {
+  if (!entry.hops()[hop].is_paced()) return {part_of(entry.hops()[hop].resource)};
+  return entry.ways[std::ranges::count_if(std::span(entry.hops()).first(hop), &Hop::is_paced)].parts;
+}
+
+}  // namespace
 
 bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, protocol::Defect defect,
                    const dataplane::Moment& now) const {
@@ -18,23 +30,28 @@ bool Switch::apply(const GrantTable& grants, dataplane::Dataplane& dataplane, pr
   return true;
 }
 
-FailedHop::FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed)
+FailedHop::FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed, bool is_heard)
     : entry_(entry),
       failed_(failed),
+      is_heard_(is_heard),
       hops_(walk(*entry.holding.spec, *entry.holding.grant)),
-      around_far_node_(ways_around(grants, node_part(entry.path[failed + 1]))),
-      around_link_(ways_around(grants, part_of(hops_[failed].resource))) {
+      around_far_node_(ways_around_node_at(grants, failed + 1)),
+      around_link_(ways_around(grants, parts_within(entry, failed))) {
   // Full protection has its own way around that link, and this one would only take others' reserve.
   if (entry.holding.spec->protection != Protection::full && !hops_[failed].after().empty() &&
       hops_[near_place() - 1].is_job())
-    around_near_node_ = ways_around(grants, node_part(entry.path[near_place()]));
+    around_near_node_ = ways_around_node_at(grants, near_place());
 }
 
-FailedHop::Ways FailedHop::ways_around(const GrantTable& grants, PartIndex part) const {
+FailedHop::Ways FailedHop::ways_around_node_at(const GrantTable& grants, PlaceIndex place) const {
+  return ways_around(grants, std::array{node_part(entry_.path[place])});
+}
+
+FailedHop::Ways FailedHop::ways_around(const GrantTable& grants, std::span<const PartIndex> parts) const {
   Ways ways;
   for (const GrantTable::Entry* fallback : grants.fallbacks_of(entry_.holding.id)) {
     const Grant& grant = *fallback->holding.grant;
-    if (std::ranges::binary_search(grant.covers, part))
+    if (std::ranges::find_first_of(grant.covers, parts) != grant.covers.end())
       ways.push_back({fallback, protocol::keepings_of(fallback->path, grant, entry_.path, *entry_.holding.grant)});
   }
   return ways;
@@ -62,7 +79,14 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
     }
     return found;
   };
-  if (switch_to(around_far_node_, Bypass::for_node)) return true;
+  const bool avoids_far_node = switch_to(around_far_node_, Bypass::for_node);
+  // Any part of a segment may be the one that has failed, and a fallback around one may cross the others.
+  if (hops_[failed_].hop->is_paced() && !is_heard_) {
+    switch_to(around_link_, Bypass::for_link);
+    switch_to(around_near_node_, Bypass::none);
+    return false;
+  }
+  if (avoids_far_node) return true;
   // The way around an edge node also avoids the link out of it. No reserve is kept for that, so it comes last.
   if (!switch_to(around_link_, Bypass::for_link)) switch_to(around_near_node_, Bypass::none);
   return false;

@@ -3,6 +3,7 @@
 // What the nodes of a protected grant do when a hop further on has failed.
 
 #include <absl/container/inlined_vector.h>
+#include <span>
 
 #include "agent/grant_table.h"
 
@@ -31,10 +32,11 @@ struct Switching {
   absl::InlinedVector<Upstream, 2> upstream;  // where the news must go on to, since the switches do not settle it
 };
 
-// A link of a grant that has fallen silent. Valid until the table changes.
+// A link or a segment of a grant that has fallen silent. Valid until the table changes.
 class FailedHop {
  public:
-  FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed);
+  // `is_heard` says that the hop itself works, and only the program beyond it has failed.
+  FailedHop(const GrantTable& grants, const GrantTable::Entry& entry, HopIndex failed, bool is_heard = false);
 
   [[nodiscard]] protocol::PlaceIndex near_place() const;
   // For the node at that place, back through its stages.
@@ -49,15 +51,17 @@ class FailedHop {
   };
   using Ways = absl::InlinedVector<Way, 1>;
 
-  [[nodiscard]] Ways ways_around(const GrantTable& grants, PartIndex part) const;
+  [[nodiscard]] Ways ways_around(const GrantTable& grants, std::span<const PartIndex> parts) const;
+  [[nodiscard]] Ways ways_around_node_at(const GrantTable& grants, protocol::PlaceIndex place) const;
   bool add_switches(protocol::PlaceIndex place, Switching& out) const;
   void add_place(protocol::PlaceIndex place, Switching& out) const;
 
   const GrantTable::Entry& entry_;
   HopIndex failed_;
+  bool is_heard_;
   Walk hops_;
   Ways around_far_node_;
-  Ways around_link_;
+  Ways around_link_;  // for a segment, around any of its links and passive switches
   Ways around_near_node_;
 };
 

@@ -163,7 +163,7 @@ class AgentProcess {
 
   std::string obey(std::string_view line) {
     const boost::json::value document = format::parse_json(line);
-    const format::Fields fields(format::Field(document), {"op", "nodes", "links", "offset_us", "loss", "delay_us"});
+    const format::Fields fields(format::Field(document), {"op", "nodes", "links", "offset_us", "loss", "delay_us", "if_crossed"});
     const format::Field op = fields.get("op");
     const auto kind =
         static_cast<agent::Fault::Kind>(op.one_of({"silence", "skew", "cut", "restore", "impair", "status"}));
@@ -174,6 +174,7 @@ class AgentProcess {
     }
     if (const auto loss = fields.find("loss")) fault.loss = loss->number(0, 1);
     if (const auto delay = fields.find("delay_us")) fault.delay_us = delay->integer(0, kLongestInjectedDelay);
+    if (const auto if_crossed = fields.find("if_crossed")) fault.if_crossed = if_crossed->boolean();
     agent_.on_fault(fault, monotonic_now());
     return "ok";
   }

@@ -1,12 +1,25 @@
 #include "carrier/mixed_dataplane.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace hollowmere::carrier {
 
 void MixedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
   SimulatedDataplane::configure(slice, now);
-  orders_.emplace_back(slice);
+  orders_.emplace_back(slice_ = slice);
+  has_new_ports_ = false;
+}
+
+void MixedDataplane::open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now) {
+  SimulatedDataplane::open_ports(ports, now);
+  slice_.ports.insert(slice_.ports.end(), ports.begin(), ports.end());
+  has_new_ports_ = true;
+}
+
+void MixedDataplane::close_ports(std::span<const LinkIndex> links, const Moment& now) {
+  SimulatedDataplane::close_ports(links, now);
+  std::erase_if(slice_.ports, [&](const auto& port) { return std::ranges::binary_search(links, port.index); });
 }
 
 void MixedDataplane::send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) {
@@ -28,6 +41,7 @@ void MixedDataplane::install(const protocol::Install& install, Micros loaded_loc
   if (!holding.spec->attached) return;
   Attached& grant = grants_[holding.id];
   if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
+  if (std::exchange(has_new_ports_, false)) orders_.emplace_back(slice_);
   orders_.emplace_back(install);
 }
 
@@ -102,7 +116,7 @@ void MixedDataplane::note(const PortUse& use, const Moment& now) {
   dataplane::Port* port = fabric().port(use.port);
   if (port == nullptr) return;
   if (!use.has_sent) return port->parcels.note_received(now.local);
-  fabric().send(*port, protocol::ParcelsSent{index_of_resource(use.port)}, now.local);
+  fabric().send(*port, protocol::ParcelsSent{}, now.local);
 }
 
 void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {

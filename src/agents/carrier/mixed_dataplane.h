@@ -18,6 +18,8 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   using SimulatedDataplane::SimulatedDataplane;
 
   void configure(const protocol::Slice& slice, const Moment& now) override;
+  void open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now) override;
+  void close_ports(std::span<const LinkIndex> links, const Moment& now) override;
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
 
@@ -61,6 +63,9 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   std::size_t protected_ = 0;
   absl::btree_map<Revision, AttachedDuty> duties_;
   SetClock clock_;
+  // The carrier hears of the ways that have come and gone only before it gets a grant.
+  protocol::Slice slice_;
+  bool has_new_ports_ = false;
   std::vector<Order> orders_;
 };
 

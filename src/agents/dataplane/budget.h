@@ -8,6 +8,7 @@
 #include <span>
 
 #include "dataplane/frame_slots.h"
+#include "model/segment.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::dataplane {
@@ -28,8 +29,20 @@ inline simulator::Framing framing_of(const Flow& flow, const Flow::Leg& link) {
   return {link.port->link.slot_bytes, flow.frame_bytes};
 }
 
+inline std::int64_t end_of_run(const Flow::Leg& segment) {
+  return std::int64_t{segment.runs.front().first} + segment.runs.front().count;
+}
+
+// The slot boundary at which the last packet leaves, unless the sender stalls. Nothing if the run is over by then.
+inline std::optional<std::int64_t> paced_from(const Flow::Leg& segment, std::int64_t ready) {
+  const Run& run = segment.runs.front();
+  const std::int64_t done = std::max<std::int64_t>(ready, run.first) + PacedMessage(segment.work).slots_to_send(run.amount);
+  return done <= end_of_run(segment) ? std::optional(done) : std::nullopt;
+}
+
 // The slot boundary at which a frame that is ready in that slot has passed the hop, if it still has a chance.
 inline std::optional<std::int64_t> done_from(const Flow& flow, const Flow::Leg& leg, std::int64_t ready) {
+  if (leg.is_paced) return paced_from(leg, ready);
   return leg.is_link ? simulator::send(leg.runs, ready, leg.work, framing_of(flow, leg))
                      : simulator::compute(leg.runs, ready, leg.work);
 }
@@ -62,6 +75,8 @@ inline std::optional<std::int64_t> spend(const Flow& flow, const Flow::Held& hel
     total += amount;
     return amount;
   };
+  // A segment's rate is its own at all times, and copies that share its pacer are sent once.
+  if (leg.is_paced) return added(0, held.work);
   bool had_room = true;
   if (leg.is_link) {
     const auto on_burst = [&](std::int64_t first, std::int64_t bytes, std::int64_t amount) {

@@ -9,7 +9,7 @@
 namespace hollowmere::dataplane {
 namespace {
 
-constexpr std::size_t kMaxRecordBytes = 50;
+constexpr std::size_t kMaxRecordBytes = 70;
 constexpr std::size_t kMaxHeaderBytes = 20;
 constexpr Micros kKeepSent = micros(timers::kMaxLag) / 2;
 constexpr std::uint64_t kShortGap = 8;  // datagrams

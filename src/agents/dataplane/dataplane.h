@@ -5,6 +5,7 @@
 // tell an injected fault from a real one.
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -62,7 +63,7 @@ class Listener {
   virtual void on_blocked(ResourceIndex link) = 0;
   virtual void on_probe(const protocol::Probe& probe) = 0;
   virtual void on_notice(const protocol::DefectNotice& notice) = 0;
-  virtual void on_notice(const protocol::LinkNotice& notice) = 0;
+  virtual void on_notice(protocol::LinkNotice notice) = 0;
   // `back` is the direction that leads to its sender.
   virtual void on_terms(const protocol::Terms& terms, ResourceIndex back) = 0;
 
@@ -76,6 +77,10 @@ class Dataplane {
 
   // Keeps the state of what stays. Throws DecodeError, and changes nothing, if the slice makes no sense.
   virtual void configure(const protocol::Slice& slice, const Moment& now) = 0;
+  // Ways come and go with grants. The first appends ports to those of the slice, with both ends of a way together if
+  // both are here. The second takes out those of some ways, which ascend and which only removed grants cross.
+  virtual void open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now) = 0;
+  virtual void close_ports(std::span<const LinkIndex> links, const Moment& now) = 0;
   // Whether the node is in this process, and works.
   [[nodiscard]] virtual bool is_running(NodeIndex node) const = 0;
 

@@ -16,18 +16,6 @@ namespace {
 
 using protocol::way_out;
 
-void check(const protocol::Slice& slice) {
-  const auto has_profile = [&](JitterIndex index) { return index >= kNoJitter && index < std::ssize(slice.profiles); };
-  absl::flat_hash_set<NodeIndex> nodes;
-  absl::flat_hash_set<ResourceIndex> ports;
-  bool good = slice.timing.slot_us > 0;
-  for (const auto& hosted : slice.nodes) good &= nodes.insert(hosted.index).second && has_profile(hosted.node.jitter);
-  for (const auto& port : slice.ports) {
-    good &= nodes.contains(port.node) && ports.insert(way_out(port)).second && has_profile(port.link.jitter);
-  }
-  if (!good) throw DecodeError("the slice of the plant is not consistent");
-}
-
 // Moves an entry to a new table without moving it in memory, or makes it there.
 template <class Table, class Key>
 auto& carry_over(Table& old, Table& table, const Key& key) {
@@ -35,15 +23,17 @@ auto& carry_over(Table& old, Table& table, const Key& key) {
   return table[key];
 }
 
+// `is_elsewhere` says whether an id that is not in the table is good all the same.
 template <class Table, class Name>
-auto named(Table& table, const std::vector<std::string>& ids, Name name, std::string_view what) {
+auto named(Table& table, const std::vector<std::string>& ids, Name name, std::string_view what, auto is_elsewhere) {
   std::vector<typename Table::mapped_type*> found;
   for (const std::string& id : ids) {
     const std::size_t before = found.size();
     for (auto& [index, part] : table) {
       if (name(part) == id) found.push_back(&part);
     }
-    if (found.size() == before) throw InputError(fmt::format("this agent has no {} named \"{}\"", what, id));
+    if (found.size() == before && !is_elsewhere(id))
+      throw InputError(fmt::format("this agent has no {} named \"{}\"", what, id));
   }
   return found;
 }
@@ -55,6 +45,18 @@ void impair(Port& port, double loss, Micros delay_us) {
 }
 
 }  // namespace
+
+void check(const protocol::Slice& slice) {
+  const auto has_profile = [&](JitterIndex index) { return index >= kNoJitter && index < std::ssize(slice.profiles); };
+  absl::flat_hash_set<NodeIndex> nodes;
+  absl::flat_hash_set<ResourceIndex> ports;
+  bool good = slice.timing.slot_us > 0;
+  for (const auto& hosted : slice.nodes) good &= nodes.insert(hosted.index).second && has_profile(hosted.node.jitter);
+  for (const auto& port : slice.ports) {
+    good &= nodes.contains(port.node) && ports.insert(way_out(port)).second && has_profile(port.link.jitter);
+  }
+  if (!good) throw DecodeError("the slice of the plant is not consistent");
+}
 
 void Fabric::configure(const protocol::Slice& slice, const Moment& now) {
   check(slice);
@@ -72,28 +74,57 @@ void Fabric::set_nodes(const protocol::Slice& slice) {
 
 void Fabric::set_ports(const protocol::Slice& slice, const Moment& now) {
   auto old = std::exchange(ports_, {});
-  auto old_channels = std::exchange(channels_, {});
   port_order_.clear();
   outer_ports_.clear();
-  for (const auto& given : slice.ports) port_order_.push_back(&carry_over(old, ports_, way_out(given)));
-  for (PortIndex number = 0; number < slice.ports.size(); ++number) {
-    const protocol::Slice::Port& given = slice.ports[number];
-    Port& end = *port_order_[number];
-    if (given.link.slot_bytes < end.link.slot_bytes) {
-      end.former_bytes = end.link.slot_bytes;
-      end.narrowed_us = now.plant;
-    }
-    end.number = number;
-    end.out = way_out(given);
-    end.link = given.link;
-    end.node = node(given.node);
-    end.twin = port(protocol::reversed(end.out));
-    end.channel = nullptr;
-    if (end.twin != nullptr || given.far_address.empty()) continue;
-    channels_.insert(old_channels.extract(given.far_address));
-    end.channel = &channels_.try_emplace(given.far_address, given.far_address, ++streams_).first->second;
-    outer_ports_[given.index] = &end;
+  for (const auto& given : slice.ports) carry_over(old, ports_, way_out(given));
+  open_ports(slice.ports, now);
+  drop_unused_channels();
+}
+
+void Fabric::open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now) {
+  for (const auto& given : ports) {
+    Port& end = ports_[way_out(given)];
+    end.number = port_order_.size();
+    port_order_.push_back(&end);
   }
+  for (const auto& given : ports) connect(*port(way_out(given)), given, now);
+}
+
+void Fabric::connect(Port& end, const protocol::Slice::Port& given, const Moment& now) {
+  if (given.link.slot_bytes < end.link.slot_bytes) {
+    end.former_bytes = end.link.slot_bytes;
+    end.narrowed_us = now.plant;
+  }
+  end.out = way_out(given);
+  end.name = given.name();
+  end.link = given.link;
+  end.way = given.way;
+  end.node = node(given.node);
+  end.twin = port(protocol::reversed(end.out));
+  end.channel = nullptr;
+  if (end.way) impair_way(end);
+  if (end.twin != nullptr || given.far_address.empty()) return;
+  end.channel = &channels_.try_emplace(given.far_address, given.far_address, ++streams_).first->second;
+  outer_ports_[end.name] = &end;
+}
+
+void Fabric::close_ports(std::span<const LinkIndex> links) {
+  for (Port* end : std::exchange(port_order_, {})) {
+    if (std::ranges::binary_search(links, LinkIndex(index_of_resource(end->out)))) {
+      outer_ports_.erase(end->name);
+      ports_.erase(ResourceIndex(end->out));
+    } else {
+      end->number = port_order_.size();
+      port_order_.push_back(end);
+    }
+  }
+  drop_unused_channels();
+}
+
+void Fabric::drop_unused_channels() {
+  absl::flat_hash_set<const Channel*> used;
+  for (const Port* port : port_order_) used.insert(port->channel);
+  std::erase_if(channels_, [&](const auto& entry) { return !used.contains(&entry.second); });
 }
 
 void Fabric::reset_meters() {
@@ -101,9 +132,14 @@ void Fabric::reset_meters() {
   for (Port* port : port_order_) port->bytes = {};
 }
 
-Port* Fabric::port_to(const Channel& channel, LinkIndex link) {
+Port* Fabric::port_named(protocol::LinkName link) {
   const auto found = outer_ports_.find(link);
-  return found != outer_ports_.end() && found->second->channel == &channel ? found->second : nullptr;
+  return found == outer_ports_.end() ? nullptr : found->second;
+}
+
+Port* Fabric::port_to(const Channel& channel, protocol::LinkName link) {
+  Port* end = port_named(link);
+  return end != nullptr && end->channel == &channel ? end : nullptr;
 }
 
 Channel* Fabric::channel(std::string_view address) {
@@ -111,28 +147,66 @@ Channel* Fabric::channel(std::string_view address) {
   return found == channels_.end() ? nullptr : &found->second;
 }
 
+// The links and passive switches that it names, and that a way from here crosses or may come to cross.
+std::vector<Fabric::NamedPart> Fabric::parts_of_ways(const Fault& fault) const {
+  absl::flat_hash_set<NamedPart> crossed;
+  for (const Port* port : port_order_) {
+    for (std::size_t at = 0; port->way && at < port->way->parts.size(); ++at)
+      crossed.emplace(is_link_part(port->way->parts[at]), port->way->ids[at]);
+  }
+  std::vector<NamedPart> parts;
+  for (const std::string& id : fault.nodes) parts.emplace_back(false, id);
+  for (const std::string& id : fault.links) parts.emplace_back(true, id);
+  std::erase_if(parts, [&](const NamedPart& part) {
+    return !fault.if_crossed && !crossed.contains(part) && !impaired_parts_.contains(part);
+  });
+  return parts;
+}
+
+void Fabric::impair_way(Port& port) const {
+  double passing = 1;
+  Micros delay_us = 0;
+  for (std::size_t at = 0; !impaired_parts_.empty() && at < port.way->parts.size(); ++at) {
+    const auto found = impaired_parts_.find({is_link_part(port.way->parts[at]), port.way->ids[at]});
+    if (found == impaired_parts_.end()) continue;
+    passing *= 1 - found->second.loss;
+    delay_us += found->second.delay_us;
+  }
+  impair(port, 1 - passing, delay_us);
+}
+
 void Fabric::inject(const Fault& fault) {
   const auto node_id = [](const SimulatedNode& node) { return std::string_view(node.spec.id); };
   const auto link_id = [](const Port& port) { return std::string_view(port.link.id); };
-  const std::vector<SimulatedNode*> nodes = named(nodes_, fault.nodes, node_id, "node");
-  const std::vector<Port*> ports = named(ports_, fault.links, link_id, "link");
+  const std::vector<NamedPart> parts = parts_of_ways(fault);
+  const auto is_switch = [&](const std::string& id) { return std::ranges::count(parts, NamedPart(false, id)) > 0; };
+  const auto is_on_a_way = [&](const std::string& id) { return std::ranges::count(parts, NamedPart(true, id)) > 0; };
+  const std::vector<SimulatedNode*> nodes = named(nodes_, fault.nodes, node_id, "node", is_switch);
+  const std::vector<Port*> ports = named(ports_, fault.links, link_id, "link", is_on_a_way);
+  const auto impair_links = [&](double loss, Micros delay_us) {
+    for (Port* port : ports) impair(*port, loss, delay_us);
+    for (const NamedPart& part : parts) impaired_parts_[part] = {loss, delay_us};
+    for (Port* port : port_order_) {
+      if (port->way) impair_way(*port);
+    }
+  };
   switch (fault.kind) {
     case Fault::Kind::silence:
       for (SimulatedNode* node : nodes) node->silent = true;
-      for (Port* port : ports) impair(*port, 1, 0);
+      impair_links(1, 0);
       break;
     case Fault::Kind::skew:
       if (!is_instant(fault.offset_us)) throw InputError("the clock's offset is too large", "offset_us");
       for (SimulatedNode* node : nodes) node->skew_us = fault.offset_us;
       break;
     case Fault::Kind::impair:
-      if (!nodes.empty()) throw InputError("only links can be impaired", "nodes");
-      for (Port* port : ports) impair(*port, fault.loss, fault.delay_us);
+      if (!fault.nodes.empty()) throw InputError("only links can be impaired", "nodes");
+      impair_links(fault.loss, fault.delay_us);
       break;
     case Fault::Kind::restore:
       for (SimulatedNode* node : nodes) node->silent = false;
       for (SimulatedNode* node : nodes) node->skew_us = 0;
-      for (Port* port : ports) impair(*port, 0, 0);
+      impair_links(0, 0);
       break;
     case Fault::Kind::cut:
       break;

@@ -5,6 +5,8 @@
 #include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,9 +37,11 @@ struct Port {
   bool frames_lag = false;  // since the last keep-alive, a simulated frame has come too late for the rest of its way
   double loss = 0;
   Micros delay_us = 0;
+  protocol::LinkName name = 0;
   Link link;
   SlotMeter bytes;
   ParcelWatch parcels;
+  std::optional<protocol::WayView> way;  // unless it is a cable
 
   // Slots that began before the link was narrowed keep their capacity, for the frames that are still held.
   std::int32_t former_bytes = 0;
@@ -47,6 +51,9 @@ struct Port {
   }
 };
 
+// Throws DecodeError if the slice makes no sense.
+void check(const protocol::Slice& slice);
+
 // This process's simulated nodes and links. All injected faults act here, on whatever a link carries.
 class Fabric {
  public:
@@ -54,6 +61,9 @@ class Fabric {
 
   // Keeps the state of what stays. Throws DecodeError, and changes nothing, if the slice makes no sense.
   void configure(const protocol::Slice& slice, const Moment& now);
+  // As Dataplane's calls of the same names.
+  void open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now);
+  void close_ports(std::span<const LinkIndex> links);
   // Not for a cut. Throws InputError, and changes nothing.
   void inject(const Fault& fault);
 
@@ -62,15 +72,17 @@ class Fabric {
 
   // Puts a record on the link. Returns whether it is now at the twin, which the caller must hand it to.
   template <class Record>
-  bool send(Port& port, const Record& record, Micros now) {
+  bool send(Port& port, Record record, Micros now) {
+    if constexpr (requires { record.link; }) record.link = port.name;
     if (port.impaired && !passes(port, record, false, now)) return false;
     if (port.channel != nullptr) port.channel->send(record, now);
     return port.twin != nullptr;
   }
-  // Whether a record from another process gets over the link now.
+  // Whether a record from another process gets over the link now. Every agent is told of a fault in a passive
+  // network, so a way that is only impaired is so where a record leaves.
   template <class Record>
   bool lets_in(Port& port, const Record& record, Micros now) {
-    return !port.impaired || passes(port, record, true, now);
+    return !port.impaired || (port.way && port.loss < 1) || passes(port, record, true, now);
   }
   // Passes on what slow links have held back for long enough. `take` gets what arrives here, and when it did.
   void release_delayed(Micros now, absl::FunctionRef<void(Port&, const protocol::Record&, Micros)> take);
@@ -82,7 +94,9 @@ class Fabric {
   [[nodiscard]] SimulatedNode* node(NodeIndex node) { return find(nodes_, node); }
   [[nodiscard]] const SimulatedNode* node(NodeIndex node) const { return find(nodes_, node); }
   [[nodiscard]] Port* port(ResourceIndex out) { return find(ports_, out); }
-  [[nodiscard]] Port* port_to(const Channel& channel, LinkIndex link);
+  // These two find only a port that leads to another process.
+  [[nodiscard]] Port* port_named(protocol::LinkName link);
+  [[nodiscard]] Port* port_to(const Channel& channel, protocol::LinkName link);
   [[nodiscard]] Channel* channel(std::string_view address);
 
   [[nodiscard]] Port& port_at(PortIndex number) { return *port_order_[number]; }
@@ -95,6 +109,12 @@ class Fabric {
     protocol::Record record;
   };
 
+  struct Impairment {
+    double loss = 0;
+    Micros delay_us = 0;
+  };
+  using NamedPart = std::pair<bool, std::string>;  // whether it is a link, and its id
+
   template <class Table>
   static auto find(Table& table, std::uint32_t key) -> decltype(&table.begin()->second) {
     const auto found = table.find(key);
@@ -103,6 +123,10 @@ class Fabric {
 
   void set_nodes(const protocol::Slice& slice);
   void set_ports(const protocol::Slice& slice, const Moment& now);
+  void connect(Port& end, const protocol::Slice::Port& given, const Moment& now);
+  void drop_unused_channels();
+  [[nodiscard]] std::vector<NamedPart> parts_of_ways(const Fault& fault) const;
+  void impair_way(Port& port) const;
   bool passes(const Port& port, const protocol::Record& record, bool inbound, Micros now);
 
   std::uint32_t streams_;
@@ -112,8 +136,9 @@ class Fabric {
   absl::node_hash_map<NodeIndex, SimulatedNode> nodes_;
   absl::node_hash_map<ResourceIndex, Port> ports_;
   std::vector<Port*> port_order_;
-  absl::flat_hash_map<LinkIndex, Port*> outer_ports_;  // those with a channel
+  absl::flat_hash_map<protocol::LinkName, Port*> outer_ports_;  // those with a channel
   std::map<std::string, Channel, std::less<>> channels_;
+  std::map<NamedPart, Impairment> impaired_parts_;  // of ways, also of those that have yet to be opened
   std::multimap<Micros, Delayed> delayed_;  // by the local time at which each has crossed
 };
 

@@ -24,6 +24,8 @@ struct Fault {
   Micros offset_us = 0;
   double loss = 0;  // a share
   Micros delay_us = 0;
+  // Names that are not known here are taken for parts of a passive network, which a later way may cross.
+  bool if_crossed = false;
 };
 
 }  // namespace hollowmere::dataplane

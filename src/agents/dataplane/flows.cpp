@@ -23,7 +23,7 @@ bool has_slot_of(const Flow& flow, const Hop& hop) {
     });
   };
   return std::ranges::any_of(std::span(flow.grant().hops).subspan(first_own_hop(flow)), [&](const Hop& own) {
-    return own.resource == hop.resource && std::ranges::any_of(own.runs, meets);
+    return own.resource == hop.resource && own.pacer == hop.pacer && std::ranges::any_of(own.runs, meets);
   });
 }
 
@@ -42,6 +42,14 @@ std::int64_t depth_of(const Spec& spec, const Grant& grant) {
 bool carries_for_a_sibling(const Flow& flow, const Moment& now) {
   return flow.parcel_local > now.local - Cycles(flow).length_us() - micros(timers::kMaxLag) &&
          !std::ranges::all_of(flow.siblings->flows, &Flow::removed);
+}
+
+// On the wire. A hosted device knows nothing of the agents' headers.
+std::int64_t bytes_on(const Flow& flow, const Flow::Leg& link, Message message) {
+  const Spec& spec = *flow.holding.spec;
+  if (!link.is_paced) return wire_bytes(spec, message, flow.grant());
+  const bool is_stretch = link.port != nullptr && link.port->way && link.port->way->device;
+  return wire_bytes(spec.attached && !is_stretch ? with_headers(bytes_of(spec, message)) : bytes_of(spec, message));
 }
 
 void ease(Flow& flow, std::span<const Flow::Place> places, std::span<const Flow::Leg> legs) {
@@ -92,6 +100,8 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   const Grant& grant = *message.holding.grant;
   Flow& flow = *(flows_[message.holding.id] = std::make_unique<Flow>());
   flow.path = message.path;
+  flow.hosts = message.hosts;
+  flow.queues_us = message.queues_us;
   flow.ids = message.ids;
   flow.loaded_local = loaded_local;
   flow.release_us = grant.release_us;
@@ -113,6 +123,15 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
 void Flows::resolve(const Moment& now) {
   for (auto& [id, flow] : flows_) resolve(*flow, now);
   for (const Flow* flow : all_) relate(*flow->siblings);
+}
+
+void Flows::resolve_removed(const Moment& now) {
+  for (const auto& [removed_local, grant] : removed_) {
+    Flow* flow = find(grant);
+    if (flow == nullptr || flow->queues_us.empty()) continue;
+    resolve(*flow, now);
+    relate(*flow->siblings);
+  }
 }
 
 // Finds the slots that they share, and the places where one keeps its frames for another.
@@ -138,7 +157,8 @@ void Flows::relate(Siblings& siblings) {
         const std::size_t instances = std::min<Micros>(2 + micros(timers::kMaxLag) / flow->period_us, kMostInstances);
         Flow::Leg& leg = flow->legs[hop];
         const Message message = are_lines ? Message::none : flow->places[hop + 1].message;
-        const std::tuple key{flow->grant().hops[hop].resource, message, leg.seat == nullptr ? 0 : kind_of(*leg.seat)};
+        const Hop& own = flow->grant().hops[hop];
+        const std::tuple key{own.resource, message, leg.seat == nullptr ? own.pacer : kind_of(*leg.seat)};
         leg.shared = &siblings.shared.try_emplace(key, instances).first->second;
       }
     }
@@ -150,8 +170,10 @@ void Flows::resolve(Flow& flow, const Moment& now) {
   const Walk hops = walk(*flow.holding.spec, flow.grant());
   const auto earlier_places = std::exchange(flow.places, std::vector<Flow::Place>(flow.path.size()));
   const auto earlier_legs = std::exchange(flow.legs, std::vector<Flow::Leg>(hops.size()));
-  for (std::size_t place = 0; place < flow.path.size(); ++place)
-    flow.places[place].node = fabric_.node(flow.path[place]);
+  for (std::size_t place = 0; place < flow.path.size(); ++place) {
+    if (flow.hosts.empty() || fabric_.node(flow.hosts[place]) != nullptr)
+      flow.places[place].node = fabric_.node(flow.path[place]);
+  }
   flow.sources.clear();
   for (const protocol::PlaceIndex place : protocol::source_places(flow.path, flow.grant())) {
     flow.places[place].message = sent_by(flow.path[place]);
@@ -188,9 +210,10 @@ void Flows::resolve_hop(Flow& flow, const WalkedHop& hop) {
   leg.inputs = static_cast<std::uint8_t>(hop.after().size());
   leg.is_link = !hop.is_job();
   if (leg.is_link) {
-    leg.work =
-        static_cast<std::int32_t>(std::min<std::int64_t>(wire_bytes(spec, hop.message, flow.grant()), INT32_MAX));
     leg.port = fabric_.port(hop.resource);
+    leg.is_paced = hop.hop->is_paced();
+    leg.queue_us = flow.queues_us.empty() ? 0 : flow.queues_us[hop.index];
+    leg.work = static_cast<std::int32_t>(std::min<std::int64_t>(bytes_on(flow, leg, hop.message), INT32_MAX));
     end.entry = fabric_.port(protocol::reversed(hop.resource));
     if (leg.port == nullptr) leg.node = nullptr;
   } else if (leg.node != nullptr) {

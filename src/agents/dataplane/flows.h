@@ -49,7 +49,7 @@ struct Flow;
 struct Siblings {
   std::vector<Flow*> flows;
   absl::node_hash_map<std::tuple<ResourceIndex, Message, std::uint64_t>, SharedSlots>
-      shared;  // and by the kind of seat
+      shared;  // and by the kind of seat, or the pacer
 };
 
 // A grant whose frames pass this process. What each frame needs is copied here and kept close together, since an
@@ -76,8 +76,10 @@ struct Flow {
     const Seat* seat = nullptr;     // if it is one in a batch
     std::span<const Run> runs;
     std::int32_t work = 0;  // bytes on the wire, or slots of a lane
+    std::int32_t queue_us = 0;  // of a segment: the longest stay in all of its queues together
     ReplayWindow served;
     bool is_link = false;
+    bool is_paced = false;  // it is a whole segment, with one run
     std::uint8_t inputs = 0;  // the hops that it follows
     std::uint8_t needed = 0;  // of those
   };
@@ -118,6 +120,8 @@ struct Flow {
   protocol::HoldingView holding;
   std::vector<Run> runs;  // of the legs that are here
   std::vector<NodeIndex> path;
+  std::vector<NodeIndex> hosts;         // these two as in protocol::Install
+  std::vector<std::int32_t> queues_us;
   std::vector<std::string> ids;  // of its nodes, as programs are told them; empty if they are not known
   std::shared_ptr<Siblings> siblings;
   absl::InlinedVector<std::pair<Flow*, protocol::Keeping>, 1> fallbacks;  // whose frames are kept here
@@ -156,6 +160,8 @@ class Flows {
   void remove(GrantId grant, Micros at_us, const Moment& now);
   // Call it whenever the fabric has been configured.
   void resolve(const Moment& now);
+  // Call it when ports have been closed, which only removed flows may have crossed.
+  void resolve_removed(const Moment& now);
   // Call it now and then, to let go of removed grants and of earlier specs.
   void sweep(const Moment& now);
 

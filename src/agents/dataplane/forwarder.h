@@ -71,7 +71,8 @@ class Forwarder {
     if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
     if (!host_is_late && held.due_us <= flow.until_us) {
       const FrameSlots slots(flow, frame, timing_.slot_us);
-      const bool may_pass = !flow.is_fallback || arbiter_.admits(flow, held, slots);
+      // A fallback's segments are booked in full, and not in the reserve.
+      const bool may_pass = !flow.is_fallback || flow.legs[frame.hop].is_paced || arbiter_.admits(flow, held, slots);
       const std::optional<std::int64_t> spent = may_pass ? spend(flow, held, slots, timing_.slot_us) : std::nullopt;
       if (spent) return *spent > 0 ? Passage::own : Passage::shared;
     }

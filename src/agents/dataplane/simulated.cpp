@@ -35,6 +35,16 @@ void SimulatedDataplane::configure(const protocol::Slice& slice, const Moment& n
   flows_.resolve(now);
 }
 
+void SimulatedDataplane::open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now) {
+  fabric_.open_ports(ports, now);
+}
+
+void SimulatedDataplane::close_ports(std::span<const LinkIndex> links, const Moment& now) {
+  take_in();
+  fabric_.close_ports(links);
+  flows_.resolve_removed(now);
+}
+
 bool SimulatedDataplane::is_running(NodeIndex node) const {
   const SimulatedNode* found = fabric_.node(node);
   return found != nullptr && !found->silent;
@@ -47,7 +57,7 @@ bool SimulatedDataplane::send(PortIndex port, protocol::KeepAlive keep_alive, co
   keep_alive.age_us = -end.node->skew_us;
   if (fabric_.send(end, keep_alive, now.local)) hand_over(*end.twin, keep_alive, now.local, now);
   if (end.parcels.take_need_of_test(now.local) && may_ask_for_test_parcels())
-    fabric_.send(end, protocol::ParcelsMissed{index_of_resource(end.out)}, now.local);
+    fabric_.send(end, protocol::ParcelsMissed{}, now.local);
   return true;
 }
 
@@ -69,7 +79,6 @@ void SimulatedDataplane::send(ResourceIndex link, protocol::LinkNotice notice, c
 void SimulatedDataplane::send(ResourceIndex link, protocol::Terms terms, const Moment& now) {
   Port* end = fabric_.port(link);
   if (end == nullptr || end->channel == nullptr || end->node->silent) return;
-  terms.link = index_of_resource(link);
   fabric_.send(*end, terms, now.local);
 }
 
@@ -95,9 +104,14 @@ void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& prob
   if (!port.node->silent) listener_.on_probe(probe);
 }
 
-template <class Notice>
-void SimulatedDataplane::hand_over(const Port& port, const Notice& notice, Micros /*arrived_local*/,
+void SimulatedDataplane::hand_over(const Port& port, const protocol::DefectNotice& notice, Micros /*arrived_local*/,
                                    const Moment& /*now*/) {
+  if (!port.node->silent) listener_.on_notice(notice);
+}
+
+void SimulatedDataplane::hand_over(const Port& port, protocol::LinkNotice notice, Micros /*arrived_local*/,
+                                   const Moment& /*now*/) {
+  notice.towards = port.out;
   if (!port.node->silent) listener_.on_notice(notice);
 }
 
@@ -161,7 +175,6 @@ void SimulatedDataplane::pass_claim(const Flow& fallback, std::uint32_t hop, pro
   if (!leg.is_link) {
     for (const std::uint32_t next : fallback.places[claim.place].next) pass_claim(fallback, next, claim, now);
   } else if (leg.port != nullptr) {
-    claim.link = index_of_resource(leg.port->out);
     if (leg.port->channel != nullptr) leg.port->channel->hurry();
     if (fabric_.send(*leg.port, claim, now.local)) hand_over(*leg.port->twin, claim, now.local, now);
   }

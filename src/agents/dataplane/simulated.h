@@ -14,6 +14,8 @@ class SimulatedDataplane : public Dataplane {
   SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener);
 
   void configure(const protocol::Slice& slice, const Moment& now) override;
+  void open_ports(std::span<const protocol::Slice::Port> ports, const Moment& now) override;
+  void close_ports(std::span<const LinkIndex> links, const Moment& now) override;
   [[nodiscard]] bool is_running(NodeIndex node) const override;
 
   bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
@@ -62,8 +64,8 @@ class SimulatedDataplane : public Dataplane {
   // The record has crossed the link to this port.
   void hand_over(Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
-  template <class Notice>
-  void hand_over(const Port& port, const Notice& notice, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, const protocol::DefectNotice& notice, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, protocol::LinkNotice notice, Micros arrived_local, const Moment& now);
   template <class Notice>
   void send_notice(ResourceIndex link, Notice notice, const Moment& now);
   void hand_over(Port& port, const protocol::ParcelsSent& sent, Micros arrived_local, const Moment& now);

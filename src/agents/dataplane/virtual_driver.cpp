@@ -191,12 +191,22 @@ void VirtualDriver::depart(Flow& flow, const Flow::Held& held, const Moment& now
   if (frame.fate == Fate::on_time) {
     ++counters_.hops_served;
     frame.age_us = held.due_us - frame.release_us;
-    if (port != nullptr) frame.age_us += Micros{port->link.delay_us} + fabric_.timing().clock_error_us;
+    if (leg.is_paced) add_stall(flow, frame);
+    if (port != nullptr) frame.age_us += Micros{port->link.delay_us} + leg.queue_us + fabric_.timing().clock_error_us;
     add_jitter(frame, port != nullptr ? port->link.jitter : leg.node->spec.jitter);
   }
   ++frame.hop;
   if (flow.is_long && port != nullptr && port->channel != nullptr) port->channel->hurry();
   if (port == nullptr || fabric_.send(*port, frame, now.local)) arrive(flow, frame, now);
+}
+
+// What is unsent when the run ends is dropped.
+void VirtualDriver::add_stall(const Flow& flow, Frame& frame) {
+  const Flow::Leg& leg = flow.legs[frame.hop];
+  const Micros slot_us = fabric_.timing().slot_us;
+  const Micros end_us = FrameSlots(flow, frame, slot_us).in_plant_time(end_of_run(leg)) * slot_us - leg.node->skew_us;
+  add_jitter(frame, leg.node->spec.stall.value_or(leg.node->spec.jitter));
+  if (frame.release_us + frame.age_us > end_us) frame.fate = Fate::jitter;
 }
 
 bool VirtualDriver::lags(Micros due_us, const Moment& now) {

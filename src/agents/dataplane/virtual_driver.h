@@ -51,6 +51,7 @@ class VirtualDriver final : private Forwarder<protocol::Frame>::Driver {
   void line_up(Flow& flow, const Flow::Held& held);
   void serve_line(std::size_t left, const Moment& now);
   void depart(Flow& flow, const Flow::Held& held, const Moment& now);
+  void add_stall(const Flow& flow, protocol::Frame& frame);
   bool lags(Micros due_us, const Moment& now);
   void add_jitter(protocol::Frame& frame, JitterIndex profile);
 

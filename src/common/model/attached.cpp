@@ -19,11 +19,13 @@ std::string_view name_of(Ailment ailment) {
                                       : "none";
 }
 
-const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program) const {
-  const std::span<const AttachedProgram> here = on(node);
-  const std::tuple key(node, role, program);
-  const auto found = std::ranges::lower_bound(here, key, {}, &AttachedProgram::key);
-  return found != here.end() && found->key() == key ? &*found : nullptr;
+const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program, std::optional<NodeIndex> host) const {
+  const auto name = [](const AttachedProgram& one) { return std::pair(one.role, key_of_name(one.name)); };
+  const AttachedProgram* best = nullptr;
+  for (const AttachedProgram& one : std::ranges::equal_range(on(node), std::pair(role, program), {}, name)) {
+    if ((!host || one.witness() == *host) && (best == nullptr || one.processes > best->processes)) best = &one;
+  }
+  return best;
 }
 
 std::span<const AttachedProgram> AttachedPrograms::on(NodeIndex node) const {
@@ -31,9 +33,9 @@ std::span<const AttachedProgram> AttachedPrograms::on(NodeIndex node) const {
   return {range.begin(), range.end()};
 }
 
-std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, ProgramKey program) const {
+std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, ProgramKey program, std::optional<NodeIndex> host) const {
   if (assumed) return INT32_MAX;
-  const AttachedProgram* found = find(node, role, program);
+  const AttachedProgram* found = find(node, role, program, host);
   return found != nullptr ? found->processes : 0;
 }
 

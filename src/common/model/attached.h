@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -107,6 +108,7 @@ struct AttachedProgram {
   // These two are only in its agent's reports.
   std::vector<Death> deaths;
   bool keeps_dying = false;  // it goes as soon as it has attached, whatever the frames
+  std::optional<NodeIndex> host;  // of a hosted device, whose program may be attached on each of its hosts
   bool operator==(const AttachedProgram&) const = default;
 
   void set_ailment(Ailment what, Micros from_us) {
@@ -114,10 +116,12 @@ struct AttachedProgram {
     ailing_since_us = from_us;
   }
   [[nodiscard]] bool is_dead() const { return condition == Condition::failed && ailment == Ailment::none; }
-  [[nodiscard]] std::tuple<NodeIndex, ProgramRole, ProgramKey> key() const { return {node, role, key_of_name(name)}; }
+  // The node whose agent tells of it.
+  [[nodiscard]] NodeIndex witness() const { return host.value_or(node); }
+  [[nodiscard]] auto key() const { return std::tuple(node, role, key_of_name(name), witness()); }
 
   TAGS(node = 1, role = 2, name = 3, processes = 4, since_us = 5, condition = 6, ailment = 7, ailing_since_us = 8,
-       streaks = 9, failing = 10, deaths = 11, keeps_dying = 12);
+       streaks = 9, failing = 10, deaths = 11, keeps_dying = 12, host = 20);
 };
 
 struct AttachedPrograms {
@@ -125,10 +129,11 @@ struct AttachedPrograms {
   bool assumed = false;              // there are no agents, so every program counts as ready on every node
   std::vector<Suspect> suspects;     // by key
 
-  // Null if it is not known there.
-  [[nodiscard]] const AttachedProgram* find(NodeIndex node, ProgramRole role, ProgramKey program) const;
+  // Null if it is not known there. Of a hosted device it gives the one on that host, or else the best on any.
+  [[nodiscard]] const AttachedProgram* find(NodeIndex node, ProgramRole role, ProgramKey program,
+                                            std::optional<NodeIndex> host = std::nullopt) const;
   [[nodiscard]] std::span<const AttachedProgram> on(NodeIndex node) const;
-  [[nodiscard]] std::int32_t processes(NodeIndex node, ProgramRole role, ProgramKey program) const;
+  [[nodiscard]] std::int32_t processes(NodeIndex node, ProgramRole role, ProgramKey program, std::optional<NodeIndex> host = std::nullopt) const;
   [[nodiscard]] bool is_ready(NodeIndex node, ProgramKey program) const {
     return processes(node, ProgramRole::stage, program) > 0;
   }

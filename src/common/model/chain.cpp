@@ -25,7 +25,7 @@ absl::InlinedVector<Duty, 1> duties_of(const Duty& duty) {
   for (const Sink& sink : duty.sinks) {
     const auto index = static_cast<std::uint8_t>(duties.size());
     duties.push_back(
-        {duty.generation, sink.node, duty.period_us, sink.deadline_us, duty.from_us, duty.rate, {}, index});
+        {duty.generation, sink.node, duty.period_us, sink.deadline_us, duty.from_us, duty.rate, {}, index, duty.hosts});
   }
   return duties;
 }

@@ -17,6 +17,7 @@
 #include "protocol/clock.h"
 #include "protocol/link_report.h"
 #include "protocol/timings.h"
+#include "protocol/way.h"
 
 namespace hollowmere::protocol {
 
@@ -25,7 +26,7 @@ inline constexpr std::uint32_t kVersion = 4;
 // The first message on each connection.
 struct Hello {
   std::uint32_t version = kVersion;
-  std::vector<std::string> nodes;     // switches and edge nodes; devices follow their Plant::home
+  std::vector<std::string> nodes;     // those that have an agent; other devices follow their home or their hosts
   std::string address;                // where its neighbours send frames
   std::uint64_t boot = 0;             // random for each start of the process
   std::uint32_t feature_version = 0;  // the highest that it supports
@@ -138,12 +139,16 @@ struct Slice {
     std::string far_address;    // empty while the far node's agent has never been heard
     bool is_inherited = false;  // the address is from a restored ledger, so one that the agent knows already is newer
     bool is_revoked = false;    // the certificate that has vouched for the address
-    TAGS(node = 1, index = 2, link = 3, far_address = 4, is_inherited = 5, is_revoked = 6);
+    // Controllers send only cables between agents. The agent adds its ways, with indexes of its own (agent/ways.h).
+    std::optional<WayView> way;
+    TAGS(node = 1, index = 2, link = 3, far_address = 4, is_inherited = 5, is_revoked = 6, way = 7);
+
+    [[nodiscard]] LinkName name() const { return way ? way->name : LinkName{index}; }
   };
 
   Timing timing;
   std::vector<Jitter> profiles;
-  std::vector<Hosted> nodes;
+  std::vector<Hosted> nodes;  // a hosted device is in the slice of each of its hosts
   std::vector<Port> ports;
   TAGS(timing = 1, profiles = 2, nodes = 3, ports = 4);
 };
@@ -185,7 +190,15 @@ struct Install {
   std::vector<std::string>
       ids;                // of an attached chain: those of the path's nodes, and then of those that it is without
   bool protects = false;  // its chain is running, and has protection or a standby
-  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11);
+  std::vector<WayView> ways;  // of its segments, in their order
+  // The agent fills in these two when it folds each segment into one hop (agent/fold.h). They are empty without any.
+  std::vector<NodeIndex> hosts;         // by place: its node, or the host if that is a hosted device
+  std::vector<std::int32_t> queues_us;  // by hop: the longest stay in all of its queues together
+  TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11, ways = 12, hosts = 13,
+       queues_us = 14);
+
+  // The node whose agent serves that place.
+  [[nodiscard]] NodeIndex host_of(std::size_t place) const { return hosts.empty() ? path[place] : hosts[place]; }
 };
 
 // How far a grant has come. Sent to the agents of its sources and sinks, and of the nodes that keep frames for a
@@ -252,7 +265,8 @@ struct Table {
   std::vector<Install> grants;
   std::vector<BeginDuty> duties;
   std::vector<EndDuty> ended;  // the recent ones whose time is known
-  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6);
+  std::vector<WayView> probes;  // the ways that it watches even while no grant uses them
+  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7);
 };
 
 struct AskTallies {
@@ -263,6 +277,6 @@ struct AskTallies {
 };
 
 using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
-                             AskTallies, AskConfirm>;
+                             AskTallies, AskConfirm, Contact>;
 
 }  // namespace hollowmere::protocol

@@ -1,6 +1,7 @@
 #pragma once
 
 // What neighbouring agents say to each other. A datagram is a Header and then any number of Records.
+// The dataplane fills in the `link` of a record as it sends it.
 
 #include <cstddef>
 #include <cstdint>
@@ -9,6 +10,7 @@
 
 #include "base/tags.h"
 #include "model/chain.h"
+#include "protocol/way.h"
 
 namespace hollowmere::protocol {
 
@@ -37,7 +39,7 @@ struct KeepAlive {
   // As `deaf_ms`: what was overdue has come, and nothing was lost.
   static constexpr std::uint16_t kOnlyLate = 1;
 
-  LinkIndex link = 0;
+  LinkName link = 0;
   std::uint16_t discriminator = 0;  // new at each start of the process
   std::uint16_t sequence = 0;       // counts ticks that it has run, so a stall leaves no gap and a loss does
   // For how long the sender has heard nothing usable, once that is overdue. The receiver turns to its fallbacks. From
@@ -67,7 +69,7 @@ struct Probe {
   GrantId grant = 0;
   std::uint32_t place = 0;  // in the path
   bool answer = false;
-  LinkIndex link = 0;    // that it is crossing
+  LinkName link = 0;    // that it is crossing
   bool flowing = false;  // in an answer: the sink has had a word over the grant, or needs none
   PACKED_FIELDS;
 };
@@ -101,7 +103,7 @@ struct ReserveClaim {
   std::uint32_t place = 0;  // in the path, that the claim has reached
   Defect defect;
   Bypass bypass;
-  LinkIndex link = 0;  // that it is crossing
+  LinkName link = 0;  // that it is crossing
   PACKED_FIELDS;
 };
 
@@ -111,17 +113,18 @@ struct DefectNotice {
   std::uint32_t hop = 0;    // whose link it is
   std::uint32_t place = 0;  // in the path, that the notice has reached
   Defect defect;
-  LinkIndex link = 0;  // that it is crossing
+  LinkName link = 0;  // that it is crossing
   PACKED_FIELDS;
 };
 
 // The same for all the protected grants that cross a link.
 struct LinkNotice {
   ResourceIndex failed = 0;
-  ResourceIndex towards = 0;  // the direction in which those grants cross `link`
+  ResourceIndex towards = 0;  // the direction in which those grants cross `link`; its receiver fills it in
   Defect defect;
-  LinkIndex link = 0;   // that it is crossing
+  LinkName link = 0;   // that it is crossing
   Micros heard_us = 0;  // when the failed one last worked
+  LinkName failed_way = 0;  // if that is a way: each agent has its own index for it
   PACKED_FIELDS;
 };
 
@@ -134,7 +137,7 @@ struct Resend {
 
 // Real frames have been sent over the link. They take another socket, which may be blocked where keep-alives pass.
 struct ParcelsSent {
-  LinkIndex link = 0;
+  LinkName link = 0;
   PACKED_FIELDS;
 };
 
@@ -142,7 +145,7 @@ struct ParcelsSent {
 // neighbour answers if it knows a later ledger.
 struct Terms {
   GrantId grant = 0;
-  LinkIndex link = 0;
+  LinkName link = 0;
   Micros known_us = 0;  // the time of the ledger that the sender knows it from
   bool is_answer = false;
   bool is_removed = false;
@@ -155,7 +158,7 @@ struct Terms {
 
 // None of them has come, and the next may be far off. It asks for a test parcel.
 struct ParcelsMissed {
-  LinkIndex link = 0;
+  LinkName link = 0;
   PACKED_FIELDS;
 };
 

@@ -47,6 +47,14 @@ std::optional<NodeIndex> node_of(Check check, const Spec& spec, const Grant& gra
   return std::nullopt;
 }
 
+NodeIndex host_of(Check check, NodeIndex node, const Install& install) {
+  for (std::size_t place = 0; place < install.hosts.size(); ++place) {
+    const bool is_source = place == 0 || place > install.holding.grant->hops.size();
+    if (install.path[place] == node && is_source == (check.kind == Check::source)) return install.hosts[place];
+  }
+  return node;
+}
+
 Branches branches_of(const Install& install) {
   enum class End : std::uint8_t { sink, join, none };
   const Grant& grant = *install.holding.grant;
@@ -62,8 +70,8 @@ Branches branches_of(const Install& install) {
     Path path{last.index};
     while (!hops[path.back()].after().empty()) path.push_back(hops[path.back()].after().front());
     std::ranges::reverse(path);
-    const NodeIndex source = install.path[places_before(install.path, grant, hops[path.front()]).front()];
-    branches.push_back({source, std::move(path), ends[last.index] == End::sink});
+    const PlaceIndex source = places_before(install.path, grant, hops[path.front()]).front();
+    branches.push_back({install.path[source], std::move(path), ends[last.index] == End::sink, install.host_of(source)});
   }
   return branches;
 }

@@ -25,14 +25,17 @@ Places source_places(std::span<const NodeIndex> path, const Grant& grant);
 // From which the hop takes its messages. The hop is served by their node.
 Places places_before(std::span<const NodeIndex> path, const Grant& grant, const WalkedHop& hop);
 
-// The node whose agent reports on that entry of the grant's checklist. None if the spec or the grant has no such entry.
+// The node of that entry of the grant's checklist. None if the spec or the grant has no such entry.
 std::optional<NodeIndex> node_of(Check check, const Spec& spec, const Grant& grant);
+// The node whose agent reports on an entry at that node. For a hosted device that is its host.
+NodeIndex host_of(Check check, NodeIndex node, const Install& install);
 
 // Hops in a row from a source, to a sink or to a join that another branch goes on through.
 struct Branch {
   NodeIndex source = 0;
   Path hops;
   bool ends_at_sink = true;
+  NodeIndex host = 0;  // whose agent has the source
 };
 using Branches = absl::InlinedVector<Branch, 1>;
 

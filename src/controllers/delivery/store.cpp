@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "model/hosted.h"
 #include "model/timers.h"
 #include "protocol/tallies.h"
 #include "protocol/traffic.h"
@@ -251,7 +252,7 @@ std::vector<SinkRecord> Store::presume_lost(const ledger::Tables& tables, const 
   const auto count = [&](const std::string& chain, const Duty& whole, Micros until_us) {
     for (const Duty& duty : duties_of(whole)) {
       if (!tables.plant->has_part(node_part(duty.sink))) continue;
-      const auto found = by_node.find(tables.plant->home(duty.sink));
+      const auto found = by_node.find(tables.plant->home(sink_host(duty)));
       if (found == by_node.end() || !is_counted(chain)) continue;
       for (Absence* time : found->second)
         time->add(chain, duty, sink_key_of(tables.plant->nodes()[duty.sink]), until_us);

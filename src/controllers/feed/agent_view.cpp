@@ -1,8 +1,12 @@
 #include "feed/agent_view.h"
 
 #include <algorithm>
+#include <iterator>
 
+#include "feed/ways_view.h"
 #include "model/graph.h"
+#include "model/hosted.h"
+#include "protocol/places.h"
 
 namespace hollowmere::feed {
 namespace {
@@ -23,12 +27,16 @@ const Version& version_of(const Chain& chain, const Holding& holding) {
   return chain.committed();
 }
 
+protocol::Contact contact_of(const ledger::Tables& tables, NodeIndex node) {
+  return {node, tables.addresses[node], tables.is_inherited(node), tables.access->has_revoked(tables.agent_key(node))};
+}
+
 }  // namespace
 
 std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex>& named) {
   std::vector<NodeIndex> hosted;
   for (const NodeIndex node : named) {
-    if (!plant.has_part(node_part(node)) || plant.home(node) != node) continue;
+    if (!has_own_agent(plant, node)) continue;
     hosted.push_back(node);
     for (const Plant::Port& port : plant.ports(node)) {
       if (plant.home(port.to) == node) hosted.push_back(port.to);
@@ -45,12 +53,28 @@ protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeInde
   for (const NodeIndex node : hosted) {
     slice.nodes.push_back({node, plant.nodes()[node]});
     for (const Plant::Port& port : plant.ports(node)) {
-      const NodeIndex far = plant.home(port.to);
-      slice.ports.push_back({node, port.link, plant.links()[port.link], tables.addresses[far], tables.is_inherited(far),
-                             tables.access->has_revoked(tables.agent_key(far))});
+      if (plant.is_paced(port.out)) continue;
+      const protocol::Contact far = contact_of(tables, plant.home(port.to));
+      slice.ports.push_back({node, port.link, plant.links()[port.link], far.address, far.is_inherited, far.is_revoked});
     }
   }
+  const auto is_here = [&](NodeIndex host) { return std::ranges::binary_search(hosted, host); };
+  for (NodeIndex node = 0; plant.has_segments() && node < plant.nodes().size(); ++node) {
+    if (plant.is_hosted(node) && std::ranges::any_of(plant.nodes()[node].hosts, is_here))
+      slice.nodes.push_back({node, plant.nodes()[node]});
+  }
   return slice;
+}
+
+std::vector<protocol::Contact> contacts_of(const ledger::Tables& tables, std::span<const NodeIndex> nodes) {
+  const Plant& plant = *tables.plant;
+  const auto is_paced = [&](const Plant::Port& port) { return plant.is_paced(port.out); };
+  std::vector<protocol::Contact> contacts;
+  for (const NodeIndex node : nodes) {
+    if (has_own_agent(plant, node) && std::ranges::any_of(plant.ports(node), is_paced))
+      contacts.push_back(contact_of(tables, node));
+  }
+  return contacts;
 }
 
 absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& grant) {
@@ -60,6 +84,21 @@ absl::InlinedVector<NodeIndex, 4> starts_of(const Plant& plant, const Grant& gra
       nodes.push_back(source_of(wire.message));
   }
   return nodes;
+}
+
+absl::InlinedVector<NodeIndex, 4> starting_hosts_of(const Plant& plant, const Grant& grant) {
+  absl::InlinedVector<NodeIndex, 4> hosts;
+  for (const NodeIndex source : starts_of(plant, grant)) {
+    const NodeIndex host = source_host(plant, grant, source);
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+std::optional<NodeIndex> reporter_of(const Plant& plant, const Holding& holding, Check check) {
+  const std::optional<NodeIndex> node = protocol::node_of(check, *holding.spec, *holding.grant);
+  if (!node) return std::nullopt;
+  return check.kind == Check::source ? source_host(plant, *holding.grant, *node) : sink_host(plant, *holding.grant, *node);
 }
 
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
@@ -75,14 +114,19 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
 std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
   std::vector<NodeIndex> nodes = path_of(plant, *holding.grant);
   if (holding.grant->without.empty() || !holding.spec->attached) return nodes;
-  for (const Sink& sink : sinks_of(*holding.spec)) nodes.push_back(sink.node);
+  for (const Sink& sink : sinks_of(*holding.spec)) {
+    nodes.push_back(sink.node);
+    if (std::ranges::count(holding.grant->without, sink.node) > 0)
+      std::ranges::copy(plant.nodes()[sink.node].hosts, std::back_inserter(nodes));
+  }
   return nodes;
 }
 
-protocol::Update update_for(const Chain& chain, const Holding& holding) {
-  const auto may_not_know = [&](NodeIndex source) {
-    return std::ranges::count(sources_of(*holding.spec), source, &Source::node) > 0 &&
-           std::ranges::count(holding.grant->without, source) == 0;
+protocol::Update update_for(const Plant& plant, const Chain& chain, const Holding& holding) {
+  const auto may_not_know = [&](NodeIndex node) {
+    return std::ranges::any_of(sources_of(*holding.spec), [&](const Source& source) {
+      return source_host(plant, *holding.grant, source.node) == node && std::ranges::count(holding.grant->without, source.node) == 0;
+    });
   };
   return {.grant = holding.id,
           .phase = holding.phase,
@@ -113,8 +157,9 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
       .at_us = chain.changed_us,
       .rescue = version.state == State::displaced && holding.phase == Phase::installing,
       .ids = ids_for(plant, grant),
-      .protects = version.state == State::running && holding.generation == version.generation && is_protected};
-  update_for(chain, holding).apply_to(install.holding);
+      .protects = version.state == State::running && holding.generation == version.generation && is_protected,
+      .ways = ways_of(plant, grant)};
+  update_for(plant, chain, holding).apply_to(install.holding);
   return install;
 }
 

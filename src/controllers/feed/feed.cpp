@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -12,7 +13,6 @@
 #include "model/graph.h"
 #include "model/timers.h"
 #include "net/contact.h"
-#include "protocol/places.h"
 
 namespace hollowmere::feed {
 namespace {
@@ -237,6 +237,8 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     if (Session* session = find_subscriber(id, number)) admit(*session, ledger.tables(), plant_now);
   }
   if (returning_.awaited() && now >= next_count_) count_returning_agents(ledger.tables(), now);
+  if (!old_contacts_.empty())
+    orders_.emplace_back(order::SetContacts{contacts_of(ledger.tables(), std::exchange(old_contacts_, {}))});
   if (!joining_.empty() && now >= next_join_) join(ledger, now, plant_now);
   for (const SessionId id : std::exchange(old_slices_, {})) {
     const auto found = sessions_.find(id);
@@ -281,7 +283,7 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
 bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
   const auto session = sessions_.find(start.session);
   if (session == sessions_.end()) return false;
-  const auto sources = starts_of(*plant_, grant);
+  const auto sources = starting_hosts_of(*plant_, grant);
   const auto is_its_own = [&](NodeIndex node) { return std::ranges::binary_search(session->second.hosted, node); };
   const Session* first = owners_[sources.front()];
   if (std::ranges::all_of(sources, is_its_own)) return first == &session->second;
@@ -317,7 +319,7 @@ void Feed::propose(const ledger::Ledger& ledger, const Session& session, protoco
   if (!chain || report.cause.size() > kLongestCause) return;
   const auto holding = std::ranges::find(chain->grants, report.grant, &Holding::id);
   if (holding == chain->grants.end()) return;
-  const std::optional<NodeIndex> node = protocol::node_of(report.check, *holding->spec, *holding->grant);
+  const std::optional<NodeIndex> node = reporter_of(*plant_, *holding, report.check);
   if (!node || !std::ranges::binary_search(session.hosted, *node)) return;
   // Frames may stay away since the path has failed, which the ledger does not know yet. The agent repeats its report.
   const bool rests_on_path =
@@ -395,6 +397,7 @@ void Feed::on_registered(const std::vector<NodeIndex>& nodes) {
     renew(owners_[node]);
     for (const Plant::Port& port : plant_->ports(node)) renew(owners_[port.to]);
   }
+  if (plant_->has_segments()) old_contacts_.insert(old_contacts_.end(), nodes.begin(), nodes.end());
 }
 
 void Feed::on_revoked(const ledger::Tables& tables, ledger::ShortKey key) {
@@ -418,6 +421,8 @@ void Feed::start_over(const ledger::Tables& tables) {
   for (const SessionId id : leaving) close(id);
   owners_.assign(plant_->nodes().size(), nullptr);
   orders_.emplace_back(plant_);
+  old_contacts_.resize(plant_->has_segments() ? plant_->nodes().size() : 0);
+  std::iota(old_contacts_.begin(), old_contacts_.end(), 0);
   next_join_ = kLongAgo;
 }
 

@@ -139,6 +139,7 @@ class Feed {
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription
   std::vector<SessionId> joining_;
   std::vector<SessionId> old_slices_;
+  std::vector<NodeIndex> old_contacts_;  // the outlets may have an outdated address for these
   HostTime next_join_ = kLongAgo;
   HostTime next_ask_ = kLongAgo;  // for confirmations
   ReturningAgents returning_;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -10,6 +11,8 @@
 #include "ledger/lifecycle.h"
 #include "model/chain_diff.h"
 #include "model/graph.h"
+#include "model/hosted.h"
+#include "model/segment.h"
 #include "model/walk.h"
 #include "protocol/management.h"
 
@@ -21,6 +24,9 @@ namespace {
 Ends followers_of(const Plant& plant, const Holding& holding) {
   Ends nodes = ends_of(*holding.spec);
   const Grant& grant = *holding.grant;
+  if (plant.has_segments()) {
+    for (const Stretch& stretch : stretches_of(plant, grant)) nodes.push_back(stretch.host);
+  }
   if (!grant.is_fallback()) return nodes;
   for (const WalkedHop& hop : walk(plant, grant)) {
     const bool follows_twin = std::ranges::any_of(hop.after(), [&](HopIndex one) { return one < grant.kept_at; });
@@ -40,7 +46,9 @@ void Outlet::take(std::span<const Order> orders, HostTime now) {
                         [&](const order::Detach& order) { detach(order.session); },
                         [&](const order::Close& order) { close(order.session); },
                         [&](const std::shared_ptr<const Welcome>& order) { welcome(*order); },
+                        [&](const order::SetContacts& order) { set_contacts(order); },
                         [&](const PlantPtr& plant) {
+                          contacts_ = {};
                           plant_ = plant;
                           owners_.assign(plant->nodes().size(), nullptr);
                         }};
@@ -64,6 +72,7 @@ void Outlet::detach(SessionId id) {
   Session* session = find(id);
   if (session == nullptr) return;
   for (const NodeIndex node : std::exchange(session->nodes, {})) owners_[node] = nullptr;
+  contacts_.forget(id);
 }
 
 void Outlet::close(SessionId id) {
@@ -75,8 +84,23 @@ void Outlet::close(SessionId id) {
 }
 
 void Outlet::welcome(const Welcome& welcome) {
-  for (const auto& [id, table] : welcome.tables([&](SessionId id) { return find(id) != nullptr; }))
+  for (const auto& [id, table] : welcome.tables([&](SessionId id) { return find(id) != nullptr; }, contacts_))
     outgoing(*find(id)) += table;
+}
+
+void Outlet::set_contacts(const order::SetContacts& order) {
+  for (const protocol::Contact& contact : order.contacts) {
+    for (const SessionId id : contacts_.set(contact)) outgoing(*find(id)) += encode(protocol::ToAgent(contact));
+  }
+}
+
+void Outlet::introduce_ends(const Grant& grant) {
+  for (const Segment& segment : segments_of(grant.hops)) {
+    const NodeIndex sender = segment.sender(*plant_);
+    const NodeIndex receiver = segment.receiver(*plant_);
+    if (Session* session = owners_[sender]) contacts_.introduce(receiver, session->id, session->out);
+    if (Session* session = owners_[receiver]) contacts_.introduce(sender, session->id, session->out);
+  }
 }
 
 // The message waits for at most `hold`, or with none until the next one, and goes sooner if a later one does.
@@ -110,6 +134,7 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
       message.in_flood = micros(hold) >= FloodGauge::kLongHold;
       return message;
     };
+    if (plant_->has_segments()) introduce_ends(*holding.grant);
     tell_hosts(audience_of(*plant_, holding), make, hold, now);
   };
   // What is freed goes first, since what is added may take its slots.
@@ -131,8 +156,8 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
       return std::tie(one.spec, one.from_us, one.until_us, one.is_held, one.is_candidate, one.yields_turn);
     };
     if (terms(*was) != terms(holding)) install(holding);
-    protocol::Update news = update_for(after, holding);
-    if (news == update_for(*before, *was)) continue;
+    protocol::Update news = update_for(*plant_, after, holding);
+    if (news == update_for(*plant_, *before, *was)) continue;
     news.at_us = after.changed_us;
     const auto update = [&] { return news; };
     holding.spec->attached ? tell_hosts(audience_of(*plant_, holding), update, hold, now)
@@ -150,13 +175,13 @@ void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold,
   if (before.duty && (!after.duty || after.duty->generation != before.duty->generation ||
                       after.duty->from_us != before.duty->from_us)) {
     Ends sinks;
-    for (const Duty& duty : duties_of(*before.duty)) sinks.push_back(duty.sink);
+    for (const Duty& duty : duties_of(*before.duty)) sinks.push_back(sink_host(duty));
     tell_hosts(sinks, end, hold, now);
   }
   if (!after.duty) return;
   for (const Duty& duty : duties_of(*after.duty)) {
     const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, is_attached_duty(after)}; };
-    tell_hosts({&duty.sink, 1}, begin, hold, now);
+    tell_hosts(std::array{sink_host(duty)}, begin, hold, now);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/clocks.h"
+#include "feed/contacts.h"
 #include "feed/flood_gauge.h"
 #include "feed/welcome.h"
 #include "ledger/ledger.h"
@@ -35,11 +36,14 @@ struct Detach {
 struct Close {
   SessionId session = 0;
 };
+struct SetContacts {
+  std::vector<protocol::Contact> contacts;
+};
 }  // namespace order
 
 // A plant comes only while no session is attached.
 using Order = std::variant<ledger::StatusChange, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
-                           std::shared_ptr<const Welcome>>;
+                           std::shared_ptr<const Welcome>, order::SetContacts>;
 using Orders = std::vector<Order>;
 
 // Turns the ledger's changes into each subscriber's messages, and decides when they leave. It reads no ledger and gives
@@ -76,6 +80,9 @@ class Outlet {
   void detach(SessionId id);
   void close(SessionId id);
   void welcome(const Welcome& welcome);
+  void set_contacts(const order::SetContacts& order);
+  // Gives the two ends of each segment each other's address.
+  void introduce_ends(const Grant& grant);
   void on_change(const ledger::StatusChange& change, HostTime now);
   void tell_duties(const Chain& before, const Chain& after, Duration hold, HostTime now);
   template <class Make>
@@ -93,6 +100,7 @@ class Outlet {
   std::vector<SessionId> unsent_;
   std::deque<std::pair<HostTime, SessionId>> held_;  // some may have been released since
   FloodGauge flood_;
+  Contacts contacts_;
   Output out_;
   std::string message_;  // kept for its memory
 };

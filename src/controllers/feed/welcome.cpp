@@ -4,6 +4,7 @@
 #include "base/prefetch.h"
 #include "feed/agent_view.h"
 #include "ledger/prefetch.h"
+#include "model/hosted.h"
 
 namespace hollowmere::feed {
 namespace {
@@ -27,12 +28,20 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   }
   if (!chain.duty) return;
   for (const Duty& duty : duties_of(*chain.duty)) {
-    if (Draft* sink = drafts[duty.sink]) sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
+    if (Draft* sink = drafts[sink_host(duty)]) sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
   }
 }
 
-std::string finish(Draft draft) {
+std::string finish(Draft draft, Contacts& contacts) {
   std::string bytes;
+  const auto introduce_ends = [&](const protocol::WayView& way) {
+    for (const NodeIndex end : {way.a, way.b}) {
+      if (std::ranges::binary_search(draft.joiner->hosted, end))
+        contacts.introduce(way.other_end(end), draft.joiner->session, bytes);
+    }
+  };
+  std::ranges::for_each(draft.table.probes, introduce_ends);
+  for (const protocol::Install& install : draft.table.grants) std::ranges::for_each(install.ways, introduce_ends);
   const auto tell = [&](const protocol::ToAgent& message) { Encoder(bytes).put(message); };
   const auto end_of = [](const ledger::EndedDuty& ended) {
     return protocol::EndDuty{ended.chain, ended.duty.generation, ended.until_us, ended.duty.from_us};
@@ -68,14 +77,14 @@ Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const de
   chains = ledger.chains_on(parts);
   ledger.tables().for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
     for (const Duty& duty : duties_of(ended.duty)) {
-      Joiner* sink = by_node.at(duty.sink);
+      Joiner* sink = by_node.at(sink_host(duty));
       if (sink != nullptr && ended.logged_us >= sink->informed_until && counts.is_counted(ended.chain))
         sink->missed.emplace_back(ended).duty = duty;
     }
   });
 }
 
-std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef<bool(SessionId)> wanted) const {
+std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef<bool(SessionId)> wanted, Contacts& contacts) const {
   std::vector<Draft> drafts;
   drafts.reserve(joiners.size());
   DraftsByNode by_node(plant->nodes().size());
@@ -95,7 +104,7 @@ std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef
   messages.reserve(drafts.size());
   for (Draft& draft : drafts) {
     const SessionId session = draft.joiner->session;
-    messages.emplace_back(session, finish(std::move(draft)));
+    messages.emplace_back(session, finish(std::move(draft), contacts));
   }
   return messages;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "delivery/store.h"
+#include "feed/contacts.h"
 #include "ledger/ledger.h"
 
 namespace hollowmere::feed {
@@ -26,8 +27,8 @@ struct Joiner {
 struct Welcome {
   Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const delivery::Store& counts);
 
-  // For each session that is wanted, encoded: its Table, and the duties that it may have missed.
-  [[nodiscard]] std::vector<std::pair<SessionId, std::string>> tables(absl::FunctionRef<bool(SessionId)> wanted) const;
+  // For each session that is wanted, encoded: the contacts of its ways, its Table, and the duties that it may have missed.
+  [[nodiscard]] std::vector<std::pair<SessionId, std::string>> tables(absl::FunctionRef<bool(SessionId)> wanted, Contacts& contacts) const;
 
   PlantPtr plant;
   std::uint64_t epoch;

@@ -9,6 +9,7 @@
 #include "ledger/orders.h"
 #include "ledger/roster.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -36,7 +37,9 @@ bool has_only_new_sources(const Version& old, const Candidate& candidate) {
 // It cannot be told to stop, and would go on sending frames of its spec that no sink hears of.
 bool has_deaf_source(const Tables& tables, const Version& version) {
   const auto is_deaf = [&](const Source& source) {
-    return is_out_of_touch(tables.health[node_part(source.node)].condition) &&
+    const NodeIndex host =
+        version.grants.empty() ? source.node : source_host(*tables.plant, *version.grants.front().grant, source.node);
+    return is_out_of_touch(tables.health[node_part(host)].condition) &&
            std::ranges::count(version.without, source.node) == 0;
   };
   return version.spec->attached && !version.over() && version.state != State::displaced && !version.is_held &&
@@ -251,7 +254,7 @@ void pass_frames(const Tables& tables, Draft& chain) {
   chain.committed.has_frames = false;
   if (!candidate.version) return;
   give_frames(tables, *candidate.version);
-  if (is_due) begin_duty(chain, *candidate.version, at_us);
+  if (is_due) begin_duty(*tables.plant, chain, *candidate.version, at_us);
 }
 
 void note_progress(const Tables& tables, const Draft& chain, Candidate& candidate) {
@@ -328,13 +331,13 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     const Micros until_us =
         candidate.switched_us > tables.time_us + lead_us ? candidate.switched_us : std::min(back_us, timed_us);
     if (candidate.version) end_duty(chain, first_withheld(*candidate.version, until_us));
-    if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(chain, committed, back_us);
+    if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(*tables.plant, chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
     // Nobody knows whether its sources switch before they hear, so neither version is due meanwhile.
     // Nor do they begin the old one before the way back, if they have not yet.
     const bool has_begun = chain.duty->from_us <= tables.time_us + lead_of(*committed.spec);
     end_duty(chain, has_begun ? first_withheld(committed, candidate.from_us) : chain.duty->from_us);
-    if (back_us < timed_us) begin_duty(chain, committed, back_us);
+    if (back_us < timed_us) begin_duty(*tables.plant, chain, committed, back_us);
   }
   if (candidate.version) {
     end_candidate(tables, *candidate.version, back_us);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/hosted.h"
+
 namespace hollowmere::ledger {
 namespace {
 
@@ -16,7 +18,7 @@ bool is_on_its_links(const Chain& chain) {
 
 bool has_same_links(const Chain& one, const Chain& other) {
   const auto serves_duty = [](const Chain& chain) {
-    if (chain.duty && !chain.duty->sinks.empty()) return false;
+    if (chain.duty && (!chain.duty->sinks.empty() || !chain.duty->hosts.empty())) return false;
     return !chain.duty || std::ranges::count(chain.grants, chain.duty->generation, &Holding::generation) > 0;
   };
   return serves_duty(one) && serves_duty(other) && is_on_its_links(one) && is_on_its_links(other) &&
@@ -170,13 +172,16 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
     }
     for (const NodeIndex end : holding.grant->without) {
       for (const Plant::Port& port : plant.ports(end)) links.push_back(port.link);
+      for (const NodeIndex host : plant.nodes()[end].hosts) {
+        for (const Plant::Port& port : plant.ports(host)) links.push_back(port.link);
+      }
     }
   }
   // Its sink goes on counting when the grants that led there are gone, or are without it.
   const auto serves_duty = [&](const Holding& holding) { return holding.generation == chain.duty->generation; };
-  if (chain.duty && (!chain.duty->sinks.empty() || std::ranges::none_of(chain.grants, serves_duty))) {
+  if (chain.duty && (!chain.duty->sinks.empty() || !chain.duty->hosts.empty() || std::ranges::none_of(chain.grants, serves_duty))) {
     for (const Duty& duty : duties_of(*chain.duty)) {
-      for (const Plant::Port& port : plant.ports(duty.sink)) links.push_back(port.link);
+      for (const Plant::Port& port : plant.ports(sink_host(duty))) links.push_back(port.link);
     }
   }
   // The failure of an unconfirmed source ends the wait for it.

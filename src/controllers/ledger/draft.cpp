@@ -26,9 +26,10 @@ void name_first_instant(const Tables& tables, Version& version) {
 void settle_duty(const Tables& tables, Draft& chain) {
   const Version* leading = chain.with_frames();
   if (leading == nullptr) return end_duty(chain, tables.time_us);
-  if (chain.duty || !leading->has_run || leading->grants.empty()) return;
+  if (chain.duty) return follow_hosts(*tables.plant, chain, *leading, tables.time_us);
+  if (!leading->has_run || leading->grants.empty()) return;
   const Micros switched_us = chain.immediate ? chain.immediate->switched_us : 0;
-  begin_duty(chain, *leading,
+  begin_duty(*tables.plant, chain, *leading,
              std::max({tables.time_us, leading->from_us, switched_us, leading->grants.front().start_us}));
 }
 

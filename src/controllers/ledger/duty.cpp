@@ -3,10 +3,33 @@
 #include <algorithm>
 
 #include "model/graph.h"
+#include "model/hosted.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 
-void begin_duty(ChainRecord& chain, const Version& version, Micros at_us) {
+namespace {
+
+// A sink that the grant is without stays where it has been counted.
+std::vector<SinkHost> hosts_of_sinks(const Plant& plant, const Spec& spec, const Grant& grant, std::span<const SinkHost> former) {
+  std::vector<SinkHost> hosts;
+  if (!plant.has_segments()) return hosts;
+  for (const Sink& sink : sinks_of(spec)) {
+    if (!plant.is_hosted(sink.node)) continue;
+    NodeIndex host = sink_host(plant, grant, sink.node);
+    if (host == sink.node) {
+      const auto known = std::ranges::find(former, sink.node, &SinkHost::sink);
+      const bool stays = known != former.end() && may_run_on(plant, sink.node, known->host);
+      host = stays ? known->host : plant.nodes()[sink.node].hosts.front();
+    }
+    hosts.push_back({sink.node, host});
+  }
+  return hosts;
+}
+
+}  // namespace
+
+void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, Micros at_us) {
   const Spec& spec = *version.spec;
   const auto best = std::ranges::find(version.grants, version.generation, &Holding::generation);
   const Cycles cycles(spec);
@@ -15,10 +38,30 @@ void begin_duty(ChainRecord& chain, const Version& version, Micros at_us) {
     from_us =
         cycles.first_release(best->is_reported ? cycles.phase_of(best->start_us) : best->grant->release_us, at_us);
   chain.duty = {version.generation, spec.sink, spec.period_us, spec.deadline_us, from_us, spec.rate};
+  static const Grant kNoGrant;
+  chain.duty->hosts = hosts_of_sinks(plant, spec, best != version.grants.end() ? *best->grant : kNoGrant, {});
   if (!has_graph_form(spec)) return;
   const Sinks sinks = sinks_of(spec);
   chain.duty->sinks.assign(sinks.begin(), sinks.end());
   chain.duty->deadline_us = sinks.front().deadline_us;
+}
+
+void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version, Micros now_us) {
+  if (!plant.has_segments() || version.grants.empty()) return;
+  Duty& duty = *chain.duty;
+  const Holding& best = version.grants.front();
+  if (best.generation != duty.generation || best.phase == Phase::draining) return;
+  // Until the new grant runs, an old one may still be bringing frames to the old host.
+  if (best.phase == Phase::installing && std::ranges::count(version.grants, Phase::active, &Holding::phase) > 0) return;
+  std::vector<SinkHost> hosts = hosts_of_sinks(plant, *version.spec, *best.grant, duty.hosts);
+  if (hosts == duty.hosts) return;
+  // In a drain both hosts get the next cycle. A repair's frames count from its first, as far as the old host cannot
+  // have counted those cycles as missed yet.
+  const std::int64_t cycle = best.repairs
+                                 ? cycles_ended_by(duty, std::max(best.start_us, now_us - micros(timers::kMaxLag)))
+                                 : cycles_ended_by(duty, std::max(best.start_us, now_us)) + 1;
+  duty.from_us = chain.duty_ended_us = Cycles(duty).after(duty.from_us, std::max<std::int64_t>(cycle, 1));
+  duty.hosts = std::move(hosts);
 }
 
 void end_duty(ChainRecord& chain, Micros until_us) {

@@ -4,6 +4,7 @@
 
 #include "ledger/lifecycle.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -39,7 +40,8 @@ void ask_source(const Tables& tables, NodeIndex source, ChainRecord& chain) {
 
 void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chain) {
   for (const Source& source : sources_of(*holding.spec)) {
-    if (std::ranges::count(holding.grant->without, source.node) == 0) ask_source(tables, source.node, chain);
+    if (std::ranges::count(holding.grant->without, source.node) == 0)
+      ask_source(tables, source_host(*tables.plant, *holding.grant, source.node), chain);
   }
 }
 
@@ -49,8 +51,10 @@ void ask_unheard_sources(const Tables& tables, const Version& was, Draft& chain)
   const bool has_ended = chain.committed.state == State::retired || chain.committed.spec_revision != was.spec_revision;
   if (!has_ended || (was.state != State::revoked && was.state != State::displaced)) return;
   for (const Source& source : sources_of(*was.spec)) {
-    const Condition condition = tables.health[node_part(source.node)].condition;
-    if (is_silent(condition) || is_out_of_touch(condition)) ask_source(tables, source.node, chain);
+    for (const NodeIndex node : possible_hosts(*tables.plant, source.node)) {
+      const Condition condition = tables.health[node_part(node)].condition;
+      if (is_silent(condition) || is_out_of_touch(condition)) ask_source(tables, node, chain);
+    }
   }
 }
 
@@ -113,7 +117,8 @@ bool has_confirmed(const Tables& tables, const ChainRecord& chain) {
 
 bool has_confirmed(const Tables& tables, const ChainRecord& chain, const Spec& spec) {
   return std::ranges::none_of(chain.unconfirmed, [&](NodeIndex source) {
-    return is_awaited(tables, source) && std::ranges::count(sources_of(spec), source, &Source::node) > 0;
+    const auto may_run_there = [&](const Source& own) { return may_run_on(*tables.plant, own.node, source); };
+    return is_awaited(tables, source) && std::ranges::any_of(sources_of(spec), may_run_there);
   });
 }
 

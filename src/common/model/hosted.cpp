@@ -1,0 +1,45 @@
+#include "model/hosted.h"
+
+#include <algorithm>
+
+#include "model/segment.h"
+
+namespace hollowmere {
+
+bool has_own_agent(const Plant& plant, NodeIndex node) {
+  return plant.has_part(node_part(node)) && !plant.is_passive(node) && !plant.is_hosted(node) &&
+         plant.home(node) == node;
+}
+
+NodeIndex source_host(const Plant& plant, const Grant& grant, NodeIndex source) {
+  if (!plant.is_hosted(source)) return source;
+  for (const Segment& segment : segments_of(grant.hops)) {
+    if (segment.sender(plant) == source) return segment.receiver(plant);
+  }
+  return source;
+}
+
+NodeIndex sink_host(const Plant& plant, const Grant& grant, NodeIndex sink) {
+  if (!plant.is_hosted(sink)) return sink;
+  for (const Segment& segment : segments_of(grant.hops)) {
+    if (segment.receiver(plant) == sink) return segment.sender(plant);
+  }
+  return sink;
+}
+
+NodeIndex sink_host(const Duty& duty) {
+  const auto found = std::ranges::find(duty.hosts, duty.sink, &SinkHost::sink);
+  return found == duty.hosts.end() ? duty.sink : found->host;
+}
+
+absl::InlinedVector<NodeIndex, 2> possible_hosts(const Plant& plant, NodeIndex device) {
+  if (!plant.is_hosted(device)) return {device};
+  const std::vector<NodeIndex>& hosts = plant.nodes()[device].hosts;
+  return {hosts.begin(), hosts.end()};
+}
+
+bool may_run_on(const Plant& plant, NodeIndex device, NodeIndex node) {
+  return std::ranges::count(possible_hosts(plant, device), node) > 0;
+}
+
+}  // namespace hollowmere

@@ -1,0 +1,25 @@
+#pragma once
+
+// A hosted device runs no agent. Its source or sink runs in the agent of the host that each grant names, so whatever is
+// told to a source or a sink goes to that host. For any other device these functions give the device itself.
+
+#include <absl/container/inlined_vector.h>
+
+#include "model/chain.h"
+
+namespace hollowmere {
+
+// Whether the node can be named when an agent is started. Other devices live in the agent of their Plant::home.
+bool has_own_agent(const Plant& plant, NodeIndex node);
+
+// Both give the device itself if the grant is without it.
+NodeIndex source_host(const Plant& plant, const Grant& grant, NodeIndex source);
+NodeIndex sink_host(const Plant& plant, const Grant& grant, NodeIndex sink);
+// Where the cycles of `duty.sink` are counted.
+NodeIndex sink_host(const Duty& duty);
+
+// The hosts that a grant can name for the device, and whether the node is one of them.
+absl::InlinedVector<NodeIndex, 2> possible_hosts(const Plant& plant, NodeIndex device);
+bool may_run_on(const Plant& plant, NodeIndex device, NodeIndex node);
+
+}  // namespace hollowmere

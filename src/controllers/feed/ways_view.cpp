@@ -1,0 +1,48 @@
+#include "feed/ways_view.h"
+
+#include <xxhash.h>
+#include <algorithm>
+
+#include "base/codec.h"
+#include "model/passive.h"
+#include "model/segment.h"
+#include "protocol/grants.h"
+
+namespace hollowmere::feed {
+
+protocol::WayView view_of_way(const Plant& plant, std::vector<ResourceIndex> links) {
+  if (protocol::reversed(links.back()) < links.front()) {
+    std::ranges::reverse(links);
+    for (ResourceIndex& link : links) link = protocol::reversed(link);
+  }
+  protocol::WayView view{.way = way_of(plant, links).value_or(Way{links.front(), links.back()}),
+                         .a = plant.from(links.front()),
+                         .b = plant.to(links.back())};
+  Micros delay_us = 0;
+  for (const ResourceIndex link : links) {
+    if (!view.parts.empty()) view.parts.push_back(node_part(plant.from(link)));
+    view.parts.push_back(part_of(link));
+    delay_us += longest_crossing_us(plant, link);
+  }
+  view.delay_us = static_cast<std::int32_t>(std::min<Micros>(delay_us, INT32_MAX));
+  for (const PartIndex part : view.parts) view.ids.push_back(plant.part_id(part));
+  for (const NodeIndex end : {view.a, view.b}) {
+    if (plant.is_hosted(end)) view.device = end;
+  }
+  const std::string path = encode(view.parts) + encode(view.a) + encode(view.b);
+  view.name = XXH3_64bits(path.data(), path.size()) | protocol::kWayBit;
+  return view;
+}
+
+std::vector<protocol::WayView> ways_of(const Plant& plant, const Grant& grant) {
+  std::vector<protocol::WayView> ways;
+  if (!plant.has_segments()) return ways;
+  for (const Segment& segment : segments_of(grant.hops)) {
+    std::vector<ResourceIndex> links;
+    for (const Hop& hop : segment.hops) links.push_back(hop.resource);
+    ways.push_back(view_of_way(plant, std::move(links)));
+  }
+  return ways;
+}
+
+}  // namespace hollowmere::feed

@@ -1,0 +1,18 @@
+#pragma once
+
+// The ways across passive switches, as agents are told of them.
+
+#include <span>
+#include <vector>
+
+#include "model/grant.h"
+#include "protocol/way.h"
+
+namespace hollowmere::feed {
+
+// `links` lead from one end of the way to the other, in either direction.
+protocol::WayView view_of_way(const Plant& plant, std::vector<ResourceIndex> links);
+// One for each of its segments, in their order.
+std::vector<protocol::WayView> ways_of(const Plant& plant, const Grant& grant);
+
+}  // namespace hollowmere::feed
