@@ -9,7 +9,9 @@ namespace {
 
 workload::Recipe recipe_of(const Arguments& arguments) {
   const workload::Recipe steelworks;
-  workload::Recipe recipe{.topology = arguments.text("--topology"), .storm = arguments.has("--storm")};
+  workload::Recipe recipe{.topology = arguments.text("--topology"),
+                          .storm = arguments.has("--storm"),
+                          .passive = arguments.has("--passive")};
   recipe.seed = arguments.integer("--seed", 0, INT64_MAX);
   recipe.edge_nodes = static_cast<int>(arguments.integer("--edge-nodes", 1, workload::kMaxEdgeNodes));
   const int usual_chains = recipe.topology == "campus" ? recipe.edge_nodes * workload::kChainsOnACampusNode
@@ -60,6 +62,7 @@ const Registration kGenerate({
      {"--changes-per-second", "Adds, moves and retirements [default: 500 a minute]"},
      {"--programs", "Let the chains share so many programs that run in batches", Option::optional, "0"},
      {"--storm", "Add silent failures: a node, 8 nodes and the leader, a switch, a whole area", Option::flag},
+     {"--passive", "Make the switches ordinary ones, with 512 kB for each port", Option::flag},
      {"--seed", "The same seed gives the same files", Option::optional, "1"}},
     generate,
 });

@@ -10,6 +10,7 @@
 #include "cluster/fault_socket.h"
 #include "cluster/process.h"
 #include "format/text.h"
+#include "model/hosted.h"
 
 namespace hollowmere::lab {
 namespace {
@@ -64,8 +65,24 @@ std::map<std::size_t, FaultInjector::Named> FaultInjector::by_agent(const Event&
     throw InputError(fmt::format("no agent hosts {}: run `up` again", format::quote(plant_->nodes()[node].id)));
   };
   std::map<std::size_t, Named> named;
-  for (const NodeIndex node : event.nodes) named[agent(node)].nodes.push_back(node);
+  // A passive switch is in no process. Its faults, and those of its links, act in every agent whose ways cross it.
+  for (const NodeIndex node : event.nodes) {
+    const bool has_agent = !plant_->is_passive(node) && !plant_->is_hosted(node);
+    if ((event.op == Event::Op::cut && !has_agent) || (event.op == Event::Op::skew && plant_->is_passive(node))) {
+      throw InputError(fmt::format("the event at {} ms cannot {}, which runs no agent", event.at_ms,
+                                   describe_fault({.op = event.op, .nodes = {node}}, *plant_)));
+    }
+    if (plant_->is_passive(node)) {
+      for (std::size_t each = 0; each < agents_.size(); ++each) named[each].nodes.push_back(node);
+    } else {
+      for (const NodeIndex host : possible_hosts(*plant_, node)) named[agent(host)].nodes.push_back(node);
+    }
+  }
   for (const LinkIndex link : event.links) {
+    if (plant_->is_paced(link_resource(link, false))) {
+      for (std::size_t each = 0; each < agents_.size(); ++each) named[each].links.push_back(link);
+      continue;
+    }
     for (const std::size_t end : std::set{agent(plant_->links()[link].a), agent(plant_->links()[link].b)}) {
       named[end].links.push_back(link);
     }
@@ -176,6 +193,7 @@ void FaultInjector::instruct(std::size_t agent, const char* op, const Named& nam
   for (const NodeIndex node : named.nodes) nodes.emplace_back(plant_->nodes()[node].id);
   for (const LinkIndex link : named.links) links.emplace_back(plant_->links()[link].id);
   boost::json::object command{{"op", op}, {"nodes", nodes}, {"links", links}};
+  if (plant_->has_segments()) command["if_crossed"] = true;
   if (std::string_view(op) == "skew") command["offset_us"] = offset_us;
   cluster::tell(manifest_.agents[agent], boost::json::serialize(command));
 }

@@ -203,11 +203,30 @@ Works build(const Recipe& recipe) {
   return build_campus(recipe.edge_nodes, stations, dice);
 }
 
+// The jitter of a hop stands for a switch that is a process. Across passive switches it is the senders that stall.
+void make_switches_passive(Layout& layout) {
+  constexpr std::int64_t kPortBytes = 512'000;
+  constexpr double kStallUs = 500;
+  const auto stall = static_cast<JitterIndex>(layout.profiles.size());
+  layout.profiles.push_back({.name = "sender-stall", .table = {{kStallUs, 0}}});
+  for (Node& node : layout.nodes) {
+    node.passive = node.kind == NodeKind::network_switch;
+    if (node.passive) node.port_buffer_bytes = kPortBytes;
+    if (!node.passive) node.stall = stall;
+  }
+  for (Link& link : layout.links) {
+    link.jitter = kNoJitter;
+    for (const NodeIndex end : {link.a, link.b})
+      layout.nodes[end].buffer_bytes += layout.nodes[end].passive ? kPortBytes : 0;
+  }
+}
+
 }  // namespace
 
 Workload generate(const Recipe& recipe) {
   check(recipe);
   Works works = build(recipe);
+  if (recipe.passive) make_switches_passive(works.layout);
   Script script(works, recipe);
   script.load(recipe.chains);
   script.change(recipe.seconds, recipe.changes_per_second);

@@ -24,8 +24,9 @@ struct Recipe {
   int chains = 3'000;
   double seconds = 60;
   double changes_per_second = 500.0 / 60;
-  int programs = 0;    // above zero, each chain runs one of so many programs, which state their times for batches
-  bool storm = false;  // adds silent failures: one node, 8 nodes and the leader, a switch, a whole area
+  int programs = 0;      // above zero, each chain runs one of so many programs, which state their times for batches
+  bool storm = false;    // adds silent failures: one node, 8 nodes and the leader, a switch, a whole area
+  bool passive = false;  // the switches run no agents, and each device has its own
 };
 
 struct Workload {

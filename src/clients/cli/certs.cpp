@@ -10,6 +10,7 @@
 #include "cli/terminal.h"
 #include "format/read.h"
 #include "format/text.h"
+#include "model/hosted.h"
 #include "net/issuer.h"
 
 namespace hollowmere::cli {
@@ -36,10 +37,13 @@ Agents read_agents(const Arguments& arguments) {
   if (!arguments.has("--plant")) return agents;
   const PlantPtr plant = format::load_plant(arguments.text("--plant"));
   for (const auto& [node, name] : agent_of) {
-    if (!plant->find_node(node)) throw InputError("the plant has no node " + format::quote(node));
+    const std::optional<NodeIndex> index = plant->find_node(node);
+    if (!index) throw InputError("the plant has no node " + format::quote(node));
+    if (const auto complaint = why_it_runs_no_agent(*plant, *index)) throw InputError(*complaint);
   }
-  for (const Node& node : plant->nodes()) {
-    if (node.kind == NodeKind::device || agent_of.contains(node.id)) continue;
+  for (NodeIndex index = 0; index < plant->nodes().size(); ++index) {
+    const Node& node = plant->nodes()[index];
+    if (!has_own_agent(*plant, index) || agent_of.contains(node.id)) continue;
     if (!agents.emplace(node.id, std::vector{node.id}).second) {
       throw InputError("the agent " + format::quote(node.id) + " has the name of a node that it does not host");
     }

@@ -14,10 +14,11 @@ namespace {
 constexpr Micros kPatience = 20 * kSecond;
 constexpr std::size_t kNamesInLine = 1'000;  // a line's length is limited
 
-void restore(const Process& agent, const char* kind, std::span<const std::string> names) {
+void restore(const Process& agent, const char* kind, std::span<const std::string> names, bool if_crossed) {
   while (!names.empty()) {
     const auto some = names.first(std::min(names.size(), kNamesInLine));
-    const boost::json::object command{{"op", "restore"}, {kind, boost::json::array(some.begin(), some.end())}};
+    const boost::json::object command{
+        {"op", "restore"}, {kind, boost::json::array(some.begin(), some.end())}, {"if_crossed", if_crossed}};
     tell(agent, boost::json::serialize(command));
     names = names.subspan(some.size());
   }
@@ -52,13 +53,14 @@ void restore_parts(const Process& agent, const Plant& plant) {
   std::vector<std::string> nodes;
   std::vector<std::string> links;
   for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-    if (is_here(node)) nodes.push_back(plant.nodes()[node].id);
+    if (is_here(node) || plant.is_passive(node) || plant.is_hosted(node)) nodes.push_back(plant.nodes()[node].id);
   }
-  for (const Link& link : plant.links()) {
-    if (is_here(link.a) || is_here(link.b)) links.push_back(link.id);
+  for (LinkIndex index = 0; index < plant.links().size(); ++index) {
+    const Link& link = plant.links()[index];
+    if (is_here(link.a) || is_here(link.b) || plant.is_paced(link_resource(index, false))) links.push_back(link.id);
   }
-  restore(agent, "links", links);
-  restore(agent, "nodes", nodes);
+  restore(agent, "links", links, plant.has_segments());
+  restore(agent, "nodes", nodes, plant.has_segments());
 }
 
 }  // namespace hollowmere::cluster

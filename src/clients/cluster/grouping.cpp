@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/machine.h"
+#include "model/hosted.h"
 
 namespace hollowmere::cluster {
 namespace {
@@ -40,7 +41,7 @@ std::vector<std::string> hosts_of(const Plant& plant) {
   std::vector<std::string> hosts;
   std::vector<bool> placed(plant.nodes().size());
   const auto place = [&](NodeIndex node) {
-    if (!placed[node]) hosts.push_back(plant.nodes()[node].id);
+    if (!placed[node] && has_own_agent(plant, node)) hosts.push_back(plant.nodes()[node].id);
     placed[node] = true;
   };
   const auto place_around = [&](NodeIndex node, NodeKind kind) {

@@ -1,5 +1,6 @@
 #include "model/hosted.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 
 #include "model/segment.h"
@@ -9,6 +10,14 @@ namespace hollowmere {
 bool has_own_agent(const Plant& plant, NodeIndex node) {
   return plant.has_part(node_part(node)) && !plant.is_passive(node) && !plant.is_hosted(node) &&
          plant.home(node) == node;
+}
+
+std::optional<std::string> why_it_runs_no_agent(const Plant& plant, NodeIndex node) {
+  const Node& named = plant.nodes()[node];
+  if (plant.is_passive(node)) return fmt::format("{} is a passive switch, so it runs no agent", named.id);
+  if (!plant.is_hosted(node)) return std::nullopt;
+  return fmt::format("{} is a hosted device, so it runs no agent; its programs attach to that of a host, such as {}",
+                     named.id, plant.nodes()[named.hosts.front()].id);
 }
 
 NodeIndex source_host(const Plant& plant, const Grant& grant, NodeIndex source) {

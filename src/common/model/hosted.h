@@ -4,6 +4,8 @@
 // told to a source or a sink goes to that host. For any other device these functions give the device itself.
 
 #include <absl/container/inlined_vector.h>
+#include <optional>
+#include <string>
 
 #include "model/chain.h"
 
@@ -11,6 +13,9 @@ namespace hollowmere {
 
 // Whether the node can be named when an agent is started. Other devices live in the agent of their Plant::home.
 bool has_own_agent(const Plant& plant, NodeIndex node);
+
+// For a person, if the node is a passive switch or a hosted device, and so can never have an agent.
+std::optional<std::string> why_it_runs_no_agent(const Plant& plant, NodeIndex node);
 
 // Both give the device itself if the grant is without it.
 NodeIndex source_host(const Plant& plant, const Grant& grant, NodeIndex source);

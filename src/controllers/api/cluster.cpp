@@ -13,6 +13,7 @@
 #include "api/routes.h"
 #include "api/survey.h"
 #include "api/timed.h"
+#include "model/hosted.h"
 
 namespace hollowmere::api {
 namespace {
@@ -28,7 +29,7 @@ bool all_nodes_answer(const ledger::Tables& tables) {
 
 struct AgentRow {
   std::size_t nodes = 0;
-  std::vector<std::string> serves;  // the ids of those that are no devices
+  std::vector<std::string> serves;  // the ids of those that it was started for
   std::optional<replica::Member> controller;
   Condition worst = Condition::healthy;
 };
@@ -42,7 +43,7 @@ std::map<NodeIndex, AgentRow> agent_rows(const Cluster& cluster, const ledger::T
     AgentRow*& row = by_address[tables.addresses[node]];
     if (row == nullptr) row = &rows[node];
     ++row->nodes;
-    if (const Node& one = tables.plant->nodes()[node]; one.kind != NodeKind::device) row->serves.push_back(one.id);
+    if (has_own_agent(*tables.plant, node)) row->serves.push_back(tables.plant->nodes()[node].id);
     row->worst = std::max(row->worst, tables.health[node_part(node)].condition);
   }
   for (const health::AgentStatus& agent : cluster.agents) {

@@ -11,6 +11,7 @@
 #include "feed/welcome.h"
 #include "ledger/reports.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "model/timers.h"
 #include "net/contact.h"
 
@@ -99,7 +100,7 @@ void Feed::look_up_nodes(Session& session) const {
   session.named.clear();
   for (const std::string& name : session.hello.nodes) {
     const std::optional<NodeIndex> node = plant_->find_node(name);
-    if (node && plant_->home(*node) == *node) session.named.push_back(*node);
+    if (node && has_own_agent(*plant_, *node)) session.named.push_back(*node);
   }
   std::ranges::sort(session.named);
   session.hosted = hosted_by(*plant_, session.named);
@@ -159,7 +160,10 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
   if (!session.subscription->had_table) {
     const std::vector<std::string>& names = session.hello.nodes;
     for (const std::string& name : names) {
-      if (!plant_->find_node(name) && std::ranges::find(plant_->nodes(), name, &Node::id) == plant_->nodes().end())
+      const std::optional<NodeIndex> node = plant_->find_node(name);
+      if (auto complaint = node ? why_it_runs_no_agent(*plant_, *node) : std::nullopt)
+        return reject(session.id, std::move(*complaint));
+      if (!node && std::ranges::find(plant_->nodes(), name, &Node::id) == plant_->nodes().end())
         return reject(session.id, fmt::format("the plant has no node {}", name));
     }
     if (session.named.empty()) {

@@ -6,6 +6,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/programs.h"
 #include "ledger/ways_around.h"
+#include "model/hosted.h"
 #include "model/plant_change.h"
 #include "model/protection.h"
 
@@ -112,6 +113,9 @@ Outcome Ledger::run(const SetPlant& set) {
   tables_.health.grow(next->part_bound());
   tables_.addresses.grow(next->nodes().size());
   for (NodeIndex node = 0; node < next->nodes().size(); ++node) {
+    // A switch may have become passive, or a device have got a host or come to live in its switch's agent.
+    if (!has_own_agent(*next, node) && !tables_.addresses[node].empty()) tables_.addresses.edit(node).clear();
+    if (next->is_passive(node) || next->is_hosted(node)) continue;
     if (previous->has_part(node_part(node)) || !next->has_part(node_part(node))) continue;
     tables_.set_health(node_part(node), {.condition = Condition::unreachable, .since_us = tables_.time_us});
   }
@@ -121,7 +125,6 @@ Outcome Ledger::run(const SetPlant& set) {
     const auto successor = is_link_part(part) ? next->find_link(previous->part_id(part)) : std::nullopt;
     if (successor) tables_.set_health(link_part(*successor), {.mode = tables_.health[part].mode});
     tables_.set_health(part, {});
-    if (!is_link_part(part)) tables_.addresses.edit(index_of_part(part)).clear();
   }
   tables_.programs = with_programs(tables_, {});
   ++tables_.plant_version;
