@@ -218,7 +218,7 @@ class ChainImporter {
     if (leading != nullptr && (chain.duty ? chain.duty->generation != leading->generation : old.due_us != 0)) {
       const Micros due_us = chain.duty ? tables_.time_us : old.due_us;
       ledger::end_duty(chain, due_us);
-      ledger::begin_duty(chain, *leading, due_us);
+      ledger::begin_duty(*tables_.plant, chain, *leading, due_us);
     }
     // A chain that simply runs keeps the status that it had.
     if (chain.immediate || chain.timed || !chain.committed.has_run) ledger::settle(tables_, nullptr, chain);

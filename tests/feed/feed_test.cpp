@@ -146,7 +146,8 @@ TEST_F(Feeds, ATableHasTheDutyOfASpecThatIsDueAndHasNoGrant) {
   ledger.advance(2 * kSecond);
   const auto duties_in_a_table = [&] {
     const Welcome welcome(ledger, {{.session = 1, .hosted = {kSwitch, kCamera, kPlc}}}, counts);
-    const std::string bytes = welcome.tables([](SessionId) { return true; }).at(0).second;
+    Contacts contacts;
+    const std::string bytes = welcome.tables([](SessionId) { return true; }, contacts).at(0).second;
     return std::get<Table>(Decoder(bytes).get<ToAgent>()).duties.size();
   };
   EXPECT_EQ(duties_in_a_table(), 1);

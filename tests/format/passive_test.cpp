@@ -2,7 +2,6 @@
 
 #include "format/samples.h"
 #include "model/plant_change.h"
-#include "model/runnable.h"
 
 namespace hollowmere::format {
 namespace {
@@ -60,11 +59,6 @@ TEST(PassivePlants, GiveADeviceOnAPassiveSwitchAnAgentOfItsOwn) {
 TEST(PassivePlants, KeepTheirHostsWhenTheyAreRenumbered) {
   const Plant next(renumber(sample_plant(), read_layout(parse_json(kPassive))));
   EXPECT_EQ(next.nodes()[next.nodes()[next.find_node("cam").value_or(0)].hosts.at(0)].id, "edge");
-}
-
-TEST(PassivePlants, CannotBeRunYet) {
-  EXPECT_THAT(complaint([] { require_runnable(read_layout(parse_json(kPassive))); }), HasSubstr("cam has a host"));
-  EXPECT_EQ(complaint([] { require_runnable(sample_plant().layout()); }), "(accepted)");
 }
 
 }  // namespace

@@ -1,31 +1,73 @@
 #include "dataplane/channel.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/codec.h"
+#include "model/frames.h"
+#include "model/keep_alives.h"
 #include "model/timers.h"
 
 namespace hollowmere::dataplane {
 namespace {
 
 constexpr std::size_t kMaxRecordBytes = 70;
-constexpr std::size_t kMaxHeaderBytes = 20;
+constexpr std::size_t kMaxHeaderBytes = 26;
+// Ethernet, IPv4, UDP, the seal and the header.
+constexpr std::int64_t kBytesAroundRecords = kFrameOverhead + 28 + 32 + kMaxHeaderBytes;
 constexpr Micros kKeepSent = micros(timers::kMaxLag) / 2;
 constexpr std::uint64_t kShortGap = 8;  // datagrams
 
+bool is_for_a_way(const protocol::Record& record) {
+  const auto names_a_way = [](const auto& held) {
+    if constexpr (requires { held.link; }) return (held.link & protocol::kWayBit) != 0;
+    return false;
+  };
+  return std::visit(names_a_way, record);
+}
+
 }  // namespace
 
+// Each keep-alive of a way brings that way's allowance for the tick, and takes the first part of it.
+bool Channel::send_reserved(const protocol::Record& record, Micros now) {
+  if (std::holds_alternative<protocol::KeepAlive>(record)) {
+    if (std::exchange(allowed_at_, now) != now) reserved_bytes_left_ = 0;
+    reserved_bytes_left_ += kKeepAliveBytesInATick;
+  }
+  if (kMaxHeaderBytes + reserved_.size() + kMaxRecordBytes > protocol::kMaxDatagramBytes) seal_reserved();
+  const std::size_t before = reserved_.size();
+  Encoder(reserved_).put(record);
+  const std::int64_t bytes =
+      static_cast<std::int64_t>(reserved_.size() - before) + (before == 0 ? kBytesAroundRecords : 0);
+  if (bytes > reserved_bytes_left_) {
+    reserved_.resize(before);
+    return false;
+  }
+  reserved_bytes_left_ -= bytes;
+  return true;
+}
+
+std::string Channel::next_header() {
+  return encode(protocol::Header{protocol::kVersion, stream_, ++number_, route_.way});
+}
+
+void Channel::seal_reserved() {
+  if (reserved_.empty()) return;
+  sealed_.push_back({address_, next_header() + reserved_, route_, true});
+  reserved_.clear();
+}
+
 void Channel::send(const protocol::Record& record, Micros now) {
+  if (is_for_a_way(record) && send_reserved(record, now)) return;
   if (kMaxHeaderBytes + frames_.size() + others_.size() + kMaxRecordBytes > protocol::kMaxDatagramBytes) seal(now);
   Encoder(std::holds_alternative<protocol::Frame>(record) ? frames_ : others_).put(record);
 }
 
 void Channel::seal(Micros now) {
   if (frames_.empty() && others_.empty()) return;
-  std::string& bytes = sealed_.emplace_back();
+  std::string& bytes = sealed_.emplace_back(Datagram{address_, next_header(), route_}).bytes;
   bytes.reserve(kMaxHeaderBytes + frames_.size() + others_.size());
-  Encoder(bytes).put(protocol::Header{protocol::kVersion, stream_, ++number_});
   bytes += frames_;
   if (!frames_.empty()) {
     // Dropping the old ones in bulk keeps the cost for each constant.
@@ -50,8 +92,9 @@ void Channel::ask_for_gaps(Micros now) {
 
 void Channel::flush(Micros now, std::vector<Datagram>& out) {
   ask_for_gaps(now);
+  seal_reserved();
   seal(now);
-  for (std::string& bytes : sealed_) out.push_back({address_, std::move(bytes)});
+  std::ranges::move(sealed_, std::back_inserter(out));
   sealed_.clear();
   hurried_ = false;
 }
@@ -62,9 +105,11 @@ void Channel::resend(const protocol::Resend& request) {
   };
   // The repeats of a request may all come within a tick. After an outage, a copy for each would swamp the far end.
   const auto first = std::ranges::find_if(sent_, is_wanted);
-  if (first == sent_.end() || (request.count > kShortGap && std::ranges::count(sealed_, first->bytes) > 0)) return;
+  if (first == sent_.end() ||
+      (request.count > kShortGap && std::ranges::count(sealed_, first->bytes, &Datagram::bytes) > 0))
+    return;
   for (const Sent& sent : sent_) {
-    if (is_wanted(sent) && sealed_.size() < kWindow) sealed_.push_back(sent.bytes);
+    if (is_wanted(sent) && sealed_.size() < kWindow) sealed_.push_back({address_, sent.bytes, route_});
   }
 }
 

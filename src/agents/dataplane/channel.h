@@ -11,8 +11,9 @@
 
 namespace hollowmere::dataplane {
 
-// The datagrams to and from one neighbouring agent. Each is taken at most once, since a repeated frame would spend
-// its slots twice. One that is missed is asked for. Only its frames come again, since keep-alives measure the loss.
+// The datagrams to and from one neighbouring agent, by one route. Each is taken at most once, since a repeated frame
+// would spend its slots twice. One that is missed is asked for. Only its frames come again, since keep-alives measure
+// the loss.
 class Channel {
  public:
   // How often. At the most loss that a healthy link may have, a hundred links then lose 0.013% of the frames.
@@ -21,6 +22,8 @@ class Channel {
   Channel(std::string address, std::uint32_t stream) : address_(std::move(address)), stream_(stream) {}
 
   [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] const Route& route() const { return route_; }
+  void set_route(const Route& route) { route_ = route; }
 
   void send(const protocol::Record& record, Micros now);
   // Has what was sent leave at the next poll, and not wait for the tick.
@@ -45,19 +48,27 @@ class Channel {
     int requests_left = kRequests;
   };
 
+  // Returns whether the record fits in what its ways may send with priority in this tick.
+  bool send_reserved(const protocol::Record& record, Micros now);
+  std::string next_header();
+  void seal_reserved();
   void seal(Micros now);
   void ask_for_gaps(Micros now);
   void resend(const protocol::Resend& request);
   bool is_news(const protocol::Header& header, std::uint64_t& skipped);
 
   std::string address_;
+  Route route_;
   std::uint32_t stream_;
   std::uint64_t number_ = 0;
   std::string frames_;  // these two are the next datagram's records
   std::string others_;
   bool hurried_ = false;
-  std::vector<std::string> sealed_;
-  std::vector<Sent> sent_;  // the recent ones that carried frames, oldest first
+  std::vector<Datagram> sealed_;
+  std::string reserved_;  // the records of the next reserved datagram
+  std::int64_t reserved_bytes_left_ = 0;
+  Micros allowed_at_ = -kNever;  // the tick at which those were allowed
+  std::vector<Sent> sent_;       // the recent ones that carried frames, oldest first
 
   std::uint32_t far_stream_ = 0;
   std::uint64_t far_number_ = 0;  // the greatest so far

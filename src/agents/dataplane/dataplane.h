@@ -24,10 +24,19 @@ struct Moment {
 // A place in Slice::ports.
 using PortIndex = std::uint32_t;
 
+// What makes the switches send a datagram along one way. All zero if it just goes to the neighbour's address.
+struct Route {
+  protocol::LinkName way = 0;
+  std::uint32_t own_ip = 0;
+  std::uint32_t far_ip = 0;
+};
+
 // May be lost, repeated or reordered.
 struct Datagram {
   std::string to;  // a neighbour's address
   std::string bytes;
+  Route route;
+  bool is_reserved = false;  // it takes the class of model/keep_alives.h, so that no flood can silence its way
 };
 
 struct Arrival {

@@ -38,6 +38,12 @@ auto named(Table& table, const std::vector<std::string>& ids, Name name, std::st
   return found;
 }
 
+Route route_of(const protocol::Slice::Port& port) {
+  if (!port.way || port.way->a_ip == 0 || port.way->b_ip == 0) return {};
+  const protocol::WayView& way = *port.way;
+  return port.node == way.a ? Route{way.name, way.a_ip, way.b_ip} : Route{way.name, way.b_ip, way.a_ip};
+}
+
 void impair(Port& port, double loss, Micros delay_us) {
   port.loss = loss;
   port.delay_us = delay_us;
@@ -104,7 +110,10 @@ void Fabric::connect(Port& end, const protocol::Slice::Port& given, const Moment
   end.channel = nullptr;
   if (end.way) impair_way(end);
   if (end.twin != nullptr || given.far_address.empty()) return;
-  end.channel = &channels_.try_emplace(given.far_address, given.far_address, ++streams_).first->second;
+  const Route route = route_of(given);
+  const std::string key = route.way == 0 ? given.far_address : fmt::format("{} {}", given.far_address, route.way);
+  end.channel = &channels_.try_emplace(key, given.far_address, ++streams_).first->second;
+  end.channel->set_route(route);
   outer_ports_[end.name] = &end;
 }
 
@@ -142,7 +151,12 @@ Port* Fabric::port_to(const Channel& channel, protocol::LinkName link) {
   return end != nullptr && end->channel == &channel ? end : nullptr;
 }
 
-Channel* Fabric::channel(std::string_view address) {
+Channel* Fabric::channel(std::string_view address, protocol::LinkName way) {
+  if (way != 0) {
+    const Port* end = port_named(way);
+    const bool is_its_own = end != nullptr && end->channel->route().way == way && end->channel->address() == address;
+    return is_its_own ? end->channel : nullptr;
+  }
   const auto found = channels_.find(address);
   return found == channels_.end() ? nullptr : &found->second;
 }

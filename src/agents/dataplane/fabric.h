@@ -97,7 +97,7 @@ class Fabric {
   // These two find only a port that leads to another process.
   [[nodiscard]] Port* port_named(protocol::LinkName link);
   [[nodiscard]] Port* port_to(const Channel& channel, protocol::LinkName link);
-  [[nodiscard]] Channel* channel(std::string_view address);
+  [[nodiscard]] Channel* channel(std::string_view address, protocol::LinkName way);
 
   [[nodiscard]] Port& port_at(PortIndex number) { return *port_order_[number]; }
   [[nodiscard]] auto& channels() { return channels_; }
@@ -137,9 +137,9 @@ class Fabric {
   absl::node_hash_map<ResourceIndex, Port> ports_;
   std::vector<Port*> port_order_;
   absl::flat_hash_map<protocol::LinkName, Port*> outer_ports_;  // those with a channel
-  std::map<std::string, Channel, std::less<>> channels_;
-  std::map<NamedPart, Impairment> impaired_parts_;  // of ways, also of those that have yet to be opened
-  std::multimap<Micros, Delayed> delayed_;  // by the local time at which each has crossed
+  std::map<std::string, Channel, std::less<>> channels_;  // by the far address, and the name of a way that has its own
+  std::map<NamedPart, Impairment> impaired_parts_;        // of ways, also of those that have yet to be opened
+  std::multimap<Micros, Delayed> delayed_;                // by the local time at which each has crossed
 };
 
 }  // namespace hollowmere::dataplane

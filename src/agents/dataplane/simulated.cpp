@@ -209,8 +209,8 @@ std::vector<Delivery> SimulatedDataplane::tallies(const Moment& now, Micros know
 }
 
 void SimulatedDataplane::on_datagram(std::string_view from, std::string_view bytes, const Moment& now,
-                                     Micros waited_us) {
-  Channel* channel = fabric_.channel(from);
+                                     Micros waited_us) try {
+  Channel* channel = fabric_.channel(from, Decoder(bytes).get<protocol::Header>().way);
   if (channel == nullptr) {
     ++counters_.datagrams_refused;
     return;
@@ -223,12 +223,10 @@ void SimulatedDataplane::on_datagram(std::string_view from, std::string_view byt
   };
   const Overloaded take{[&](const protocol::Frame& frame) { driver_.receive(*channel, frame, now); },
                         [](const protocol::Resend&) {}, for_control};
-  try {
-    counters_.datagrams_missed +=
-        channel->receive(bytes, [&](const protocol::Record& record) { std::visit(take, record); });
-  } catch (const DecodeError&) {
-    ++counters_.datagrams_refused;
-  }
+  counters_.datagrams_missed +=
+      channel->receive(bytes, [&](const protocol::Record& record) { std::visit(take, record); });
+} catch (const DecodeError&) {
+  ++counters_.datagrams_refused;
 }
 
 void SimulatedDataplane::on_clock_step(Micros before_us, const Moment& now) {

@@ -7,7 +7,6 @@
 #include "cli/terminal.h"
 #include "format/document.h"
 #include "format/read.h"
-#include "model/runnable.h"
 #include "server/seeding.h"
 
 namespace hollowmere::cli {
@@ -48,7 +47,6 @@ int report(const Arguments& arguments, const server::Seeded& seeded, std::string
 
 PlantPtr runnable_plant(const std::string& path) {
   PlantPtr plant = format::load_plant(path);
-  require_runnable(plant->layout());
   return plant;
 }
 

@@ -18,7 +18,6 @@
 #include "cluster/process.h"
 #include "format/read.h"
 #include "format/write.h"
-#include "model/runnable.h"
 #include "server/backup.h"
 
 namespace hollowmere::cluster {
@@ -92,11 +91,7 @@ void await_controllers(const Manifest& manifest, Micros end, bool with_agents) {
 PlantPtr plant_of(const UpOptions& options) {
   const bool resumes = Manifest::exists(options.dir);
   if (options.backup.empty()) {
-    if (!options.plant_file.empty()) {
-      PlantPtr plant = format::load_plant(options.plant_file);
-      require_runnable(plant->layout());
-      return plant;
-    }
+    if (!options.plant_file.empty()) return format::load_plant(options.plant_file);
     if (resumes) return nullptr;
     throw InputError(fmt::format("{} holds no cluster to resume, so name a plant's file", options.dir.string()));
   }

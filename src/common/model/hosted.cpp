@@ -36,6 +36,10 @@ NodeIndex sink_host(const Plant& plant, const Grant& grant, NodeIndex sink) {
   return sink;
 }
 
+NodeIndex host_of_end(const Plant& plant, const Grant& grant, NodeIndex device, ProgramRole end) {
+  return end == ProgramRole::source ? source_host(plant, grant, device) : sink_host(plant, grant, device);
+}
+
 NodeIndex sink_host(const Duty& duty) {
   const auto found = std::ranges::find(duty.hosts, duty.sink, &SinkHost::sink);
   return found == duty.hosts.end() ? duty.sink : found->host;
@@ -49,6 +53,12 @@ absl::InlinedVector<NodeIndex, 2> possible_hosts(const Plant& plant, NodeIndex d
 
 bool may_run_on(const Plant& plant, NodeIndex device, NodeIndex node) {
   return std::ranges::count(possible_hosts(plant, device), node) > 0;
+}
+
+bool suits(const AttachedPrograms& programs, const Spec& spec, NodeIndex device, ProgramRole end, NodeIndex host) {
+  const ProgramKey program = key_of_name(spec.id);
+  return !spec.attached || programs.processes(device, end, program, host) > 0 ||
+         programs.processes(device, end, program) == 0;
 }
 
 }  // namespace hollowmere

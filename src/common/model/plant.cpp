@@ -1,13 +1,10 @@
 #include "model/plant.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/core.h>
 #include <algorithm>
 #include <cmath>
 
-#include "base/error.h"
 #include "base/sorted.h"
-#include "model/runnable.h"
 #include "model/tree_choice.h"
 #include "model/trees.h"
 
@@ -119,16 +116,5 @@ NodeIndex Plant::home(NodeIndex node) const {
 std::optional<NodeIndex> Plant::find_node(std::string_view id) const { return look_up(node_by_id_, id); }
 
 std::optional<LinkIndex> Plant::find_link(std::string_view id) const { return look_up(link_by_id_, id); }
-
-void require_runnable(const Layout& layout) {
-  for (const Node& node : layout.nodes) {
-    if (node.removed || (!node.passive && node.hosts.empty())) continue;
-    throw InputError(
-        fmt::format("{} {}. A plant with passive switches or hosted devices can be planned, with `schedule`, `verify` "
-                    "and `simulate`, but it cannot be run yet",
-                    node.id, node.passive ? "is a passive switch" : "has a host"),
-        fmt::format("nodes[{}].{}", &node - layout.nodes.data(), node.passive ? "passive" : "host"));
-  }
-}
 
 }  // namespace hollowmere

@@ -150,7 +150,8 @@ struct Slice {
   std::vector<Jitter> profiles;
   std::vector<Hosted> nodes;  // a hosted device is in the slice of each of its hosts
   std::vector<Port> ports;
-  TAGS(timing = 1, profiles = 2, nodes = 3, ports = 4);
+  PacketFormat packets;
+  TAGS(timing = 1, profiles = 2, nodes = 3, ports = 4, packets = 5);
 };
 
 // What agents need of the ledger's Holding. Fields that have the same name there mean the same.
@@ -188,8 +189,8 @@ struct Install {
   bool rescue = false;    // its chain is displaced, so the source releases without waiting for the probe's answer
   bool in_flood = false;  // one of so many that its probe wakes nobody, and moves on at each agent's tick
   std::vector<std::string>
-      ids;                // of an attached chain: those of the path's nodes, and then of those that it is without
-  bool protects = false;  // its chain is running, and has protection or a standby
+      ids;                    // of an attached chain: those of the path's nodes, and then of those that it is without
+  bool protects = false;      // its chain is running, and has protection or a standby
   std::vector<WayView> ways;  // of its segments, in their order
   // The agent fills in these two when it folds each segment into one hop (agent/fold.h). They are empty without any.
   std::vector<NodeIndex> hosts;         // by place: its node, or the host if that is a hosted device
@@ -264,7 +265,7 @@ struct Table {
   Micros at_us = 0;
   std::vector<Install> grants;
   std::vector<BeginDuty> duties;
-  std::vector<EndDuty> ended;  // the recent ones whose time is known
+  std::vector<EndDuty> ended;   // the recent ones whose time is known
   std::vector<WayView> probes;  // the ways that it watches even while no grant uses them
   TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7);
 };

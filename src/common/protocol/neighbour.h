@@ -24,6 +24,7 @@ struct Header {
   std::uint32_t version = 0;
   std::uint32_t stream = 0;  // a new one starts its numbers again
   std::uint64_t number = 0;  // counts up from 1
+  LinkName way = 0;          // if the stream is that way's alone, since the way has addresses of its own
   PACKED_FIELDS;
 };
 
@@ -69,7 +70,7 @@ struct Probe {
   GrantId grant = 0;
   std::uint32_t place = 0;  // in the path
   bool answer = false;
-  LinkName link = 0;    // that it is crossing
+  LinkName link = 0;     // that it is crossing
   bool flowing = false;  // in an answer: the sink has had a word over the grant, or needs none
   PACKED_FIELDS;
 };
@@ -122,8 +123,8 @@ struct LinkNotice {
   ResourceIndex failed = 0;
   ResourceIndex towards = 0;  // the direction in which those grants cross `link`; its receiver fills it in
   Defect defect;
-  LinkName link = 0;   // that it is crossing
-  Micros heard_us = 0;  // when the failed one last worked
+  LinkName link = 0;        // that it is crossing
+  Micros heard_us = 0;      // when the failed one last worked
   LinkName failed_way = 0;  // if that is a way: each agent has its own index for it
   PACKED_FIELDS;
 };

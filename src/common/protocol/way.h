@@ -26,11 +26,13 @@ struct WayView {
   std::vector<std::string> ids;     // of those
   std::int32_t delay_us = 0;        // the longest crossings of its links together, without their queues
   std::optional<NodeIndex> device;  // of a stretch: the end that is a hosted device
+  std::uint32_t a_ip = 0;           // the IPv4 addresses of its ends on this way, or 0 if the plant states none
+  std::uint32_t b_ip = 0;
   bool operator==(const WayView&) const = default;
 
   [[nodiscard]] NodeIndex other_end(NodeIndex end) const { return end == a ? b : a; }
 
-  TAGS(name = 1, way = 2, a = 3, b = 4, parts = 5, ids = 6, delay_us = 7, device = 8);
+  TAGS(name = 1, way = 2, a = 3, b = 4, parts = 5, ids = 6, delay_us = 7, device = 8, a_ip = 9, b_ip = 10);
 };
 
 // How to reach the agent at the far end of a way. An agent is told before it gets its first way to that node, and

@@ -13,7 +13,6 @@
 #include "format/write.h"
 #include "health/wall_clocks.h"
 #include "model/plant_change.h"
-#include "model/runnable.h"
 
 namespace hollowmere::api {
 namespace {
@@ -84,7 +83,6 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   explicit PlantChange(Call& call)
       : options_(call), may_interrupt_(call.target.flag("interrupt")), wanted_(format::read_layout(call.json())) {
     call.forget_body();
-    require_runnable(wanted_);
   }
 
   void attempt(Call& call) {

@@ -49,7 +49,8 @@ std::vector<NodeIndex> hosted_by(const Plant& plant, const std::vector<NodeIndex
 
 protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeIndex> hosted) {
   const Plant& plant = *tables.plant;
-  protocol::Slice slice{plant.timing(), plant.layout().profiles};
+  protocol::Slice slice{
+      .timing = plant.timing(), .profiles = plant.layout().profiles, .packets = plant.layout().packets};
   for (const NodeIndex node : hosted) {
     slice.nodes.push_back({node, plant.nodes()[node]});
     for (const Plant::Port& port : plant.ports(node)) {
@@ -98,7 +99,8 @@ absl::InlinedVector<NodeIndex, 4> starting_hosts_of(const Plant& plant, const Gr
 std::optional<NodeIndex> reporter_of(const Plant& plant, const Holding& holding, Check check) {
   const std::optional<NodeIndex> node = protocol::node_of(check, *holding.spec, *holding.grant);
   if (!node) return std::nullopt;
-  return check.kind == Check::source ? source_host(plant, *holding.grant, *node) : sink_host(plant, *holding.grant, *node);
+  return check.kind == Check::source ? source_host(plant, *holding.grant, *node)
+                                     : sink_host(plant, *holding.grant, *node);
 }
 
 std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant) {
@@ -125,7 +127,8 @@ std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
 protocol::Update update_for(const Plant& plant, const Chain& chain, const Holding& holding) {
   const auto may_not_know = [&](NodeIndex node) {
     return std::ranges::any_of(sources_of(*holding.spec), [&](const Source& source) {
-      return source_host(plant, *holding.grant, source.node) == node && std::ranges::count(holding.grant->without, source.node) == 0;
+      return source_host(plant, *holding.grant, source.node) == node &&
+             std::ranges::count(holding.grant->without, source.node) == 0;
     });
   };
   return {.grant = holding.id,

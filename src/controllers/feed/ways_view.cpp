@@ -6,18 +6,19 @@
 #include "base/codec.h"
 #include "model/passive.h"
 #include "model/segment.h"
-#include "protocol/grants.h"
 
 namespace hollowmere::feed {
 
 protocol::WayView view_of_way(const Plant& plant, std::vector<ResourceIndex> links) {
-  if (protocol::reversed(links.back()) < links.front()) {
+  if (opposite(links.back()) < links.front()) {
     std::ranges::reverse(links);
-    for (ResourceIndex& link : links) link = protocol::reversed(link);
+    for (ResourceIndex& link : links) link = opposite(link);
   }
   protocol::WayView view{.way = way_of(plant, links).value_or(Way{links.front(), links.back()}),
                          .a = plant.from(links.front()),
                          .b = plant.to(links.back())};
+  view.a_ip = address_on(plant, index_of_resource(links.front()), view.way.tree).value_or(0);
+  view.b_ip = address_on(plant, index_of_resource(links.back()), view.way.tree).value_or(0);
   Micros delay_us = 0;
   for (const ResourceIndex link : links) {
     if (!view.parts.empty()) view.parts.push_back(node_part(plant.from(link)));

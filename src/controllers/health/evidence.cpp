@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "model/hosted.h"
+
 namespace hollowmere::health {
 namespace {
 
@@ -20,12 +22,13 @@ bool is_own_word(const Plant& plant, const LinkReport& report) {
 }
 
 // Sorted, and without what the node cannot have.
-AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const AttachedPrograms& told) {
+AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const std::vector<AttachedProgram>& by_witness) {
   constexpr std::size_t kMostOnANode = 4'096;
   constexpr std::size_t kLongestName = 256;
   AttachedPrograms own;
-  const NodeKind kind = plant.nodes()[node].kind;
-  for (AttachedProgram program : told.on(node)) {
+  for (AttachedProgram program : std::ranges::equal_range(by_witness, node, {}, &AttachedProgram::witness)) {
+    if (program.node >= plant.nodes().size() || !may_run_on(plant, program.node, node)) continue;
+    const NodeKind kind = plant.nodes()[program.node].kind;
     const bool is_end = program.role == ProgramRole::source || program.role == ProgramRole::sink;
     const bool fits = kind == NodeKind::edge ? program.role == ProgramRole::stage : kind == NodeKind::device && is_end;
     if (!fits || program.processes < 0 || !is_instant(program.since_us) || program.name.size() > kLongestName ||
@@ -122,8 +125,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
   }
   std::ranges::stable_sort(
       reports, {}, [](const LinkReport& report) { return std::pair(std::uint32_t{report.witness}, report.way); });
-  AttachedPrograms programs{heartbeat.links.programs};
-  std::ranges::stable_sort(programs.all, {}, &AttachedProgram::node);
+  std::vector<AttachedProgram> programs = heartbeat.links.programs;
+  std::ranges::stable_sort(programs, {}, &AttachedProgram::witness);
 
   if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
   bool changed = false;
@@ -136,7 +139,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     if (now - last.sent() >= timers::kOverdueAfter) note_return(last, now);
     newest_word_ = std::max(newest_word_, plant_time(sent_us));
     // Nearly always there is nothing to say, and a site has 300,000 such words a second.
-    if (!reports.empty() || !programs.all.empty() || !last.reports.empty() || !last.programs.all.empty()) {
+    if (!reports.empty() || !programs.empty() || !last.reports.empty() || !last.programs.all.empty()) {
       const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
       Testimony word{
           .sent_us = sent_us, .reports = {own.begin(), own.end()}, .programs = own_programs(plant, node, programs)};

@@ -160,7 +160,7 @@ bool makes_sense(const AttachedProgram& told) {
 }
 
 AttachedProgram as_gone(AttachedProgram program, const Testimony& last) {
-  const AttachedProgram* told = last.programs.find(program.node, program.role, key_of_name(program.name));
+  const AttachedProgram* told = last.programs.find(program.node, program.role, key_of_name(program.name), program.host);
   const bool hangs = told != nullptr && told->ailment == Ailment::hangs && is_instant(told->ailing_since_us);
   // An agent that has restarted knows nothing of it, and it gets the usual time to come back.
   if (program.processes > 0 || program.condition == Condition::degraded) {
@@ -223,7 +223,7 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
 
   std::vector<AttachedProgram> verdicts;
   for (const AttachedProgram* told : attached) {
-    const AttachedProgram* known = present.find(told->node, told->role, key_of_name(told->name));
+    const AttachedProgram* known = present.find(told->node, told->role, key_of_name(told->name), told->host);
     AttachedProgram verdict =
         told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now)) : inquiry.judge_end(*told);
     verdict.deaths.clear();
@@ -231,8 +231,9 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
     if (is_news(verdict, known)) verdicts.push_back(std::move(verdict));
   }
   for (const AttachedProgram& known : present.all) {
-    const Testimony& last = evidence.of(known.node);
-    if (!is_current(last) || last.programs.processes(known.node, known.role, key_of_name(known.name)) > 0) continue;
+    const Testimony& last = evidence.of(known.witness());
+    if (!is_current(last) || last.programs.processes(known.node, known.role, key_of_name(known.name), known.host) > 0)
+      continue;
     AttachedProgram gone = as_gone(known, last);
     if (gone != known) verdicts.push_back(std::move(gone));
   }

@@ -273,7 +273,7 @@ class Ledger::Decision {
   // A chain that was due stays so, and its gap is counted.
   void put_at_once(const Put& put, bool was_due, Draft& chain) {
     ledger_.begin_version(chain, new_version(put), put.grants);
-    if (was_due) begin_duty(plant(), chain, chain.committed, tables_.time_us);
+    if (was_due) begin_duty(*tables_.plant, chain, chain.committed, tables_.time_us);
     if (!is_open_) return;
     chain.immediate = candidate(Candidate::interruption);
     chain.committed.is_candidate = true;

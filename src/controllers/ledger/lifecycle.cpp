@@ -9,6 +9,7 @@
 #include "ledger/failing.h"
 #include "ledger/hit.h"
 #include "ledger/need.h"
+#include "ledger/programs.h"
 #include "ledger/roster.h"
 #include "ledger/turns.h"
 #include "model/hosts.h"
@@ -368,8 +369,8 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
   version.unheard = false;
   if (std::exchange(version.is_failing, false) && version.state == State::admitted && version.has_run)
     version.state = State::running;
-  version.source_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::source);
-  version.sink_missing = !version.over() && tables.programs->lacks(*version.spec, ProgramRole::sink);
+  version.source_missing = !version.over() && lacks_programs(tables, version, ProgramRole::source);
+  version.sink_missing = !version.over() && lacks_programs(tables, version, ProgramRole::sink);
   version.exposed.clear();
   version.gap_us = 0;
   version.awaited_agents.clear();

@@ -7,6 +7,8 @@
 #include "analysis/proof.h"
 #include "ledger/features.h"
 #include "model/graph.h"
+#include "model/hosted.h"
+#include "model/segment.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -20,9 +22,13 @@ bool is_end_of(const Spec& spec, const AttachedProgram& program) {
 
 bool is_well(const AttachedProgram& program) { return program.processes > 0 && program.ailment == Ailment::none; }
 
-bool depends_on(const Chain& chain, const AttachedProgram& program) {
+bool depends_on(const Plant& plant, const Chain& chain, const AttachedProgram& program) {
   if (!chain.spec->attached || chain.over() || chain.is_waiting()) return false;
-  if (program.role != ProgramRole::stage) return is_end_of(*chain.spec, program);
+  const auto calls_it = [&](const Holding& holding) {
+    return host_of_end(plant, *holding.grant, program.node, program.role) == program.host;
+  };
+  if (program.role != ProgramRole::stage)
+    return is_end_of(*chain.spec, program) && (!program.host || std::ranges::any_of(chain.grants, calls_it));
   const auto is_it = [&](const ProgramUse& use) {
     return use.node == program.node && use.program == key_of_name(program.name);
   };
@@ -67,7 +73,8 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
   const bool has_loss = std::ranges::any_of(verdicts, &AttachedProgram::is_dead);
   const auto wanted = has_loss ? is_wanted(tables) : nullptr;
   std::erase_if(programs.all, [&](const AttachedProgram& program) {
-    if (!tables.plant->has_part(node_part(program.node))) return true;
+    if (!tables.plant->has_part(node_part(program.node)) || !may_run_on(*tables.plant, program.node, program.witness()))
+      return true;
     return program.is_dead() && (tables.time_us - program.since_us > kMissedFor || (wanted && !wanted(program)));
   });
   return std::make_shared<const AttachedPrograms>(std::move(programs));
@@ -75,7 +82,8 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
 
 std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& verdict,
                                    const std::function<std::vector<ChainPtr>()>& chains_on_node) {
-  const AttachedProgram* known = tables.programs->find(verdict.node, verdict.role, key_of_name(verdict.name));
+  const AttachedProgram* known =
+      tables.programs->find(verdict.node, verdict.role, key_of_name(verdict.name), verdict.host);
   if (known == nullptr || is_well(*known) == is_well(verdict)) return {};
   const AttachedProgram& ill = is_well(verdict) ? *known : verdict;
   const bool is_stage = verdict.role == ProgramRole::stage;
@@ -88,11 +96,38 @@ std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& 
                            .ailment = ill.ailment};
   std::vector<HistoryEntry> entries;
   for (const ChainPtr& chain : chains_on_node()) {
-    if (depends_on(*chain, verdict)) entries.emplace_back(entry).name = chain->id();
+    if (depends_on(*tables.plant, *chain, verdict)) entries.emplace_back(entry).name = chain->id();
   }
   std::ranges::sort(entries, {}, &HistoryEntry::name);
   if (entries.empty() && is_stage) entries.push_back(entry);
   return entries;
+}
+
+bool is_on_wrong_host(const Tables& tables, const Holding& holding, ProgramRole end) {
+  if (!holding.grant->attached || !tables.plant->has_segments()) return false;
+  return std::ranges::any_of(stretches_of(*tables.plant, *holding.grant), [&](const Stretch& stretch) {
+    return stretch.from_device == (end == ProgramRole::source) &&
+           !suits(*tables.programs, *holding.spec, stretch.device, end, stretch.host);
+  });
+}
+
+bool lacks_programs(const Tables& tables, const Version& version, ProgramRole end) {
+  const Spec& spec = *version.spec;
+  if (!spec.attached || !tables.plant->has_segments()) return tables.programs->lacks(spec, end);
+  bool has_grant = false;
+  for (const Holding& holding : version.grants) {
+    if (holding.phase == Phase::draining || holding.grant->is_fallback()) continue;
+    AttachedPrograms called{.assumed = tables.programs->assumed};
+    for (const NodeIndex device : ends_of(spec)) {
+      for (const AttachedProgram& program : tables.programs->on(device)) {
+        const NodeIndex host = host_of_end(*tables.plant, *holding.grant, device, program.role);
+        if (program.name == spec.id && (host == device || host == program.witness())) called.set(program);
+      }
+    }
+    if (!called.lacks(spec, end)) return false;
+    has_grant = true;
+  }
+  return has_grant || tables.programs->lacks(spec, end);
 }
 
 }  // namespace hollowmere::ledger

@@ -22,4 +22,9 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
 std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& verdict,
                                    const std::function<std::vector<ChainPtr>()>& chains_on_node);
 
+// Whether the grant has a hosted source or sink on a host that lacks its program, while another host has it.
+bool is_on_wrong_host(const Tables& tables, const Holding& holding, ProgramRole end);
+// Whether the version has too few programs as its sources, or as its sinks, on the nodes where its grants call them.
+bool lacks_programs(const Tables& tables, const Version& version, ProgramRole end);
+
 }  // namespace hollowmere::ledger

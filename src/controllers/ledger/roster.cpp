@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "ledger/programs.h"
+
 namespace hollowmere::ledger {
 namespace {
 
@@ -40,7 +42,9 @@ bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
 
 Ranked rank_path(const Tables& tables, const Holding& holding) {
   const bool is_outdated = holding.grant->cuts_frames || holding.flaw != Flaw::none;
-  Grade worst = holding.superseded ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
+  const bool must_follow =
+      is_on_wrong_host(tables, holding, ProgramRole::source) || is_on_wrong_host(tables, holding, ProgramRole::sink);
+  Grade worst = holding.superseded || must_follow ? Grade::evacuated : is_outdated ? Grade::outdated : Grade::good;
   PartIndex worst_part = 0;
   const Plant& plant = *tables.plant;
   const auto weigh = [&](PartIndex part) {
