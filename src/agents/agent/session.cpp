@@ -89,7 +89,8 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   } else if (std::holds_alternative<protocol::Table>(message)) {
     stage_ = Stage::current;
     had_table_ = true;
-  } else if (!current() && !std::holds_alternative<protocol::Slice>(message)) {
+  } else if (!current() && !std::holds_alternative<protocol::Slice>(message) &&
+             !std::holds_alternative<protocol::Contact>(message)) {
     throw DecodeError("a change came before the table");
   }
   return true;

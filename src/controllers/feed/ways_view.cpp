@@ -2,9 +2,12 @@
 
 #include <xxhash.h>
 #include <algorithm>
+#include <iterator>
 
 #include "base/codec.h"
+#include "base/sorted.h"
 #include "model/passive.h"
+#include "model/probes.h"
 #include "model/segment.h"
 
 namespace hollowmere::feed {
@@ -44,6 +47,17 @@ std::vector<protocol::WayView> ways_of(const Plant& plant, const Grant& grant) {
     ways.push_back(view_of_way(plant, std::move(links)));
   }
   return ways;
+}
+
+std::vector<protocol::WayView> probes_at(const Plant& plant, std::span<const NodeIndex> nodes) {
+  if (!plant.has_segments()) return {};
+  std::vector<Way> probes;
+  for (const NodeIndex node : nodes) std::ranges::copy(probes_of(plant).at(node), std::back_inserter(probes));
+  sort_and_drop_repeats(probes);
+  std::vector<protocol::WayView> views;
+  views.reserve(probes.size());
+  for (const Way& probe : probes) views.push_back(view_of_way(plant, links_of(plant, probe)));
+  return views;
 }
 
 }  // namespace hollowmere::feed

@@ -14,5 +14,7 @@ namespace hollowmere::feed {
 protocol::WayView view_of_way(const Plant& plant, std::vector<ResourceIndex> links);
 // One for each of its segments, in their order.
 std::vector<protocol::WayView> ways_of(const Plant& plant, const Grant& grant);
+// The probes that end at any of the nodes, each once.
+std::vector<protocol::WayView> probes_at(const Plant& plant, std::span<const NodeIndex> nodes);
 
 }  // namespace hollowmere::feed

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/prefetch.h"
 #include "feed/agent_view.h"
+#include "feed/ways_view.h"
 #include "ledger/prefetch.h"
 #include "model/hosted.h"
 
@@ -28,7 +29,8 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   }
   if (!chain.duty) return;
   for (const Duty& duty : duties_of(*chain.duty)) {
-    if (Draft* sink = drafts[sink_host(duty)]) sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
+    if (Draft* sink = drafts[sink_host(duty)])
+      sink->table.duties.push_back({chain.id(), duty, is_attached_duty(chain)});
   }
 }
 
@@ -84,13 +86,15 @@ Welcome::Welcome(const ledger::Ledger& ledger, std::vector<Joiner> all, const de
   });
 }
 
-std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef<bool(SessionId)> wanted, Contacts& contacts) const {
+std::vector<std::pair<SessionId, std::string>> Welcome::tables(absl::FunctionRef<bool(SessionId)> wanted,
+                                                               Contacts& contacts) const {
   std::vector<Draft> drafts;
   drafts.reserve(joiners.size());
   DraftsByNode by_node(plant->nodes().size());
   for (const Joiner& joiner : joiners) {
     if (!wanted(joiner.session)) continue;
     drafts.push_back({&joiner, {epoch, revision, time_us}});
+    drafts.back().table.probes = probes_at(*plant, joiner.hosted);
     for (const NodeIndex node : joiner.hosted) by_node[node] = &drafts.back();
   }
   if (drafts.empty()) return {};
