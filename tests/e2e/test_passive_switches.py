@@ -193,19 +193,13 @@ class Fallbacks(Planned):
 
 
 class Clusters(harness.TestCase):
-    def test_none_starts_on_such_a_plant(self):
-        plant = EXAMPLE / "plant.yaml"
-        for command in (("up", plant, "--dir"), ("init", "--plant", plant, "--data-dir")):
-            self.assertIn("cannot be run yet", run(*command, self.folder / "cluster", expect=2).stderr)
-            self.assertFalse(list(self.folder.glob("cluster/*")))
-
-    def test_a_running_one_refuses_such_a_plant_but_answers_questions_about_it(self):
+    def test_a_running_one_answers_questions_about_such_a_plant(self):
         cluster, plant = self.start(controllers=1), harness.plant()
         cluster.put(harness.chain("c"))
         for node in plant["nodes"][:3]:
             node |= {"passive": True, "buffer_bytes": 128_000}
         path = self.write("passive.json", plant)
-        self.assertEqual(cluster.call("PUT", "/v1/plant", plant, expect=400)["field"], "nodes[0].passive")
+        self.assertEqual(cluster.call("PUT", "/v1/plant", plant, expect=409)["chains"], ["c"])
         self.assertEqual(cluster.cli_json("plan", "--plant", path, expect=None)["moved"], ["c"])
         self.assertGreater(cluster.cli_json("capacity", "c", "--plant", path)["copies"], 20)
         self.assertEqual(cluster.cli("what-if", "sw-1", "--plant", path).returncode, 0)
