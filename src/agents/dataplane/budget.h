@@ -36,7 +36,8 @@ inline std::int64_t end_of_run(const Flow::Leg& segment) {
 // The slot boundary at which the last packet leaves, unless the sender stalls. Nothing if the run is over by then.
 inline std::optional<std::int64_t> paced_from(const Flow::Leg& segment, std::int64_t ready) {
   const Run& run = segment.runs.front();
-  const std::int64_t done = std::max<std::int64_t>(ready, run.first) + PacedMessage(segment.work).slots_to_send(run.amount);
+  const std::int64_t done = std::max<std::int64_t>(ready, run.first) +
+                            PacedMessage(segment.work, segment.full_frame).slots_to_send(run.amount);
   return done <= end_of_run(segment) ? std::optional(done) : std::nullopt;
 }
 

@@ -67,6 +67,7 @@ void check(const protocol::Slice& slice) {
 void Fabric::configure(const protocol::Slice& slice, const Moment& now) {
   check(slice);
   timing_ = slice.timing;
+  packets_ = slice.packets;
   profiles_.assign(1, Jitter{});
   profiles_.insert(profiles_.end(), slice.profiles.begin(), slice.profiles.end());
   set_nodes(slice);

@@ -88,6 +88,7 @@ class Fabric {
   void release_delayed(Micros now, absl::FunctionRef<void(Port&, const protocol::Record&, Micros)> take);
 
   [[nodiscard]] const Timing& timing() const { return timing_; }
+  [[nodiscard]] const PacketFormat& packets() const { return packets_; }
   [[nodiscard]] const Jitter& jitter(JitterIndex index) const { return profiles_[index + 1]; }
 
   // Null if it is not here. A port is found by the direction that leaves it.
@@ -132,6 +133,7 @@ class Fabric {
   std::uint32_t streams_;
   std::uint64_t draws_;
   Timing timing_;
+  PacketFormat packets_;
   std::vector<Jitter> profiles_;  // no jitter comes first
   absl::node_hash_map<NodeIndex, SimulatedNode> nodes_;
   absl::node_hash_map<ResourceIndex, Port> ports_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/graph.h"
+#include "model/paced_bytes.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 
@@ -45,11 +46,11 @@ bool carries_for_a_sibling(const Flow& flow, const Moment& now) {
 }
 
 // On the wire. A hosted device knows nothing of the agents' headers.
-std::int64_t bytes_on(const Flow& flow, const Flow::Leg& link, Message message) {
+std::int64_t bytes_on(const Flow& flow, const Flow::Leg& link, Message message, const PacketFormat& packets) {
   const Spec& spec = *flow.holding.spec;
   if (!link.is_paced) return wire_bytes(spec, message, flow.grant());
   const bool is_stretch = link.port != nullptr && link.port->way && link.port->way->device;
-  return wire_bytes(spec.attached && !is_stretch ? with_headers(bytes_of(spec, message)) : bytes_of(spec, message));
+  return paced_bytes(packets, bytes_of(spec, message), spec.attached && !is_stretch);
 }
 
 void ease(Flow& flow, std::span<const Flow::Place> places, std::span<const Flow::Leg> legs) {
@@ -213,7 +214,9 @@ void Flows::resolve_hop(Flow& flow, const WalkedHop& hop) {
     leg.port = fabric_.port(hop.resource);
     leg.is_paced = hop.hop->is_paced();
     leg.queue_us = flow.queues_us.empty() ? 0 : flow.queues_us[hop.index];
-    leg.work = static_cast<std::int32_t>(std::min<std::int64_t>(bytes_on(flow, leg, hop.message), INT32_MAX));
+    leg.work = static_cast<std::int32_t>(
+        std::min<std::int64_t>(bytes_on(flow, leg, hop.message, fabric_.packets()), INT32_MAX));
+    leg.full_frame = static_cast<std::int32_t>(full_frame(fabric_.packets()));
     end.entry = fabric_.port(protocol::reversed(hop.resource));
     if (leg.port == nullptr) leg.node = nullptr;
   } else if (leg.node != nullptr) {

@@ -75,11 +75,12 @@ struct Flow {
     SharedSlots* shared = nullptr;  // if a sibling has some of the same slots
     const Seat* seat = nullptr;     // if it is one in a batch
     std::span<const Run> runs;
-    std::int32_t work = 0;  // bytes on the wire, or slots of a lane
+    std::int32_t work = 0;      // bytes on the wire, or slots of a lane
     std::int32_t queue_us = 0;  // of a segment: the longest stay in all of its queues together
     ReplayWindow served;
+    std::int32_t full_frame = 0;  // of a segment, on the wire
     bool is_link = false;
-    bool is_paced = false;  // it is a whole segment, with one run
+    bool is_paced = false;    // it is a whole segment, with one run
     std::uint8_t inputs = 0;  // the hops that it follows
     std::uint8_t needed = 0;  // of those
   };
@@ -120,7 +121,7 @@ struct Flow {
   protocol::HoldingView holding;
   std::vector<Run> runs;  // of the legs that are here
   std::vector<NodeIndex> path;
-  std::vector<NodeIndex> hosts;         // these two as in protocol::Install
+  std::vector<NodeIndex> hosts;  // these two as in protocol::Install
   std::vector<std::int32_t> queues_us;
   std::vector<std::string> ids;  // of its nodes, as programs are told them; empty if they are not known
   std::shared_ptr<Siblings> siblings;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "model/frames.h"
+#include "model/paced_bytes.h"
 #include "model/passive.h"
 #include "model/walk.h"
 
@@ -61,11 +62,15 @@ std::int64_t PacedMessage::least_rate(std::int64_t to_send, std::int64_t in_all)
   return enough;
 }
 
-std::int64_t paced_bytes(const Plant& plant, std::int64_t payload, bool has_headers) {
+std::int64_t paced_bytes(const PacketFormat& packets, std::int64_t payload, bool has_headers) {
   const std::int64_t headers = has_headers ? kPacketHeaders : 0;
-  const std::int64_t in_a_frame = plant.layout().packets.mtu - headers;
+  const std::int64_t in_a_frame = packets.mtu - headers;
   const std::int64_t full = std::max<std::int64_t>(payload - 1, 0) / in_a_frame;
-  return full * full_frame(plant) + std::max(payload - full * in_a_frame + headers, kLeastPayload) + kFrameOverhead;
+  return full * full_frame(packets) + std::max(payload - full * in_a_frame + headers, kLeastPayload) + kFrameOverhead;
+}
+
+std::int64_t paced_bytes(const Plant& plant, std::int64_t payload, bool has_headers) {
+  return paced_bytes(plant.layout().packets, payload, has_headers);
 }
 
 std::int64_t paced_bytes(const Plant& plant, NodeIndex sender, NodeIndex receiver, std::int64_t payload,

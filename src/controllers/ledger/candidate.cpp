@@ -331,7 +331,8 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     const Micros until_us =
         candidate.switched_us > tables.time_us + lead_us ? candidate.switched_us : std::min(back_us, timed_us);
     if (candidate.version) end_duty(chain, first_withheld(*candidate.version, until_us));
-    if (!committed.over() && committed.has_run && back_us < timed_us) begin_duty(*tables.plant, chain, committed, back_us);
+    if (!committed.over() && committed.has_run && back_us < timed_us)
+      begin_duty(*tables.plant, chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
     // Nobody knows whether its sources switch before they hear, so neither version is due meanwhile.
     // Nor do they begin the old one before the way back, if they have not yet.

@@ -1,8 +1,10 @@
 #include "planner/host_choice.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "model/graph.h"
+#include "model/hosted.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -49,14 +51,20 @@ std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings
   std::vector<Stretches> by_end;
   const auto add = [&](NodeIndex device, bool from_device) {
     if (!plant.is_hosted(device)) return;
+    const auto is_suited = [&](const Stretch& way) {
+      return suits(bookings.attached(), spec, device, from_device ? ProgramRole::source : ProgramRole::sink, way.host);
+    };
     Stretches ways;
     for (const GrantPtr& own : bookings.booked_for(chain_key(spec.id))) {
       const Stretches booked = stretches_of(plant, *own);
       const Stretch* way = find_stretch(booked, device, from_device);
-      if (way != nullptr && !is_closed(plant, marks, *way) && (ways.empty() || way->links < ways.front().links))
+      if (way != nullptr && is_suited(*way) && !is_closed(plant, marks, *way) &&
+          (ways.empty() || way->links < ways.front().links))
         ways = {*way};
     }
-    for (Stretch& way : ways_to_hosts(topology, bookings, marks, device, from_device)) {
+    Stretches open = ways_to_hosts(topology, bookings, marks, device, from_device);
+    if (std::ranges::any_of(open, is_suited)) std::erase_if(open, std::not_fn(is_suited));
+    for (Stretch& way : open) {
       if (ways.empty() || (way != ways.front() && !is_closed(plant, marks, way))) ways.push_back(std::move(way));
     }
     if (!ways.empty()) by_end.push_back(std::move(ways));
