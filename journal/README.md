@@ -34,6 +34,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [segments](segments.md): ordinary switches and hosted devices in the same planner and ledger.
 - [ways](ways.md): the trees that passive switches are configured with, what they cost, and how keep-alives are booked.
 - [queue-bound](queue-bound.md): how long a passive switch's queue can get, and why a rate counts at all times.
+- [pacing](pacing.md): real frames across ordinary switches, and when freed room may be used again.
 - [carry-limit](carry-limit.md): booking the real frames that an agent can carry.
 - [simulator](simulator.md): a simulator that can contradict the proof.
 - [export](export.md): timetables, and a check by TSNKit's simulator.

@@ -57,6 +57,6 @@ more than half their packets without pacing, and some with too small a memory.
 ## Left for the agents
 
 - **`gap_us` across a segment is an estimate.** It takes the way back for as long as the way there, and assumes that the sender starts the right fallback.
-- **Freed room** is given away at once.
+- **Freed room** and the senders' side are in [pacing](pacing.md).
 
 Pinned paths and the booking of keep-alives came next, and have [a page of their own](ways.md).

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "protocol/neighbour.h"
 
 namespace hollowmere::simulation {
@@ -31,7 +32,7 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
       plant_(std::move(plant)),
       controllers_(controllers) {
   for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
-    if (plant_->home(node) == node)
+    if (has_own_agent(*plant_, node))
       start(hosts_.emplace_back(world, node, [this, number = hosts_.size()] { turn(number); }));
   }
   programs.on_change = [this](const attachment::Program& program) {
@@ -60,6 +61,7 @@ void Agents::start(Host& host) {
     });
   };
   host.machine = std::make_unique<Machine>(world_, host.process, programs, plant_->nodes()[host.node].lanes, send);
+  if (plant_->has_segments()) host.machine->on_sent = std::ref(on_parcel);
   for (const auto& [program, state] : programs.all()) {
     if (plant_->home(*plant_->find_node(program.node)) == host.node) host.machine->on_program(program);
   }

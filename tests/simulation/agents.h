@@ -55,6 +55,7 @@ class Agents {
   [[nodiscard]] std::vector<Delivery> deliveries();
 
   Programs programs;
+  std::function<void(const Machine::Sent&)> on_parcel = [](const Machine::Sent&) {};  // only in a plant with segments
 
  private:
   void turn(std::size_t number);

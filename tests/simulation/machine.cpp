@@ -1,5 +1,6 @@
 #include "simulation/machine.h"
 
+#include "base/codec.h"
 #include "model/timers.h"
 
 namespace hollowmere::simulation {
@@ -61,8 +62,9 @@ void Machine::crash(const Program& program, Micros at) {
 
 carrier::Report Machine::take_report() { return std::exchange(core_.report(), {.counters = core_.report().counters}); }
 
-Micros Machine::send(const std::string& to, const net::DatagramRoute& /*route*/, std::string_view head,
+Micros Machine::send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
                      std::span<const std::byte> payload) {
+  if (on_sent) on_sent({Decoder(head).get<carrier::ParcelHead>(), route, head.size(), payload.size(), process_.now()});
   send_(to, std::string(head).append(reinterpret_cast<const char*>(payload.data()), payload.size()));
   return process_.now();
 }
@@ -99,7 +101,9 @@ void Machine::call(const Program& program, attachment::Turn turn) {
     stuck_at_.emplace(latest + micros(timers::kHungAfter), program);
 
   const bool is_source = program.role == Role::source;
-  const Micros run_time = is_source
+  const Micros run_time = is_source && programs_.source_answers_after_us
+                              ? micros(batch[0].instance.release) - now + *programs_.source_answers_after_us
+                          : is_source
                               ? world_.between(0, std::max<Micros>(0, micros(batch[0].instance.release) - now) / 2)
                               : run_time_of(program.name, batch.size());
   const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever

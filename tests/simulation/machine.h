@@ -17,6 +17,13 @@ namespace hollowmere::simulation {
 class Machine final : private carrier::Host {
  public:
   using Send = std::function<void(const std::string& to, std::string parcel)>;
+  struct Sent {
+    carrier::ParcelHead head;
+    net::DatagramRoute route;
+    std::size_t head_bytes = 0;
+    std::size_t payload_bytes = 0;
+    Micros at = 0;  // by the host's clock
+  };
 
   Machine(World& world, Process& process, Programs& programs, std::int32_t lanes, Send send);
   ~Machine() = default;
@@ -28,6 +35,8 @@ class Machine final : private carrier::Host {
   // Its processes have come, gone, fallen sick or recovered.
   void on_program(const attachment::Program& program);
   [[nodiscard]] carrier::Report take_report();
+
+  std::function<void(const Sent&)> on_sent;
 
  private:
   struct Crew {

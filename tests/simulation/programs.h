@@ -85,6 +85,8 @@ class Programs {
   [[nodiscard]] const std::map<std::string, Log>& logs() const { return logs_; }
 
   std::function<void(const attachment::Program&)> on_change;
+  // From the release. Otherwise sources answer well before it.
+  std::optional<Micros> source_answers_after_us;
   std::function<void(const attachment::Program&)> on_new_end;  // may be empty
 
  private:

@@ -10,6 +10,7 @@
 #include "simulation/change_rules.h"
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
+#include "simulation/marked_frames.h"
 #include "simulation/repair_rules.h"
 #include "simulation/scenes.h"
 #include "simulation/storm.h"
@@ -272,6 +273,7 @@ class Run {
   Havoc havoc_{world_, controllers_.group};
   Breakdowns breakdowns_{world_, mix_, record_, controllers_, agents_};
   Outages outages_{world_, mix_, record_, agents_, breakdowns_};
+  MarkedFrames marked_frames_{world_, record_, agents_};
   ChangeRules change_rules_{world_, record_, agents_.programs, breakdowns_};
   RepairRules repair_rules_{world_, record_, breakdowns_};
   Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/change_rules.h"
+#include "simulation/marked_frames.h"
 
 namespace hollowmere::simulation {
 
@@ -63,6 +64,7 @@ class Script {
   Controllers controllers{world, mix, 3, plant, record};
   Agents agents{world, mix, plant, controllers};
   Breakdowns breakdowns{world, mix, record, controllers, agents};
+  MarkedFrames marked_frames{world, record, agents};
   ChangeRules rules{world, record, agents.programs, breakdowns};
 
  private:

@@ -13,6 +13,7 @@
 #include "agent/hearsay.h"
 #include "agent/link_monitor.h"
 #include "agent/link_notices.h"
+#include "agent/marking.h"
 #include "agent/path_probe.h"
 #include "agent/program_watch.h"
 #include "agent/protection.h"
@@ -99,6 +100,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_carrier(const carrier::Report& report) {
     dataplane.count(report.outcomes, now_);
+    if (report.vacated != 0) session.send(protocol::Vacated{report.vacated});
     for (const carrier::Observation& seen : report.observations) facts.note(seen, now_);
     for (const carrier::TurnEnd& turn : report.turns) {
       programs_.note(turn, now_.local);
@@ -172,6 +174,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (auto timings = stopwatch_.take_report(now_.local)) session.send_to_all(std::move(*timings));
     session.poll(host_time(now_.local), output_);
     tell_time(false);
+    if (dataplane.has_real_segments() && marking_.is_due(now_.local)) renew_marking();
     output_.for_carrier = dataplane.take_orders();
     return std::exchange(output_, {});
   }
@@ -266,6 +269,14 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void tell_time(bool stepped) { dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving()}); }
+
+  void renew_marking() {
+    carrier::MayMark order =
+        marking_.renew(monitor.silent_ways(now_), session.is_served() && session.current(), now_.local);
+    order.until -= set_back_us_;
+    for (carrier::MayMark::Way& way : order.ways) way.until -= set_back_us_;
+    dataplane.give(std::move(order));
+  }
 
   // Its nodes may have been given up, and their grants freed, so it serves them again only with the current table.
   void refresh(Micros stall_us) {
@@ -383,6 +394,11 @@ class Agent::Parts final : private dataplane::Listener {
     if (const GrantTable::Entry* entry = grants.update(update, now_)) follow(*entry);
   }
 
+  void take(const protocol::AskVacate& ask) {
+    require(is_instant(ask.travel_us), "the time is out of range");
+    dataplane.give(ask);
+  }
+
   void take(protocol::AskConfirm ask) { to_confirm_.push_back(std::move(ask)); }
 
   void take(const protocol::Remove& message) {
@@ -412,6 +428,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   ProgramWatch programs_;
+  Marking marking_;
   ShutOut shut_out_;
   Stopwatch stopwatch_;
   PlantClock clock_;
@@ -426,7 +443,7 @@ class Agent::Parts final : private dataplane::Listener {
   std::optional<absl::FunctionRef<void()>> meanwhile_;
 
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
-  std::optional<protocol::Slice> slice_;  // without the ways
+  std::optional<protocol::Slice> slice_;                         // without the ways
   bool has_table_ = false;
   Micros table_local_ = 0;
   Micros counting_from_ = 0;

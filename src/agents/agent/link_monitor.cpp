@@ -14,7 +14,8 @@ using dataplane::PortIndex;
 using protocol::LinkState;
 
 LinkMonitor::LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane, const Ways& ways)
-    : dataplane_(dataplane), ways_(ways),
+    : dataplane_(dataplane),
+      ways_(ways),
       shared_{.tick_us = settings.tick_us,
               .detect_multiplier = settings.silent_ticks,
               .discriminator = static_cast<std::uint16_t>(settings.boot)} {}
@@ -23,7 +24,8 @@ MonitorTime LinkMonitor::time_at(const Moment& now, Micros local) const {
   return {now.local, awake_ + std::clamp<Micros>(local - tick_local_, 0, shared_.tick_us), now.plant - now.local};
 }
 
-std::optional<LinkSession> LinkMonitor::new_session(const protocol::Slice::Port& port, const MonitorTime& now, Duration grace) const {
+std::optional<LinkSession> LinkMonitor::new_session(const protocol::Slice::Port& port, const MonitorTime& now,
+                                                    Duration grace) const {
   if (port.way && port.way->device) return std::nullopt;
   const bool inner = std::ranges::binary_search(nodes_, port.node == port.link.a ? port.link.b : port.link.a);
   if (!dataplane_.is_running(port.node) || (!inner && port.far_address.empty())) return std::nullopt;
@@ -228,8 +230,9 @@ Micros LinkMonitor::next_defect(const Moment& now) const {
 // A way whose far end has never had an agent has no session, and must not be taken to work.
 protocol::LinkReport LinkMonitor::report_on(PortIndex port, const Moment& now) const {
   const protocol::Slice::Port& end = ports_[port];
-  protocol::LinkReport report = sessions_[port] ? sessions_[port]->report(time_at(now, now.local))
-                                                : protocol::LinkReport{.witness = end.node, .state = LinkState::starting};
+  protocol::LinkReport report = sessions_[port]
+                                    ? sessions_[port]->report(time_at(now, now.local))
+                                    : protocol::LinkReport{.witness = end.node, .state = LinkState::starting};
   if (!end.way) return report;
   report.way = end.node == end.way->a ? end.way->way : reversed(end.way->way);
   report.link = index_of_resource(report.way->first);
@@ -243,7 +246,19 @@ protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
   for (const PortIndex port : active_) {
     const std::optional<LinkSession>& session = sessions_[port];
     const bool is_unwell = session ? session->state() != LinkState::up : ports_[port].way.has_value();
-    if (is_unwell && is_judged(port) && dataplane_.is_running(ports_[port].node)) all.reports.push_back(report_on(port, now));
+    if (is_unwell && is_judged(port) && dataplane_.is_running(ports_[port].node))
+      all.reports.push_back(report_on(port, now));
+  }
+  return all;
+}
+
+std::vector<std::pair<ResourceIndex, Micros>> LinkMonitor::silent_ways(const Moment& now) const {
+  const MonitorTime time = time_at(now, now.local);
+  std::vector<std::pair<ResourceIndex, Micros>> all;
+  for (const PortIndex port : active_) {
+    const std::optional<LinkSession>& session = sessions_[port];
+    if (ports_[port].way && session && session->state() == LinkState::silent)
+      all.emplace_back(protocol::way_out(ports_[port]), session->report(time).since_us - time.correction_us);
   }
   return all;
 }

@@ -65,6 +65,8 @@ class LinkMonitor {
   // Whether a link's state has changed since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
   [[nodiscard]] protocol::LinkReports reports(const dataplane::Moment& now) const;
+  // Each by the direction that leaves here, with the local time at which it fell silent.
+  [[nodiscard]] std::vector<std::pair<ResourceIndex, Micros>> silent_ways(const dataplane::Moment& now) const;
   // Of every link that is watched, up or not.
   [[nodiscard]] std::vector<std::pair<std::string, protocol::LinkReport>> measurements(
       const dataplane::Moment& now) const;
@@ -75,7 +77,8 @@ class LinkMonitor {
 
  private:
   [[nodiscard]] MonitorTime time_at(const dataplane::Moment& now, Micros local) const;
-  [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now, Duration grace = timers::kNewcomerGrace) const;
+  [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now,
+                                                       Duration grace = timers::kNewcomerGrace) const;
   [[nodiscard]] bool is_judged(dataplane::PortIndex port) const;
   [[nodiscard]] protocol::LinkReport report_on(dataplane::PortIndex port, const dataplane::Moment& now) const;
   void start_rounds();

@@ -129,6 +129,8 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
   const auto found = launches_.find(entry.holding.id);
   if (found == launches_.end() || found->second.first_release_us || branch >= found->second.answers.size()) return;
   if (entry.is_undecided) return;  // the next probe finds out when it may release
+  // Its frames would go unmarked, which is better than nothing only for a chain that is out.
+  if (entry.holding.awaits_room && !entry.rescue) return;
   Launch& launch = found->second;
   launch.answers[branch] = std::max(launch.answers[branch], answer);
   const Answer least = std::ranges::min(launch.answers);

@@ -173,7 +173,10 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     if (to.peer == nullptr) return false;
     if (added) guard_->add_neighbour(net::Sealer::label_of(*to.peer));
     const iovec packet{sealed_.data(), sealer_->seal(*to.peer, std::array{std::string_view(datagram.bytes)}, sealed_)};
-    return out_->send(to.address, {}, {&packet, 1}, now);
+    const net::DatagramRoute route{.own_ip = datagram.route.own_ip,
+                                   .far_ip = datagram.route.far_ip,
+                                   .dscp = datagram.is_reserved ? datagram.route.keep_alive_dscp : std::uint8_t{0}};
+    return out_->send(to.address, route, {&packet, 1}, now);
   }
 
   void forget_unused(Micros now) {

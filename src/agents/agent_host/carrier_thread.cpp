@@ -125,7 +125,7 @@ class Runner final : private carrier::Host {
     return !report.outcomes.empty() || !report.observations.empty() || !report.presence.empty() ||
            !report.delays.empty() || !report.run_times.empty() || !report.turns.empty() ||
            !report.lossy_ports.empty() || !report.port_uses.empty() || !report.casualties.empty() ||
-           !report.sheddings.empty();
+           !report.sheddings.empty() || report.vacated != 0;
   }
 
   void exchange_mail() {
@@ -145,6 +145,7 @@ class Runner final : private carrier::Host {
     move_to(all.lossy_ports, news.lossy_ports);
     move_to(all.port_uses, news.port_uses);
     move_to(all.sheddings, news.sheddings);
+    all.vacated = std::max(all.vacated, std::exchange(news.vacated, 0));
     all.packets_overflowed = socket_.overflows();
     all.counters = news.counters;
     all.parcels_unopened = socket_.unopened();

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/codec.h"
 #include "base/error.h"
 #include "protocol/grants.h"
 
@@ -13,10 +12,6 @@ namespace {
 using dataplane::Passage;
 using dataplane::Port;
 using protocol::Frame;
-
-// A neighbour's clock may be so far ahead.
-constexpr Micros kMostEarly = 100 * kMillisecond;
-constexpr Micros kMostInjected = 10 * kSecond;
 
 // A spec with a longer period gets its first turn only after the last turn of the one before it.
 Micros first_turn(const dataplane::Flows& flows, const Flow& flow) {
@@ -94,6 +89,12 @@ bool is_of_former_camera(const Flow& flow, Micros release_us) {
            return next.from_us == own.until_us && !other->removed() &&
                   std::ranges::count(sources_of(*next.spec), own.spec->source, &Source::node) == 0;
          });
+}
+
+// Where the program of a source has its frame: at the source's own place, or at the end of its stretch.
+std::size_t place_of_program(const Flow& flow, std::size_t source) {
+  const auto& next = flow.places[source].next;
+  return !next.empty() && is_stretch(flow.legs[next.front()]) ? next.front() + 1 : source;
 }
 
 // Of the hop that the frame names.
@@ -191,13 +192,6 @@ void Carrier::take(const ClaimReserve& order) {
     forwarder_.arbiter().learn(*flow, order.hop, order.claim, now_.plant);
 }
 
-// It is of no grant. A link may lose only large packets, so it is as long as the first packet of the last parcel.
-void Carrier::take(const SendTest& order) {
-  static constexpr std::array<std::byte, kFramePayload> kFilling{};
-  if (const Port* port = fabric_.port(order.link))
-    transmit(*port, {}, std::span(kFilling).first(std::min(traffic_[order.link].last_bytes, kFilling.size())));
-}
-
 void Carrier::take(const protocol::Remove& remove) {
   const Flow* flow = flows_.find(remove.grant);
   if (flow == nullptr) return;
@@ -233,6 +227,7 @@ void Carrier::sweep() {
   forwarder_.sweep(now_);
   inbox_.sweep(now_.plant);
   calls_.sweep(now_.plant);
+  pacers_.sweep(now_);
   while (!crossings_.empty() && crossings_.front().until_us < now_.plant) crossings_.pop_front();
   if (!refused_.empty()) absl::erase_if(refused_, [this](const auto& entry) { return entry.second < now_.local; });
 }
@@ -256,7 +251,8 @@ void Carrier::run(CallSource task) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
     if (!is_due || flow_at_place(frame) == nullptr) continue;
     if (leaves_turn(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
-    calls_.call_source(*flow, {{frame}}, std::max(task.release_us, last_chance(*flow, frame, place, slot_us())), now_);
+    const Micros finish_us = last_chance(*flow, frame, place_of_program(*flow, place), slot_us());
+    calls_.call_source(*flow, {{frame}}, std::max(task.release_us, finish_us), now_);
   }
 }
 
@@ -283,7 +279,10 @@ void Carrier::take_answers() {
     // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
     const bool goes_at_once = injected_us == 0 && message.is_alive();
     const Micros at_us = goes_at_once ? now_.plant : std::max(now_.plant, frame.release_us) + injected_us;
-    schedule(at_us, Arrive{std::move(message), at_us});
+    // A hosted camera's frame has its stretch behind it, and so cannot be too late for that.
+    const bool is_past_stretch = by_source && place_of_program(*flow, frame.hop) != frame.hop;
+    const Micros whole_us = is_past_stretch ? std::min(at_us, frame.release_us) : at_us;
+    schedule(at_us, Arrive{std::move(message), whole_us});
   }
 }
 
@@ -298,96 +297,12 @@ Flow* Carrier::flow_at_hop(const Frame& frame) {
   return flow == nullptr || frame.hop >= flow->hops() || is_stopped(flow->legs[frame.hop].node) ? nullptr : flow;
 }
 
-void Carrier::on_overflow(Micros now) {
-  set_time(now);
-  overflow_us_ = now_.plant;
-  shedder_.note_loss(Shedder::parcels, now);
-  for (auto& [port, traffic] : traffic_) traffic.losses.excuse_gap();
-}
-
-void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
-  set_time(now);
-  shedder_.note_lateness(Shedder::parcels, std::max<Micros>(waited_us, 0), now);
-  try {
-    receive(from, bytes, now_.plant - waited_us);
-  } catch (const DecodeError&) {
-    ++report_.counters.parcels_refused;
-  }
-}
-
-void Carrier::receive(std::string_view from, std::string_view bytes, Micros came_us) {
-  Decoder decoder(bytes);
-  const auto head = decoder.get<ParcelHead>();
-  const auto payload = decoder.get<std::string_view>();
-  const Frame& frame = head.label.frame;
-  if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
-      frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())
-    throw DecodeError("a parcel makes no sense");
-  const Port* port = fabric_.port(protocol::reversed(head.link));
-  if (port != nullptr && port->channel != nullptr && port->channel->address() == from &&
-      note_use({port->out, false}).losses.arrive(head.number))
-    report_.lossy_ports.push_back(port->out);
-  if (head.is_refusal) return take_refusal(from, frame);
-  Flow* flow = flow_at_place(frame);
-  if (flow == nullptr) return;
-  flow->parcel_local = now_.local;
-  const Port* entry = flow->places[frame.hop].entry;
-  if (entry == nullptr || entry->channel == nullptr || entry->channel->address() != from)
-    throw DecodeError("a parcel is from the wrong neighbour");
-  // These limits bound the memory that a neighbour can take.
-  const Micros deadline_us = deadline_of(*flow, head.label);
-  if (frame.release_us > now_.plant + kMostEarly || deadline_us < now_.plant - dataplane::kMaxCatchUp ||
-      protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
-    throw DecodeError("a parcel is of no current instance");
-
-  Inbox::Messages messages;
-  if ((refuses(*flow, head) && !payload.empty()) || (overflow_us_ >= frame.release_us && inbox_.has_gap_before(head))) {
-    if (inbox_.give_up(*flow, head)) messages.emplace_back(Message{head.label, {}, head.lineage}).drop(Fate::host_lag);
-  } else if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
-    messages = inbox_.add(*flow, head, payload);
-  } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
-    messages.push_back({head.label, {}, head.lineage});
-  }
-  for (Message& message : messages) {
-    const Flow* own = flow_at_place(message.label.frame);
-    if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr && !is_lost_on(*entry))
-      cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);
-  }
-}
-
-// Reading and opening a frame is most of its cost, so the sender is asked to keep the next ones. Its news of those is
-// answered likewise, for as long as the chain is shed.
-bool Carrier::refuses(const Flow& flow, const ParcelHead& head) {
-  const Frame& frame = head.label.frame;
-  if (head.offset != 0 || !shedder_.sheds(flow, frame.hop, now_.local)) return false;
-  ++report_.counters.messages_shed;
-  transmit(*flow.places[frame.hop].entry, {.label = {{frame.grant, frame.hop - 1}}, .is_refusal = true}, {});
-  return true;
-}
-
-void Carrier::take_refusal(std::string_view from, const Frame& frame) {
-  const Flow* flow = flow_at_hop(frame);
-  const Port* port = flow != nullptr ? flow->legs[frame.hop].port : nullptr;
-  if (port != nullptr && port->channel != nullptr && port->channel->address() == from)
-    refused_[{frame.grant, frame.hop}] = now_.local + 3 * Micros{flow->period_us} / 2 + micros(timers::kTick);
-}
-
-// Whether this agent, or the one at the far end of the message's hop, has no time for it.
-bool Carrier::is_unwanted(const Flow& flow, const Message& message) {
-  const Frame& frame = message.label.frame;
-  const Flow::Leg& leg = flow.legs[frame.hop];
-  if (!leg.is_link || leg.port->twin != nullptr || message.is_nothing()) return false;
-  if (!shedder_.sheds(flow, frame.hop + 1, now_.local)) return refused_.contains({frame.grant, frame.hop});
-  ++report_.counters.messages_shed;
-  return true;
-}
-
 // The message is whole at the far end of a link. If it came after its deadline, it has no payload.
 void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
   const Frame& frame = message.label.frame;
   if (message.is_alive()) {
     const Link& link = flow.places[frame.hop].entry->link;
-    const Micros planned_us = frame.release_us + frame.age_us + link.delay_us;
+    const Micros planned_us = frame.release_us + frame.age_us + link.delay_us + flow.legs[frame.hop - 1].queue_us;
     report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
                               simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss)});
     if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
@@ -424,6 +339,10 @@ void Carrier::hold(Flow& flow, Message message, const Flow::Held& held) {
   Depart task{.message = std::move(message), .held = held};
   task.pieces = pieces_of(flow, held, task.message.payload.size(), slot_us());
   task.until_us = last_chance(flow, held.frame, held.frame.hop + 1, slot_us());
+  if (const Flow::Leg& leg = flow.legs[held.frame.hop]; leg.is_paced && leg.port->twin == nullptr) {
+    task.until_us = last_packet_by(flow, held.frame, task.until_us);
+    pacers_.claim(flow, held.frame, now_);
+  }
   const Micros at_us = task.pieces.front().at_us;
   schedule(at_us, std::move(task));
 }
@@ -455,7 +374,7 @@ void Carrier::run(Depart task) {
     if (leg.is_link && leg.port->twin == nullptr && leg.shared != nullptr)
       share_crossing(*flow, task, passage == Passage::own);
     if (leg.is_link && is_lost_on(*leg.port)) return;
-    if (task.head.same_as != 0 && task.held.due_us > now_.plant) {
+    if (task.head.same_as != 0 && !leg.is_paced && task.held.due_us > now_.plant) {
       // By the end of the slots the sibling has sent all of its pieces.
       task.sent = task.pieces.size();
       const Micros at_us = task.held.due_us;
@@ -466,6 +385,7 @@ void Carrier::run(Depart task) {
     task.message.drop(Fate::host_lag);
     return pass_news(*flow, std::move(task.message));
   }
+  if (leg.is_paced && leg.port->twin == nullptr) return send_paced(*flow, std::move(task));
   if (leg.is_link) return send_piece(*flow, std::move(task));
   // A leap slot within a batch must not part a frame from those that it was booked with.
   const Micros start_us = task.pieces.front().at_us;
@@ -496,21 +416,33 @@ void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots)
   task.head.same_hop = earlier->frame.hop + 1;
 }
 
-void Carrier::send_piece(Flow& flow, Depart task) {
-  const Port& port = *flow.legs[task.held.frame.hop].port;
+void Carrier::fill_head(const Flow& flow, Depart& task) const {
+  const Frame& frame = task.held.frame;
   ParcelHead& head = task.head;
   head.label = task.message.label;
   head.lineage = task.message.lineage;
-  head.label.frame.age_us = task.held.due_us - head.label.frame.release_us;
+  // A sender that paces may use all of its run.
+  const Micros sent_by_us =
+      flow.legs[frame.hop].is_paced ? dataplane::turn_of(flow, frame, slot_us()).until_us : task.held.due_us;
+  head.label.frame.age_us = sent_by_us - frame.release_us;
   ++head.label.frame.hop;
   head.size = task.message.payload.size();
+}
+
+Micros Carrier::injected_on(const Port& port, const Depart& task) {
+  Micros us = port.delay_us + injected(port.link.jitter);
+  if (settings_.injects_jitter) us += std::max<Micros>(0, task.held.due_us - now_.plant) + port.link.delay_us;
+  return std::min(us, kMostInjected);
+}
+
+void Carrier::send_piece(Flow& flow, Depart task) {
+  const Port& port = *flow.legs[task.held.frame.hop].port;
+  ParcelHead& head = task.head;
+  fill_head(flow, task);
   const bool is_last = head.same_as != 0 || task.sent + 1 == task.pieces.size();
   if (is_last) {
     ++report_.counters.messages_sent;
-    head.injected_us = port.delay_us + injected(port.link.jitter);
-    if (settings_.injects_jitter)
-      head.injected_us += std::max<Micros>(0, task.held.due_us - now_.plant) + port.link.delay_us;
-    head.injected_us = std::min(head.injected_us, kMostInjected);
+    head.injected_us = injected_on(port, task);
   }
   if (port.twin != nullptr)
     return cross(flow, {head.label, std::move(task.message.payload), head.lineage}, now_.plant + head.injected_us);
@@ -536,31 +468,6 @@ void Carrier::pass_news(Flow& flow, Message message) {
   if (leg.is_link && leg.port->twin == nullptr)
     return transmit(*leg.port, {.label = message.label, .lineage = message.lineage}, {});
   schedule(now_.plant, Arrive{std::move(message), now_.plant});
-}
-
-// The payload follows the head as a string would, after its length.
-void Carrier::transmit(const Port& port, ParcelHead head, std::span<const std::byte> bytes) {
-  if (port.channel == nullptr) return;
-  head.link = port.out;
-  Traffic& traffic = note_use({port.out, true});
-  head.number = ++traffic.parcels_sent;
-  traffic.last_bytes = bytes.size();
-  head_.clear();
-  Encoder encoder(head_);
-  encoder.put(head);
-  encoder.put(bytes.size());
-  CHECK(head_.size() <= kMostParcelHead);
-  host_.send(port.channel->address(), {}, head_, bytes);
-}
-
-Carrier::Traffic& Carrier::note_use(const PortUse& use) {
-  Traffic& traffic = traffic_[use.port];
-  Micros& told_local = traffic.told_local[use.has_sent ? 1 : 0];
-  if (now_.local - told_local >= dataplane::kTellOfParcelsEvery) {
-    told_local = now_.local;
-    report_.port_uses.push_back(use);
-  }
-  return traffic;
 }
 
 bool Carrier::is_lost_on(const Port& port) {

@@ -6,7 +6,8 @@
 //                                 └──timer──► stage: call ──► its answer ──► place in the budget
 //
 // A message takes the first chance that begins after it is really there. A timer that fires late makes it late for
-// the next hop, which is the jitter that the plant's profiles must cover.
+// the next hop, which is the jitter that the plant's profiles must cover. Across passive switches a message is paced
+// instead (carrier/paced_sending.cpp). carrier/parcels.cpp has what passes between two agents.
 
 #include <absl/container/flat_hash_map.h>
 #include <array>
@@ -22,6 +23,7 @@
 #include "carrier/loss_meter.h"
 #include "carrier/orders.h"
 #include "carrier/outlets.h"
+#include "carrier/pacers.h"
 #include "carrier/shedder.h"
 #include "carrier/slot_times.h"
 #include "dataplane/forwarder.h"
@@ -70,7 +72,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     Flow::Held held;
     Pieces pieces;
     Micros until_us = 0;   // after which it is of no use to the next hop
-    std::size_t sent = 0;  // pieces
+    std::size_t sent = 0;  // pieces; a segment has one
     ParcelHead head;
     std::size_t stood_back = 0;
   };
@@ -78,7 +80,10 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   struct GiveUp {
     Label label;
   };
-  using Task = std::variant<CallSource, Arrive, Depart, GiveUp>;
+  using Task = std::variant<CallSource, Arrive, Depart, GiveUp, protocol::Vacated>;
+
+  // The class in which passive switches queue a parcel. What is not paced goes with the keep-alives.
+  enum class Class : std::uint8_t { ordinary, keep_alives, reserved };
 
   struct Traffic {
     std::uint32_t parcels_sent = 0;
@@ -104,6 +109,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const SwitchOver& order);
   void take(const ClaimReserve& order);
   void take(const SendTest& order);
+  void take(const MayMark& order) { marking_ = order; }
+  void take(const protocol::AskVacate& ask) { schedule(now_.plant + ask.travel_us, protocol::Vacated{ask.revision}); }
   void take(const protocol::Remove& remove);
   void take(const protocol::BeginDuty& begin) { outlets_.begin(begin, now_); }
   void take(const protocol::EndDuty& end) { outlets_.end(end, now_); }
@@ -114,6 +121,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void run(Arrive task);
   void run(Depart task);
   void run(GiveUp task);
+  void run(protocol::Vacated task) { report_.vacated = task.revision; }
 
   // Null unless the place, or the hop, that the frame names is here and works.
   Flow* flow_at_place(const protocol::Frame& frame);
@@ -129,7 +137,18 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void deliver(Flow& flow, Message message, const Moment& now) override;
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);
-  void transmit(const dataplane::Port& port, ParcelHead head, std::span<const std::byte> bytes);
+  void send_paced(Flow& flow, Depart task);
+  [[nodiscard]] SegmentPace pace_of(const Flow::Leg& segment) const;
+  [[nodiscard]] Micros last_packet_by(const Flow& flow, const protocol::Frame& frame, Micros useful_until_us) const;
+  [[nodiscard]] bool may_mark(const Flow& flow, const dataplane::Port& way) const;
+  void fill_head(const Flow& flow, Depart& task) const;
+  Micros injected_on(const dataplane::Port& port, const Depart& task);
+  [[nodiscard]] net::DatagramRoute route_of(const dataplane::Port& port, Class kind) const;
+  // Encodes it into `head_`, and returns how many of so many bytes fit behind it in a parcel with that room. The loss
+  // of one that `is_counted` counts against the link.
+  std::size_t write_head(const dataplane::Port& port, ParcelHead head, bool is_counted, std::size_t bytes,
+                         std::size_t room = SIZE_MAX);
+  void transmit(const dataplane::Port& port, const ParcelHead& head, std::span<const std::byte> bytes);
   Traffic& note_use(const PortUse& use);
   bool is_lost_on(const dataplane::Port& port);
   Micros injected(JitterIndex profile);
@@ -140,6 +159,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Host& host_;
   std::uint64_t draws_;
   SetClock clock_;
+  MayMark marking_;
   bool has_served_ = false;  // the grants that come before are those of the agent's first table
   Moment now_;
   Report report_;
@@ -150,6 +170,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Inbox inbox_{host_};
   Calls calls_{host_, report_};
   Outlets outlets_{host_, fabric_, report_};
+  Pacers pacers_;
   Shedder shedder_{report_};
   Micros overflow_us_ = -kNever;  // the plant time of the last
   // By grant and hop: the local time until which the agent at the far end wants no frames.

@@ -92,9 +92,9 @@ struct ParcelHead {
   GrantId same_as = 0;
   std::uint32_t same_hop = 0;
   Lineage lineage;
-  Micros injected_us = 0;    // the receiver holds the message for so long
-  ResourceIndex link = 0;    // that it crosses
-  std::uint32_t number = 0;  // among that link's parcels
+  Micros injected_us = 0;       // the receiver holds the message for so long
+  protocol::LinkName link = 0;  // that it crosses
+  std::uint32_t number = 0;     // among those whose loss counts against that link; 0 for the others
   // It goes upstream, with no bytes: the receiver is overloaded, and wants only news of the grant's next few messages.
   bool is_refusal = false;
   PACKED_FIELDS;
@@ -104,6 +104,8 @@ struct ParcelHead {
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
 inline constexpr std::size_t kMostParcelHead = 256;
 inline constexpr std::size_t kUsualParcelHead = 64;  // the most with any numbers that a plant reaches
+
+inline constexpr Micros kMostInjected = 10 * kSecond;
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }
 
@@ -119,6 +121,9 @@ StageSet stages_behind(const Spec& spec, hollowmere::Message message);
 
 // Those that have had a part in a message. None unless it holds a frame.
 StageSet stages_passed(const Flow& flow, const Message& message);
+
+// A hosted device's program runs at its host, and gets or sends the frame itself. So no agent carries its stretch.
+inline bool is_stretch(const Flow::Leg& leg) { return leg.port != nullptr && leg.port->way && leg.port->way->device; }
 
 inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }
 

@@ -39,6 +39,7 @@ void MixedDataplane::install(const protocol::Install& install, Micros loaded_loc
   SimulatedDataplane::install(install, loaded_local, now);
   const protocol::HoldingView& holding = install.holding;
   if (!holding.spec->attached) return;
+  has_real_segments_ |= std::ranges::any_of(holding.grant->hops, &Hop::is_paced);
   Attached& grant = grants_[holding.id];
   if (holding.spec->protection != Protection::none && !std::exchange(grant.is_protected, true)) ++protected_;
   if (std::exchange(has_new_ports_, false)) orders_.emplace_back(slice_);

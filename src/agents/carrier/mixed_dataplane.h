@@ -38,6 +38,9 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void inject(const dataplane::Fault& fault);
   // Call it at each poll. It gives an order only if something has changed.
   void set_clock(const SetClock& clock);
+  // For the orders that concern only the carrier.
+  void give(Order order) { orders_.push_back(std::move(order)); }
+  [[nodiscard]] bool has_real_segments() const { return has_real_segments_; }
 
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
   void count(const std::vector<Outcome>& outcomes, const Moment& now);
@@ -62,6 +65,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;
   absl::btree_map<Revision, AttachedDuty> duties_;
+  bool has_real_segments_ = false;  // or has had
   SetClock clock_;
   // The carrier hears of the ways that have come and gone only before it gets a grant.
   protocol::Slice slice_;

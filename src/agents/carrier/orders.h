@@ -53,9 +53,20 @@ struct SendTest {
   ResourceIndex link = 0;
 };
 
-using Order =
-    std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause, SwitchOver,
-                 ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest>;
+// Until when segments may be sent with the reserved mark, by the host's clock (agent/marking.h).
+struct MayMark {
+  struct Way {
+    ResourceIndex out = 0;  // the direction that leaves here
+    Micros until = 0;
+  };
+
+  Micros until = -kNever;
+  std::vector<Way> ways;  // those with a further limit
+};
+
+using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
+                           SwitchOver, ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest,
+                           MayMark, protocol::AskVacate>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {
@@ -170,6 +181,7 @@ struct Report {
   std::vector<PortUse> port_uses;
   std::vector<Observation> observations;
   std::vector<Shedding> sheddings;
+  Revision vacated = 0;  // answers the latest AskVacate, or is 0
   Counters counters;
 };
 

@@ -29,6 +29,7 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
   const dataplane::FrameSlots slots(flow, held.frame, slot_us);
   const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us - leg.node->skew_us; };
   if (!leg.is_link) return {{start_of(held.done - leg.work)}};
+  if (leg.is_paced) return {{start_of(leg.runs.front().first), payload_bytes}};
 
   constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
   const std::int64_t in_a_frame = kFramePayload - (flow.grant().books_headers ? kPacketHeaders : 0);

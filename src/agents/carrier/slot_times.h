@@ -15,7 +15,8 @@ struct Piece {
 };
 using Pieces = absl::InlinedVector<Piece, 2>;
 
-// Each series of frames leaves at the start of its slot, and a long one in parts. A stage is one piece. Never empty.
+// Each series of frames leaves at the start of its slot, and a long one in parts. A stage is one piece, and so is a
+// segment. Never empty.
 Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us);
 
 // The latest time at which the frame can reach that place of the path and still be served.

@@ -24,11 +24,13 @@ struct Moment {
 // A place in Slice::ports.
 using PortIndex = std::uint32_t;
 
-// What makes the switches send a datagram along one way. All zero if it just goes to the neighbour's address.
+// What makes the switches send a datagram along one way. The first three are zero if it just goes to the neighbour's
+// address.
 struct Route {
   protocol::LinkName way = 0;
   std::uint32_t own_ip = 0;
   std::uint32_t far_ip = 0;
+  std::uint8_t keep_alive_dscp = 0;
 };
 
 // May be lost, repeated or reordered.

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "model/keep_alives.h"
 #include "protocol/grants.h"
 #include "simulator/physics.h"
 
@@ -111,7 +112,8 @@ void Fabric::connect(Port& end, const protocol::Slice::Port& given, const Moment
   end.channel = nullptr;
   if (end.way) impair_way(end);
   if (end.twin != nullptr || given.far_address.empty()) return;
-  const Route route = route_of(given);
+  Route route = route_of(given);
+  route.keep_alive_dscp = static_cast<std::uint8_t>(keep_alive_dscp(packets_));
   const std::string key = route.way == 0 ? given.far_address : fmt::format("{} {}", given.far_address, route.way);
   end.channel = &channels_.try_emplace(key, given.far_address, ++streams_).first->second;
   end.channel->set_route(route);

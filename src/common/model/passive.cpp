@@ -22,10 +22,12 @@ const Jitter& stall_of(const Plant& plant, NodeIndex sender) {
   return plant.jitter(node.stall.value_or(node.jitter));
 }
 
-Micros send_window_us(const Plant& plant, NodeIndex sender) {
+Micros send_window_us(const Node& sender) {
   constexpr std::int32_t kDefaultUs = 250;  // a real-time thread on Linux wakes within this 99 times in 100
-  return plant.nodes()[sender].send_window_us.value_or(kDefaultUs);
+  return sender.send_window_us.value_or(kDefaultUs);
 }
+
+Micros send_window_us(const Plant& plant, NodeIndex sender) { return send_window_us(plant.nodes()[sender]); }
 
 std::int64_t other_bytes(const Plant& plant, ResourceIndex link) {
   return plant.links()[index_of_resource(link)].other_bytes.value_or(full_frame(plant));

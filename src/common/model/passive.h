@@ -23,6 +23,7 @@ Micros longest_crossing_us(const Plant& plant, ResourceIndex link);
 // The time that the sender may lose while it paces one message.
 const Jitter& stall_of(const Plant& plant, NodeIndex sender);
 // How far ahead of its pace a sender may be. It loses no time by waking up less late than this.
+Micros send_window_us(const Node& sender);
 Micros send_window_us(const Plant& plant, NodeIndex sender);
 // The foreign bytes that can get ahead of a reserved frame in the link's queue.
 std::int64_t other_bytes(const Plant& plant, ResourceIndex link);

@@ -11,7 +11,8 @@ struct DatagramRoute {
   std::uint32_t own_ip = 0;
   std::uint32_t far_ip = 0;
   std::uint16_t mtu = 1'500;
-  std::uint8_t dscp = 0;  // the plant's reserved mark, for booked traffic alone
+  std::uint8_t dscp = 0;
+  bool is_reserved = false;  // it is booked, and goes before all else in the host's own card too
   bool operator==(const DatagramRoute&) const = default;
 };
 

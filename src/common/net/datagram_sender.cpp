@@ -161,7 +161,7 @@ error_code DatagramSender::open(Destination& destination) {
   const asio::ip::address source =
       route.own_ip == 0 || to.address().is_loopback() ? source_ : asio::ip::address_v4(route.own_ip);
   if (!error && to.address().is_v4() == source.is_v4()) socket.bind({source, 0}, error);
-  if (!error && route.dscp != 0) set_up_for_reserved(socket.native_handle(), to.address().is_v4());
+  if (!error && route.is_reserved) set_up_for_reserved(socket.native_handle(), to.address().is_v4());
   if (!error) destination.socket = std::move(socket);
   return error;
 }

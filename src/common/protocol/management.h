@@ -71,6 +71,12 @@ struct Confirmed {
   TAGS(chain = 1, order = 2, switched_us = 3);
 };
 
+// The answer to an AskVacate: no marked frame of a grant that was freed by that revision is on its way from here.
+struct Vacated {
+  Revision revision = 0;
+  TAGS(revision = 1);
+};
+
 // A fact about one entry of a grant's checklist. The agent of the entry's node repeats it until its table shows it.
 struct Checked {
   std::string chain;
@@ -93,7 +99,7 @@ struct Tallies {
 };
 
 using ToController =
-    std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed, Checked>;
+    std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed, Checked, Vacated>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
@@ -173,9 +179,10 @@ struct HoldingView {
   bool is_reported = false;
   bool is_unconfirmed = false;  // one of its sources may not have heard its order; only told of attached grants
   Checklist checklist;
+  bool awaits_room = false;
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, from_us = 9,
        until_us = 10, is_held = 11, is_candidate = 12, is_repair = 13, yields_turn = 14, is_reported = 15,
-       is_unconfirmed = 16, checklist = 17);
+       is_unconfirmed = 16, checklist = 17, awaits_room = 30);
 
   // Its sources have yet to say Started.
   [[nodiscard]] bool awaits_report() const { return phase == Phase::installing && !is_reported; }
@@ -234,6 +241,14 @@ struct AskConfirm {
   TAGS(chain = 1, order = 2, generation = 3);
 };
 
+// The messages before this one have removed all grants that were freed by that revision (ledger/freed_room.h). The
+// agent answers with Vacated when their last frames have had so long to arrive.
+struct AskVacate {
+  Revision revision = 0;
+  Micros travel_us = 0;
+  TAGS(revision = 1, travel_us = 2);
+};
+
 // Slots before `at_us` were still the grant's, which matters to a frame on a host that lags. Later ones are not.
 struct Remove {
   GrantId grant = 0;
@@ -278,6 +293,6 @@ struct AskTallies {
 };
 
 using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
-                             AskTallies, AskConfirm, Contact>;
+                             AskTallies, AskConfirm, Contact, AskVacate>;
 
 }  // namespace hollowmere::protocol

@@ -49,6 +49,9 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
                           },
                           [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
                           [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
+                          [&](protocol::Vacated& answer) {
+                            if (found->second.fed) vacating_.note(found->second.hosted, answer);
+                          },
                           [&](protocol::Tallies& tallies) {
                             listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
                           },
@@ -233,6 +236,9 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     if (found != sessions_.end() && found->second.fed)
       std::visit([&](auto& one) { propose(ledger, found->second, std::move(one)); }, report);
   }
+  vacating_.work(ledger.tables(), now, log_, [this](NodeIndex sender, const protocol::AskVacate& ask) {
+    if (owners_[sender] != nullptr) tell(*owners_[sender], ask);
+  });
   if (now >= next_ask_) {
     next_ask_ = now + kAskAgainAfter;
     ask_for_confirmations(ledger, plant_now - kAskAgainAfter);

@@ -11,6 +11,7 @@
 #include "delivery/store.h"
 #include "feed/outlet.h"
 #include "feed/returning_agents.h"
+#include "feed/vacating.h"
 #include "ledger/command_log.h"
 #include "ledger/ledger.h"
 #include "protocol/management.h"
@@ -144,6 +145,7 @@ class Feed {
   HostTime next_ask_ = kLongAgo;  // for confirmations
   ReturningAgents returning_;
   HostTime next_count_ = kLongAgo;  // of those
+  Vacating vacating_;
   Orders orders_;
 };
 

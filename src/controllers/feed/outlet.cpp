@@ -153,7 +153,8 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
     const auto was = std::ranges::find(before->grants, holding.id, &Holding::id);
     if (was == before->grants.end()) continue;
     const auto terms = [](const Holding& one) {
-      return std::tie(one.spec, one.from_us, one.until_us, one.is_held, one.is_candidate, one.yields_turn);
+      return std::tie(one.spec, one.from_us, one.until_us, one.is_held, one.is_candidate, one.yields_turn,
+                      one.awaits_room);
     };
     if (terms(*was) != terms(holding)) install(holding);
     protocol::Update news = update_for(*plant_, after, holding);

@@ -123,6 +123,18 @@ struct Confirm {
   TAGS(id = 1, order = 2, sources = 3, switched_us = 4);
 };
 
+// These senders mark no frame any more in the room that was freed by that revision (ledger/freed_room.h).
+struct Vacated {
+  struct Sender {
+    NodeIndex node = 0;
+    Revision revision = 0;
+    TAGS(node = 1, revision = 2);
+  };
+
+  std::vector<Sender> senders;  // ascending
+  TAGS(senders = 1);
+};
+
 // An agent's finding on one entry of a grant's checklist.
 struct Checked {
   std::string id;
@@ -282,7 +294,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
-               RevokeToken, RevokeKey, NoteGaps, Cancel, Checked, Retime, Forget, Confirm, Commit>
+               RevokeToken, RevokeKey, NoteGaps, Cancel, Checked, Retime, Forget, Confirm, Commit, Vacated>
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it

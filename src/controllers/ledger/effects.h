@@ -24,15 +24,18 @@ struct SmallTables {
   std::vector<NodeIndex> inherited;
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   std::vector<BadWay> bad_ways;
+  std::vector<FreedRoomPtr> freed_room;
+  std::vector<std::string> awaiting_room;
   TAGS(plant_version = 1, feature_version = 2, nominations = 3, access = 4, programs = 5, below_promise = 6,
-       inherited = 7, past_their_condition = 8, bad_ways = 20);
+       inherited = 7, past_their_condition = 8, bad_ways = 20, freed_room = 30, awaiting_room = 31);
 };
 
 // Those fields, of Tables or of SmallTables.
 template <class Self>
 auto small_fields_of(Self& self) {
   return std::tie(self.plant_version, self.feature_version, self.nominations, self.access, self.programs,
-                  self.below_promise, self.inherited, self.past_their_condition, self.bad_ways);
+                  self.below_promise, self.inherited, self.past_their_condition, self.bad_ways, self.freed_room,
+                  self.awaiting_room);
 }
 
 inline SmallTables small_tables_of(const Tables& tables) {

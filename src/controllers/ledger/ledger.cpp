@@ -64,6 +64,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
 }
 
 void Ledger::advance(Micros now, Micros wall_us) {
+  const std::uint64_t openings = tables_.openings;
   stamp_.wall_us = tables_.wall_us = wall_us;
   tables_.time_us = std::max(tables_.time_us, now);
   if (nominated_.first_end() <= tables_.time_us)
@@ -88,6 +89,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
     advance_changes();
   }
   tend_old_rooms();
+  if (tables_.openings != openings) end_waits_for_room();
 }
 
 void Ledger::rewind(const Tables& earlier, std::span<const StatusChange> changes, std::span<const PartIndex> parts) {
@@ -98,6 +100,8 @@ void Ledger::rewind(const Tables& earlier, std::span<const StatusChange> changes
   tables_.time_us = earlier.time_us;
   tables_.next_grant = earlier.next_grant;
   tables_.ended = {};
+  tables_.freed_room = earlier.freed_room;
+  tables_.awaiting_room = earlier.awaiting_room;
 
   for (std::size_t left = changes.size(); left > 0; --left) {
     const auto& [before, after] = changes[left - 1];
@@ -187,12 +191,16 @@ Outcome Ledger::apply(const Command& command) {
     if (!last_author_ || *last_author_ != **command.author) last_author_ = to_share(*command.author);
     stamp_.author = last_author_;
   }
+  const std::tuple room_before(tables_.openings, tables_.freed_room.size());
   Outcome outcome = std::visit([this](const auto& action) { return this->run(action); }, command.action);
   if (outcome.refusal && !outcome.again) chronicle().record_refusal(command, outcome);
   if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
   stamp_.author.reset();
   advance_changes();
   tend_old_rooms();
+  if (room_before != std::tuple(tables_.openings, tables_.freed_room.size()) ||
+      std::holds_alternative<SetHealth>(command.action))
+    end_waits_for_room();
   outcome.revision = tables_.revision;
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
   return outcome;
@@ -235,6 +243,8 @@ Tables Ledger::frozen_tables() {
           tables_.past_their_condition,
           tables_.agent_keys.freeze(),
           tables_.bad_ways,
+          tables_.freed_room,
+          tables_.awaiting_room,
           tables_.last_statuses.freeze()};
 }
 
@@ -315,7 +325,11 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   advance_alone(before.get(), draft);
   if (draft.committed.state != State::displaced) draft.old_room.reset();
   for (const auto& [id, grant] : added) {
-    if (draft.find_grant(id).holding == nullptr) occupancy_.release(*grant);
+    if (Holding* holding = draft.find_grant(id).holding) {
+      holding->awaits_room = needs_freed_room(tables_, occupancy_.queues(), *grant);
+    } else {
+      occupancy_.release(*grant);
+    }
   }
   if (before && same_status(*before, draft)) {
     if (contention_.update(tables_, *before)) ++tables_.openings;
@@ -341,6 +355,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
     ++tables_.openings;
   after.revision = ++tables_.revision;
   after.changed_us = tables_.time_us;
+  note_freed_room(tables_, before.get(), after);
   chronicle().record_revision(before.get(), after, telling);
   if (before && has_ended_its_duty(*before, after)) {
     tables_.ended.push_back({before->id(), *before->duty, after.duty_ended_us, after.changed_us});

@@ -118,6 +118,7 @@ class Ledger {
   Outcome run(const Started& started);
   Outcome run(const Confirm& confirm);
   Outcome run(const Checked& checked);
+  Outcome run(const Vacated& vacated);
   Outcome run(const Retime& retime);
   Outcome run(const Forget& forget);
   Outcome run(const SetHealth& set);
@@ -166,6 +167,7 @@ class Ledger {
   bool return_to_old_room(const ChainPtr& before);
   void tend_old_rooms();
   void tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains);
+  void end_waits_for_room();
   void resettle(const std::vector<PartIndex>& parts);
   void weigh_stakes(std::span<const PartIndex> parts, bool any);
   void free_lost_grants(std::span<ChainPtr> chains);

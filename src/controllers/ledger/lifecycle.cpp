@@ -485,7 +485,7 @@ bool is_consistent(const Version& version) {
 bool same_version(const Version& a, const Version& b) {
   const auto of_holding = [](const Holding& one) {
     return std::tie(one.id, one.phase, one.stop_us, one.repairs, one.avoidable, one.flaw, one.yields_turn,
-                    one.stays_until_us, one.until_us, one.is_reported, one.stopped_us, one.checklist);
+                    one.stays_until_us, one.until_us, one.is_reported, one.stopped_us, one.checklist, one.awaits_room);
   };
   const auto look = [](const Version& one) {
     return std::tie(one.state, one.generation, one.spec_revision, one.from_us, one.until_us, one.is_held,

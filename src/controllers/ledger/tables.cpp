@@ -43,10 +43,12 @@ struct Head {
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   std::vector<ShortKey> agent_keys;
   std::vector<BadWay> bad_ways;
+  std::vector<FreedRoomPtr> freed_room;
+  std::vector<std::string> awaiting_room;
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
        inherited = 100, in_pages = 101, open_changes = 112, plain_changes = 113, notable_changes = 114,
-       past_their_condition = 111, agent_keys = 102, bad_ways = 130);
+       past_their_condition = 111, agent_keys = 102, bad_ways = 130, freed_room = 140, awaiting_room = 141);
 };
 
 // Of a Head or of Tables.
@@ -54,7 +56,8 @@ template <class Self>
 auto head_of(Self& self) {
   return std::tie(self.epoch, self.revision, self.time_us, self.next_grant, self.plant_version, self.openings,
                   self.feature_version, self.reliefs, self.nominations, self.access, self.programs, self.below_promise,
-                  self.wall_us, self.inherited, self.past_their_condition, self.bad_ways);
+                  self.wall_us, self.inherited, self.past_their_condition, self.bad_ways, self.freed_room,
+                  self.awaiting_room);
 }
 
 template <class T>

@@ -16,6 +16,7 @@
 #include "ledger/change.h"
 #include "ledger/command.h"
 #include "ledger/features.h"
+#include "ledger/freed_room.h"
 #include "ledger/history.h"
 
 namespace hollowmere::ledger {
@@ -75,6 +76,8 @@ struct Tables {
   std::optional<std::shared_ptr<const std::vector<Claim>>> past_their_condition;
   SharedVector<ShortKey> agent_keys;  // by node, as far as any has one: whose certificate has vouched for its address
   std::vector<BadWay> bad_ways;       // ascending
+  std::vector<FreedRoomPtr> freed_room;    // oldest first
+  std::vector<std::string> awaiting_room;  // the chains with a grant that awaits some of that
 
   // The last status of each spec that has been replaced, and the first that tells of each abort, by the hash of the
   // chain's id. A retry that waits is answered from these when the revisions are gone, as after a restart.

@@ -1,0 +1,39 @@
+# Pacing real frames, and freed room
+
+**The problem.** The proof for ordinary switches holds only if no port gets more marked bytes than are booked. A sender can break that by bursting, by marking what nobody has booked, or by
+going on with a grant that the ledger has given to another.
+
+## What is not a message
+
+A message's booking has no byte to spare: a small one may get a rate of exactly one packet in a period. But the carrier also sends news of dropped frames, the names of copies and test parcels.
+
+| Option | Why, or why not |
+|---|---|
+| As ordinary traffic | A flood loses them, and with the name goes a standby's whole frame. |
+| Through the pacer | Late news leaves the pacer in debt for up to a period, which costs the next frame. Names would have to ride in the last packet's head. Designed, and not built. |
+| **With the keep-alives, in the class below** | No rule is needed. Reserved frames overtake them, so they are not numbered for the loss meter. |
+
+A fallback that shares its twin's pacer must silence the twin, or the twin's earlier run uses up the pacer in every period. Our first rule was "the fallback wins". A promoted fallback is a grant, so it is now "the newer grant wins".
+
+## Freed room
+
+The ledger frees grants at once in many places: at a verdict, in an exchange, in an interruption, when a repair is taken back. Several of those book the same room again in the same command.
+
+| Option | Fault |
+|---|---|
+| Keep the room booked until an end confirms, and let the receiver confirm each grant to its sender every 200 ms | An exchange or an interruption could never be booked, and a chain could be revoked for room that is free a moment later. It also needs a protocol for each grant on each way. |
+| A lease from the controllers, which every new grant waits out | Chains lose their marks when the controllers are away, and every move waits a second. |
+| The same by the ledger's time, which neighbours pass on and which stands still with no controller | A hall that loses only its management network loses its marks, and so do agents that are slow to return after the controllers restart. |
+| **Book it at once, but let the new grant mark only when the old sender has confirmed or failed** | A sender that is `unreachable` holds up a grant that needs its room, as an unconfirmed source does already. |
+
+Only the last was built. A grant that has drained is not listed, so moves, drains and retires cost nothing. Nor does a grant wait if its ports have room for both.
+
+**Why a failed sender need not be waited for.** Its receiver has missed it for 900 ms, and says so in its keep-alives or is not heard. So the sender sees a silent way too, and stops marking after 750 ms. If it was stalled, its carrier's
+permission has run out. Our first version began again when the way was heard again, which is just when an old table does harm. It now takes a controller.
+
+**What it costs.** With no controller, a cable that is out for a second leaves its chains unmarked until a controller is back.
+
+**What it assumes.** Two agents that have both failed, but still hear each other, share no port with agents that are heard. Their room counts again as soon as they are merely `unreachable`. A restored backup does not know
+the grants that were made after it, so their senders are not waited for. Nothing stops a hosted camera.
+
+**The check.** `MarkedFrames` in the simulation sees every marked parcel. It holds each against its pacer's bound, and requires that a freed segment which still marks fits its ports beside all booked ones that have begun to.

@@ -1,0 +1,39 @@
+#include "carrier/pacers.h"
+
+#include <algorithm>
+
+namespace hollowmere::carrier {
+
+Pacers::Shared& Pacers::of(const Flow& flow, std::uint32_t hop) {
+  const NodeIndex sender = flow.legs[hop].port->way.value().other_end(flow.path[hop + 1]);
+  return pacers_[{flow.grant().chain, sender, flow.places[hop + 1].message, flow.grant().hops[hop].pacer}];
+}
+
+void Pacers::claim(const Flow& flow, const protocol::Frame& frame, const Moment& now) {
+  if (flow.siblings->flows.size() == 1) return;
+  auto& claims = of(flow, frame.hop).claims;
+  const auto is_over = [&](const Shared::Claim& one) { return one.until_us < now.plant; };
+  claims.erase(std::remove_if(claims.begin(), claims.end(), is_over), claims.end());
+  claims.push_back(
+      {frame.release_us, frame.grant, flow.legs[frame.hop].port->out, frame.release_us + flow.deadline_us});
+}
+
+bool Pacers::is_taken_from(const Flow& flow, const protocol::Frame& frame) {
+  return std::ranges::any_of(of(flow, frame.hop).claims, [&](const Shared::Claim& one) {
+    return one.release_us == frame.release_us && one.grant > frame.grant && one.way != flow.legs[frame.hop].port->out;
+  });
+}
+
+void Pacers::sweep(const Moment& now) {
+  // After a faulty host's clock has stepped back, they would wait until it had caught up.
+  if (now.local < swept_local_) pacers_.clear();
+  if (now.local >= swept_local_ && now.local < swept_local_ + kSecond) return;
+  swept_local_ = now.local;
+  absl::erase_if(pacers_, [&](const auto& entry) {
+    const Shared& one = entry.second;
+    return one.pacer.rested_at() < now.local - kSecond &&
+           (one.claims.empty() || one.claims.back().until_us < now.plant);
+  });
+}
+
+}  // namespace hollowmere::carrier

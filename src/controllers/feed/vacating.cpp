@@ -1,0 +1,43 @@
+#include "feed/vacating.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hollowmere::feed {
+namespace {
+
+constexpr Duration kRoundEvery = std::chrono::milliseconds(10);
+// An election can lose an answer, and an agent that was away has missed the question.
+constexpr Duration kRepeatEvery = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void Vacating::note(std::span<const NodeIndex> nodes, const protocol::Vacated& answer) {
+  for (const NodeIndex node : nodes) answers_[node] = std::max(answers_[node], answer.revision);
+}
+
+void Vacating::work(const ledger::Tables& tables, HostTime now, ledger::CommandLog& log, Ask ask) {
+  if (tables.freed_room.empty()) return answers_.clear();
+  if (now < next_round_) return;
+  next_round_ = now + kRoundEvery;
+  ledger::Vacated vacated;
+  for (const auto& [node, revision] : std::exchange(answers_, {})) vacated.senders.push_back({node, revision});
+  if (!vacated.senders.empty()) log.propose({std::move(vacated)}, {});
+
+  if (now >= next_repeat_) {
+    next_repeat_ = now + kRepeatEvery;
+    asked_ = 0;
+  }
+  // An answer covers all of a sender's room up to its revision, so the longest of those ways counts.
+  std::map<NodeIndex, protocol::AskVacate> questions;
+  for (const ledger::FreedRoomPtr& room : tables.freed_room) {
+    protocol::AskVacate& question = questions[room->sender];
+    question = {std::max(question.revision, room->revision), std::max(question.travel_us, room->travel_us)};
+  }
+  for (const auto& [sender, question] : questions) {
+    if (question.revision > asked_) ask(sender, question);
+  }
+  asked_ = tables.revision;
+}
+
+}  // namespace hollowmere::feed

@@ -1,0 +1,88 @@
+#include "simulation/marked_frames.h"
+
+#include <algorithm>
+#include <array>
+
+#include "model/chain_diff.h"
+#include "model/walk.h"
+
+namespace hollowmere::simulation {
+
+MarkedFrames::MarkedFrames(World& world, Record& record, Agents& agents) : world_(world), record_(record) {
+  if (!record.tables().plant->has_segments()) return;
+  record.on_revision.emplace_back([this](const ledger::StatusChange& change) { note(change); });
+  agents.on_parcel = [this](const Machine::Sent& parcel) { note(parcel); };
+}
+
+void MarkedFrames::note(const ledger::StatusChange& change) {
+  for_each_only_in(change.before, change.after, [&](const Holding& gone) { grants_[gone.id] = {gone, true}; });
+  for (const Holding& holding : change.after->grants) grants_[holding.id] = {holding};
+}
+
+void MarkedFrames::note(const Machine::Sent& parcel) {
+  const Plant& plant = *record_.tables().plant;
+  const protocol::Frame& frame = parcel.head.label.frame;
+  const bool is_marked = parcel.route.dscp == plant.layout().packets.dscp;
+  const auto known = grants_.find(frame.grant);
+  if (known != grants_.end() && parcel.payload_bytes > 0) ++counts_[{known->second.holding.spec->id, is_marked}];
+  if (!is_marked) return;
+  world_.require(known != grants_.end(), "a marked parcel is of grant {}, which was never booked", frame.grant);
+  const Grant& grant = *known->second.holding.grant;
+  const auto segments = segments_of(grant.hops);
+  const auto* segment = std::ranges::find_if(
+      segments, [&](const Segment& one) { return listed_index(grant.hops, one.first) + 1 == frame.hop; });
+  world_.require(segment != segments.end(), "a marked parcel of grant {} is of no segment", frame.grant);
+  world_.count("marked parcels held against their bookings");
+
+  const auto [use, is_first] = in_use_.try_emplace({frame.grant, segment->first});
+  if (is_first) {
+    const Grant alone{.hops = {segment->hops.begin(), segment->hops.end()}};
+    use->second.draws = port_draws_of(plant, std::array{&alone});
+    for (PortDraw& draw : use->second.draws) draw.message = walk(plant, grant)[segment->first].message;
+  }
+  use->second.until = world_.now() + travel_us(plant, *segment);
+  require_pace(parcel, grant, *std::ranges::find(use->second.draws, kOwnFrames, &PortDraw::input));
+  if (known->second.is_freed) world_.count("marked parcels in room that had been freed");
+  if (is_first || known->second.is_freed) require_room(frame.grant);
+}
+
+// The lag at the sender's own card is its send window.
+void MarkedFrames::require_pace(const Machine::Sent& parcel, const Grant& grant, const PortDraw& first) {
+  constexpr std::int64_t kSeal = 32;
+  constexpr std::int64_t kIpv6UdpAndHead = 58;
+  const auto sealed = static_cast<std::int64_t>(parcel.head_bytes + parcel.payload_bytes) + kSeal;
+  const std::int64_t packets = ceil_div(sealed, parcel.route.mtu - kIpv6UdpAndHead);
+  const double us_a_byte = record_.tables().plant->timing().slot_us / static_cast<double>(first.rate);
+  auto& [at, lead_us] = leads_[{grant.chain, first.sender, first.message, first.pacer}];
+  lead_us = std::max(0.0, lead_us - static_cast<double>(std::abs(parcel.at - std::exchange(at, parcel.at))));
+  lead_us += us_a_byte * static_cast<double>(sealed + packets * (kIpv6UdpAndHead + kFrameOverhead));
+  const double most_us = static_cast<double>(first.lag_us) + us_a_byte * static_cast<double>(first.frame_bytes);
+  world_.require(lead_us <= most_us + 1e-3, "grant {} sends marked bytes {} us ahead of its rate, where {} are booked",
+                 parcel.head.label.frame.grant, lead_us, most_us);
+}
+
+void MarkedFrames::require_room(GrantId sending) {
+  const auto is_freed = [this](const auto& use) { return grants_.at(use.first.first).is_freed; };
+  std::erase_if(in_use_, [&](const auto& use) { return is_freed(use) && use.second.until < world_.now(); });
+  if (std::ranges::none_of(in_use_, is_freed)) return;  // Bookings checks that
+  std::map<ChainKey, std::vector<PortDraw>> by_chain;
+  for (const auto& [segment, use] : in_use_) {
+    std::vector<PortDraw>& draws = by_chain[grants_.at(segment.first).holding.grant->chain];
+    for (const PortDraw& draw : use.draws) {
+      const auto shared = std::ranges::find_if(draws, [&](const PortDraw& other) { return other.shares_with(draw); });
+      shared == draws.end() ? draws.push_back(draw) : shared->widen_to(draw);
+    }
+  }
+  const Plant& plant = *record_.tables().plant;
+  Queues queues(plant);
+  for (const auto& [chain, draws] : by_chain) {
+    for (const PortDraw& draw : draws) queues.add(draw, 1);
+  }
+  for (ResourceIndex port = 0; port < plant.resource_bound(); ++port) {
+    if (!is_link_resource(port) || !plant.has_part(part_of(port))) continue;
+    world_.require(!queues.is_overbooked(port), "grant {} marks frames while freed room on {} is used twice", sending,
+                   plant.part_id(part_of(port)));
+  }
+}
+
+}  // namespace hollowmere::simulation

@@ -1,0 +1,156 @@
+// Real frames across passive switches, on a whole cluster. MarkedFrames holds each parcel against the bookings.
+
+#include <gmock/gmock.h>
+
+#include "format/read.h"
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Words = Script::Words;
+
+// Every device and edge node has an agent, and every link has 100 Mbit/s.
+void make_passive(Layout& layout) {
+  for (Node& node : layout.nodes) {
+    node.passive = node.kind == NodeKind::network_switch;
+    node.buffer_bytes = node.passive ? 2'000'000 : 0;
+  }
+  for (Link& link : layout.links) {
+    link.mbps = 100;
+    link.slot_bytes = static_cast<std::int32_t>(format::slot_bytes(link.mbps, 1, layout.timing.slot_us));
+  }
+}
+
+class Paced : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  explicit Paced(const std::function<void(Layout&)>& adapt = [](Layout&) {})
+      : plant(GetParam(), [&](Layout& layout) {
+          make_passive(layout);
+          layout.packets.mtu = GetParam() % 2 == 0 ? 9'000 : 1'500;
+          adapt(layout);
+        }) {
+    for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
+  }
+
+  // Its pictures take more than half of a link.
+  [[nodiscard]] Spec heavy(std::string id, NodeIndex cell, std::optional<NodeIndex> edge_cell) const {
+    Spec spec = plant.line(std::move(id), "m", cell);
+    spec.bytes = 130'000;
+    spec.deadline_us = 100'000;
+    if (edge_cell) spec.stages[0].on = {edge_of(*edge_cell)};
+    return spec;
+  }
+  void set_management(NodeIndex node, agent::Fault::Kind kind) {
+    ASSERT_TRUE(plant.agents.inject(plant.agents.host_of(node), {kind}));
+  }
+  void set_cable(NodeIndex node, bool is_cut) {
+    for (Agents::Host& other : plant.agents.hosts()) {
+      plant.agents.impair(plant.agents.host_of(node), other, {is_cut ? 1.0 : 0.0});
+      plant.agents.impair(other, plant.agents.host_of(node), {is_cut ? 1.0 : 0.0});
+    }
+  }
+  // The first camera's chain gives its room at the third edge node to the second camera's, with no drain.
+  void replace_old_by_new() {
+    ledger::Put put = plant.step(heavy("new", 1, 2));
+    put.interrupt = true;
+    const controller::Reply reply = plant.changeover({ledger::Retire{"old"}, put});
+    ASSERT_FALSE(reply.refusal) << reply.refusal->message;
+  }
+
+  Script plant;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Paced, ::testing::Range<std::uint64_t>(1, 5));
+
+TEST_P(Paced, FramesOfEverySizeArriveMarkedAndBlameNoLink) {
+  for (const std::int32_t bytes : {64, 1'346, 1'347, 8'846, 8'847, 130'000}) {
+    Spec spec = heavy(std::to_string(bytes), 0, 1);
+    spec.bytes = bytes;
+    plant.admit(spec);
+    EXPECT_EQ(plant.hears(spec.id, kSecond), Words{"m"}) << bytes;
+    EXPECT_GE(plant.marked_frames.marked(spec.id), 100);
+    EXPECT_EQ(plant.marked_frames.unmarked(spec.id), 0);
+    plant.retire(spec.id);
+    plant.run(300 * kMillisecond);
+  }
+  plant.record.tables().health.for_each([](const Health& health) { EXPECT_LT(health.condition, Condition::degraded); });
+  EXPECT_THAT(plant.record.tables().freed_room, ::testing::IsEmpty());
+}
+
+TEST_P(Paced, ASenderThatStallsDoesNotBurstAndLosesOnlyThoseFrames) {
+  plant.admit(heavy("c", 0, 1));
+  for (Micros stall_us = 300; stall_us < 30'000; stall_us += stall_us / 8) {
+    plant.breakdowns.stall(plant.agents.host_of(camera_of(0)), stall_us);
+    plant.run(77 * kMillisecond);
+  }
+  plant.run(200 * kMillisecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+TEST_P(Paced, FreedRoomIsUsedAsSoonAsItsSenderHasStopped) {
+  plant.admit(heavy("old", 0, 2));
+  replace_old_by_new();
+  plant.run(500 * kMillisecond);
+  EXPECT_EQ(plant.hears("new", kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.unmarked("new"), 0);
+  EXPECT_THAT(plant.record.tables().freed_room, ::testing::IsEmpty());
+}
+
+TEST_P(Paced, FreedRoomIsNotUsedWhileItsSenderRunsAnOldTable) {
+  Spec old = heavy("old", 0, 2);
+  plant.admit(old);
+  // The new chain needs the same link, but ends at an agent that is heard.
+  Spec next = heavy("new", 2, 0);
+  next.bytes = 100;
+  next.stages[0].out_bytes = old.bytes;
+  const std::array unheard{camera_of(0), edge_of(2), plc_of(0)};
+  for (LinkIndex link = 0; link < plant.plant->links().size(); ++link) {
+    const Link& ends = plant.plant->links()[link];
+    if (ends.a == switch_of(1) && ends.b == switch_of(2))
+      plant.ask(controller::Write{{ledger::SetMode{{link_part(link)}, Mode::cordoned}}});
+  }
+  ledger::Put put = plant.step(next);
+  put.interrupt = true;
+  plant.run(300 * kMillisecond);
+  for (const NodeIndex node : unheard) set_management(node, agent::Fault::Kind::cut);
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"old"}, put}).refusal);
+  EXPECT_EQ(plant.hears("old", 3 * kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.unmarked("old") + plant.marked_frames.marked("new"), 0);
+  for (const NodeIndex node : unheard) set_management(node, agent::Fault::Kind::restore);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.hears("new", kSecond), Words{"m"});
+}
+
+TEST_P(Paced, ASenderThatWasTakenForFailedMarksNothingUntilItHasANewTable) {
+  plant.admit(heavy("old", 0, 2));
+  set_management(camera_of(0), agent::Fault::Kind::cut);
+  set_cable(camera_of(0), true);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("old")->state, State::revoked);
+  plant.admit(heavy("new", 1, 2));
+  const std::int64_t before = plant.marked_frames.marked("old");
+  set_cable(camera_of(0), false);
+  EXPECT_EQ(plant.hears("new", 2 * kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.marked("old"), before);
+  EXPECT_EQ(plant.marked_frames.unmarked("new"), 0);
+}
+
+class PacedWithHosts : public Paced {
+ protected:
+  PacedWithHosts()
+      : Paced([](Layout& layout) {
+          layout.nodes[camera_of(0)].hosts = {edge_of(0)};
+          layout.nodes[plc_of(0)].hosts = {edge_of(2)};
+        }) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PacedWithHosts, ::testing::Values(1, 2));
+
+TEST_P(PacedWithHosts, ACamerasProgramMayAnswerOnlyWhenThePictureHasCrossedItsStretch) {
+  plant.agents.programs.source_answers_after_us = 12'000;  // what the picture takes at the cable's full speed
+  plant.admit(heavy("c", 0, 1));
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.unmarked("c"), 0);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
