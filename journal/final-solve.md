@@ -67,7 +67,7 @@ In the last row, deadlines of 150 and 200 ms still reach the other areas, which 
 | 3,000 | 4 to 5 ms | 7 to 13 ms |
 | 4,570, which is full | 5 to 8 ms | 856 to 886 ms |
 
-So one failure holds the others back from `suspect` until its verdict, and no longer: a chain's stake ends with that verdict, even if it then waits for a place in doubt. Failures that overlap add up, since promise 6 holds for each.
+So one failure holds the others back from `suspect` until its chains are placed or revoked. That is 0.9 s after the failure, or 1.5 s if one of them waits for a place in doubt. Failures that overlap add up, since promise 6 holds for each.
 
 I looked for a way to end the wait, and built none of these:
 
@@ -76,3 +76,6 @@ I looked for a way to end the wait, and built none of these:
 | A chain that was searched in vain claims none of the room that was free then | At the verdict it also gets old room and lower priorities' repairs, and can need a far lane together with those. It would be revoked for room that a request took. |
 | Search it with all those means at `suspect`, and let only hopeless chains claim nothing | It is sound. But one chain that can win by its priority keeps the whole wait, and each retire begins the searches again. |
 | Rehearse the final solve, and keep only the room that it would use | It has the same trouble with retires, which a changeover makes all the time. |
+
+The estimate also erred the other way (seed 12001969). A chain had lost its edge node, and its camera's switch was `down`, so no room was kept for it. The switch came back, and the chain was revoked for room that requests had taken.
+Such a chain now keeps its claim until its ends have `failed`. So a hall that dies with its nodes and its cameras also holds the others back for 0.9 s on a full plant, where it was 0.27 s.

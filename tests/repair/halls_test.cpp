@@ -32,8 +32,8 @@ class Halls : public ::testing::WithParamInterface<Trunk>, public RepairTest {
     for (const NodeIndex edge : {kEdgeA, kEdgeB, kEdgeC}) run_on(edge, "near" + std::to_string(edge), 5);
   }
 
-  Outcome ask_in_the_far_hall() {
-    Spec spec = chain_spec("far");
+  Outcome ask_in_the_far_hall(std::int32_t wcet_us = 6'000) {
+    Spec spec = chain_spec("far", wcet_us);
     spec.source = spec.sink = kFarCamera;
     const Put put{.spec = share(spec),
                   .grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec))};
@@ -52,6 +52,30 @@ TEST_P(Halls, NoRequestWaitsForChainsThatHaveLostTheirCameras) {
   leader.apply(
       {SetHealth{{{link_part(link_to(kCamera)), Condition::suspect}, {node_part(kCamera), Condition::suspect}}}});
   EXPECT_EQ(ask_in_the_far_hall().statuses.size(), 1U);
+}
+
+TEST_P(Halls, UnlessOneWouldNeedTheRoomIfItsCameraCameBack) {
+  const auto judge_camera = [&](Condition condition) {
+    leader.apply({SetHealth{{{link_part(link_to(kCamera)), condition}, {node_part(kCamera), condition}}}});
+  };
+  leader.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::down}, {node_part(kEdgeA), Condition::down}}}});
+  judge_camera(Condition::down);
+  ASSERT_EQ(ask_in_the_far_hall().waits, GetParam().is_of_use);
+  if (!GetParam().is_of_use) return;
+  judge_camera(Condition::failed);
+  EXPECT_EQ(ask_in_the_far_hall().statuses.size(), 1U);
+}
+
+TEST_P(Halls, TheWaitForAChainThatHasNoPlaceEndsWithItsRevocation) {
+  Spec filler = chain_spec("filler");
+  filler.source = filler.sink = kFarCamera;
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(filler));
+  leader.apply({Decide{.steps = {Put{.spec = share(filler), .grants = grants}}, .plant_version = 1}});
+  judge_and_mend(kEdgeA, Condition::down);
+  ASSERT_EQ(ask_in_the_far_hall(1'000).waits, GetParam().is_of_use);
+  if (!GetParam().is_of_use) return;
+  judge_and_mend(kEdgeA, Condition::failed);
+  EXPECT_EQ(ask_in_the_far_hall(1'000).statuses.size(), 1U);
 }
 
 }  // namespace

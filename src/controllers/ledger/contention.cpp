@@ -35,7 +35,8 @@ bool has_no_witness(const Tables& tables, const Need& need) {
 }
 
 // No room helps a chain without its ends. If the alarm on those is false, it needs none either, unless that alarm has
-// only come on top of the failure of one of its edge nodes.
+// only come on top of the failure of one of its edge nodes. Room is then kept for it until its ends have failed for
+// good.
 bool is_cut_off(const Tables& tables, const Need& need) {
   const auto is_dead_edge = [&](const Hop& hop) {
     return !is_link_resource(hop.resource) && is_silent(tables.health[part_of(hop.resource)].condition);
@@ -43,7 +44,7 @@ bool is_cut_off(const Tables& tables, const Need& need) {
   const bool needs_room = need.best == nullptr || std::ranges::any_of(need.best->grant->hops, is_dead_edge);
   std::vector<NodeIndex> lost;
   for (const NodeIndex end : ends_of(need.spec())) {
-    if (tables.health[node_part(end)].condition >= (needs_room ? Condition::down : Condition::suspect))
+    if (tables.health[node_part(end)].condition >= (needs_room ? Condition::failed : Condition::suspect))
       lost.push_back(end);
   }
   return !lost.empty() && remnant_of(need.spec(), lost).sinks.empty();
