@@ -106,3 +106,17 @@ Cycles that healing might lose between failures are judged by the simulation onl
 - An attached chain without its source or its sink is not moved, and an attached graph with several sources goes home only in its present phase.
 - A link that is `held` after flapping keeps its chains from home for 5 s, and the retries may take those homes meanwhile.
 - An improvement that finds nothing takes up to 2 s of a background thread for a hundred protected graphs, mostly in booking their fallbacks. It then rests ten times as long.
+
+## A second try at the last few chains (K48)
+
+Two changes were built, and are in commit cf1aff97. After a failure that left chains lacking, those that are no worse off went home too. And a chain that lacked its protection anyway could take its home's first grant alone, which parts circles in the reserve.
+
+| `wear.py --cells 4` | Build | Chains lost | Protections lost | Moves |
+|---|---|---|---|---|
+| `--seeds 11 12 --loads protected mixed`, which I traced | Before | 1 of 847 | 8 of 665 | 10,410 |
+| | All go home, after any failure | 0 | 4 | 13,109 |
+| | Both changes | 0 | 1 | 12,960 |
+| `--seeds 31 32 33 34 --loads protected mixed batches`, which I had not seen | Before | 5 of 3,976 | 8 of 2,413 | 52,145 |
+| | Both changes | 4 | 9 | 61,586 |
+
+So I had fitted the seeds that I traced. On the others it gains nothing for 18% more moves, and it was taken out again. In the one further loss that I traced, eight chains had been unable to go home before that failure.

@@ -125,7 +125,6 @@ void Offline::heal(admission::Scope scope) {
 }
 
 void Offline::restore(const Event& event) {
-  tables().chains.for_each([&](const ChainPtr& chain) { was_short_ |= admission::lacks_by_a_failure(chain); });
   rehearsal_.set_homecoming(true);
   rehearsal_.restore(parts_of(event));
   heal(admission::Scope::homecoming);
@@ -137,7 +136,7 @@ void Offline::restore(const Event& event) {
 void Offline::heal_if_due(double now_ms) {
   if (!heals_at_ms_ || now_ms < *heals_at_ms_) return;
   heals_at_ms_.reset();
-  heal(std::exchange(was_short_, false) ? admission::Scope::everyone : admission::Scope::all);
+  heal(admission::Scope::all);
 }
 
 void Offline::merge() {

@@ -85,7 +85,6 @@ class Offline {
   repair::Rehearsal rehearsal_;
   Tally tally_;
   std::optional<double> heals_at_ms_;  // in the scenario's time
-  bool was_short_ = false;             // chains lacked something when a part came back
   std::size_t seats_freed_ = 0;        // since the last round of merging began
   absl::flat_hash_map<SpecPtr, const client::Change*> applying_;
 };

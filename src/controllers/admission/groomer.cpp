@@ -24,6 +24,8 @@ constexpr Micros kLongestHomecoming = 2500 * kMillisecond;
 constexpr int kRestPerWork = 10;
 constexpr std::size_t kPlansInARound = 1'000;
 
+bool lacks(const ChainPtr& chain) { return chain && !chain->home.empty() && ledger::is_hurt(*chain); }
+
 bool is_being_groomed(const Chain& chain) {
   return ledger::is_changing(chain) && std::ranges::any_of(chain.grants, [](const Holding& holding) {
            return holding.purpose >= Purpose::merge && holding.phase != Phase::draining;
@@ -41,7 +43,7 @@ void Groomer::on_new_ledger(const ledger::Tables& tables, Micros now) {
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (chain && std::ranges::any_of(chain->grants, has_seats)) thin_out(now);
     healing_.is_due |= chain && !chain->home.empty();
-    lacking_ += lacks_by_a_failure(chain) ? 1 : 0;
+    lacking_ += lacks(chain) ? 1 : 0;
   });
 }
 
@@ -49,7 +51,7 @@ void Groomer::on_change(const ledger::StatusChange& change, Micros now) {
   const Chain& chain = *change.after;
   if (frees_a_seat(change.before.get(), chain)) thin_out(now);
   healing_.is_due |= !chain.home.empty();
-  lacking_ = lacking_ + (lacks_by_a_failure(change.after) ? 1 : 0) - (lacks_by_a_failure(change.before) ? 1 : 0);
+  lacking_ = lacking_ + (lacks(change.after) ? 1 : 0) - (lacks(change.before) ? 1 : 0);
   if (!is_being_groomed(chain)) {
     if (!moving_.empty()) moving_.erase(chain.id());
   } else if (moving_.insert(chain.id()).second) {
@@ -69,7 +71,6 @@ void Groomer::on_applied(const ledger::Tables& tables, Micros now) {
   healing_.rest_until = now + kWaitToRestore;
   healing_.is_due |= is_worn_ || lacking_ > 0;
   if (lacking_ == 0) return;
-  was_short_ = true;
   homecoming_ = {.is_due = true, .rest_until = now + kGatherFor};
   if (is_homecoming(now)) return;
   stop();
@@ -103,7 +104,7 @@ void Groomer::tend(const ledger::Ledger& ledger, Micros now, bool leading, bool 
 void Groomer::plan(Duty& duty) {
   duty.is_due = false;
   const bool merges = &duty == &merging_;
-  const Scope scope = &duty == &homecoming_ ? Scope::homecoming : was_short_ ? Scope::everyone : Scope::all;
+  const Scope scope = &duty == &homecoming_ ? Scope::homecoming : Scope::all;
   const auto found = std::make_shared<Healing>();
   job_pool::Job job{.size = kPlansInARound, .wants_view = true};
   job.work = [found, merges, scope](job_pool::Workspace& workspace) {
@@ -121,9 +122,7 @@ void Groomer::plan(Duty& duty) {
     if (!merges) is_worn_ = found->is_worn;
     // A plan that was cut short, or whose moves the ledger may turn down, leaves work for another.
     duty.is_due |= !is_current || !itinerary_.empty();
-    const bool is_healed = is_current && itinerary_.empty() && &duty == &healing_;
-    was_short_ &= !is_healed;
-    if (merges || is_healed)
+    if (merges || (is_current && itinerary_.empty() && &duty == &healing_))
       duty.rest_until =
           std::max(duty.rest_until, now_ + std::max(kRestPerWork * (now_ - began), merges ? 0 : kPatience));
   };

@@ -48,8 +48,7 @@ class Groomer {
   Duty merging_;
   Micros homecoming_began_ = 0;
   Micros homecoming_until_ = 0;
-  bool is_worn_ = false;    // the last plan left a chain worse off than before its failure
-  bool was_short_ = false;  // chains lacked something when a part came back, and healing has not come to rest since
+  bool is_worn_ = false;  // the last plan left a chain worse off than before its failure
 
   job_pool::ProgressPtr planning_;
   Itinerary itinerary_;

@@ -42,12 +42,7 @@ class Search {
     }
     bring_back(lacking);
     std::erase_if(lacking, [&](const Mover* mover) { return !mover->lacks || awaits_a_part(*mover->chain); });
-    if (scope == Scope::everyone) {
-      for (Mover* mover : others) {
-        if (!has_done_enough()) bring_all_home(*mover);
-      }
-    }
-    if (scope != Scope::homecoming) {
+    if (scope == Scope::all) {
       for (Mover* mover : others) attempt(&Search::bring_home, *mover);
       for (Mover* mover : others) attempt(&Search::find_better, *mover);
       // It reads the tables, so it needs an itinerary to itself.
@@ -61,10 +56,8 @@ class Search {
   }
 
  private:
-  [[nodiscard]] bool has_done_enough() const { return progress_.abandoned || shuffle_.size() >= kMostMoves; }
-
   void attempt(bool (Search::*errand)(Mover&), Mover& mover) {
-    if (has_done_enough() || !is_worse_off(mover)) return;
+    if (progress_.abandoned || shuffle_.size() >= kMostMoves || !is_worse_off(mover)) return;
     shuffle_.begin_errand();
     if (!(this->*errand)(mover)) shuffle_.undo_errand();
   }
@@ -98,16 +91,6 @@ class Search {
   bool readmit_anywhere(Mover& mover) {
     const auto any = [](const Grants& /*place*/) { return true; };
     return shuffle_.move(mover, shuffle_.search(mover, *mover.chain->spec, {}, any), Purpose::heal);
-  }
-
-  // Only if all that have to make way end up at home too.
-  void bring_all_home(Mover& mover) {
-    shuffle_.begin_errand();
-    shuffle_.send_home(mover);
-    for (std::size_t index = 0, moves = shuffle_.errand().size(); index < moves; ++index)
-      shuffle_.send_home(*shuffle_.errand()[index].mover);
-    const auto is_home = [](const Mover* moved) { return ledger::is_same_place(moved->place, moved->chain->home); };
-    if (!std::ranges::all_of(shuffle_.errand(), is_home, &Shuffle::Move::mover)) shuffle_.undo_errand();
   }
 
   bool bring_home(Mover& mover) {
@@ -193,8 +176,6 @@ class Search {
 };
 
 }  // namespace
-
-bool lacks_by_a_failure(const ChainPtr& chain) { return chain && !chain->home.empty() && ledger::is_hurt(*chain); }
 
 Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
                      job_pool::Progress& progress) {

@@ -14,21 +14,15 @@ inline constexpr Micros kWaitToRestore = 2 * kSecond;
 enum class Scope : std::uint8_t {
   homecoming,  // chains that lack something go home (ledger/home.h), and those in their way make way
   all,         // also searches for other places, and shortens paths and gaps
-  // After a failure that has left chains lacking, those that are no worse off go home too. Otherwise the next failure
-  // would meet a full plant that the homes no longer describe.
-  everyone,
 };
-
-// False for null.
-bool lacks_by_a_failure(const ChainPtr& chain);
 
 struct Healing {
   Itinerary itinerary;
   bool is_worn = false;  // some chain is worse off than before its failure, and more room might help it
 };
 
-// Each errand gives a chain back what it lacks, or takes all its chains home, or shortens the sum of all paths and
-// gaps. So healing comes to an end. The planner must hold the tables' grants, and is left as it was.
+// Each errand gives a chain back what it lacks, or else shortens the sum of all paths and gaps. So healing comes to an
+// end. The planner must hold the tables' grants, and is left as it was.
 Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
                      job_pool::Progress& progress);
 

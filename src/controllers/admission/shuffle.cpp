@@ -68,20 +68,10 @@ bool Shuffle::go_home(Mover& mover, Purpose purpose) {
 
 // In a circle of chains that sit in each other's homes, one has to step aside.
 bool Shuffle::make_way(Mover& mover) {
-  if (mover.is_waiting) return step_aside(mover) || go_ahead(mover);
+  if (mover.is_waiting) return step_aside(mover);
   if (go_home(mover, Purpose::yield) || step_aside(mover)) return true;
   stuck_.insert(&mover);
   return false;
-}
-
-// A chain that lacks its protection anyway takes its home's first grant alone, which frees the reserve that it sits in.
-bool Shuffle::go_ahead(Mover& mover) {
-  if (!mover.lacks || !mover.chain->protection_missing || mover.place.empty()) return false;
-  // These are new copies, since the home is yet to be booked beside it.
-  const Grants alone{repair::proven_home(tables_, *mover.chain).front()};
-  if (ledger::is_same_place(alone, mover.place) || !move(mover, alone, Purpose::heal)) return false;
-  mover.lacks = true;
-  return true;
 }
 
 // Often only a fallback is in the way, and the rest can stay.

@@ -63,7 +63,6 @@ class Shuffle {
  private:
   bool go_home(Mover& mover, Purpose purpose);
   bool make_way(Mover& mover);
-  bool go_ahead(Mover& mover);
   bool step_aside(Mover& mover);
   [[nodiscard]] bool may_leave(const Mover& mover) const;
   std::vector<Mover*> rivals_of(const Grants& target);
