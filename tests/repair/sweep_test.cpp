@@ -52,6 +52,17 @@ std::map<PartIndex, SingleFailure> sweep_of(const ledger::Tables& tables, std::s
 }
 
 // So taking a failure back leaves no trace, and the short cuts for devices and for twin parts are sound.
+TEST(Sweep, LeavesHalfOfTheCoresFreeAndTakesFewerThreadsForALargePlant) {
+  const auto threads = [](int edge_nodes, std::size_t cores) {
+    const PlantPtr plant = workload::generate({.edge_nodes = edge_nodes, .chains = 1, .seconds = 0}).plant;
+    return most_sweep_threads(ledger::genesis(plant, 1, true), cores);
+  };
+  EXPECT_EQ(threads(12, 1), 1);
+  EXPECT_EQ(threads(12, 8), 4);
+  EXPECT_EQ(threads(12, 64), 16);
+  EXPECT_LE(threads(10'000, 64), 4);
+}
+
 TEST(Sweep, SaysOfEachPartWhatAFreshRehearsalDoes) {
   for (const char* topology : {"tree", "ring", "line"}) {
     const ledger::Tables tables = full_plant(topology);

@@ -24,7 +24,6 @@ using format::Fields;
 
 constexpr std::size_t kUsualLimit = 1'000;
 constexpr std::size_t kMostChains = 100'000;  // in one question, with all their copies
-constexpr std::size_t kMostSweepThreads = 16;
 
 PlantPtr read_plant(const Field& field) { return std::make_shared<const Plant>(format::read_layout(field)); }
 
@@ -65,9 +64,9 @@ class Subject {
 };
 
 // The further threads have the caller's name and low priority. Sweeps that overlap share one allowance of them.
-void work_in_parallel(repair::Sweep& sweep) {
+void work_in_parallel(repair::Sweep& sweep, const ledger::Tables& tables) {
   static std::atomic<std::size_t> in_use = 0;
-  const std::size_t allowed = std::min(usable_cores(), kMostSweepThreads) - 1;
+  const std::size_t allowed = repair::most_sweep_threads(tables, usable_cores()) - 1;
   const std::size_t wanted = std::min(sweep.width() - 1, allowed);
   const std::size_t taken = std::min(wanted, allowed - std::min(allowed, in_use.fetch_add(wanted)));
   in_use -= wanted - taken;
@@ -125,8 +124,9 @@ void post_sweep(Call& call) {
   call.json();
   call.with_ledger([](Call& call, const ledger::View& view) {
     Subject subject(Fields(Field(call.json()), {"plant"}), view);
-    repair::Sweep sweep(subject.tables(*call.progress), *call.progress);
-    work_in_parallel(sweep);
+    const ledger::Tables& tables = subject.tables(*call.progress);
+    repair::Sweep sweep(tables, *call.progress);
+    work_in_parallel(sweep, tables);
     const std::vector<repair::SingleFailure> failures = std::move(sweep).finish();
     call.answer(json([&](Object& out) {
       subject.describe(out);

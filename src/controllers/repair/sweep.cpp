@@ -16,7 +16,11 @@ namespace {
 
 // Loading a thread's ledger and planner takes as long as some dozen rehearsals.
 constexpr std::size_t kCasesForAThread = 32;
-constexpr std::size_t kMostBytes = std::size_t{1} << 30;
+constexpr std::size_t kMostThreads = 16;
+constexpr std::size_t kMostBytes = std::size_t{512} << 20;
+// In the indexes of a ledger and a planner. The second includes a share of the planner's distances.
+constexpr std::size_t kBytesForAChain = 400;
+constexpr std::size_t kBytesForAResource = 250;
 
 // Only switches forward, so such a part carries the chains that begin or end at the device, and no others.
 std::optional<NodeIndex> device_behind(const Plant& plant, PartIndex part) {
@@ -61,6 +65,14 @@ SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector
 
 }  // namespace
 
+std::size_t most_sweep_threads(const ledger::Tables& tables, std::size_t cores) {
+  const Plant& plant = *tables.plant;
+  const std::size_t slot_bytes = 2 * sizeof(std::int32_t) * plant.timing().slots();
+  const std::size_t thread_bytes =
+      plant.resource_bound() * (slot_bytes + kBytesForAResource) + tables.chains.size() * kBytesForAChain;
+  return std::clamp<std::size_t>(std::min(cores / 2, kMostBytes / (thread_bytes + 1)), 1, kMostThreads);
+}
+
 Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : tables_(tables), progress_(progress) {
   const Plant& plant = *tables.plant;
   std::vector<std::size_t> riders(plant.part_bound());
@@ -94,12 +106,7 @@ Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : table
   progress.total = cases_.size();
 }
 
-std::size_t Sweep::width() const {
-  const Plant& plant = *tables_.plant;
-  // The ledger and the planner each have a copy of every slot.
-  const std::size_t thread_bytes = 2 * sizeof(std::int32_t) * plant.resource_bound() * plant.timing().slots();
-  return std::max<std::size_t>(std::min(cases_.size() / kCasesForAThread, kMostBytes / (thread_bytes + 1)), 1);
-}
+std::size_t Sweep::width() const { return std::max<std::size_t>(cases_.size() / kCasesForAThread, 1); }
 
 void Sweep::work() {
   if (next_ >= cases_.size()) return;

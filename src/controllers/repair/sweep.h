@@ -22,13 +22,17 @@ struct SingleFailure {
   Micros gap_us = 0;                  // the longest of the covered and the replaced
 };
 
+// How many threads all of a controller's sweeps may have together. Each has its own ledger and planner, and agents or
+// other controllers may share the host. So they leave half of its cores free, and take about half a GiB at most.
+std::size_t most_sweep_threads(const ledger::Tables& tables, std::size_t cores);
+
 // Fails every node and link by itself.
 class Sweep {
  public:
   // Both must outlive this.
   Sweep(const ledger::Tables& tables, job_pool::Progress& progress);
 
-  // How many threads it can keep busy, each with its own ledger and planner.
+  // How many threads it can keep busy.
   [[nodiscard]] std::size_t width() const;
   // Rehearses failures until none is left. Several threads may call it at once, and the result is the same.
   void work();
