@@ -108,6 +108,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 ## Speed and scale
 
 - [tree-by-process](tree-by-process.md): folders by process, indexes with types of their own, one capacity rule, and why `src/` did not shrink.
+- [many-agents](many-agents.md): 15,000 agents: the line for handshakes, readiness, tables that resume, and heartbeats that did not get cheaper.
 - [controller-shell](controller-shell.md): the controller's threads and connections.
 - [planner-lanes](planner-lanes.md): keeping every search off the thread that applies the log.
 - [http-server](http-server.md): who waits for whom in the HTTP server.

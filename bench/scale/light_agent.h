@@ -94,9 +94,14 @@ class LightAgent {
       starts_.try_emplace(install.holding.id, Start{install, now_ + kForAProbe});
   }
 
+  void take(const protocol::TablePart& part) { parts_.push_back(part); }
+
   void take(const protocol::Table& table) {
-    starts_.clear();
-    for (const protocol::Install& install : table.grants) take(install);
+    std::erase_if(starts_, [&](const auto& start) { return std::ranges::count(table.kept, start.first) == 0; });
+    parts_.push_back({table.grants});
+    for (const protocol::TablePart& part : std::exchange(parts_, {})) {
+      for (const protocol::Install& install : part.grants) take(install);
+    }
     for (const protocol::BeginDuty& begin : table.duties) take(begin);
     if (counters_.tables++ == 0) counting_from_ = clock_.at(now_);
     output_.remarks.emplace_back("It has a table.");
@@ -160,6 +165,7 @@ class LightAgent {
   bool is_fed_ = false;
   protocol::LinkReports links_;
   std::vector<Port> ports_;
+  std::vector<protocol::TablePart> parts_;
   std::map<GrantId, Start> starts_;
   std::map<std::string, Duty> duties_;
   agent::Counters counters_;

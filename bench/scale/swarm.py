@@ -16,9 +16,10 @@ PID, ORDERS, POLLS, LATE_POLLS, WORST_LATENESS_US = range(5)
 
 
 def spawn(log: Path, cores: str, *words: Any) -> subprocess.Popen[bytes]:
+    """Linux shares full cores out by session, so each gets its own, as under `hollowmere up`."""
     with log.open("a") as out:
         return subprocess.Popen([*(["taskset", "-c", cores] if cores else []), *map(str, words)],
-                                stdout=out, stderr=out)
+                                stdout=out, stderr=out, start_new_session=True)
 
 
 class Swarm:

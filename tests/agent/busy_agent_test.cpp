@@ -73,7 +73,7 @@ TEST(BusyAgents, K23AChainThatLagsTooFarBehindABusyAgentIsGivenAReasonToMove) {
   expected_failure("K23", is_reported || after.cycles() - after.on_time == before.cycles() - before.on_time);
 }
 
-TEST(BusyAgents, K24FramesPassWhileALongMessageIsTakenIn) {
+TEST(BusyAgents, FramesPassWhileALongMessageIsTakenIn) {
   Rig rig;
   rig.run(50 * kMs);
   rig.admit({});
@@ -86,11 +86,11 @@ TEST(BusyAgents, K24FramesPassWhileALongMessageIsTakenIn) {
   Micros now = rig.now();
   std::vector<Datagram> sent;
   source.agent->on_controller(source.controller, message, now, [&] {
-    std::ranges::move(source.agent->keep_alives(now += kMs), std::back_inserter(sent));
+    std::ranges::move(source.agent->poll_frames(now += kMs), std::back_inserter(sent));
   });
   ASSERT_GT(now, rig.now() + 300 * kMs);
   ASSERT_FALSE(sent.empty());
-  expected_failure("K24", std::ranges::any_of(sent, has_frame));
+  EXPECT_GE(std::ranges::count_if(sent, has_frame), (now - rig.now()) / kPeriod - 2);
 }
 
 }  // namespace

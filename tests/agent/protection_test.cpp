@@ -198,7 +198,7 @@ TEST(LongRounds, AnAgentThatInstallsGrantsForLongIsNotMissed) {
   busy.paused = true;
   busy.agent->on_controller(busy.controller, frame, rig.now(), [&] {
     rig.run(kMs);
-    for (const Datagram& datagram : busy.agent->keep_alives(rig.now()))
+    for (const Datagram& datagram : busy.agent->poll_frames(rig.now()))
       rig.at(std::stoi(datagram.to)).datagrams.emplace_back(Rig::address_of(busy), rig.now(), datagram.bytes);
   });
   busy.paused = false;

@@ -64,6 +64,7 @@ class Sessions : public testing::Test {
                           [&](const protocol::Subscribe& subscription) {
                             subscribed.insert(index);
                             number = subscription.number;
+                            bookmark = subscription.bookmark;
                             if (!controller.offer || !welcomes) return;
                             EXPECT_TRUE(session.accept(index, protocol::Welcome{number}));
                             EXPECT_TRUE(session.accept(index, protocol::Table{}));
@@ -87,6 +88,7 @@ class Sessions : public testing::Test {
   std::array<Controller, 5> controllers;
   std::set<std::uint32_t> subscribed;
   std::uint64_t number = 0;
+  std::optional<protocol::Bookmark> bookmark;  // of the last Subscribe
   bool welcomes = true;
 };
 
@@ -214,6 +216,19 @@ TEST_F(Sessions, ActsOnNothingFromAnEarlierSubscriptionOrAnotherController) {
   EXPECT_FALSE(session.accept((own() + 1) % 5, protocol::Welcome{number}));
   EXPECT_TRUE(session.accept(own(), protocol::Welcome{number}));
   EXPECT_THROW(session.accept(own(), protocol::Remove{}), DecodeError);
+}
+
+TEST_F(Sessions, ResumesFromItsBookmarkUnlessItsTableWasChangedByOtherMeans) {
+  session.accept(own(), protocol::Bookmark{.revision = 7});
+  welcomes = false;
+  controllers[own()].offer.reset();
+  run(400ms);
+  ASSERT_EQ(number, 2);
+  EXPECT_EQ(bookmark.value().revision, 7);
+  session.renew();
+  run(1ms);
+  EXPECT_FALSE(bookmark);
+  EXPECT_FALSE(session.accept(own(), protocol::Welcome{2})) << "its table would keep the grants that have been changed";
 }
 
 TEST_F(Sessions, OpensAConnectionAfreshOnlyIfItHasAnsweredBefore) {

@@ -15,6 +15,11 @@ using namespace protocol;
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 
+template <class... Messages>
+auto are() {
+  return ElementsAre(::testing::VariantWith<Messages>(::testing::_)...);
+}
+
 // The switch's agent at one controller, whose log commits at once.
 class Feeds : public ::testing::Test, ledger::CommandLog {
  protected:
@@ -45,13 +50,26 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
     outlet.take(feed.take_orders(), now);
     return outlet.take_output(now);
   }
+  static std::vector<ToAgent> messages_in(const Outlet::Output& output) {
+    std::vector<ToAgent> messages;
+    for (const auto& [id, frame] : output.frames) {
+      for (Decoder in(frame); !in.done();) messages.push_back(in.get<ToAgent>());
+    }
+    return messages;
+  }
   template <class Message>
   std::size_t told() {
-    std::size_t count = 0;
-    for (const auto& [id, frame] : output().frames) {
-      for (Decoder in(frame); !in.done();) count += std::holds_alternative<Message>(in.get<ToAgent>()) ? 1 : 0;
-    }
-    return count;
+    return std::ranges::count_if(messages_in(output()),
+                                 [](const auto& one) { return std::holds_alternative<Message>(one); });
+  }
+  void change_plant(const std::function<void(Layout&)>& edit) {
+    Layout layout = ledger.plant().layout();
+    edit(layout);
+    propose({ledger::SetPlant{.layout = std::make_shared<const Layout>(layout),
+                              .plant_version = ledger.tables().plant_version}},
+            {});
+    feed.on_new_plant(ledger.tables());
+    say(Heartbeat{});
   }
 
   ledger::Ledger ledger{ledger::genesis(small_plant(), 1, true)};
@@ -139,15 +157,92 @@ TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
   EXPECT_EQ(told<Install>(), 0);
 }
 
+TEST_F(Feeds, AnAgentWithABookmarkGetsOnlyTheChainsThatHaveChangedSince) {
+  admit("in the table", kEdgeA);
+  say(Subscribe{1});
+  admit("in the news", kEdgeB);
+  const Bookmark bookmark = std::get<Bookmark>(messages_in(output()).back());
+  say(Unsubscribe{});
+  admit("missed", kEdgeC);
+  say(Subscribe{2, true, bookmark});
+  const std::vector<ToAgent> messages = messages_in(output());
+  ASSERT_THAT(messages, (are<protocol::Welcome, Table, Bookmark>()));
+  const auto& table = std::get<Table>(messages[1]);
+  EXPECT_EQ(table.kept.size(), 2);
+  ASSERT_EQ(table.grants.size(), 1);
+  EXPECT_EQ(table.grants[0].holding.spec->id, "missed");
+}
+
+TEST_F(Feeds, ABookmarkFromBeforeARestoreOrForAnotherSliceCountsForNothing) {
+  admit("a", kEdgeA);
+  say(Subscribe{1});
+  std::vector<ToAgent> messages = messages_in(output());
+  const auto expect_a_whole_table = [&](std::uint64_t subscription) {
+    say(Subscribe{subscription, true, std::get<Bookmark>(messages.back())});
+    messages = messages_in(output());
+    ASSERT_THAT(messages, (are<protocol::Welcome, Slice, Table, Bookmark>()));
+    EXPECT_EQ(std::get<Table>(messages[2]).grants.size(), 1);
+  };
+  ledger.apply({ledger::Register{{kEdgeA}, "a new neighbour"}});
+  expect_a_whole_table(2);
+  ledger::Tables restored = ledger::decode_tables(ledger::encode_tables(ledger.tables()));
+  ledger::begin_epoch(restored, 2, 1'000);
+  ledger = ledger::Ledger(std::move(restored));
+  expect_a_whole_table(3);
+}
+
+TEST_F(Feeds, HeartbeatsAreAnsweredWhileATableIsBeingMadeAndChangesWaitForIt) {
+  say(Subscribe{1});
+  admit("a", kEdgeA);
+  say(Heartbeat{.wants_ack = true});
+  Orders orders = feed.take_orders();
+  const Order table = take_welcomes(orders).at(0);
+  outlet.take(orders, now);
+  EXPECT_THAT(messages_in(output()), (are<protocol::Welcome, Ack>()));
+  outlet.take({&table, 1}, now);
+  EXPECT_THAT(messages_in(output()), (are<Slice, Table, Install, Bookmark>()));
+}
+
+TEST_F(Feeds, ATableThatWasMadeForAnEarlierSubscriptionIsDropped) {
+  say(Subscribe{1});
+  Orders orders = feed.take_orders();
+  Orders late{take_welcomes(orders).at(0)};
+  outlet.take(orders, now);
+  say(Subscribe{2});
+  output();
+  outlet.take(std::exchange(late, {}), now);
+  EXPECT_EQ(told<Table>(), 0);
+  say(Heartbeat{});
+  EXPECT_EQ(told<Table>(), 1);
+}
+
+TEST_F(Feeds, AChangeOfThePlantTellsAnAgentOnlyWhatConcernsIt) {
+  say(Subscribe{1});
+  output();
+  change_plant([](Layout& layout) { ++layout.nodes[kEdgeA].lanes; });
+  EXPECT_THAT(messages_in(output()), are<>());
+  change_plant([](Layout& layout) { ++layout.links[link_to(kEdgeA)].delay_us; });
+  EXPECT_THAT(messages_in(output()), (are<Slice, Bookmark>()));
+  change_plant([](Layout& layout) {
+    Link cable = layout.links[link_to(kCamera)];
+    cable.id = "new cable";
+    (cable.a == kCamera ? cable.a : cable.b) = layout.nodes.size();
+    layout.links.push_back(cable);
+    layout.nodes.push_back({.id = "new camera", .kind = NodeKind::device});
+  });
+  EXPECT_THAT(messages_in(output()), (are<protocol::Welcome, Slice, Table, Bookmark>()));
+}
+
 TEST_F(Feeds, ATableHasTheDutyOfASpecThatIsDueAndHasNoGrant) {
   const ledger::Put put{.spec = share(chain_spec("a")), .grants = {grant_on(kEdgeA)}};
   propose({ledger::Decide{.steps = {put}, .plant_version = 1, .at = Instant{2 * kSecond, 2 * kSecond}}}, {});
   propose({ledger::Started{"a", ledger.find("a")->grants.at(0).id}}, {});
   ledger.advance(2 * kSecond);
   const auto duties_in_a_table = [&] {
-    const Welcome welcome(ledger, {{.session = 1, .hosted = {kSwitch, kCamera, kPlc}}}, counts);
-    Contacts contacts;
-    const std::string bytes = welcome.tables([](SessionId) { return true; }, contacts).at(0).second;
+    std::string bytes;
+    Welcome(ledger.view(), {{.hosted = {kSwitch, kCamera, kPlc}}}, counts).brief([&](const Briefing& one) {
+      bytes = one.table;
+    });
     return std::get<Table>(Decoder(bytes).get<ToAgent>()).duties.size();
   };
   EXPECT_EQ(duties_in_a_table(), 1);

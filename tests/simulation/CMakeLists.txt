@@ -38,7 +38,8 @@ add_test(NAME simulation.promises
                  "deaths of a program with a frame in hand" "changed programs that had answered before their commit"
                  "changes that failed" "changes that failed, with several chains" "changes that were cancelled"
                  "changes that were superseded" "changes that were not ready for their time"
-                 "changes committed by an operator" "frames held against the specs in force")
+                 "changes committed by an operator" "frames held against the specs in force"
+                 "tables resumed from a bookmark")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4
@@ -134,6 +135,8 @@ if(NOT SANITIZE)
   plant_bug(fickle_timed_change ledger/change.cpp "if (change.state == ChangeState::armed) return"
             "if (change.state == ChangeState::armed && !change.at) return" "is aborted without a cause"
             --with timed_change ${quick})
+  plant_bug(stale_table feed/welcome.cpp "chain.revision <= draft->known" "holding.generation <= draft->known"
+            "has an outdated grant" --with move crash pause ${quick})
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${quick})
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"

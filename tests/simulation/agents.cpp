@@ -4,6 +4,7 @@
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "protocol/neighbour.h"
+#include "simulation/tables.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -94,18 +95,26 @@ bool Agents::inject(Host& host, const agent::Fault& fault) {
   return true;
 }
 
+void Agents::hear(Host& host, Member member, const std::string& frame) {
+  const agent::Counters before = host.core->counters();
+  host.core->on_controller(member, frame, host.process.now());
+  if (host.core->counters().tables == before.tables) return;
+  if (host.core->counters().grants_kept > before.grants_kept) world_.count("tables resumed from a bookmark");
+  require_whole_table(world_, controllers_.record(), host.node, *host.core);
+}
+
 void Agents::connect(Host& host, Member member) {
   const auto session = host.sessions[member] = std::make_shared<Controllers::Session>();
-  *session =
-      controllers_.connect(member, host.core->rank_of(member),
-                           [&host, member, held = std::weak_ptr(session)](const std::optional<std::string>& frame) {
-                             if (held.expired()) return;
-                             host.process.give([&host, member, held, frame] {
-                               if (held.expired()) return;
-                               if (frame) return host.core->on_controller(member, *frame, host.process.now());
-                               host.core->on_controller_closed(member, host.process.now());
-                             });
-                           });
+  *session = controllers_.connect(
+      member, host.core->rank_of(member),
+      [this, &host, member, held = std::weak_ptr(session)](const std::optional<std::string>& frame) {
+        if (held.expired()) return;
+        host.process.give([this, &host, member, held, frame] {
+          if (held.expired()) return;
+          if (frame) return hear(host, member, *frame);
+          host.core->on_controller_closed(member, host.process.now());
+        });
+      });
 }
 
 void Agents::turn(std::size_t number) {

@@ -59,6 +59,7 @@ class Agents {
 
  private:
   void turn(std::size_t number);
+  void hear(Host& host, Member member, const std::string& frame);
   void connect(Host& host, Member member);
   template <class Arrive>
   void carry(std::size_t from, const std::string& to, Arrive arrive);

@@ -231,6 +231,7 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
     world_.after(kHop, [on_frame = found->second, frame = std::move(frame)]() mutable { on_frame(std::move(frame)); });
   };
   const HostTime now = host_time(group[member].process.now());
+  for (const feed::WelcomePtr& welcome : feed::take_welcomes(outbox.to_agents)) make_tables(member, welcome);
   shell.outlet.take(outbox.to_agents, now);
   feed::Outlet::Output output = shell.outlet.take_output(now);
   for (auto& [id, frame] : output.frames) tell(id, std::move(frame));
@@ -238,6 +239,15 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
     tell(id, std::nullopt);
     if (passes(member, id)) shell.sessions.erase(id);
   }
+}
+
+void Controllers::make_tables(Member member, const feed::WelcomePtr& welcome) {
+  Shell& shell = shells_[member];
+  Process& process = group[member].process;
+  shell.tables_busy_until = std::max(shell.tables_busy_until, world_.now()) + world_.spread(20, slowest_plan_);
+  process.give_after(shell.tables_busy_until - world_.now(), [&shell, &process, order = feed::Order(welcome)] {
+    shell.outlet.take({&order, 1}, host_time(process.now()));
+  });
 }
 
 // The work is done at once and its results come late, which is when they are most likely to be stale.

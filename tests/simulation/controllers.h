@@ -53,6 +53,8 @@ class Controllers final : public Tenant {
   void notice(Member member, const replica::Notice& notice) override;
   void turn(Member member) override;
 
+  [[nodiscard]] const Record& record() const { return record_; }
+
   Group group;
 
  private:
@@ -66,6 +68,7 @@ class Controllers final : public Tenant {
   struct Shell {
     std::unique_ptr<controller::Controller> core;
     feed::Outlet outlet{};
+    Micros tables_busy_until = 0;
     std::vector<Planner> planners;
     std::map<controller::RequestId, OnReply> calls;
     std::map<controller::SessionId, OnFrame> sessions;
@@ -86,6 +89,7 @@ class Controllers final : public Tenant {
   [[nodiscard]] bool work_together(std::size_t members) const;
   void shake_hands(Member member);
   void publish(Member member, controller::Outbox& outbox);
+  void make_tables(Member member, const feed::WelcomePtr& welcome);
   void plan(Member member, std::uint32_t planner, std::vector<job_pool::Task> tasks);
   void count(const controller::Counters& counters);
 

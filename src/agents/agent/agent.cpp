@@ -81,7 +81,10 @@ class Agent::Parts final : private dataplane::Listener {
     } catch (const DecodeError& error) {
       output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", controller, error.what()));
       session.failed(controller, host_time(now_.local));
+      session.renew();
     }
+    meanwhile_.reset();
+    table_parts_.clear();
     if (ways.take_change() && slice_) configure();
   }
 
@@ -128,12 +131,13 @@ class Agent::Parts final : private dataplane::Listener {
     }
   }
 
-  std::vector<Datagram> keep_alives(Micros host_now) {
+  std::vector<Datagram> poll_frames(Micros host_now) {
     std::vector<Datagram> datagrams;
-    if (!serving() || host_now + set_back_us_ < next_tick_) return datagrams;
+    const bool tick = host_now + set_back_us_ >= next_tick_;
+    if (!serving() || !(tick || dataplane.is_in_round())) return datagrams;
     monitor.set_backlog(true, advance(host_now).local);
-    begin_tick();
-    dataplane.flush(now_, datagrams);
+    if (tick) begin_tick();
+    dataplane.poll(now_, tick, datagrams);
     return datagrams;
   }
 
@@ -191,7 +195,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   [[nodiscard]] Counters counters() const {
-    return {dataplane.counters(), monitor.silences(), stalls_, tables_, monitor.usual_stall_us()};
+    return {dataplane.counters(), monitor.silences(), stalls_, tables_, grants_kept_, monitor.usual_stall_us()};
   }
 
   const Settings settings;
@@ -230,11 +234,13 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_terms(const protocol::Terms& terms, ResourceIndex back) override {
+    // Halfway through a controller's frame, the table is that of no revision. The question will be repeated.
+    if (meanwhile_) return;
     if (!terms.is_answer) return hearsay.answer(terms, back, now_);
     if (session.is_served() || !hearsay.follow(terms, now_)) return;
     if (const GrantTable::Entry* entry = grants.find(terms.grant)) follow(*entry);
-    // What is on its way from a controller may be older.
-    if (session.current()) session.renew();
+    // The table is no longer that of its bookmark, and what is on its way from a controller may be older.
+    session.renew();
   }
 
   void follow(const GrantTable::Entry& entry) {
@@ -348,19 +354,49 @@ class Agent::Parts final : private dataplane::Listener {
     return links;
   }
 
+  void take(const protocol::Bookmark& /*which the session keeps*/) {}
+
+  void take(protocol::TablePart part) {
+    (*meanwhile_)();
+    table_parts_.push_back(std::move(part.grants));
+  }
+
+  void remove_all_but(std::span<const GrantId> kept, Micros at_us) {
+    absl::flat_hash_set<GrantId> staying(kept.begin(), kept.end());
+    for (const auto& part : table_parts_) {
+      for (const protocol::Install& install : part) staying.insert(install.holding.id);
+    }
+    for (const GrantId grant : grants.ids()) {
+      if (staying.contains(grant)) continue;
+      (*meanwhile_)();
+      remove(grant, at_us);
+    }
+  }
+
+  void keep(GrantId grant) {
+    (*meanwhile_)();
+    const GrantTable::Entry* entry = grants.find(grant);
+    require(entry != nullptr, "the table keeps a grant that never came");
+    // A source works its start out again, and repeats a report that the last controller may have lost.
+    if (grants.is_source(*entry)) follow(grants.install(*entry, now_));
+    ++grants_kept_;
+  }
+
   void take(protocol::Table table) {
     require(slice_ && clock_.known(), "the table came before the clock or the plant");
     require(is_instant(table.at_us), "the time is out of range");
     std::ranges::for_each(table.duties, check_duty);
     std::ranges::for_each(table.ended, check_end);
     table_local_ = now_.local;
-    absl::flat_hash_set<GrantId> kept;
-    for (const protocol::Install& install : table.grants) kept.insert(install.holding.id);
-    for (const GrantId grant : grants.ids()) {
-      if (!kept.contains(grant)) remove(grant, table.at_us);
-    }
+    table_parts_.push_back(std::move(table.grants));
+    remove_all_but(table.kept, table.at_us);
     use_ways(Ways::kProbes, table.probes, timers::kNewcomerGrace);
-    for (protocol::Install& install : table.grants) take(std::move(install), timers::kNewcomerGrace);
+    for (const GrantId grant : table.kept) keep(grant);
+    std::size_t sent = 0;
+    for (auto& part : std::exchange(table_parts_, {})) {
+      for (protocol::Install& install : part) take(std::move(install), timers::kNewcomerGrace);
+      sent += part.size();
+    }
     dataplane.set_duties(table, now_);
     hearsay.on_table(table.at_us);
     ++tables_;
@@ -372,7 +408,7 @@ class Agent::Parts final : private dataplane::Listener {
     table_local_ = now_.local;
     stale_until_ = -kNever;
     output_.remarks.push_back(fmt::format("Following controller {} from revision {}, with {} grants.", speaker_,
-                                          table.revision, table.grants.size()));
+                                          table.revision, sent + table.kept.size()));
   }
 
   void remove(GrantId grant, Micros at_us) {
@@ -439,8 +475,9 @@ class Agent::Parts final : private dataplane::Listener {
   Output output_;
   std::vector<protocol::AskConfirm> to_confirm_;  // when this batch of news is over
   bool has_begun_tick_ = false;                   // the next poll does the rest
-  std::uint32_t speaker_ = 0;                     // these two are of the controller's frame that is being read
+  std::uint32_t speaker_ = 0;                     // these three are of the controller's frame that is being read
   std::optional<absl::FunctionRef<void()>> meanwhile_;
+  std::vector<std::vector<protocol::Install>> table_parts_;
 
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   std::optional<protocol::Slice> slice_;                         // without the ways
@@ -454,6 +491,7 @@ class Agent::Parts final : private dataplane::Listener {
   Micros stale_until_ = -kNever;
   std::uint64_t stalls_ = 0;
   std::uint64_t tables_ = 0;
+  std::uint64_t grants_kept_ = 0;
 };
 
 Agent::Agent(Settings settings, Micros now) : parts_(std::make_unique<Parts>(std::move(settings), now)) {}
@@ -465,7 +503,7 @@ void Agent::on_controller(std::uint32_t controller, std::string_view bytes, Micr
   parts_->on_controller(controller, bytes, meanwhile);
 }
 
-std::vector<Datagram> Agent::keep_alives(Micros now) { return parts_->keep_alives(now); }
+std::vector<Datagram> Agent::poll_frames(Micros now) { return parts_->poll_frames(now); }
 
 std::uint8_t Agent::rank_of(std::uint32_t controller) const { return parts_->session.rank_of(controller); }
 
@@ -509,5 +547,15 @@ std::vector<GrantId> Agent::grants() const { return parts_->grants.ids(); }
 std::vector<Delivery> Agent::tallies(Micros now) { return parts_->dataplane.tallies(parts_->advance(now), kNever); }
 std::vector<LinkMeasurement> Agent::links(Micros now) { return parts_->monitor.measurements(parts_->advance(now)); }
 Counters Agent::counters() const { return parts_->counters(); }
+
+const protocol::HoldingView* Agent::holding(GrantId grant) const {
+  const GrantTable::Entry* entry = parts_->grants.find(grant);
+  return entry != nullptr && !entry->is_withdrawn ? &entry->holding : nullptr;
+}
+
+std::optional<Revision> Agent::revision() const {
+  const std::optional<protocol::Bookmark>& bookmark = parts_->session.bookmark();
+  return bookmark ? std::optional(bookmark->revision) : std::nullopt;
+}
 
 }  // namespace hollowmere::agent

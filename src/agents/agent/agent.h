@@ -40,7 +40,8 @@ struct Counters : dataplane::Counters {
   std::uint64_t silences = 0;
   std::uint64_t stalls = 0;
   std::uint64_t tables = 0;
-  Micros usual_stall_us = 0;  // of late
+  std::uint64_t grants_kept = 0;  // that a table did not have to bring again
+  Micros usual_stall_us = 0;      // of late
 };
 
 // A link's id, and what one of its ends measures.
@@ -54,11 +55,11 @@ class Agent {
   Agent& operator=(const Agent&) = delete;
 
   // One frame. One that makes no sense ends the connection. It may hold thousands of grants, so `meanwhile` is called
-  // before each, and may call `keep_alives`.
+  // before each, and may call `on_datagram` and `poll_frames`.
   void on_controller(
       std::uint32_t controller, std::string_view bytes, Micros now, absl::FunctionRef<void()> meanwhile = [] {});
-  // Those that are due, for a process that is too busy for a poll.
-  [[nodiscard]] std::vector<Datagram> keep_alives(Micros now);
+  // The keep-alives and frames that are due, for a process that is too busy for a whole poll.
+  [[nodiscard]] std::vector<Datagram> poll_frames(Micros now);
   // Its place in this agent's own order. Controllers that have restarted let agents in one by one, and any one of them
   // is enough to go on. So each takes those first who rank it first, and all are heard once each has taken its share.
   [[nodiscard]] std::uint8_t rank_of(std::uint32_t controller) const;
@@ -88,6 +89,8 @@ class Agent {
   // For tests and reports.
   [[nodiscard]] bool serving() const;
   [[nodiscard]] std::vector<GrantId> grants() const;  // ascending, without those that were removed
+  [[nodiscard]] const protocol::HoldingView* holding(GrantId grant) const;  // null if it was removed or withdrawn
+  [[nodiscard]] std::optional<Revision> revision() const;                   // that it could resume from
   [[nodiscard]] std::vector<Delivery> tallies(Micros now);
   [[nodiscard]] std::vector<LinkMeasurement> links(Micros now);
   [[nodiscard]] Counters counters() const;

@@ -46,6 +46,11 @@ Duration until_next_verdict(const protocol::LinkReports& links, PlantTime now) {
   return least;
 }
 
+bool may_precede_table(const protocol::ToAgent& message) {
+  return std::holds_alternative<protocol::Slice>(message) || std::holds_alternative<protocol::Contact>(message) ||
+         std::holds_alternative<protocol::TablePart>(message);
+}
+
 }  // namespace
 
 Offer Session::Line::offer(int most_missed) const {
@@ -81,6 +86,8 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
     return controller == own_;
   }
   if (controller != own_) return false;
+  // If it leaves a frame half read, its table may be for other nodes than the bookmark's digest says.
+  if (stage_ != Stage::subscribed && std::holds_alternative<protocol::Slice>(message)) bookmark_.reset();
   if (stage_ == Stage::subscribed) {
     const auto* welcome = std::get_if<protocol::Welcome>(&message);
     if (welcome == nullptr || welcome->number != subscriptions_) return false;
@@ -89,9 +96,10 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   } else if (std::holds_alternative<protocol::Table>(message)) {
     stage_ = Stage::current;
     had_table_ = true;
-  } else if (!current() && !std::holds_alternative<protocol::Slice>(message) &&
-             !std::holds_alternative<protocol::Contact>(message)) {
+  } else if (!current() && !may_precede_table(message)) {
     throw DecodeError("a change came before the table");
+  } else if (const auto* bookmark = std::get_if<protocol::Bookmark>(&message)) {
+    bookmark_ = *bookmark;
   }
   return true;
 }
@@ -117,6 +125,7 @@ void Session::failed(std::uint32_t controller, HostTime now) {
 }
 
 void Session::renew() {
+  bookmark_.reset();
   if (own_) subscribe(*own_);
 }
 
@@ -180,7 +189,7 @@ void Session::subscribe(std::uint32_t controller) {
   if (own_ && own_ != controller) tell(*own_, protocol::Unsubscribe{});
   own_ = controller;
   stage_ = Stage::subscribed;
-  tell(controller, protocol::Subscribe{++subscriptions_, had_table_});
+  tell(controller, protocol::Subscribe{++subscriptions_, had_table_, bookmark_});
 }
 
 void Session::choose(HostTime now) {

@@ -37,8 +37,9 @@ class Session {
   void confirm(std::uint32_t controller) { lines_[controller].unconfirmed = 0; }
   // A long message is coming in, and the controller's answers wait behind it.
   void note_progress(std::uint32_t controller) { lines_[controller].missed = lines_[controller].unconfirmed = 0; }
-  // Asks for the whole table again, and acts on nothing that is already on its way.
+  // Asks for the whole table again, without a bookmark, and acts on nothing that is already on its way.
   void renew();
+  [[nodiscard]] const std::optional<protocol::Bookmark>& bookmark() const { return bookmark_; }
   // While it is cut, nothing passes either way.
   void set_cut(bool cut);
 
@@ -95,6 +96,7 @@ class Session {
   Stage stage_ = Stage::subscribed;
   std::uint64_t subscriptions_ = 0;
   std::uint64_t cluster_ = 0;
+  std::optional<protocol::Bookmark> bookmark_;
   bool has_newcomer_ = false;
   bool had_table_ = false;
   bool cut_ = false;

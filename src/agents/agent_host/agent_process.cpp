@@ -71,10 +71,7 @@ class AgentProcess {
     while (!loop_.stopped()) {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
-      const bool is_read =
-          socket_.drain(now + kLongestRead, [&](std::string_view from, std::string_view bytes, Micros arrived) {
-            agent_.on_datagram(from, bytes, now, now - arrived);
-          });
+      const bool is_read = read_datagrams(now);
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
       agent::Output output = agent_.poll(now, !is_read);
@@ -95,6 +92,27 @@ class AgentProcess {
   }
 
  private:
+  // False if some are still waiting.
+  bool read_datagrams(Micros now) {
+    return socket_.drain(now + kLongestRead, [&](std::string_view from, std::string_view bytes, Micros arrived) {
+      agent_.on_datagram(from, bytes, now, now - arrived);
+    });
+  }
+
+  // A frame can hold tens of thousands of grants, so reading it takes turns with the chains' frames.
+  void hear_controller(std::uint32_t controller, std::string_view frame) {
+    // It may be asked for its counts.
+    hear_carrier(monotonic_now());
+    Micros read_since = monotonic_now();
+    agent_.on_controller(controller, frame, read_since, [&] {
+      const Micros now = monotonic_now();
+      if (now - read_since < kLongestRead) return;
+      read_datagrams(now);
+      socket_.send(agent_.poll_frames(now));
+      read_since = monotonic_now();
+    });
+  }
+
   void hear_carrier(Micros now) {
     std::optional<CarrierThread::Report> report = carrier_.take_report();
     if (!report) return;
@@ -141,12 +159,7 @@ class AgentProcess {
 
   void dial(std::uint32_t controller) {
     net::Handlers handlers;
-    handlers.on_frame = [this, controller](std::string_view frame) {
-      // It may be asked for its counts.
-      hear_carrier(monotonic_now());
-      agent_.on_controller(controller, frame, monotonic_now(),
-                           [this] { socket_.send(agent_.keep_alives(monotonic_now())); });
-    };
+    handlers.on_frame = std::bind_front(&AgentProcess::hear_controller, this, controller);
     handlers.on_progress = [this, controller] { agent_.on_controller_progress(controller); };
     handlers.on_close = std::bind_front(&AgentProcess::on_close, this, controller);
     connections_[controller] = net::connect(loop_, options_.controllers[controller], net::Channel::agent, credentials_,
@@ -163,7 +176,8 @@ class AgentProcess {
 
   std::string obey(std::string_view line) {
     const boost::json::value document = format::parse_json(line);
-    const format::Fields fields(format::Field(document), {"op", "nodes", "links", "offset_us", "loss", "delay_us", "if_crossed"});
+    const format::Fields fields(format::Field(document),
+                                {"op", "nodes", "links", "offset_us", "loss", "delay_us", "if_crossed"});
     const format::Field op = fields.get("op");
     const auto kind =
         static_cast<agent::Fault::Kind>(op.one_of({"silence", "skew", "cut", "restore", "impair", "status"}));

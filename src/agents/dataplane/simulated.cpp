@@ -256,10 +256,6 @@ void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram
   sinks_.sweep(now.plant);
 }
 
-void SimulatedDataplane::flush(const Moment& now, std::vector<Datagram>& out) {
-  for (auto& [address, channel] : fabric_.channels()) channel.flush(now.local, out);
-}
-
 void SimulatedDataplane::inject(const Fault& fault) {
   take_in();
   fabric_.inject(fault);

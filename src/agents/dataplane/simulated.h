@@ -42,8 +42,6 @@ class SimulatedDataplane : public Dataplane {
   void on_clock_step(Micros before_us, const Moment& now) override;
   void poll(const Moment& now, bool tick, std::vector<Datagram>& out) override;
 
-  // Sends what waits for the tick, and does nothing else.
-  void flush(const Moment& now, std::vector<Datagram>& out);
   // Not for a cut. Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void inject(const Fault& fault);
   // It should be polled again at once.

@@ -66,7 +66,7 @@ Setup read_setup(const Arguments& arguments) {
   setup.membership.credentials.require_safe(setup.listen);
   const auto cores = static_cast<std::uint32_t>(usable_cores());
   setup.threads = {.planners = std::min(cores / 3, 4U),
-                   .agents = std::clamp(cores / 2, std::min(cores, 2U), 8U),
+                   .agents = std::clamp(cores * 3 / 4, std::min(cores, 2U), 8U),
                    .handshakes = std::min(cores, 16U)};
   if (arguments.has("--planners")) setup.threads.planners = arguments.integer("--planners", 0, 64);
   return setup;

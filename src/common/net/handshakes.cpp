@@ -27,7 +27,7 @@ bool Handshakes::run_next() {
 
 void Handshakes::serve() {
   pthread_setname_np(pthread_self(), "handshakes");
-  set_thread_priority(Priority::lower);
+  set_thread_priority(Priority::background);  // after a restart, the ledger is being loaded meanwhile
   for (;; run_next()) {
     std::unique_lock lock(mutex_);
     ++idle_threads_;

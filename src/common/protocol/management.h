@@ -44,12 +44,22 @@ struct Heartbeat {
   TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5, cluster = 30);
 };
 
+// Ends each frame that changes an agent's table, which is then the ledger's at that revision.
+struct Bookmark {
+  Revision revision = 0;
+  std::uint64_t digest = 0;  // of its slice and the ledger's epoch; only controllers read it
+  TAGS(revision = 1, digest = 2);
+};
+
 // The answer is Rejected, or a Welcome, a Slice and a Table that is at least as new as anything committed before this
 // message, and from then on every change. So an agent never goes back, whichever controller it turns to.
 struct Subscribe {
   std::uint64_t number = 0;  // counts up
   bool had_table = false;    // since the process started
-  TAGS(number = 1, had_table = 2);
+  // Its last one. If the digest is still right, it gets no Slice, and only the grants of chains that have changed
+  // since.
+  std::optional<Bookmark> bookmark;
+  TAGS(number = 1, had_table = 2, bookmark = 3);
 };
 
 struct Unsubscribe {};
@@ -273,6 +283,13 @@ struct EndDuty {
   TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4);
 };
 
+// The first grants of the Table that follows. A large one comes in parts, so that the agent can pass frames between
+// them.
+struct TablePart {
+  std::vector<Install> grants;
+  TAGS(grants = 1);
+};
+
 // Everything that the agent should hold. Whatever else it holds ended at some unknown time before `at_us`.
 struct Table {
   std::uint64_t epoch = 0;
@@ -282,7 +299,8 @@ struct Table {
   std::vector<BeginDuty> duties;
   std::vector<EndDuty> ended;   // the recent ones whose time is known
   std::vector<WayView> probes;  // the ways that it watches even while no grant uses them
-  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7);
+  std::vector<GrantId> kept;    // further grants, which have not changed since its Bookmark
+  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7, kept = 8);
 };
 
 struct AskTallies {
@@ -293,6 +311,6 @@ struct AskTallies {
 };
 
 using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
-                             AskTallies, AskConfirm, Contact, AskVacate>;
+                             AskTallies, AskConfirm, Contact, AskVacate, TablePart, Bookmark>;
 
 }  // namespace hollowmere::protocol

@@ -81,6 +81,7 @@ class Controller::Parts final : private admission::Context {
     outages_.on_new_ledger();
     look_ahead_.on_new_ledger(*standing.ledger);
     pool.on_new_ledger(*standing.ledger);
+    feed.start_over(standing.tables());
     on_new_plant();
     admissions.on_new_ledger();
     repairs.reset(*standing.ledger);
@@ -364,6 +365,7 @@ class Controller::Parts final : private admission::Context {
     if (rare.revoked) feed.on_revoked(standing.tables(), *rare.revoked);
     if (standing.tables().plant_version != plant_version) {
       pool.on_new_plant();
+      feed.on_new_plant(standing.tables());
       on_new_plant();
     }
     return outcome;
@@ -387,7 +389,6 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_new_plant() {
-    feed.start_over(standing.tables());
     monitor.on_new_plant();
     out_.plant = standing.tables().plant;
   }

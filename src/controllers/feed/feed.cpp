@@ -20,10 +20,18 @@ namespace {
 
 // Tables cost a scan of the ledger, so agents that come together share one.
 constexpr Duration kJoinEvery = std::chrono::milliseconds(10);
-// When a controller stalls, all its agents come at once. Making all their tables in one go would stall this one too.
-constexpr std::size_t kNodesJoinedAtOnce = 1'300;
 // An agent answers each question once, and an election can lose the answer.
 constexpr Duration kAskAgainAfter = std::chrono::milliseconds(100);
+
+std::vector<NodeIndex> nodes_named(const Plant& plant, const protocol::Hello& hello) {
+  std::vector<NodeIndex> named;
+  for (const std::string& name : hello.nodes) {
+    const std::optional<NodeIndex> node = plant.find_node(name);
+    if (node && has_own_agent(plant, *node)) named.push_back(*node);
+  }
+  std::ranges::sort(named);
+  return named;
+}
 
 }  // namespace
 
@@ -68,7 +76,10 @@ void Feed::greet(SessionId id, protocol::Hello hello, ledger::ShortKey key) {
         id, fmt::format("the agent speaks version {}, and this controller {}", hello.version, protocol::kVersion));
   }
   Session& session = sessions_.emplace(id, Session{id, std::move(hello), key}).first->second;
-  look_up_nodes(session);
+  if (plant_) {
+    session.named = nodes_named(*plant_, session.hello);
+    session.hosted = hosted_by(*plant_, session.named);
+  }
   reject_if_old(session);
 }
 
@@ -98,17 +109,6 @@ std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Ta
   return nodes;
 }
 
-void Feed::look_up_nodes(Session& session) const {
-  if (!plant_) return;
-  session.named.clear();
-  for (const std::string& name : session.hello.nodes) {
-    const std::optional<NodeIndex> node = plant_->find_node(name);
-    if (node && has_own_agent(*plant_, *node)) session.named.push_back(*node);
-  }
-  std::ranges::sort(session.named);
-  session.hosted = hosted_by(*plant_, session.named);
-}
-
 void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
   session.cluster = std::exchange(heartbeat.cluster, 0);
   if (is_foreign(session)) heartbeat = {.local_us = heartbeat.local_us, .wants_ack = heartbeat.wants_ack};
@@ -120,7 +120,7 @@ void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
                           [&](NodeIndex node) { return listeners_.rival(node, session.hello).has_value(); }))
     heartbeat.links = {};
   const protocol::Ack ack = listeners_.heartbeat(session.hello.boot, heartbeat);
-  if (heartbeat.wants_ack) tell(session, ack);
+  if (heartbeat.wants_ack) tell(session, ack, true);
 }
 
 void Feed::keep(Session& session, protocol::Timings timings) const {
@@ -224,7 +224,7 @@ bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) co
          counts_.has_successor(session.hello.boot);
 }
 
-void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
+void Feed::work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
   if (std::exchange(feature_version_, ledger.tables().feature_version) != feature_version_) {
     for (auto next = sessions_.begin(); next != sessions_.end();) reject_if_old((next++)->second);
     for (const auto& [id, session] : sessions_) register_key(session, ledger.tables());
@@ -249,17 +249,35 @@ void Feed::work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
   if (returning_.awaited() && now >= next_count_) count_returning_agents(ledger.tables(), now);
   if (!old_contacts_.empty())
     orders_.emplace_back(order::SetContacts{contacts_of(ledger.tables(), std::exchange(old_contacts_, {}))});
-  if (!joining_.empty() && now >= next_join_) join(ledger, now, plant_now);
+  if (!joining_.empty() && now >= next_join_) order_tables(ledger, now, plant_now);
+  order_slices(ledger);
+}
+
+Place Feed::keep_place(const Session& session) {
+  return std::get<Place>(orders_.emplace_back(Place{session.id, ++places_}));
+}
+
+void Feed::renew_slice(Session& session) {
+  if (session.place_for_slice) return;
+  session.place_for_slice = keep_place(session);
+  old_slices_.push_back(session.id);
+}
+
+void Feed::order_slices(ledger::Ledger& ledger) {
+  std::vector<Recipient> recipients;
   for (const SessionId id : std::exchange(old_slices_, {})) {
     const auto found = sessions_.find(id);
-    if (found == sessions_.end()) continue;
+    if (found == sessions_.end() || !found->second.place_for_slice) continue;
     Session& session = found->second;
-    session.slice_is_old = false;
-    if (!session.fed) continue;
     register_key(session, ledger.tables());
     // A dead process's registration may have overtaken its successor's, which makes another when it comes back.
-    session.is_registered(ledger.tables()) ? tell(session, slice_for(ledger.tables(), session.hosted)) : close(id);
+    if (session.is_registered(ledger.tables())) {
+      recipients.push_back({*std::exchange(session.place_for_slice, std::nullopt), session.hosted});
+    } else {
+      close(id);
+    }
   }
+  if (!recipients.empty()) orders_.emplace_back(std::make_shared<const Welcome>(ledger.view(), std::move(recipients)));
 }
 
 void Feed::count_returning_agents(const ledger::Tables& tables, HostTime now) {
@@ -351,9 +369,7 @@ void Feed::ask_for_confirmations(const ledger::Ledger& ledger, PlantTime unchang
   }
 }
 
-void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
-  next_join_ = now + kJoinEvery;
-  std::size_t nodes = 0;
+std::vector<SessionId> Feed::attach_joiners(const ledger::Tables& tables) {
   std::vector<SessionId> joined;
   // The newest session of an agent wins over one that it has left behind.
   std::ranges::sort(joining_);
@@ -362,12 +378,8 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     if (found == sessions_.end()) continue;
     Session& session = found->second;
     if (!session.subscription || !session.confirmed || session.fed) continue;
-    if (!session.is_registered(ledger.tables())) {
+    if (!session.is_registered(tables)) {
       close(id);
-      continue;
-    }
-    if (nodes >= kNodesJoinedAtOnce) {
-      joining_.push_back(id);
       continue;
     }
     for (const NodeIndex node : session.hosted) {
@@ -377,21 +389,29 @@ void Feed::join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now)
     session.fed = true;
     ++subscribers_;
     orders_.emplace_back(order::Attach{id, session.hosted});
-    nodes += session.hosted.size();
     joined.push_back(id);
   }
   std::erase_if(joined, [&](SessionId id) { return !sessions_.contains(id); });
-  std::vector<Joiner> joiners;
-  for (const SessionId id : joined) {
+  return joined;
+}
+
+void Feed::order_tables(ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
+  next_join_ = now + kJoinEvery;
+  if (!making_tables_.expired()) return;
+  std::vector<Recipient> recipients;
+  for (const SessionId id : attach_joiners(ledger.tables())) {
     Session& session = sessions_.at(id);
-    const bool has_counted = std::exchange(session.subscription->had_table, true) && has_devices(session);
-    joiners.push_back({id, session.hosted, has_counted ? counts_.informed_until(session.hello.boot) : kNever});
-    tell(session, protocol::Welcome{session.subscription->number, {std::nullopt, micros(plant_now)}, cluster_});
-    tell(session, slice_for(ledger.tables(), session.hosted));
+    protocol::Subscribe& subscription = *session.subscription;
+    const bool has_counted = std::exchange(subscription.had_table, true) && has_devices(session);
+    tell(session, protocol::Welcome{subscription.number, {std::nullopt, micros(plant_now)}, cluster_});
+    recipients.push_back({keep_place(session), session.hosted, std::exchange(subscription.bookmark, std::nullopt),
+                          has_counted ? counts_.informed_until(session.hello.boot) : kNever});
     register_key(session, ledger.tables());
   }
-  if (joiners.empty()) return;
-  orders_.emplace_back(std::make_shared<const Welcome>(ledger, std::move(joiners), counts_));
+  if (recipients.empty()) return;
+  const auto welcome = std::make_shared<const Welcome>(ledger.view(), std::move(recipients), counts_);
+  making_tables_ = welcome;
+  orders_.emplace_back(welcome);
   ask_for_confirmations(ledger, plant_time(kNever));
 }
 
@@ -401,7 +421,7 @@ void Feed::on_change(ledger::StatusChange change) {
 
 void Feed::on_registered(const std::vector<NodeIndex>& nodes) {
   const auto renew = [&](Session* session) {
-    if (session != nullptr && !std::exchange(session->slice_is_old, true)) old_slices_.push_back(session->id);
+    if (session != nullptr) renew_slice(*session);
   };
   for (const NodeIndex node : hosted_by(*plant_, nodes)) {
     renew(owners_[node]);
@@ -418,18 +438,31 @@ void Feed::on_revoked(const ledger::Tables& tables, ledger::ShortKey key) {
   on_registered(nodes);
 }
 
-void Feed::start_over(const ledger::Tables& tables) {
+// A table describes the ways across passive switches, and those depend on the whole plant.
+void Feed::on_new_plant(const ledger::Tables& tables) {
+  follow_plant(tables, plant_->has_segments() || tables.plant->has_segments());
+}
+
+void Feed::follow_plant(const ledger::Tables& tables, bool renews_all_tables) {
   plant_ = tables.plant;
   std::vector<SessionId> leaving;
   for (auto& [id, session] : sessions_) {
-    stop_feeding(session);
-    look_up_nodes(session);
+    session.named = nodes_named(*plant_, session.hello);
+    if (std::vector<NodeIndex> hosted = hosted_by(*plant_, session.named);
+        renews_all_tables || hosted != session.hosted) {
+      stop_feeding(session);
+      session.hosted = std::move(hosted);
+    }
+    if (session.fed) {
+      renew_slice(session);
+      continue;
+    }
     if (!session.subscription || !session.confirmed) continue;
     // Its address must be registered again. It may be dead and replaced by now, so it has to ask for that itself.
     (session.is_registered(tables) ? joining_ : leaving).push_back(id);
   }
   for (const SessionId id : leaving) close(id);
-  owners_.assign(plant_->nodes().size(), nullptr);
+  owners_.resize(plant_->nodes().size());
   orders_.emplace_back(plant_);
   old_contacts_.resize(plant_->has_segments() ? plant_->nodes().size() : 0);
   std::iota(old_contacts_.begin(), old_contacts_.end(), 0);
@@ -448,7 +481,8 @@ bool Feed::has_devices(const Session& session) const {
 }
 
 void Feed::reject(SessionId id, std::string why, bool starts_afresh) {
-  orders_.emplace_back(order::Tell{id, encode(protocol::ToAgent(protocol::Rejected{std::move(why), starts_afresh}))});
+  orders_.emplace_back(
+      order::Tell{id, encode(protocol::ToAgent(protocol::Rejected{std::move(why), starts_afresh})), true});
   close(id);
 }
 
@@ -463,12 +497,13 @@ void Feed::close(SessionId id) {
 void Feed::stop_feeding(Session& session) {
   if (!std::exchange(session.fed, false)) return;
   for (const NodeIndex node : session.hosted) owners_[node] = nullptr;
+  session.place_for_slice.reset();
   --subscribers_;
   orders_.emplace_back(order::Detach{session.id});
 }
 
-void Feed::tell(const Session& session, const protocol::ToAgent& message) {
-  orders_.emplace_back(order::Tell{session.id, encode(message)});
+void Feed::tell(const Session& session, const protocol::ToAgent& message, bool overtakes) {
+  orders_.emplace_back(order::Tell{session.id, encode(message), overtakes});
 }
 
 }  // namespace hollowmere::feed

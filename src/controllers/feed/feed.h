@@ -44,13 +44,15 @@ class Feed {
   void on_change(ledger::StatusChange change);
   void on_registered(const std::vector<NodeIndex>& nodes);
   void on_revoked(const ledger::Tables& tables, ledger::ShortKey key);
-  // The plant has changed, or a snapshot has skipped revisions: every subscriber gets a new table.
-  void start_over(const ledger::Tables& tables);
+  // A snapshot has skipped revisions: every subscriber gets a new table.
+  void start_over(const ledger::Tables& tables) { follow_plant(tables, true); }
+  // Those whose slice has changed get the new one, and those who have other nodes now get a new table too.
+  void on_new_plant(const ledger::Tables& tables);
   // Query 0 goes only to agents that have devices.
   void ask_tallies(const protocol::AskTallies& ask);
 
-  // Proposes agents' addresses and reports, and makes tables. Call it only while the controller serves.
-  void work(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
+  // Proposes agents' addresses and reports, and orders tables. Call it only while the controller serves.
+  void work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
   [[nodiscard]] Orders take_orders() { return std::exchange(orders_, {}); }
   // When there is something to do that no event will announce.
   [[nodiscard]] HostTime next_work() const { return joining_.empty() ? host_time(kNever) : next_join_; }
@@ -74,7 +76,7 @@ class Feed {
     std::optional<protocol::Subscribe> subscription;
     bool confirmed = false;  // this ledger has all that was committed before the subscription, and its address
     bool fed = false;        // it has its table, and gets every change
-    bool slice_is_old = false;
+    std::optional<Place> place_for_slice;  // that has yet to be ordered
     std::optional<PlantTime> waits_since;  // for a rival to fall silent
     protocol::TimingsPtr timings;
     std::uint64_t cluster = 0;  // of its last heartbeat
@@ -94,7 +96,6 @@ class Feed {
 
   void greet(SessionId id, protocol::Hello hello, ledger::ShortKey key);
   void reject_if_old(const Session& session);
-  void look_up_nodes(Session& session) const;
   void hear(Session& session, protocol::Heartbeat heartbeat);
   void keep(Session& session, protocol::Timings timings) const;
   void subscribe(Session& session, const protocol::Subscribe& subscription);
@@ -117,13 +118,19 @@ class Feed {
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
   bool is_common(const Grant& grant, Start& start, PlantTime now);
   void count_returning_agents(const ledger::Tables& tables, HostTime now);
-  void join(const ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
+  void follow_plant(const ledger::Tables& tables, bool renews_all_tables);
+  // The subscribers that are waiting for a table, and get every change from now on.
+  std::vector<SessionId> attach_joiners(const ledger::Tables& tables);
+  void order_tables(ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
+  void renew_slice(Session& session);
+  void order_slices(ledger::Ledger& ledger);
+  Place keep_place(const Session& session);
   [[nodiscard]] bool has_devices(const Session& session) const;
   void stop_feeding(Session& session);
   void reject(SessionId id, std::string why, bool starts_afresh = false);
   void close(SessionId id);
 
-  void tell(const Session& session, const protocol::ToAgent& message);
+  void tell(const Session& session, const protocol::ToAgent& message, bool overtakes = false);
 
   ledger::CommandLog& log_;
   const delivery::Store& counts_;
@@ -141,6 +148,8 @@ class Feed {
   std::vector<SessionId> joining_;
   std::vector<SessionId> old_slices_;
   std::vector<NodeIndex> old_contacts_;  // the outlets may have an outdated address for these
+  std::uint64_t places_ = 0;
+  std::weak_ptr<const Welcome> making_tables_;  // lasts until they are made
   HostTime next_join_ = kLongAgo;
   HostTime next_ask_ = kLongAgo;  // for confirmations
   ReturningAgents returning_;

@@ -37,20 +37,31 @@ Ends followers_of(const Plant& plant, const Holding& holding) {
 
 }  // namespace
 
+std::vector<WelcomePtr> take_welcomes(Orders& orders) {
+  std::vector<WelcomePtr> welcomes;
+  for (const Order& order : orders) {
+    if (const auto* welcome = std::get_if<WelcomePtr>(&order)) welcomes.push_back(*welcome);
+  }
+  std::erase_if(orders, [](const Order& order) { return std::holds_alternative<WelcomePtr>(order); });
+  return welcomes;
+}
+
 void Outlet::take(std::span<const Order> orders, HostTime now) {
   const Overloaded obey{[&](const ledger::StatusChange& change) { on_change(change, now); },
-                        [&](const order::Tell& tell) {
-                          if (Session* session = find(tell.session)) outgoing(*session) += tell.messages;
+                        [&](const order::Tell& order) { tell(order); },
+                        [&](const Place& place) {
+                          if (Session* session = find(place.session)) session->waiting.emplace_back(place.number, "");
                         },
+                        [&](const BriefingPtr& briefing) { fill(*briefing); },
                         [&](const order::Attach& order) { attach(order); },
                         [&](const order::Detach& order) { detach(order.session); },
                         [&](const order::Close& order) { close(order.session); },
-                        [&](const std::shared_ptr<const Welcome>& order) { welcome(*order); },
+                        [&](const WelcomePtr& welcome) { welcome->brief([&](const Briefing& one) { fill(one); }); },
                         [&](const order::SetContacts& order) { set_contacts(order); },
                         [&](const PlantPtr& plant) {
                           contacts_ = {};
                           plant_ = plant;
-                          owners_.assign(plant->nodes().size(), nullptr);
+                          owners_.resize(plant->nodes().size());
                         }};
   for (const Order& order : orders) std::visit(obey, order);
 }
@@ -72,6 +83,9 @@ void Outlet::detach(SessionId id) {
   Session* session = find(id);
   if (session == nullptr) return;
   for (const NodeIndex node : std::exchange(session->nodes, {})) owners_[node] = nullptr;
+  session->waiting.clear();
+  session->bookmark = {};
+  session->owes_bookmark = false;
   contacts_.forget(id);
 }
 
@@ -83,9 +97,27 @@ void Outlet::close(SessionId id) {
   sessions_.erase(id);
 }
 
-void Outlet::welcome(const Welcome& welcome) {
-  for (const auto& [id, table] : welcome.tables([&](SessionId id) { return find(id) != nullptr; }, contacts_))
-    outgoing(*find(id)) += table;
+void Outlet::tell(const order::Tell& tell) {
+  Session* session = find(tell.session);
+  if (session == nullptr) return;
+  (tell.overtakes || session->waiting.empty() ? outgoing(*session) : session->end_of_line()) += tell.messages;
+}
+
+void Outlet::fill(const Briefing& briefing) {
+  const auto found = sessions_.find(briefing.place.session);
+  if (found == sessions_.end()) return;
+  Session& session = found->second;
+  // It may have been detached meanwhile.
+  if (session.waiting.empty() || session.waiting.front().first != briefing.place.number) return;
+  if (std::exchange(session.bookmark.digest, briefing.bookmark.digest) != briefing.bookmark.digest) {
+    session.out += briefing.slice;
+    session.owes_bookmark = true;
+  }
+  session.bookmark.revision = std::max(session.bookmark.revision, briefing.bookmark.revision);
+  for (const NodeIndex node : briefing.far_ends) contacts_.introduce(node, session.id, session.out);
+  session.out.append(briefing.table).append(session.waiting.front().second);
+  session.waiting.erase(session.waiting.begin());
+  if (!session.out.empty() || (session.owes_bookmark && session.waiting.empty())) outgoing(session);
 }
 
 void Outlet::set_contacts(const order::SetContacts& order) {
@@ -115,7 +147,11 @@ void Outlet::tell_hosts(std::span<const NodeIndex> nodes, Make make, std::option
   message_.clear();
   Encoder(message_).put(protocol::ToAgent(make()));
   for (Session* session : told) {
-    (hold == Duration::zero() ? outgoing(*session) : session->out) += message_;
+    session->end_of_line() += message_;
+    session->bookmark.revision = revision_;
+    session->owes_bookmark = true;
+    if (!session->waiting.empty()) continue;
+    if (hold == Duration::zero()) outgoing(*session);
     if (hold > Duration::zero() && !session->held_until)
       held_.emplace_back(session->held_until.emplace(now + *hold), session->id);
   }
@@ -124,6 +160,7 @@ void Outlet::tell_hosts(std::span<const NodeIndex> nodes, Make make, std::option
 void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
   const ChainPtr& before = change.before;
   const Chain& after = *change.after;
+  revision_ = after.revision;
   const bool rescue = after.state == State::displaced;
   const bool was_out = before && before->state == State::displaced;
   const Duration usual_hold = std::max(least_hold_, Duration(flood_.hold(subscribers_, micros(now))));
@@ -202,6 +239,8 @@ Outlet::Output Outlet::take_output(HostTime now) {
 void Outlet::release(Session& session) {
   session.unsent = false;
   session.held_until.reset();
+  if (session.waiting.empty() && std::exchange(session.owes_bookmark, false))
+    Encoder(session.out).put(protocol::ToAgent(session.bookmark));
   out_.frames.emplace_back(session.id, std::exchange(session.out, {}));
 }
 

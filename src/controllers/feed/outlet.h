@@ -23,6 +23,7 @@ namespace order {
 struct Tell {
   SessionId session = 0;
   std::string messages;
+  bool overtakes = false;  // it has nothing to do with the table, so it waits for no Briefing
 };
 // From here on it gets the changes that concern these nodes.
 struct Attach {
@@ -41,10 +42,13 @@ struct SetContacts {
 };
 }  // namespace order
 
-// A plant comes only while no session is attached.
+// A Place is filled by a later Briefing. The shell should take each Welcome out, and have another thread turn it into
+// those, in order. An outlet that gets one does that by itself.
 using Order = std::variant<ledger::StatusChange, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
-                           std::shared_ptr<const Welcome>, order::SetContacts>;
+                           order::SetContacts, Place, WelcomePtr, BriefingPtr>;
 using Orders = std::vector<Order>;
+
+std::vector<WelcomePtr> take_welcomes(Orders& orders);
 
 // Turns the ledger's changes into each subscriber's messages, and decides when they leave. It reads no ledger and gives
 // the feed no answer, so it can run on the thread that has the sockets.
@@ -72,6 +76,12 @@ class Outlet {
     bool unsent = false;           // it is listed for the next output
     std::optional<HostTime> held_until;
     std::string out;
+    // The numbers of the places that are not filled yet, each with the messages that follow it.
+    std::vector<std::pair<std::uint64_t, std::string>> waiting;
+    protocol::Bookmark bookmark;  // that holds once nothing is waiting
+    bool owes_bookmark = false;
+
+    std::string& end_of_line() { return waiting.empty() ? out : waiting.back().second; }
   };
 
   // Null if another outlet serves it.
@@ -79,7 +89,8 @@ class Outlet {
   void attach(const order::Attach& attach);
   void detach(SessionId id);
   void close(SessionId id);
-  void welcome(const Welcome& welcome);
+  void tell(const order::Tell& tell);
+  void fill(const Briefing& briefing);
   void set_contacts(const order::SetContacts& order);
   // Gives the two ends of each segment each other's address.
   void introduce_ends(const Grant& grant);
@@ -99,6 +110,7 @@ class Outlet {
   std::size_t subscribers_ = 0;   // of all outlets
   std::vector<SessionId> unsent_;
   std::deque<std::pair<HostTime, SessionId>> held_;  // some may have been released since
+  Revision revision_ = 0;                            // of the change that is being told
   FloodGauge flood_;
   Contacts contacts_;
   Output out_;

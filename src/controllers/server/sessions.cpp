@@ -20,6 +20,8 @@ constexpr std::size_t kMostUnreadBytes = 128 << 20;
 constexpr std::size_t kLeastThreads = 2;
 constexpr std::size_t kAgentsForAnotherThread = 1'000;
 
+constexpr std::size_t kBriefingsAtOnce = 64;
+
 // The counts of 100,000 ended graphs with eight sinks and the longest ids take a quarter of this.
 constexpr std::size_t kLongestReport = 1 << 30;
 
@@ -38,6 +40,14 @@ std::optional<std::string> trespass(const net::Identity& agent, std::string_view
   } catch (const DecodeError& error) {
     return fmt::format("a message is malformed: {}", error.what());
   }
+  return std::nullopt;
+}
+
+// Nothing if every outlet needs it.
+std::optional<SessionId> only_session_of(const feed::Order& order) {
+  if (const auto* tell = std::get_if<feed::order::Tell>(&order)) return tell->session;
+  if (const auto* place = std::get_if<feed::Place>(&order)) return place->session;
+  if (const auto* briefing = std::get_if<feed::BriefingPtr>(&order)) return (*briefing)->place.session;
   return std::nullopt;
 }
 
@@ -61,13 +71,7 @@ class Sessions::Shard {
     if (!cuts_.agents()) {
       for (const SessionId session : std::exchange(broken_, {})) end(session);
     }
-    if (arrivals_.empty()) return micros(outlet_.next_due());
-    consumer_.post([this, arrivals = std::exchange(arrivals_, {})] {
-      for (const Arrival& arrival : arrivals) {
-        on_arrival_(arrival);
-        if (arrival.frame) unread_bytes_ -= arrival.frame->size();
-      }
-    });
+    if (!arrivals_.empty()) pass_on_arrivals();
     return micros(outlet_.next_due());
   }
 
@@ -79,6 +83,15 @@ class Sessions::Shard {
   std::atomic<bool> has_been_used = false;
 
  private:
+  void pass_on_arrivals() {
+    consumer_.post([this, arrivals = std::exchange(arrivals_, {})] {
+      for (const Arrival& arrival : arrivals) {
+        on_arrival_(arrival);
+        if (arrival.frame) unread_bytes_ -= arrival.frame->size();
+      }
+    });
+  }
+
   void send(const feed::Outlet::Output& output) {
     for (const auto& [session, frame] : output.frames) {
       const auto found = connections_.find(session);
@@ -134,11 +147,13 @@ Sessions::Sessions(std::size_t threads, std::size_t handshake_threads, const Cut
 Sessions::~Sessions() { stop(); }
 
 void Sessions::start(const OnFatal& on_fatal) {
+  tables_.start("tables", on_fatal);
   for (const auto& shard : shards_) shard->thread.start("agents", on_fatal, [&shard] { return shard->round(); });
 }
 
 void Sessions::stop() {
   handshakes_.stop();
+  tables_.stop();
   for (const auto& shard : shards_) shard->thread.stop();
 }
 
@@ -155,15 +170,30 @@ net::Route Sessions::route() {
   return {&shard.thread.loop(), {.whole_bytes = kLongestReport}, std::move(adopt), &handshakes_};
 }
 
+void Sessions::make(const feed::Welcome& welcome) {
+  feed::Orders briefings;
+  welcome.brief([&](feed::Briefing briefing) {
+    briefings.emplace_back(std::make_shared<const feed::Briefing>(std::move(briefing)));
+    if (briefings.size() == kBriefingsAtOnce) post(std::exchange(briefings, {}));
+  });
+  post(std::move(briefings));
+}
+
 void Sessions::send(feed::Orders orders) {
+  std::vector<feed::WelcomePtr> welcomes = feed::take_welcomes(orders);
+  post(std::move(orders));  // first, since they keep the places for the briefings
+  for (feed::WelcomePtr& welcome : welcomes) tables_.post([this, welcome = std::move(welcome)] { make(*welcome); });
+}
+
+void Sessions::post(feed::Orders orders) {
   if (orders.empty()) return;
   const auto shared = std::make_shared<const feed::Orders>(std::move(orders));
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = *shards_[index];
     const auto concerns_it = [&](const feed::Order& order) {
       if (std::holds_alternative<ledger::StatusChange>(order)) return shard.has_been_used.load();
-      const auto* tell = std::get_if<feed::order::Tell>(&order);
-      return tell == nullptr || tell->session % shards_.size() == index;
+      const std::optional<SessionId> session = only_session_of(order);
+      return !session || *session % shards_.size() == index;
     };
     if (std::ranges::any_of(*shared, concerns_it)) shard.thread.post([&shard, shared] { shard.take(*shared); });
   }

@@ -40,8 +40,12 @@ class Sessions {
  private:
   class Shard;
 
+  void post(feed::Orders orders);
+  void make(const feed::Welcome& welcome);
+
   std::vector<std::unique_ptr<Shard>> shards_;
   net::Handshakes handshakes_;
+  LoopThread tables_;
   std::atomic<controller::SessionId> sessions_begun_ = 0;
 };
 
