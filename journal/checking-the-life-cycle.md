@@ -132,3 +132,5 @@ The tests of K10, K11, K15 and K39 allow 0.4 s, so the manual now says that inst
 - `controllers_tell_one_history` demanded equal histories at one revision. But a follower adds the gaps that the leader could not measure a minute after the outage, with no revision, and once that fell between two reads.
   The rule now lets a later read gain a measurement, and nothing else. `test_checker_history` plants six other differences.
 - Under ThreadSanitizer the ballast forced no snapshot within 40 s. The first answer was to drop that demand for sanitized builds, which a second reader, a model, rejected as weaker. The run now sends ballast until there is one.
+
+A later run showed a third. A retire that made a changeover's retire final took two revisions, both with its message, and the checker held its `If-Match` against the second alone. It now takes two such revisions with one stamp as one.

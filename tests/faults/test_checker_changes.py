@@ -93,6 +93,16 @@ class OpenChange(ScriptedTest):
             self.go_back(A)
             self.assert_finds(*["changes_are_whole"] * (not is_asked))
 
+    def test_the_condition_of_a_retire_is_not_made_stale_by_its_own_first_revision(self):
+        for message, rules in [("own", []), ("other", ["calls_are_linearizable"])]:
+            self.setUp()
+            self.open_change(NEW_A, retires=[B])
+            since, stamp = self.script.time + 0.5, {"at": "1970-01-01T00:00:10.000Z", "message": "own"}
+            self.script.tell(B, "retired", [], change_id=CHANGE, changed=stamp | {"message": message})
+            status = self.script.tell(B, "retired", [], changed=stamp)
+            self.script.call("DELETE", "/v1/chains/b", 200, status, since=since, if_match=CHANGE)
+            self.assert_finds(*rules)
+
     def test_a_retire_that_an_abort_takes_back(self):
         self.open_change(NEW_A, retires=[B])
         self.script.call("DELETE", "/v1/chains/b", 200, self.script.latest["b"])

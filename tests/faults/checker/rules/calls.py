@@ -225,6 +225,10 @@ def _retires_have_a_cause(history, timeline):
             expected = change.operation.if_match
             # It may also have made final what an open changeover could still have taken back.
             made_final = [shown] * any(not share.spec for share in history.shares.ended_at.get(shown, []))
+            # That can take two revisions in a row, which then have one stamp.
+            stamp, before = change.accepted[0].get("changed"), history.events.get(shown - 1, {})
+            if made_final and stamp and (before.get("id"), before.get("changed")) == (chain_id, stamp):
+                made_final = [shown - 1, shown]
             if expected not in (None, shown) and not any(
                     history.revision_before(one) == expected for one in revisions + made_final if one <= shown):
                 yield Violation("linearizable", f"{change} was accepted, although its If-Match was stale")
