@@ -39,7 +39,7 @@ A handshake costs a controller 2.9 to 3.2 ms. So three controllers of 8 cores ne
 **Backoff** applies only to an agent that has another controller. A roll call ends when nobody has answered for 300 ms, so an agent with none that paused for longer would be taken
 for absent. It needs none either: the storm came from being dropped, and a line with no limit drops nobody before 8 s.
 
-**A wrong guess.** The threads first ran at niceness 3. After a restart of all controllers they then competed with loading the ledger, and the first decision came after 4.3 s. They now run at 10.
+**A wrong guess.** The threads first ran at niceness 3. After a restart of all controllers they then competed with loading the ledger, and the first decision came after 4.3 s. They now run at 10, which has not been measured yet.
 
 ## Readiness
 

@@ -12,8 +12,8 @@ The end of this page tells what has become of K26, K27, K30 and K31 since.
 | K35 | Injected skews of 500 and of 5 µs were both noticed within 1.5 s, in two runs of two. `Measurement.ASkewOfAFewMicrosecondsIsFoundHoweverSlowTheHostsAre` holds that. | It no longer shows. Two hosts' real clocks can still differ unseen by a link's round trip. |
 | K26 | With one follower stopped, and the other running for 1 ms in each 700, the repair waits until one recovers. It has a test. | Every commit needs that follower, and a verdict, a repair and a start are three in a row. Only acting before a commit would be quicker, and that breaks the promise of one order. |
 | K1, K2 | Two runs in a network namespace with an MTU of 1,500 and a 2.5 s pause of the leader, on 8 cores of a busy machine, with no slow disk. With 60 agents, 4,000 changes a second and 400 Mbit/s there was one election and no false alarm. With 150 agents, 8,000 changes and 300 Mbit/s there was still one election, but 354 links were falsely accused, and the median wait was 20 s. No chain was revoked. | K1 did not show, so there was nothing to trace. The second run looks like K2, but whether the link or the processors were short is not known. No fix was tried. A test would take a minute and starve those beside it. |
-| K23, K24 | Their tests are in `tests/agent/busy_agent_test.cpp`. | No fix was tried. |
-| K25 | `Verdicts.K25…` in `health_test` lets the other agents in over 2.5 s, with no real handshakes. A dead node whose witness is heard from the start fails only after the last of them. | No verdict is final during the roll call, so that no chain is revoked while its other places are only unheard. No fix was tried. |
+| K23, K24 | Their tests are in `tests/agent/busy_agent_test.cpp`. | No fix was tried for K23. K24 is [mended](../many-agents.md#tables). |
+| K25 | `Verdicts.K25…` in `health_test` lets the other agents in over 2.5 s, with no real handshakes. A dead node whose witness is heard from the start fails only after the last of them. | No verdict is final during the roll call, so that no chain is revoked while its other places are only unheard. [The line is now faster](../many-agents.md#handshakes), but that rule stands. |
 | K49 | `tests/known/test_open_networks.py` has 200 watchers on a link of 2 Mbit/s. The second put took over 2 s in three runs of three. With `pfifo_fast` on the same link, all five puts were in time. | A controller does not know its link's speed. No fix was tried. |
 | K46 | `OpenUpgrades` in `agent_test` shows the wait and the misses. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |
 
