@@ -34,6 +34,9 @@ All others were dropped, and dialled again at once.
 | A controller's memory, with no chain | 710 MiB | 315 MiB |
 | With 75,000 chains | 1,575 MiB | 1,045 MiB |
 
+With 13,100 agents, all 39,300 connections now come, but **the aim of 10 s was missed**: all had one after 13 s, and a table after 37 s. The host's load was 45, and the rig up to 332 ms late.
+Loading the chains then did not end within the minute that was left of that run.
+
 A handshake costs a controller 2.9 to 3.2 ms. So three controllers of 8 cores need at least 1.9 s to give 15,000 agents their first connection, and **K25 stays open** at that size.
 
 **Backoff** applies only to an agent that has another controller. A roll call ends when nobody has answered for 300 ms, so an agent with none that paused for longer would be taken
