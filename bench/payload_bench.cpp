@@ -83,12 +83,12 @@ class Bare {
 struct End final : carrier::Host {
   explicit End(Buffer bytes) : memory(std::move(bytes)) { socket.open(keys, contact); }
 
-  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-              std::span<const std::byte> payload) override {
+  void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+            std::span<const std::byte> payload) override {
     socket.send(to, route, head, payload);
     has_sent = true;
-    return 0;  // nothing is paced here
   }
+  Micros flush() override { return 0; }  // nothing is paced here
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return memory; }
   void call(const attachment::Program& /*program*/, attachment::Turn turn) override {
     answers.done.push_back({.tag = turn.tag, .output = memory});

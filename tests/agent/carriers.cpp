@@ -51,8 +51,8 @@ class Carriers::Machine final : public carrier::Host {
     std::ranges::copy(report.run_times, std::back_inserter(all_.reported.run_times));
   }
 
-  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-              std::span<const std::byte> payload) override {
+  void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+            std::span<const std::byte> payload) override {
     all_.sent.push_back({address_, to, Decoder(head).get<carrier::ParcelHead>(), payload.size(), all_.rig_.plant_time(),
                          route, head.size()});
     std::string parcel(head);
@@ -60,8 +60,8 @@ class Carriers::Machine final : public carrier::Host {
     for (const Micros delay_us : all_.delays(all_.sent.back()))
       all_.machine_of(all_.rig_.at(std::stoi(to)))
           .parcels.emplace(all_.rig_.now() + delay_us, std::pair(address_, parcel));
-    return all_.rig_.now();
   }
+  Micros flush() override { return all_.rig_.now(); }
 
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
 

@@ -22,8 +22,9 @@ std::vector<Burst> bursts_of(const SegmentPace& pace, int count, const auto& sta
   std::vector<Burst> bursts;
   for (Micros now = kSecond; std::ssize(bursts) < count; now = pacer.wake_at(pace, now) + stall()) {
     const std::int64_t bytes = pacer.packets_allowed(pace, now) * pace.full_packet;
+    pacer.charge(pace, bytes, now);
     bursts.push_back({now += stall(), bytes});
-    pacer.charge(pace, bytes, now += stall());
+    pacer.settle(pace, bytes, now += stall());
   }
   return bursts;
 }

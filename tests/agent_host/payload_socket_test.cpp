@@ -183,6 +183,19 @@ TEST_F(Payloads, ThatAreMarkedNeverWaitForRoom) {
   EXPECT_EQ(near->socket.next_poll(monotonic_now()), kNever);
 }
 
+TEST_F(Payloads, ThatAreReservedShareAWriteAndComeOutOneByOne) {
+  route = {.dscp = 46, .is_reserved = true};
+  const std::size_t full = carrier::body_bytes(route.mtu) - net::kSealBytes;
+  std::vector<std::string> sent;
+  for (char letter = '0'; letter <= 'z'; ++letter)
+    near->socket.send(far->contact, route, sent.emplace_back(letter == '5' ? 100 : full, letter), {});
+  near->socket.flush();
+  std::vector<std::string> read;
+  for (int reads = 0; reads < 10; ++reads)
+    far->socket.read([&](auto /*from*/, std::string_view bytes, auto /*waited*/) { read.emplace_back(bytes); });
+  EXPECT_TRUE(read == sent);
+}
+
 TEST_F(Payloads, TakeTheAddressesTheMarkAndThePacketSizeOfTheirRoute) {
   shell("for host in 1 2 3; do ip address add 10.9.0.$host dev lo; done");
   const Descriptor tap(socket(AF_INET, SOCK_DGRAM, 0));

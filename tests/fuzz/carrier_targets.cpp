@@ -13,11 +13,11 @@ namespace {
 using attachment::Buffer;
 
 struct Programs final : carrier::Host {
-  Micros send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
-              std::span<const std::byte> payload) override {
+  void send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
+            std::span<const std::byte> payload) override {
     CHECK(payload.size() <= carrier::kMostParcelPayload);
-    return 0;
   }
+  Micros flush() override { return 0; }
   Buffer buffer_for(const attachment::Program& /*program*/, std::size_t size) override { return Buffer(size); }
   void call(const attachment::Program& /*program*/, attachment::Turn turn) override {
     answers.done.push_back({.tag = turn.tag, .output = Buffer(turn.output_bytes)});

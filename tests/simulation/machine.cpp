@@ -62,11 +62,10 @@ void Machine::crash(const Program& program, Micros at) {
 
 carrier::Report Machine::take_report() { return std::exchange(core_.report(), {.counters = core_.report().counters}); }
 
-Micros Machine::send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-                     std::span<const std::byte> payload) {
+void Machine::send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+                   std::span<const std::byte> payload) {
   if (on_sent) on_sent({Decoder(head).get<carrier::ParcelHead>(), route, head.size(), payload.size(), process_.now()});
   send_(to, std::string(head).append(reinterpret_cast<const char*>(payload.data()), payload.size()));
-  return process_.now();
 }
 
 std::size_t Machine::ready(const Program& program) const {

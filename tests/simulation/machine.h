@@ -49,8 +49,9 @@ class Machine final : private carrier::Host {
     attachment::Done done;
   };
 
-  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-              std::span<const std::byte> payload) override;
+  Micros flush() override { return process_.now(); }
+  void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+            std::span<const std::byte> payload) override;
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override;
   void call(const attachment::Program& program, attachment::Turn turn) override;
   void deliver(const attachment::Program& sink, attachment::Result result) override;

@@ -90,6 +90,7 @@ class Runner final : private carrier::Host {
         carrier_.on_programs(programs_->poll(host_time(now)), now);
       carrier_.on_programs(std::exchange(unanswered_, {}), now);
       for (Micros at = monotonic_now(); carrier_.step(at) && at < now + kLongestStretch;) at = monotonic_now();
+      carrier_.flush();
       exchange_mail();
       // One at a time, so that a large table holds up no frame.
       if (!orders_.empty()) obey_next();
@@ -167,9 +168,12 @@ class Runner final : private carrier::Host {
     orders_.pop_front();
   }
 
-  Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-              std::span<const std::byte> payload) override {
+  void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+            std::span<const std::byte> payload) override {
     socket_.send(to, route, head, payload);
+  }
+  Micros flush() override {
+    socket_.flush();
     return monotonic_now();
   }
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {

@@ -84,6 +84,13 @@ struct PayloadSocket::Neighbour {
   std::size_t backlog_bytes = 0;
 };
 
+struct PayloadSocket::Write {
+  std::string address;
+  net::DatagramRoute route;
+  std::string packets;
+  std::uint64_t parcels = 0;
+};
+
 struct PayloadSocket::Open {
   Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host)
       : sealer(keys, contact, net::Purpose::payloads),
@@ -95,6 +102,8 @@ struct PayloadSocket::Open {
   net::DatagramSender sender;
   FloodGuard guard;
   absl::flat_hash_map<std::string, Neighbour> neighbours;
+  std::vector<Write> writes;  // they keep their memory, so only the first few are in use
+  std::size_t writes_in_use = 0;
   Micros retry_at = kNever;
   carrier::Reassembly reassembly;
   carrier::Reassembly side_reassembly;  // so that a flood's unfinished parcels push out no others
@@ -147,6 +156,7 @@ void PayloadSocket::send(const std::string& to, const net::DatagramRoute& route,
   const std::array parts{head, std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size())};
   const auto sealed = std::span(open.sealed).first(open.sealer.seal(*far.peer, parts, open.sealed));
   const std::string_view packets(open.cut.data(), carrier::cut_into_packets(sealed, route.mtu, open.cut));
+  if (route.is_reserved) return gather(far.address, route, packets);
   const Micros now = monotonic_now();
   const bool may_wait = route.dscp == 0;
   if (may_wait) send_backlog(far, now);
@@ -159,6 +169,35 @@ void PayloadSocket::send(const std::string& to, const net::DatagramRoute& route,
   far.backlog.push_back({std::string(packets.substr(packets.size() - *left)), route, now});
   far.backlog_bytes += *left;
   open.retry_at = std::min(open.retry_at, now + kRetryAfter);
+}
+
+void PayloadSocket::gather(const std::string& address, const net::DatagramRoute& route, std::string_view packets) {
+  std::vector<Write>& writes = open_->writes;
+  std::size_t index = 0;
+  while (index < open_->writes_in_use && (writes[index].route != route || writes[index].address != address)) ++index;
+  if (index == open_->writes_in_use) {
+    writes.resize(std::max(writes.size(), ++open_->writes_in_use));
+    writes[index].address = address;
+    writes[index].route = route;
+  }
+  Write& write = writes[index];
+  if (write.packets.size() + packets.size() > carrier::kMostCutBytes) finish(write);
+  write.packets += packets;
+  ++write.parcels;
+  if (packets.size() % carrier::datagram_bytes(route.mtu) != 0) finish(write);
+}
+
+void PayloadSocket::finish(Write& write) {
+  if (write.parcels == 0) return;
+  if (open_->sender.send_cut(write.address, write.route, write.packets, carrier::datagram_bytes(write.route.mtu),
+                             monotonic_now()) != 0U)
+    unsent_ += write.parcels;
+  write.packets.clear();
+  write.parcels = 0;
+}
+
+void PayloadSocket::flush() {
+  for (Write& write : std::span(open_->writes).first(std::exchange(open_->writes_in_use, 0))) finish(write);
 }
 
 void PayloadSocket::send_backlog(Neighbour& to, Micros now) {

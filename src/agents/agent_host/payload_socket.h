@@ -35,7 +35,9 @@ class PayloadSocket {
   // instead, since it would leave in a burst with those behind it.
   void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
             std::span<const std::byte> payload);
-  // Sends what has waited. These times are the host's monotonic clock.
+  // Reserved parcels of full packets wait for this, and those for one way are then one write.
+  void flush();
+  // Sends what has waited for room. These times are the host's monotonic clock.
   void poll(Micros now);
   [[nodiscard]] Micros next_poll(Micros now) const;
   // A second one that is worth a read during a flood (agent_host/flood_guard.h), or -1.
@@ -53,7 +55,10 @@ class PayloadSocket {
  private:
   struct Open;
   struct Neighbour;
+  struct Write;
 
+  void gather(const std::string& address, const net::DatagramRoute& route, std::string_view packets);
+  void finish(Write& write);
   void send_backlog(Neighbour& to, Micros now);
   void read_from(int socket, Take take);
   // Adds to `bytes`, and returns whether more may be waiting.

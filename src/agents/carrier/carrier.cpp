@@ -211,8 +211,12 @@ bool Carrier::step(Micros now) {
   auto task = tasks_.extract(tasks_.begin());
   report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, now_.plant - task.key());
   shedder_.note_lateness(Shedder::timers, now_.plant - task.key(), now);
+  if (const auto* depart = std::get_if<Depart>(&task.mapped()); depart == nullptr || depart->sent == 0) flush();
   std::visit([this](auto& held) { run(std::move(held)); }, task.mapped());
-  if (tasks_.empty() || tasks_.begin()->first > now_.plant) calls_.start_batches(now_);
+  if (tasks_.empty() || tasks_.begin()->first > now_.plant) {
+    flush();
+    calls_.start_batches(now_);
+  }
   take_answers();
   return true;
 }

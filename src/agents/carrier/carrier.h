@@ -52,6 +52,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
 
   // Does one thing whose time has come, so that the caller can read the clock again. False if there is none.
   bool step(Micros now);
+  // Paced parcels that are due together leave together. Call this if other work comes before `step` has returned false.
+  void flush() { pacers_.flush(); }
   [[nodiscard]] Micros next_step() const;
 
   // The caller takes what it holds, and leaves the counters.
@@ -170,7 +172,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Inbox inbox_{host_};
   Calls calls_{host_, report_};
   Outlets outlets_{host_, fabric_, report_};
-  Pacers pacers_;
+  Pacers pacers_{host_};
   Shedder shedder_{report_};
   Micros overflow_us_ = -kNever;  // the plant time of the last
   // By grant and hop: the local time until which the agent at the far end wants no frames.

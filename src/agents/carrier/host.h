@@ -13,10 +13,12 @@ namespace hollowmere::carrier {
 // What the carrier needs of the world. No call waits, or calls back.
 class Host {
  public:
-  // One parcel for a neighbour, named as in the Slice. It may be lost, or overtaken. Returns the host's clock, read
-  // after the parcel has left.
-  virtual Micros send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-                      std::span<const std::byte> payload) = 0;
+  // One parcel for a neighbour, named as in the Slice. It may be lost, or overtaken.
+  virtual void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+                    std::span<const std::byte> payload) = 0;
+  // Reserved parcels may wait for this, so that those for one way are one write. Returns the host's clock, read after
+  // all parcels have left.
+  virtual Micros flush() = 0;
 
   // These are Attachments' calls of the same names.
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;

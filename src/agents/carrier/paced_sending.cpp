@@ -36,7 +36,9 @@ void Carrier::send_paced(Flow& flow, Depart task) {
   const dataplane::Port& way = *flow.legs[frame.hop].port;
   if (way.channel == nullptr || pacers_.is_taken_from(flow, frame)) return;
   const SegmentPace pace = pace_of(flow.legs[frame.hop]);
-  auto& [pacer, unfinished_us, claims] = pacers_.of(flow, frame.hop);
+  Pacers::Shared& shared = pacers_.of(flow, frame.hop);
+  auto& [pacer, unfinished_us, claims, is_unsettled] = shared;
+  if (is_unsettled) flush();
   ParcelHead& head = task.head;
   if (std::exchange(task.sent, 1) == 0) {
     fill_head(flow, task);
@@ -55,10 +57,10 @@ void Carrier::send_paced(Flow& flow, Depart task) {
     const bool is_marked = may_mark(flow, way);
     const std::size_t room = packets * body_bytes(fabric_.packets().mtu) - kSealOverheadBytes;
     const std::size_t count = write_head(way, head, is_marked, bytes.size() - head.offset, room);
-    const Micros sent_local =
-        host_.send(way.channel->address(), route_of(way, is_marked ? Class::reserved : Class::ordinary), head_,
-                   bytes.subspan(head.offset, count));
-    pacer.charge(pace, parcel_wire_bytes(head_.size() + count, fabric_.packets().mtu), sent_local);
+
+    host_.send(way.channel->address(), route_of(way, is_marked ? Class::reserved : Class::ordinary), head_,
+               bytes.subspan(head.offset, count));
+    pacers_.charge(shared, pace, parcel_wire_bytes(head_.size() + count, fabric_.packets().mtu), now_.local);
     head.offset += count;
     unfinished_us = -kNever;
     if (head.offset == bytes.size()) return;

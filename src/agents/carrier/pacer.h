@@ -29,9 +29,13 @@ class Pacer {
     const std::int64_t spare_ns = (now + pace.window_us) * 1'000 - std::max(next_ns_, now * 1'000);
     return spare_ns < 0 ? 0 : 1 + spare_ns / pace.nanos_for(pace.full_packet);
   }
-  // `now` is read after they have left. So a stall between the check and the sending holds up the next ones too.
   void charge(const SegmentPace& pace, std::int64_t wire_bytes, Micros now) {
     next_ns_ = std::max(next_ns_, now * 1'000) + pace.nanos_for(wire_bytes);
+  }
+  // Call it again for those bytes, with the clock read after they have left, and before any more are allowed. So a
+  // stall between the check and the sending holds up the next packets too.
+  void settle(const SegmentPace& pace, std::int64_t wire_bytes, Micros now) {
+    next_ns_ = std::max(next_ns_, now * 1'000 + pace.nanos_for(wire_bytes));
   }
 
   // The earliest time at which a packet may leave, after so many more bytes have.

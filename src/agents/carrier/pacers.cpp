@@ -9,6 +9,26 @@ Pacers::Shared& Pacers::of(const Flow& flow, std::uint32_t hop) {
   return pacers_[{flow.grant().chain, sender, flow.places[hop + 1].message, flow.grant().hops[hop].pacer}];
 }
 
+void Pacers::charge(Shared& shared, const SegmentPace& pace, std::int64_t wire_bytes, Micros now_local) {
+  constexpr std::int64_t kEnoughForAWrite = 32'000;  // sealing more would hold up the first for too much of its window
+  shared.pacer.charge(pace, wire_bytes, now_local);
+  shared.is_unsettled = true;
+  unsettled_.push_back({&shared, pace, wire_bytes});
+  unsettled_bytes_ += wire_bytes;
+  if (unsettled_bytes_ >= kEnoughForAWrite) flush();
+}
+
+void Pacers::flush() {
+  if (unsettled_.empty()) return;
+  const Micros sent_local = host_.flush();
+  for (const auto& [shared, pace, wire_bytes] : unsettled_) {
+    shared->pacer.settle(pace, wire_bytes, sent_local);
+    shared->is_unsettled = false;
+  }
+  unsettled_.clear();
+  unsettled_bytes_ = 0;
+}
+
 void Pacers::claim(const Flow& flow, const protocol::Frame& frame, const Moment& now) {
   if (flow.siblings->flows.size() == 1) return;
   auto& claims = of(flow, frame.hop).claims;
@@ -25,6 +45,7 @@ bool Pacers::is_taken_from(const Flow& flow, const protocol::Frame& frame) {
 }
 
 void Pacers::sweep(const Moment& now) {
+  flush();
   // After a faulty host's clock has stepped back, they would wait until it had caught up.
   if (now.local < swept_local_) pacers_.clear();
   if (now.local >= swept_local_ && now.local < swept_local_ + kSecond) return;

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 #include <tuple>
+#include <vector>
 
+#include "carrier/host.h"
 #include "carrier/message.h"
 #include "carrier/pacer.h"
 
@@ -25,10 +27,18 @@ class Pacers {
     Pacer pacer;
     Micros unfinished_us = -kNever;  // the release of the message that it is in the middle of
     absl::InlinedVector<Claim, 2> claims;
+    bool is_unsettled = false;  // its last parcel may still be waiting in the host
   };
 
-  // Of a paced hop that leaves here. Valid until the next call.
+  explicit Pacers(Host& host) : host_(host) {}
+
+  // Of a paced hop that leaves here. Valid until the next sweep.
   Shared& of(const Flow& flow, std::uint32_t hop);
+
+  // The host has been given a parcel of that pacer.
+  void charge(Shared& shared, const SegmentPace& pace, std::int64_t wire_bytes, Micros now_local);
+  // Has the host send what it holds, and tells the pacers when that was. Call it before any other work.
+  void flush();
 
   // Two grants may have the same instance for one pacer, but for different ways. Then the newer grant has the pacer:
   // it is the other's fallback or its successor. Each frame names its hop.
@@ -39,7 +49,16 @@ class Pacers {
   void sweep(const Moment& now);
 
  private:
-  absl::flat_hash_map<std::tuple<ChainKey, NodeIndex, hollowmere::Message, std::uint16_t>, Shared> pacers_;
+  struct Charge {
+    Shared* shared = nullptr;
+    SegmentPace pace;
+    std::int64_t wire_bytes = 0;
+  };
+
+  Host& host_;
+  std::vector<Charge> unsettled_;
+  std::int64_t unsettled_bytes_ = 0;
+  absl::node_hash_map<std::tuple<ChainKey, NodeIndex, hollowmere::Message, std::uint16_t>, Shared> pacers_;
   Micros swept_local_ = -kNever;
 };
 

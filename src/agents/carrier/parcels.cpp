@@ -128,14 +128,15 @@ net::DatagramRoute Carrier::route_of(const Port& port, Class kind) const {
 // The payload follows the head as a string would, after its length.
 std::size_t Carrier::write_head(const Port& port, ParcelHead head, bool is_counted, std::size_t bytes,
                                 std::size_t room) {
-  constexpr std::size_t kMostLengthBytes = 3;
   head.link = port.name;
   Traffic* traffic = is_counted ? &note_use({port.out, true}) : nullptr;
   if (traffic != nullptr) head.number = ++traffic->parcels_sent;
   head_.clear();
   Encoder encoder(head_);
   encoder.put(head);
-  bytes = std::min({bytes, kMostParcelPayload, room - head_.size() - kMostLengthBytes});
+  // It fills the room to the byte, since only full packets can be followed by others in one write.
+  const std::size_t length_bytes = room - head_.size() - 2 < 1 << 14 ? 2 : 3;
+  bytes = std::min({bytes, kMostParcelPayload, room - head_.size() - length_bytes});
   encoder.put(bytes);
   CHECK(head_.size() <= kMostParcelHead);
   if (traffic != nullptr) traffic->last_bytes = bytes;
