@@ -18,4 +18,23 @@ admits one such camera by default, and the refusal of the second names the field
 do not say how large their messages are, so that is bounded by their least budget on a link. They add that load, but are never themselves said not to fit. We ran 0.4.0
 with three such cameras on one server, stopped it, and started this release. All three stayed, a fourth was refused until `carry_mbps` was raised, and lowering it again was refused.
 
-**Not done.** The limit is for a node, so an agent that serves several nodes has the sum of theirs. An agent that falls behind does not yet shed whole frames.
+**Not done.** The limit is for a node, so an agent that serves several nodes has the sum of theirs.
+
+## An agent that falls behind anyway
+
+We declared 100,000 Mbit/s for the server and gave it ten such cameras, with priorities from 9 down to 0. All processes shared six cores of a busy machine. Each row is one run.
+
+| Rule | Links called `degraded` | On time, from the highest priority down |
+|---|---|---|
+| None | All ten | 99%, 87%, 20%, 3%, and the rest under 1%; all misses were `lost` |
+| Own overflows are excused, and chains are shed after a loss while the thread is over 75% busy | None | 99%, 92%, 72%, 35%, 11%, and so on. Almost nothing was shed. |
+| Shed after three losses whose lateness built up while the thread was at work | None | 99.7%, 98.8%, 98.6%, and the rest shed most of the time |
+| The same, but no chain is tried again before a higher one of its size | None | 100%, 99.7%, and the rest shed; all but one miss were `late` |
+
+**The wrong guess** was that overload shows as a busy thread. The cameras' pictures come close together, so the thread falls behind in each period and is idle for the rest. A stall of the host also loses frames, and shedding would not help there.
+The two differ in how the lateness grows: little by little, or at once.
+
+**Who drops.** The receiver could discard parcels itself, but reading and opening them is most of their cost. So it asks the sender to pass on only the news.
+
+**What is left.** Each failed trial of a shed chain costs the others a frame or so, which is why the pauses grow. A frame whose last parcel overflows still counts as `lost`. Only the agent's log names the overloaded node, not `status`.
+With the default limit, one of twelve cameras was admitted, and 999 of its 1,000 frames were on time.

@@ -3,6 +3,22 @@
 **The problem.** The proof for ordinary switches holds only if no port gets more marked bytes than are booked. A sender can break that by bursting, by marking what nobody has booked, or by
 going on with a grant that the ledger has given to another.
 
+## What pacing costs
+
+A send window of 250 µs allows a stream of 20 Mbit/s one packet at a time, where a cable's parcel has 44. `bench/paced_streams.py` has a server take in streams and send each on, over loopback, with packets of 1,500 bytes.
+These are single runs of 6 s on six cores of a busy machine. Each cell is the share of a core that the server's carrier took.
+
+| Streams, and Mbit/s of each | Wake-ups on a common grid, and a write for each parcel | With one write for each way, too |
+|---|---|---|
+| 50 of 20 | 93%, and 677 of 3,047 frames late | 68%, and none late |
+| 10 of 100 | 78% | 62% |
+| 2 of 500 | 51% | 54% |
+| 4 of 1,000 | 81% | 71%, and 16 of 248 late or lost |
+
+In the first two rows up to 1.3% of the frames also overran in their Python programs. We had guessed that a shared write would not be worth its code, but the first row is within the default `carry_mbps`.
+It needs the pacer in two steps, since the clock must be read after the write. Much of what is left is waking 8,000 times a second, which a longer `send_window_us` should cut.
+**Not measured:** real cards, and a server whose slow streams each go to another host, where no write can be shared.
+
 ## What is not a message
 
 A message's booking has no byte to spare: a small one may get a rate of exactly one packet in a period. But the carrier also sends news of dropped frames, the names of copies and test parcels.

@@ -43,7 +43,9 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
   if (mix.has(Feature::attached) && mix.has(Feature::broken_model)) programs.start_broken_models(*plant_);
 }
 
-Agents::Host& Agents::host_of(NodeIndex node) { return *std::ranges::find(hosts_, plant_->home(node), &Host::node); }
+Agents::Host& Agents::host_of(NodeIndex node) {
+  return *std::ranges::find(hosts_, possible_hosts(*plant_, plant_->home(node)).front(), &Host::node);
+}
 
 void Agents::start(Host& host) {
   if (host.process.up()) return;
