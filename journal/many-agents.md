@@ -35,7 +35,8 @@ All others were dropped, and dialled again at once.
 | With 75,000 chains | 1,575 MiB | 1,045 MiB |
 
 With 13,100 agents, all 39,300 connections now come, but **the aim of 10 s was missed**: all had one after 13 s, and a table after 37 s. The host's load was 45, and the rig up to 332 ms late.
-Loading the chains then did not end within the minute that was left of that run.
+Loading the chains then did not end within the minute that was left of that run. In a second run, at a load of 103, there were 22,210 connections after 30 s.
+Each controller then got about three cores, and its `agents` threads took most of that from the handshakes. Neither run tells the product's limit from the host's.
 
 A handshake costs a controller 2.9 to 3.2 ms. So three controllers of 8 cores need at least 1.9 s to give 15,000 agents their first connection, and **K25 stays open** at that size.
 
