@@ -274,6 +274,7 @@ def main() -> None:
             if result:
                 print(json.dumps(line, separators=(",", ":")), flush=True)
     finally:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # a second one would leave processes running
         site.stop()
 
 
