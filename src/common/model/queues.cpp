@@ -188,6 +188,11 @@ Queues::Fill Queues::fill(ResourceIndex port) const {
   return found == ports_.end() ? Fill{} : with_surroundings(port, found->second.fill);
 }
 
+bool Queues::has_input(ResourceIndex port, ResourceIndex link) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() && std::ranges::count(found->second.inputs, link, &Input::link) > 0;
+}
+
 Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const {
   const auto found = ports_.find(more.port);
   const Fill before = found == ports_.end() ? Fill{} : found->second.fill;

@@ -72,6 +72,8 @@ class Queues {
   [[nodiscard]] Queues excerpt(std::span<const PortDraw> draws) const;
 
   [[nodiscard]] Fill fill(ResourceIndex port) const;
+  // Whether any of the port's draws come in over that link.
+  [[nodiscard]] bool has_input(ResourceIndex port, ResourceIndex link) const;
   // As it would be with `more`, in the place of `less`. That is a booked draw on the same port and input, or empty.
   [[nodiscard]] Fill fill_with(const PortDraw& more, const PortDraw& less) const;
   // The first limit that the port would pass, if any.

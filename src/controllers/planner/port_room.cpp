@@ -20,17 +20,22 @@ struct Forecast {
 };
 constexpr Forecast kBusyCard{0.5, 40};
 constexpr Forecast kBusyPort{0.8, 100};
-// A port that is used by large chains has room for few, and beside each of those only a few small ones are expected.
+// A port that is used by large chains has room for few, and beside each of those hardly a small one is expected.
 constexpr double kFewestFrames = 4;
-constexpr double kFramesForALikeChain = 3;
-// An allowance becomes memory in the next switch, so it is bounded by the time that this can buffer.
+constexpr double kFramesForALikeChain = 1;
+// An allowance becomes memory in the next switch, so it is bounded by the time that this can buffer. But a port
+// that was too short for bursts which have grown already would be closed at less than this load.
 constexpr double kMostDrainTimes = 1.3;
+constexpr double kLeastLoad = 0.6;
 // No port comes after the last one of a segment, so its allowance costs only time.
 constexpr double kLastPortUs = 3'000;
 // Of the memory of a port at the first switch, which must take the bursts of several cards.
 constexpr double kCardShareOfPort = 0.45;
 constexpr double kFramesOfHeadroom = 12;  // however small the memory is
 constexpr double kRecovery = 1.125;
+// Bursts that come over one cable come one after another, so a port with few inputs needs less memory. A sender
+// therefore keeps to the trunks of its switch that it uses already, unless others are cheaper by this price.
+constexpr float kNewInputPrice = 0.2F;
 
 }  // namespace
 
@@ -135,6 +140,7 @@ Micros PortRoom::wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill)
   const double busy_us = busy.load * lag_us + frames * frame_us;
   double us = std::max(busy_us, kLastPortUs);
   if (to.passive) us = std::clamp(kMostDrainTimes * drain_us_[plant_.to(draw.port)], frames * frame_us, busy_us);
+  if (to.passive && from.passive) us = std::max(us, kLeastLoad * lag_us);
   if (to.passive && !from.passive) us = std::min(us, kCardShareOfPort * to_drain(to));
   // A move, a standby and a fork send the message again.
   us = std::max(us, std::min(2 * share, 1.0) * lag_us + kFramesOfHeadroom * frame_us);
@@ -194,7 +200,11 @@ float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t
   };
   const float used = std::max({share(fill.stay_us, fill.allowed_us), share(fill.memory_bytes, port_buffer_bytes(node)),
                                share(fill.switch_memory_bytes, node.buffer_bytes)});
-  return used * used * used / (1.05F - used) * static_cast<float>(bytes) / bookings_.typical_bytes(bytes);
+  const bool is_first_trunk =
+      draw.input != kOwnFrames && plant_.from(draw.input) == draw.sender && plant_.is_passive(plant_.to(link));
+  const float price = used * used * used / (1.05F - used) +
+                      (is_first_trunk && !queues_->has_input(link, draw.input) ? kNewInputPrice : 0);
+  return price * static_cast<float>(bytes) / bookings_.typical_bytes(bytes);
 }
 
 // The last frame's own time is part of its stay in the queues.

@@ -17,7 +17,7 @@ constexpr double kShareForQueues = 0.5;
 constexpr double kShareBesideWaits = 0.85;
 // Where time is short, a port's headroom is in proportion to its present queue and this much more. Ports that lead
 // away from the edge nodes mostly carry small results, and get less.
-constexpr Micros kIdlePortUs = 100;
+constexpr Micros kIdlePortUs = 30;
 constexpr double kWayBackWeight = 0.3;
 
 }  // namespace
