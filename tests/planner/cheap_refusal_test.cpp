@@ -78,5 +78,56 @@ TEST_F(LargeRing, ASinkWhoseLinkIsFullIsACheapNo) {
   expect_a_cheap_no(spec);
 }
 
+// Seven nodes of one lane, each of which is busy for the first half of the period.
+class HalfFullNodes : public testing::Test {
+ protected:
+  HalfFullNodes() {
+    for (const NodeIndex edge : cell.edges) {
+      const Hop job{node_resource(edge), {{0, 10, 1}}};
+      busy.push_back(std::make_shared<const Grant>(Grant{0, workshop::kTiming.cycle_us, {job}}));
+      desk.planner.book(busy.back());
+    }
+  }
+
+  // The planner renews its allowance before it searches, so one that is whole afterwards has not been used.
+  void expect_a_no_without_a_search(const Spec& spec, const GrantPtr& twin = nullptr) {
+    GrantSearch& search = desk.planner.search();
+    desk.refuse(spec, {.twin = twin, .explain = false});
+    const std::int64_t left = search.effort().left();
+    search.allow_effort(spec, spec.standby ? 2 : 1);
+    EXPECT_EQ(left, search.effort().left());
+  }
+
+  workshop::Cell cell{7};
+  Desk desk{cell.sketch.plant()};
+  std::vector<GrantPtr> busy;
+};
+
+TEST_F(HalfFullNodes, AGraphWithMoreJobsThanGapsIsRefusedByCounting) {
+  const auto with_views = [&](std::size_t count) {
+    Spec spec = chain(cell.camera, cell.plc, 40'000, std::vector<std::int32_t>(count, 600));
+    Stage join{.wcet_us = 100};
+    for (Stage& view : spec.stages) {
+      view.from = {sent_by(cell.camera)};
+      join.from.push_back(made_by(join.from.size()));
+    }
+    spec.stages.push_back(join);
+    return spec;
+  };
+  expect_a_no_without_a_search(with_views(8));
+  desk.admit(with_views(7));
+}
+
+TEST_F(HalfFullNodes, AStandbyWhoseGapsAllComeTooLateIsRefusedByCounting) {
+  Spec spec = chain(cell.camera, cell.plc, 1'400, {600});
+  std::tie(spec.id, spec.release_us, spec.standby) = std::tuple("pair", 0, true);
+  desk.planner.release(*busy[0]);
+  expect_a_no_without_a_search(spec);
+  const GrantPtr first = desk.admit(spec, {.alone = true}).front();
+  expect_a_no_without_a_search(spec, first);
+  desk.planner.release(*busy[1]);
+  desk.admit(spec, {.twin = first, .explain = false});
+}
+
 }  // namespace
 }  // namespace hollowmere::planner

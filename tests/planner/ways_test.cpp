@@ -6,6 +6,7 @@
 #include <set>
 
 #include "analysis/survival.h"
+#include "model/protection.h"
 #include "planner/desk.h"
 
 namespace hollowmere::workshop {
@@ -134,6 +135,41 @@ TEST(Ways, ADeadlineThatOnlyABlockedTrunkCouldMeetIsImpossible) {
   const Refusal refusal = Desk(std::make_shared<const Plant>(layout)).refuse(spec);
   EXPECT_EQ(refusal.reason, Reason::impossible);
   EXPECT_GT(refusal.best_deadline_us, 2'000);
+}
+
+// The last keep-alive may be anywhere on the way when a part fails, and it passes other queues than the frames do.
+TEST(Ways, AFailureIsKnownAfterTheWholeWayBackWhateverTheQueuesOnTheWayThere) {
+  Sketch sketch;
+  Spec spec = chain(sketch.device(), sketch.device(), 10'000, {100});
+  spec.protection = Protection::edge;
+  const NodeIndex hub = sketch.passive_switch();
+  for (const NodeIndex end : {spec.source, spec.sink, sketch.edge(), sketch.edge()})
+    sketch.link(end, hub, 12'500, kNoJitter, 500);
+  const std::vector<GrantPtr> grants = Desk(sketch.plant()).admit(spec);
+  for (const Hop& hop : std::span(grants[0]->hops).first(3)) {
+    const SwitchOver times = switch_over(*sketch.plant(), *grants[0], *grants[1], part_of(hop.resource));
+    EXPECT_EQ(times.detection_us, 14'000 + 2 * 500 + 4'000);
+  }
+}
+
+TEST(Ways, ASenderKeepsToOneOfTwoTrunksSoThatEachHasFewInputs) {
+  Sketch sketch;
+  const std::array switches{sketch.passive_switch(), sketch.passive_switch()};
+  const std::array cameras{sketch.device(), sketch.device()};
+  const NodeIndex plc = sketch.device();
+  sketch.link(plc, switches[1], 125'000);
+  for (const NodeIndex camera : cameras) {
+    sketch.link(camera, switches[0], 12'500);
+    sketch.link(switches[0], switches[1], 12'500);
+  }
+  Desk desk(sketch.plant());
+  std::set<std::pair<std::uint32_t, std::uint32_t>> inputs;
+  for (const std::size_t camera : {0, 1, 1, 1, 0, 0}) {
+    Spec spec = chain(cameras[camera], plc, 10'000);
+    spec.bytes = 10'000;
+    inputs.emplace(camera, desk.admit(spec).front()->hops[1].resource);
+  }
+  EXPECT_EQ(inputs.size(), 2);
 }
 
 }  // namespace

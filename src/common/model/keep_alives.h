@@ -14,6 +14,9 @@ namespace hollowmere {
 inline std::int32_t keep_alive_dscp(const PacketFormat& packets) { return (packets.dscp / 8 - 1) * 8; }
 inline std::int32_t keep_alive_pcp(const PacketFormat& packets) { return packets.pcp - 1; }
 
+// A protected chain's gap allows for so long in the queues of a way, for a keep-alive or for the notice of a failure.
+inline constexpr Micros kKeepAliveQueueing = 4 * kMillisecond;
+
 // The bytes on the wire that are booked in each tick for each segment between two agents, in both directions.
 inline constexpr std::int64_t kKeepAliveBytesInATick = 400;
 // Reserved frames and those keep-alives together may take so much of a link's speed. The rest is for the probes of

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "base/sorted.h"
+#include "model/keep_alives.h"
+#include "model/passive.h"
 #include "model/segment.h"
 #include "model/timers.h"
 #include "model/walk.h"
@@ -20,9 +22,15 @@ bool touches(const Plant& plant, const Hop& hop, PartIndex part) {
          node_part(plant.to(hop.resource)) == part;
 }
 
-Micros delay_on(const Plant& plant, const WalkedHop& hop) {
-  if (hop.is_job()) return 0;
-  return hop.hop->is_paced() ? travel_us(plant, *hop.hop) : plant.links()[index_of_resource(hop.resource)].delay_us;
+// The time that a keep-alive or a notice takes back across a hop. A sender hears only that a segment is silent as a
+// whole, so its first hop has the time of all its links. The queues on the way there say nothing of those on the way
+// back.
+Micros delay_back_on(const Plant& plant, const Grant& grant, const WalkedHop& hop) {
+  if (hop.is_job() || hop.hop->pacing == Pacing::onward) return 0;
+  if (!hop.hop->is_paced()) return plant.links()[index_of_resource(hop.resource)].delay_us;
+  Micros us = kKeepAliveQueueing + plant.timing().clock_error_us;
+  for (const Hop& link : segment_at(grant.hops, hop.index).hops) us += longest_crossing_us(plant, link.resource);
+  return us;
 }
 
 // A fallback's segment that takes over its twin's pacer at another time of the period may find that pacer still busy,
@@ -169,8 +177,8 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
       here = {std::max(here.left_us, earlier.left_us), std::max(here.notice_us, earlier.notice_us),
               here.is_hit || earlier.is_hit};
     }
-    const Micros delay_us = delay_on(plant, hop);
-    if (hop.hop->is_paced()) here.left_us += delay_us;
+    const Micros delay_us = delay_back_on(plant, twin, hop);
+    if (hop.hop->is_paced()) here.left_us += travel_us(plant, *hop.hop);
     // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive,
     // from which the time to notice is counted.
     if (touches(plant, *hop.hop, part)) {

@@ -209,6 +209,8 @@ class Diagnosis {
       refusal.message =
           fmt::format("no path leads from {} to {}{}", plant_.nodes()[spec_.source].id, plant_.nodes()[spec_.sink].id,
                       spec_.stages.empty() ? "" : " through nodes that may run its stages");
+      if (plant_.has_segments() && spec_.source == spec_.sink && spec_.stages.empty())
+        refusal.message += "; a passive switch sends no frame back to its sender";
     }
     return refusal;
   }

@@ -12,8 +12,9 @@ void find_gaps(std::span<const std::int32_t> free, Gaps& gaps) {
   };
   gaps.resize(0);
   const auto period = static_cast<std::int32_t>(free.size());
-  const auto lowest = static_cast<std::int32_t>(std::ranges::min_element(free) - free.begin());
-  const std::int32_t whole_lanes = free[lowest];
+  std::int32_t whole_lanes = INT32_MAX;  // min_element takes several times as long
+  for (const std::int32_t lanes : free) whole_lanes = std::min(whole_lanes, lanes);
+  const auto lowest = static_cast<std::int32_t>(std::ranges::find(free, whole_lanes) - free.begin());
   absl::InlinedVector<Rise, 16> open;
   std::int32_t level = whole_lanes;
   for (std::int32_t slot = lowest + 1; slot <= lowest + period; ++slot) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "analysis/proof.h"
+#include "planner/own_slots.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -270,6 +271,10 @@ bool is_needed(const Branch& branch, const Remnant& remnant) {
   return branch.join ? remnant.has({*branch.join, message}) : std::ranges::count(remnant.sinks, branch.sink) > 0;
 }
 
+bool needs_all_its_jobs(const Spec& spec) {
+  return sinks_of(spec).size() == 1 && std::ranges::none_of(spec.stages, &Stage::min_inputs);
+}
+
 // What a search has given up so far.
 struct Losses {
   std::vector<NodeIndex> ends;
@@ -325,6 +330,7 @@ bool Mending::allows(const Remnant& remnant) const {
 }
 
 SearchResult find_graph(GrantSearch& search, const Spec& spec, SearchFilter filter) {
+  if (!filter.empty && needs_all_its_jobs(spec) && lacks_lanes_beside_others(search, spec, 1)) return {.routed = true};
   const Mending whole;
   if (filter.mending == nullptr) filter.mending = &whole;
   const Mending& mending = *filter.mending;

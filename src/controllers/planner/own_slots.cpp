@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "planner/graph_search.h"
+#include "planner/lane_count.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -61,6 +62,12 @@ OwnSlotsFreed::OwnSlotsFreed(Bookings& bookings, const Spec& spec, std::optional
 
 OwnSlotsFreed::~OwnSlotsFreed() {
   for (const GrantPtr& grant : freed_) bookings_.book(grant);
+}
+
+bool lacks_lanes_beside_others(GrantSearch& search, const Spec& spec, int copies) {
+  if (!has_too_few_lanes(search.topology(), search.bookings(), search.marks(), spec, copies)) return false;
+  const OwnSlotsFreed freed(search.bookings(), spec, std::nullopt);
+  return has_too_few_lanes(search.topology(), search.bookings(), search.marks(), spec, copies);
 }
 
 SearchResult find_beside_own(GrantSearch& search, const Spec& spec, SearchFilter filter) {

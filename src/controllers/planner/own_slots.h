@@ -26,4 +26,7 @@ class OwnSlotsFreed {
 // GrantSearch::find, which also uses the slots of the chain's own grants.
 SearchResult find_beside_own(GrantSearch& search, const Spec& spec, SearchFilter filter);
 
+// Whether counting shows that so many copies of its jobs cannot fit, even in the slots that the chain holds already.
+bool lacks_lanes_beside_others(GrantSearch& search, const Spec& spec, int copies);
+
 }  // namespace hollowmere::planner

@@ -2,17 +2,13 @@
 
 #include <algorithm>
 
+#include "planner/lane_count.h"
+
 namespace hollowmere::planner {
 namespace {
 
 // A region around the sink with more nodes than this is left to the search.
 constexpr std::size_t kLargestIsland = 512;
-
-// Whether each place that has room for `longer` would do for `stage` too, and take at least as much.
-bool competes_with(const Stage& stage, const Stage& longer) {
-  return longer.needs == stage.needs && longer.on == stage.on && longer.wcet_us >= stage.wcet_us &&
-         longer.wcet_us_on == stage.wcet_us_on;
-}
 
 }  // namespace
 

@@ -217,6 +217,14 @@ Refusal refuse_to_share(GrantSearch& search, const Spec& spec, PartIndex part, D
 }
 
 Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, SearchFilter filter, Detail detail) {
+  if (detail == Detail::none && is_line(spec)) {
+    Spec in_phase = spec;
+    in_phase.release_us = twin.release_us;
+    const Marking banned(search.marks(),
+                         only(parts_of(search.plant(), twin.hops), std::bind_front(is_edge, std::cref(search.plant()))),
+                         kBanned);
+    if (lacks_lanes_beside_others(search, in_phase, 1)) return diagnose(search, spec, {}, detail);
+  }
   const std::optional<Parts> shared = Overlap(search, spec).least_with(parts_of(search.plant(), twin.hops));
   if (!shared || search.effort().spent()) return no_second_node(search);
   const Pairing pairing = find_second(search, spec, twin, *shared, filter);
@@ -228,6 +236,8 @@ Plan plan_standby(GrantSearch& search, const Spec& spec, const Grant& twin, Sear
 // other. Then the next one penalizes what had to be shared, or else the nodes and so the phase for which there was no
 // room.
 Plan plan_pair(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
+  if (detail == Detail::none && is_line(spec) && lacks_lanes_beside_others(search, spec, 2))
+    return diagnose(search, spec, {}, detail);
   Overlap overlap(search, spec);
   std::optional<Pairing> best;
   Parts penalized;
