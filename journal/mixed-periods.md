@@ -95,3 +95,9 @@ its own small case still failed then showed the extra tick. The bound runs after
 
 A fallback can now start late by a part of a period, which saves one cycle of the gap, and a chain with a survival time tries the same slots on a spare node first.
 The second step took `rings` 1 to 6 from 7,539 to 7,549.
+
+## Refusals that counting can give
+
+A graph with eight jobs and seven gaps, and a standby whose gaps all come too late, were refused only after every node and order had been tried. `planner/lane_count` now counts the places first.
+`schedule` took 182 and 163 ms of processor time for those two small cases, and takes 12 and 13, of which about 9 pass before the failure. Counting only after a first pass of the search left the second at 61,
+since a pair tries eight first grants. At first a standby's count asked for two places, which was wrong while its twin's node is being drained.

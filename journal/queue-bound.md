@@ -67,3 +67,18 @@ port (3,838 to 3,868), and refusing chains that would lower a port's limit.
 With 128 kB the busiest cell's uplink runs out of memory. Much of each burst there is the sender's window: a `send_window_us` of 100 holds 3,752, and one of 0 holds 4,044,
 which would both meet the aim. We left the default at 250, since we have not shown that an agent paces more exactly.
 Counting whole frames as a staircase might gain a fifth, by our estimate. Its sums do not add up segment by segment, so we did not build it.
+
+## A second round, with pinned paths
+
+These are seeds 1 to 3 again. "Four buildings" has the 4,370 chains of four buildings of `campus` 1. [Figures](../docs/figures.md#on-passive-switches) has the results on new seeds.
+
+| Step, by itself | Result | Kept |
+|---|---|---|
+| A sender keeps to the trunk that it uses already, so that each port has few inputs | 128 kB: from 3,160, 3,445 and 3,302 to 3,384, 3,677 and 3,444 | Yes |
+| A trunk's allowance is at least 0.4 of the lag so far (0.6 kept) | Four buildings: from 4,001 held to 4,119. Their uplinks had been closed at a third to a half of their rate. | Yes |
+| Where time is short, an idle port gets less headroom | `rings` 1 to 3: 20 more of 3,584 | Yes |
+| A large chain forecasts a third as many frames | `rings`: about 2% more. But it took the steelworks with 512 kB from 4,520 to 3,861 on seed 101, where a large chain came first. Our own three seeds had not shown that. | No |
+| A forecast of each port's load from the devices behind it | `rings` gained 0.5%, and `rooms` lost 0.3% | No |
+| A burst grows in its sender's card only while it waits behind other ports' frames | 128 kB: 2% by itself, but 0.5% beside the first step. It would have been one more rule in the proof. | No |
+
+Counting whole frames still looks like the way to 80% with 128 kB. It needs a pacer that charges a short last frame in full, and sums that do not add up segment by segment.

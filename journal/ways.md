@@ -80,3 +80,8 @@ that linger after their last grant, would have needed bookings too.
 
 So they go in a class below reserved frames and above all else. To the queues' proof they are then foreign frames of lower priority, which it counts already. Only their rate is booked, and 5% of each link stays free, so that
 a spell of reserved frames ends. The price is a third class in each switch, and that no proof bounds a keep-alive's delay.
+
+## The gap across a way
+
+`gap_us` took the way back to be as slow as the queues on the way there, and counted it only from the failed part. But keep-alives pass other queues, and a sender hears only that the whole way is silent.
+It now counts all the way's crossings, and 4 ms for its queues on the way back.

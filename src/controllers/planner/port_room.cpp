@@ -20,9 +20,9 @@ struct Forecast {
 };
 constexpr Forecast kBusyCard{0.5, 40};
 constexpr Forecast kBusyPort{0.8, 100};
-// A port that is used by large chains has room for few, and beside each of those hardly a small one is expected.
+// A port that is used by large chains has room for few, and beside each of those only a few small ones are expected.
 constexpr double kFewestFrames = 4;
-constexpr double kFramesForALikeChain = 1;
+constexpr double kFramesForALikeChain = 3;
 // An allowance becomes memory in the next switch, so it is bounded by the time that this can buffer. But a port
 // that was too short for bursts which have grown already would be closed at less than this load.
 constexpr double kMostDrainTimes = 1.3;
