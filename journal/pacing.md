@@ -17,6 +17,9 @@ These are single runs of 6 s on six cores of a busy machine. Each cell is the sh
 
 In the first two rows up to 1.3% of the frames also overran in their Python programs. We had guessed that a shared write would not be worth its code, but the first row is within the default `carry_mbps`.
 It needs the pacer in two steps, since the clock must be read after the write. Much of what is left is waking 8,000 times a second, which a longer `send_window_us` should cut.
+A second run beside a build was far worse: 42% of the first row's frames were late, and 35% of the last row's. Reading for a cause, we found that streams which are due together always look a little overloaded, so
+the losses of a stall could have chains [shed](carry-limit.md#an-agent-that-falls-behind-anyway). A timer must now be over 400 µs late for that.
+
 **Not measured:** real cards, and a server whose slow streams each go to another host, where no write can be shared.
 
 ## What is not a message

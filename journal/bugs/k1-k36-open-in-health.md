@@ -36,3 +36,6 @@ A controller that reaches no other cannot tell at all. The tests are in `Offers`
 While all witnesses stand still or their reports are lost, a dead node and a live one send the controllers the same nothing, and revoking on that breaks promise 4. Their scenes are now in `tests/e2e/test_starved_hosts.py`, which demands the right outcome once the hosts run again.
 
 **K49 stays open.** A fixed window for all streams' unacknowledged bytes would end it, but would slow distant watchers and those that delay their acknowledgements. The window would have to follow the queueing delay. That was not built.
+
+**K23 in 0.5.0.** A flood no longer fills an agent's socket ([K5](k5-k6-open-guards.md)), and [too many real frames](../carry-limit.md#an-agent-that-falls-behind-anyway) are shed by priority. The marked test, with simulated frames, still fails.
+It would pass if the neighbours called their links to the busy agent `degraded`, but that blames sound cables. It needs a condition for a node that is too slow, which was not built.

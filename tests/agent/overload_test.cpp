@@ -97,5 +97,25 @@ TEST_F(Overload, StallsOfTheHostShedNobody) {
   EXPECT_THAT(carriers.reported.sheddings, IsEmpty());
 }
 
+TEST(Shedding, TimersThatAreOnlyDueTogetherAreNoOverloadButEverLaterOnesAre) {
+  for (const Micros worst_us : {100, 2'000}) {
+    carrier::Report report;
+    carrier::Shedder shedder(report);
+    for (const char* chain : {"a", "b"}) {
+      dataplane::Flow flow;
+      flow.holding = attached({.chain = chain}).install(0).holding;
+      flow.period_us = kPeriod;
+      flow.places.emplace_back().message = sent_by(kCam);
+      shedder.sheds(flow, 0, 0);
+    }
+    for (Micros due = 0; due < kSecond; due += 2 * kPeriod) {
+      for (Micros late_us = 0; late_us <= worst_us; late_us += 10)
+        shedder.note_lateness(carrier::Shedder::timers, late_us, due + late_us);
+      shedder.note_loss(carrier::Shedder::timers, due + worst_us);
+    }
+    EXPECT_EQ(report.sheddings.size(), worst_us > 100 ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

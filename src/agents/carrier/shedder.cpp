@@ -58,6 +58,8 @@ void Shedder::note_lateness(Line line, Micros late_us, Micros now) {
 }
 
 void Shedder::note_loss(Line line, Micros now) {
+  // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
+  if (line == timers && lines_[line].late_us <= kLongestRound) return;
   if (2 * lines_[line].by_work_us <= lines_[line].late_us || now - last_loss_ < kOneLoss || now < settled_) return;
   losses_ = now - std::exchange(last_loss_, now) <= kRelatedLosses ? losses_ + 1 : 1;
   shed_some(now);
