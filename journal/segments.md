@@ -56,7 +56,7 @@ more than half their packets without pacing, and some with too small a memory.
 
 ## Left for the agents
 
-- **`gap_us` across a segment is an estimate.** It takes the way back for as long as the way there, and assumes that the sender starts the right fallback.
+- **`gap_us` across a segment assumes** that a keep-alive queues for at most 4 ms ([ways](ways.md#the-gap-across-a-way)). An agent would make that unconditional for its own segment by counting a silence from the last keep-alive's sending.
 - **Freed room** and the senders' side are in [pacing](pacing.md).
 
 Pinned paths and the booking of keep-alives came next, and have [a page of their own](ways.md).
