@@ -32,7 +32,7 @@ def ways(status):
 
 class Live(harness.TestCase):
     def start_with(self, chains, plant=None, **options):
-        self.cluster = self.start(plant or ring(), **options)
+        self.cluster, self.chains = self.start(plant or ring(), **options), chains
         for spec in chains:
             self.cluster.put(spec, wait="running")
         return self.cluster
@@ -46,16 +46,18 @@ class Live(harness.TestCase):
             now[name]["on_time"] >= before[name]["on_time"] + 50 for name in running) and now, "results")
         return {name: row["cycles"] - row["on_time"] for name, row in rows.items() if row["cycles"] > row["on_time"]}
 
-    def fail_parts(self, **parts):
+    def fail_parts(self, how="pause", **parts):
         """Every chain must run or be revoked within two seconds. Gives the states other than `running`."""
-        report = self.cluster.replay([{"at_ms": 100, "op": "fail", **parts}])
+        followed = [{"at_ms": 0, "op": "put", "chain": spec} for spec in self.chains]
+        report = self.cluster.replay([*followed, {"at_ms": 300, "op": "fail", "how": how, **parts}])
         fault, = report["faults"]
         self.assertGreater(fault["on_path"], 0)
         self.assertEqual(fault["unresolved"], 0)
         self.assertLess(fault["slowest_ms"], 2000)
         self.assertEqual(report["delivery"]["healthy_paths"]["chains_that_lost_cycles"], 0)
         self.cluster.verify()
-        return {one["id"]: one["state"] for one in self.cluster.get("/v1/chains")["chains"] if one["state"] != "running"}
+        chains = self.cluster.get("/v1/chains")["chains"]
+        return {one["id"]: one["state"] for one in chains if one["state"] != "running"}
 
 
 class Failures(Live):
@@ -76,11 +78,11 @@ class Failures(Live):
         self.assertEqual(cluster.status(f"{spared}-to-{spared}")["state"], "running")
 
     def test_the_devices_of_a_lost_host_go_to_their_other_one(self):
-        for agents in (None, 1):
+        for agents, how in ((None, "kill"), (1, "pause")):
             with self.subTest(agents=agents):
                 cluster = self.start_with([chain(0, 0), chain(3, 3, "edge-3")], agents=agents)
                 self.assertEqual(ways(cluster.status("0-to-0"))[0], ("cam-0", ["to-cam-0", "to-edge-0"]))
-                self.assertEqual(self.fail_parts(nodes=["edge-0"]), {})
+                self.assertEqual(self.fail_parts(how, nodes=["edge-0"]), {})
                 self.assertEqual(ways(cluster.status("0-to-0"))[0], ("cam-0", ["to-cam-0", "ring-0", "to-edge-1"]))
                 wait_for(lambda: "0-to-0" in self.missed(), "the outage to be counted")
                 missed = self.missed()

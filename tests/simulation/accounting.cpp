@@ -51,9 +51,9 @@ class Accounting {
   }
 
   void require_one_for_each_period(const std::vector<Frame>& frames, std::string_view whose) const {
-    std::map<std::string, Frame> last;
+    std::map<std::pair<std::string, NodeIndex>, Frame> last;
     for (const Frame& frame : frames) {
-      const auto [entry, is_first] = last.try_emplace(frame.node, frame);
+      const auto [entry, is_first] = last.try_emplace({frame.node, frame.agent}, frame);
       const Frame before = std::exchange(entry->second, frame);
       if (is_first || was_over(before.at, frame.at)) continue;
       world_.require(before.instance_us < frame.instance_us && !are_of_one_period(before, frame),
@@ -63,10 +63,10 @@ class Accounting {
   }
 
   void require_specs_in_order(const std::vector<Frame>& heard) const {
-    std::map<std::string, std::size_t> reached;  // by sink
+    std::map<std::pair<std::string, NodeIndex>, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
       if (frame.trail == 0) continue;
-      std::size_t& spec = reached[frame.node];
+      std::size_t& spec = reached[{frame.node, frame.agent}];
       while (spec < specs_.size() && !leaves_trail(plant_, *specs_[spec], frame.node, frame.trail)) ++spec;
       world_.require(spec < specs_.size(), "the result {} of {} at {} is not of its present spec", frame.instance_us,
                      id_, frame.at);

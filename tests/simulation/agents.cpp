@@ -33,17 +33,21 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
       plant_(std::move(plant)),
       controllers_(controllers) {
   for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
+    if (plant_->is_passive(node)) without_agents_.emplace_back(world, node, [] {});
     if (has_own_agent(*plant_, node))
       start(hosts_.emplace_back(world, node, [this, number = hosts_.size()] { turn(number); }));
   }
   programs.on_change = [this](const attachment::Program& program) {
-    if (const Host& host = host_of(*plant_->find_node(program.node)); host.machine) host.machine->on_program(program);
+    for (const NodeIndex node : possible_hosts(*plant_, *plant_->find_node(program.node))) {
+      if (const Host& host = host_of(node); host.machine) host.machine->on_program(program);
+    }
   };
   if (mix.has(Feature::attached)) programs.start_models(*plant_);
   if (mix.has(Feature::attached) && mix.has(Feature::broken_model)) programs.start_broken_models(*plant_);
 }
 
 Agents::Host& Agents::host_of(NodeIndex node) {
+  if (plant_->is_passive(node)) return *std::ranges::find(without_agents_, node, &Host::node);
   return *std::ranges::find(hosts_, possible_hosts(*plant_, plant_->home(node)).front(), &Host::node);
 }
 
@@ -57,16 +61,19 @@ void Agents::start(Host& host) {
                                                              .boot = world_.bits(),
                                                              .tick_us = 10 * kMillisecond},
                                              host.process.now());
+  for (const agent::Fault& fault : host.network_faults) host.core->on_fault(fault, host.process.now());
   if (!mix_.has(Feature::attached)) return;
   const auto send = [this, number](const std::string& to, std::string parcel) {
     carry(number, to, [number, parcel = std::move(parcel)](Host& neighbour) mutable {
       neighbour.machine->on_parcel(std::to_string(number), std::move(parcel));
     });
   };
-  host.machine = std::make_unique<Machine>(world_, host.process, programs, plant_->nodes()[host.node].lanes, send);
+  host.machine =
+      std::make_unique<Machine>(world_, host.process, programs, host.node, plant_->nodes()[host.node].lanes, send);
   if (plant_->has_segments()) host.machine->on_sent = std::ref(on_parcel);
   for (const auto& [program, state] : programs.all()) {
-    if (plant_->home(*plant_->find_node(program.node)) == host.node) host.machine->on_program(program);
+    if (may_run_on(*plant_, plant_->home(*plant_->find_node(program.node)), host.node))
+      host.machine->on_program(program);
   }
 }
 
@@ -103,6 +110,11 @@ void Agents::hear(Host& host, Member member, const std::string& frame) {
   if (host.core->counters().tables == before.tables) return;
   if (host.core->counters().grants_kept > before.grants_kept) world_.count("tables resumed from a bookmark");
   require_whole_table(world_, controllers_.record(), host.node, *host.core);
+}
+
+void Agents::tell_of_network(Host& host, const agent::Fault& fault) {
+  host.network_faults.push_back(fault);
+  host.process.give([&host, fault] { host.core->on_fault(fault, host.process.now()); });
 }
 
 void Agents::connect(Host& host, Member member) {
@@ -170,7 +182,10 @@ std::string Agents::mismatch(const ledger::Tables& tables) const {
         const auto is_here = [&](PartIndex part) {
           return !is_link_part(part) && plant_->home(index_of_part(part)) == host.node;
         };
-        const auto is_told = [&](const Sink& sink) { return holding.spec->attached && is_here(node_part(sink.node)); };
+        const auto is_told = [&](const Sink& sink) {
+          const bool is_left_out = std::ranges::count(holding.grant->without, sink.node) > 0;
+          return holding.spec->attached && is_left_out && may_run_on(*plant_, plant_->home(sink.node), host.node);
+        };
         if (any_part(*plant_, *holding.grant, is_here) || std::ranges::any_of(sinks_of(*holding.spec), is_told))
           expected.push_back(holding.id);
       }

@@ -12,7 +12,7 @@
 
 namespace hollowmere::simulation {
 
-// Real agent cores, one process for each switch and edge node, with frames flowing between them.
+// Real agent cores, one process for each node that has an agent, with frames flowing between them.
 class Agents {
  public:
   struct Host {
@@ -25,6 +25,7 @@ class Agents {
     std::map<Member, std::shared_ptr<Controllers::Session>> sessions;
     bool deaf = false;                                                 // it sends, and no datagram reaches it
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
+    std::vector<agent::Fault> network_faults;
     Micros clock_offset_us = 0;
     Micros clock_set_at = -kNever;  // when a controller last moved its plant time by more than the network explains
   };
@@ -38,6 +39,7 @@ class Agents {
   // All are started.
   Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& controllers);
 
+  // For a passive switch or a hosted device, it is one whose process never starts.
   [[nodiscard]] Host& host_of(NodeIndex node);
   [[nodiscard]] std::deque<Host>& hosts() { return hosts_; }
 
@@ -47,6 +49,8 @@ class Agents {
   void kill(Host& host, bool closes_socket);
   // Lost if the process is down or has no plant yet. Returns whether it was done.
   bool inject(Host& host, const agent::Fault& fault);
+  // A fault of a passive network, or its end. The agent has it again when it restarts.
+  void tell_of_network(Host& host, const agent::Fault& fault);
   void impair(const Host& from, const Host& to, const Impairment& impairment);
 
   // What is wrong with some agent's table, or nothing.
@@ -71,6 +75,7 @@ class Agents {
   PlantPtr plant_;
   Controllers& controllers_;
   std::deque<Host> hosts_;
+  std::deque<Host> without_agents_;
   std::map<std::pair<NodeIndex, NodeIndex>, Impairment> impairments_;
 };
 

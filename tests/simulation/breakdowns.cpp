@@ -4,8 +4,10 @@
 
 #include "job_pool/mirror.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "model/protection.h"
 #include "model/timers.h"
+#include "simulation/port_rules.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -92,6 +94,7 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
     if (change.before && change.after->grants.size() < change.before->grants.size() + new_holdings(change).size())
       freed_at_ = world_.now();
   });
+  record.on_applied.emplace_back([this](const auto&...) { require_ports_hold(world_, record_.tables()); });
   watch();
 }
 
@@ -116,7 +119,9 @@ void Breakdowns::strike(Kind kind, const Program& program, Micros lasts) { mend_
 
 void Breakdowns::cut_off_hall(NodeIndex cell, Micros lasts) {
   mix_.note(Feature::hall_cut_off);
-  for (const NodeIndex node : {switch_of(cell), edge_of(cell)}) mend_after(inflict(Kind::cut_management, node), lasts);
+  for (NodeIndex node = switch_of(cell); node < switch_of(cell + 1); ++node) {
+    if (has_own_agent(*plant_, node)) mend_after(inflict(Kind::cut_management, node), lasts);
+  }
 }
 
 void Breakdowns::mend_after(Breakdown* breakdown, Micros lasts) {
@@ -133,9 +138,10 @@ Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
     return plant_->nodes()[index_of_part(part)].kind != (of_an_edge ? NodeKind::edge : NodeKind::network_switch);
   });
   const NodeIndex cell = world_.below(cells_of(*plant_));
-  const std::uint32_t index = !parts.empty() ? index_of_part(world_.any_of(parts))
-                              : of_a_link    ? world_.below(plant_->links().size())
-                                             : std::uint32_t{of_an_edge ? edge_of(cell) : switch_of(cell)};
+  std::uint32_t index = !parts.empty() ? index_of_part(world_.any_of(parts))
+                        : of_a_link    ? world_.below(plant_->links().size())
+                                       : std::uint32_t{of_an_edge ? edge_of(cell) : switch_of(cell)};
+  if (!of_a_link) index = victim_near(index, kind);
   switch (kind) {
     case Kind::silence_link:
       return inflict(kind, plant_->links()[index].a, index);
@@ -225,6 +231,10 @@ std::vector<PartIndex> Breakdowns::links_between(const Agents::Host& one, const 
 }
 
 Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex link) {
+  if (kind == Kind::silence_link && plant_->is_paced(link_resource(link, false)))
+    return break_network(kind, link_part(link));
+  if (plant_->is_passive(node) || plant_->is_hosted(node))
+    return kind <= Kind::silence_node ? break_network(Kind::silence_node, node_part(node)) : nullptr;
   Breakdown breakdown{kind, &agents_.host_of(node), {.nodes = {plant_->nodes()[node].id}}, {node_part(node)}};
   Agents::Host& host = *breakdown.host;
   if (is_broken(host)) return nullptr;
@@ -247,6 +257,7 @@ Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex 
 }
 
 Breakdowns::Breakdown* Breakdowns::cut_one_way(LinkIndex link) {
+  if (plant_->is_paced(link_resource(link, false))) return break_network(Kind::one_way, link_part(link), {1 - 1e-9});
   Agents::Host* from = &agents_.host_of(plant_->links()[link].a);
   Agents::Host* to = &agents_.host_of(plant_->links()[link].b);
   if (from == to || is_broken(*from) || is_broken(*to)) return nullptr;
@@ -256,6 +267,7 @@ Breakdowns::Breakdown* Breakdowns::cut_one_way(LinkIndex link) {
 }
 
 Breakdowns::Breakdown* Breakdowns::impair(LinkIndex link, const Agents::Impairment& impairment, bool injected) {
+  if (plant_->is_paced(link_resource(link, false))) return break_network(Kind::bad_link, link_part(link), impairment);
   Agents::Host& near = agents_.host_of(plant_->links()[link].a);
   Agents::Host& far = agents_.host_of(plant_->links()[link].b);
   Breakdown breakdown{Kind::bad_link,
@@ -317,6 +329,11 @@ void Breakdowns::mend(Breakdown& breakdown) {
   if (answers_badly(breakdown.kind) || breakdown.kind == Kind::program_crashes)
     return agents_.programs.restart(*breakdown.program, breakdown.program_was);
   if (breakdown.program) return agents_.programs.set(*breakdown.program, breakdown.program_was);
+  if (breakdown.fault.if_crossed) {
+    breakdown.fault.kind = Fault::Kind::restore;
+    for (Agents::Host& each : agents_.hosts()) agents_.tell_of_network(each, breakdown.fault);
+    return;
+  }
   if (breakdown.other != nullptr) {
     agents_.impair(host, *breakdown.other, {});
     return agents_.impair(*breakdown.other, host, {});
@@ -335,9 +352,8 @@ void Breakdowns::mend(Breakdown& breakdown) {
 
 // Without a majority the ledger cannot hear that the part is back, and may yet act on what it heard before.
 bool Breakdowns::is_cleared(const Breakdown& breakdown) const {
-  if (!breakdown.mended || !breakdown.host->core || !breakdown.host->core->serving() ||
-      world_.now() - no_majority_at_ <= kAftermath)
-    return false;
+  const bool serves = breakdown.fault.if_crossed || (breakdown.host->core && breakdown.host->core->serving());
+  if (!breakdown.mended || !serves || world_.now() - no_majority_at_ <= kAftermath) return false;
   // Once the clock has been put right and its links have seen so, doubt of them needs another cause.
   if (const Micros set_at = breakdown.host->clock_set_at;
       breakdown.kind == Kind::clock_step && set_at >= breakdown.struck_at && set_at + kSecond < world_.now())
@@ -426,7 +442,7 @@ bool Breakdowns::explains(PartIndex part) const {
     return each.kind == Kind::bad_link && std::ranges::count(each.parts, part) > 0 &&
            each.over_at > world_.now() - micros(timers::kHoldFor);
   };
-  if (std::ranges::any_of(breakdowns_, was_bad)) return true;
+  if (std::ranges::any_of(breakdowns_, was_bad) || (plant_->has_segments() && hides(part))) return true;
   return std::ranges::any_of(present_, [&](const Breakdown* each) {
     const NodeIndex a = is_link_part(part) ? plant_->links()[index].a : NodeIndex(index);
     const NodeIndex b = is_link_part(part) ? plant_->links()[index].b : NodeIndex(index);
@@ -437,10 +453,13 @@ bool Breakdowns::explains(PartIndex part) const {
   });
 }
 
+bool Breakdowns::is_in(NodeIndex node, const Agents::Host& host) const {
+  return may_run_on(*plant_, plant_->home(node), host.node);
+}
+
 bool Breakdowns::has_lost_controllers(NodeIndex node) const {
-  return std::ranges::any_of(present_, [&](const Breakdown* each) {
-    return each->kind == Kind::cut_management && each->host->node == plant_->home(node);
-  });
+  return std::ranges::any_of(
+      present_, [&](const Breakdown* each) { return each->kind == Kind::cut_management && is_in(node, *each->host); });
 }
 
 bool Breakdowns::looks_failed(const Holding& holding) const {
@@ -463,23 +482,24 @@ bool Breakdowns::is_cut_off(NodeIndex node) const {
         const auto has = [&](PartIndex part) { return std::ranges::count(each->parts, part) > 0; };
         return !each->program && (has(link_part(port.link)) || has(node_part(far)));
       };
-      if (std::ranges::count(region, far) == 0 && std::ranges::none_of(present_, breaks)) region.push_back(far);
+      if (std::ranges::count(region, far) == 0 && !plant_->is_hosted(far) && std::ranges::none_of(present_, breaks))
+        region.push_back(far);
     }
   }
-  return region.size() == 1 || (std::ranges::all_of(region, std::bind_front(&Breakdowns::has_lost_controllers, this)) &&
+  std::erase_if(region, [&](NodeIndex one) { return !has_own_agent(*plant_, one); });
+  return region.size() <= 1 || (std::ranges::all_of(region, std::bind_front(&Breakdowns::has_lost_controllers, this)) &&
                                 region.size() < agents_.hosts().size());
 }
 
 bool Breakdowns::was_broken(NodeIndex node, Micros from, Micros until) const {
   return std::ranges::any_of(breakdowns_, [&](const Breakdown& each) {
-    return each.host->node == plant_->home(node) && each.struck_at <= until && from <= each.over_at;
+    return is_in(node, *each.host) && each.struck_at <= until && from <= each.over_at;
   });
 }
 
 Micros Breakdowns::stepped_at(NodeIndex node) const {
-  const auto step = std::ranges::find_if(breakdowns_, [&](const Breakdown& each) {
-    return each.kind == Kind::clock_step && each.host->node == plant_->home(node);
-  });
+  const auto step = std::ranges::find_if(
+      breakdowns_, [&](const Breakdown& each) { return each.kind == Kind::clock_step && is_in(node, *each.host); });
   return step == breakdowns_.end() ? kNever : step->struck_at;
 }
 
@@ -489,10 +509,13 @@ bool Breakdowns::has_stepped_a_clock(Micros since) const {
 }
 
 Micros Breakdowns::last_in_touch(NodeIndex node, Micros at) const {
-  for (const Span& span : out_of_touch_.at(plant_->home(node))) {
-    if (span.from <= at && at <= span.until) return span.from;
+  Micros last = at;
+  for (const NodeIndex host : possible_hosts(*plant_, plant_->home(node))) {
+    for (const Span& span : out_of_touch_.at(host)) {
+      if (span.from <= at && at <= span.until) last = std::min(last, span.from);
+    }
   }
-  return at;
+  return last;
 }
 
 // Its devices' links say nothing, so a dead switch must be in doubt as soon as its links to other agents are.
@@ -620,10 +643,13 @@ void Breakdowns::require_each_cycle_counted_once() {
   for (const Breakdown& each : breakdowns_) {
     if (each.kind != Kind::kill && each.kind != Kind::clock_step) continue;
     const Micros heard_until = last_in_touch(each.host->node, each.struck_at) - kCatchUp;
-    for (const PartIndex part : each.parts) lapses.push_back({index_of_part(part), heard_until, each.over_at});
-    // The cycles that were on their way count too.
-    for (const PartIndex part : each.kind == Kind::kill ? each.parts : std::vector<PartIndex>())
-      unwatched[index_of_part(part)] += std::min(each.over_at, world_.now()) - each.struck_at + kAftermath;
+    for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
+      if (!is_in(node, *each.host)) continue;
+      lapses.push_back({node, heard_until, each.over_at});
+      // The cycles that were on their way count too.
+      if (each.kind == Kind::kill)
+        unwatched[node] += std::min(each.over_at, world_.now()) - each.struck_at + kAftermath;
+    }
   }
   // Nothing can be said of cycles that a sink may still have been counting when plant time was bent.
   dues_.require_counted(world_, agents_.deliveries(), unwatched, lapses, [this](NodeIndex sink) {

@@ -130,6 +130,12 @@ class Breakdowns {
   Breakdown* sicken(Kind kind, const attachment::Program& program);
   void mend_after(Breakdown* breakdown, Micros lasts);
   Breakdown* cut_one_way(LinkIndex link);
+  NodeIndex victim_near(NodeIndex node, Kind kind);
+  // For a part that runs no agent, or a link of one.
+  Breakdown* break_network(Kind kind, PartIndex part, const Agents::Impairment& impairment = {});
+  [[nodiscard]] bool hides(PartIndex part) const;
+  // Whether the node lives in that agent, or is a hosted device that may.
+  [[nodiscard]] bool is_in(NodeIndex node, const Agents::Host& host) const;
   Breakdown& begin(Breakdown breakdown);
   [[nodiscard]] bool is_broken(const Agents::Host& host) const;
   [[nodiscard]] std::vector<PartIndex> parts_in(const Agents::Host& host) const;

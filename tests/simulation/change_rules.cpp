@@ -220,7 +220,7 @@ void ChangeRules::review(const std::string& id) {
   world_.require(
       status->timed.has_value() == next.has_value() && (!next || is_same(*next, status->next().spec.value_or(nullptr))),
       "{} has another timed change than clients have set", id);
-  terms_.keep_only(*status, in_force, world_.now());
+  terms_.keep_only(*record_.tables().plant, *status, in_force, world_.now());
   require_old_room(account, *status);
   for (const Holding& holding : status->grants) {
     if (is_same(holding.spec, account.committed) && std::ranges::count(account.proven, holding.id, &Holding::id) == 0)

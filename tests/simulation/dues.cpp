@@ -47,8 +47,11 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
                                  cycles_ended_by(*after.duty, after.changed_us) + 1});
   }
   if (!before.duty) return;
-  world.require(after.duty_ended_us >= earliest_end(before, after), "the duty of {} ends too early, at {}", after.id(),
-                after.duty_ended_us);
+  // A duty that passes to another host leaves no cycle out.
+  const bool goes_on = after.duty && after.duty->generation == before.duty->generation &&
+                       after.duty->hosts != before.duty->hosts && after.duty->from_us == after.duty_ended_us;
+  world.require(goes_on || after.duty_ended_us >= earliest_end(before, after), "the duty of {} ends too early, at {}",
+                after.id(), after.duty_ended_us);
   const bool was_installed = installed_.contains(before.duty->generation);
   for (const Duty& duty : duties_of(*before.duty)) {
     Due& due = account.rows[row_of(after, duty.index, duty.sink)];

@@ -19,10 +19,11 @@ Micros first_of(const std::multimap<Micros, Item>& pending) {
 
 }  // namespace
 
-Machine::Machine(World& world, Process& process, Programs& programs, std::int32_t lanes, Send send)
+Machine::Machine(World& world, Process& process, Programs& programs, NodeIndex node, std::int32_t lanes, Send send)
     : world_(world),
       process_(process),
       programs_(programs),
+      node_(node),
       send_(std::move(send)),
       core_({world.bits()}, *this),
       lane_free_at_(lanes) {}
@@ -114,7 +115,7 @@ void Machine::call(const Program& program, attachment::Turn turn) {
                    micros(each.instance.name), each.instance.chain, run_time, micros(each.finish_by) - now);
     }
     const auto end = [&](Micros time, Cause cause, attachment::Buffer output = {}, std::optional<Duration> took = {}) {
-      programs_.note_turn(program, each, cause);
+      programs_.note_turn(program, node_, each, cause);
       return &answers_.emplace(time, Answer{program, {each.tag, cause, std::move(output), took}})->second.done;
     };
     if (!is_there) {
@@ -142,7 +143,7 @@ void Machine::deliver(const Program& sink, attachment::Result result) {
   }
   const bool is_late = process_.now() > micros(result.deadline);
   events_.taken.push_back({result.tag, ready(sink) == 0 ? Cause::absent : is_late ? Cause::overran : Cause::none});
-  if (ready(sink) > 0) programs_.hear(sink, result);
+  if (ready(sink) > 0) programs_.hear(sink, node_, result);
 }
 
 void Machine::wake(Micros at) {

@@ -25,7 +25,7 @@ class Machine final : private carrier::Host {
     Micros at = 0;  // by the host's clock
   };
 
-  Machine(World& world, Process& process, Programs& programs, std::int32_t lanes, Send send);
+  Machine(World& world, Process& process, Programs& programs, NodeIndex node, std::int32_t lanes, Send send);
   ~Machine() = default;
   Machine(const Machine&) = delete;
   Machine& operator=(const Machine&) = delete;
@@ -66,6 +66,7 @@ class Machine final : private carrier::Host {
   World& world_;
   Process& process_;
   Programs& programs_;
+  NodeIndex node_;
   Send send_;
   carrier::Carrier core_;
   std::map<attachment::Program, Crew> crews_;

@@ -50,6 +50,7 @@ struct Plan {
   Kind kind = Kind::mix;
   Choice choice;
   bool all_pairs = false;
+  bool passive = false;
   bool trace = false;
   bool frames = false;
   bool twice = false;
@@ -148,9 +149,10 @@ class Campaign {
 
   void work() {
     for (std::uint64_t run = next_++; !caught_ && !is_interrupted; run = next_++) {
-      const std::optional<Choice> choice = choice_for(run);
+      std::optional<Choice> choice = choice_for(run);
       if (!choice) return;
       const std::uint64_t seed = plan_.first + run;
+      if (plan_.passive) choice->passive_seed = seed;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
       world.traces_frames = plan_.frames;
@@ -166,9 +168,9 @@ class Campaign {
       }
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {} {}{}{}: {}\n", seed, members,
-                 kFlags[static_cast<std::size_t>(plan_.kind)].name, as_option("--with", choice->with),
-                 as_option("--without", choice->without), violation);
+      fmt::print("--seed {} --controllers {} {}{}{}{}: {}\n", seed, members,
+                 kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
+                 as_option("--with", choice->with), as_option("--without", choice->without), violation);
       std::fflush(stdout);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
@@ -224,6 +226,7 @@ int main(int count, char** arguments) {
   for (std::uint8_t kind = 0; const auto& [name, help] : hollowmere::simulation::kFlags)
     app.add_flag_callback(
         name, [&, kind = hollowmere::simulation::Kind{kind++}] { plan.kind = kind; }, help);
+  app.add_flag("--passive", plan.passive, "Give the plant passive switches and hosted devices");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--frames", plan.frames, "Also print each simulated frame that leaves an agent")->needs("--trace");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");

@@ -519,7 +519,7 @@ void Outages::read(Agents::Host& host, Reader& reader) {
   const Micros last_read_at = std::exchange(reader.read_at, now);
   for (const Delivery& row : host.core->tallies(host.process.now())) {
     Account& account = accounts_.at(row.id.substr(0, row.id.find(' ')));
-    Outlet& outlet = account.outlets.at(plc_of(host.node / kNodesInCell));
+    Outlet& outlet = account.outlets.at(*row.sink);
     // A graph may have run without this sink since it lost touch. It counts those cycles when it learns of them.
     const Reading first{.at = std::min(last_read_at, reader.in_touch_at)};
     Reading& reading = reader.readings.try_emplace(row.id, first).first->second;

@@ -100,7 +100,7 @@ bool Programs::was_stopped(const std::string& camera, Micros since) const {
   return found != stopped_until_.end() && found->second > since;
 }
 
-void Programs::note_turn(const Program& program, const attachment::Turn& turn, attachment::Cause end) {
+void Programs::note_turn(const Program& program, NodeIndex agent, const attachment::Turn& turn, attachment::Cause end) {
   const attachment::Instance& instance = turn.instance;
   Log& log = logs_[instance.chain];
   log.answers.push_back({program, world_.now(), end});
@@ -110,7 +110,8 @@ void Programs::note_turn(const Program& program, const attachment::Turn& turn, a
                       .instance_us = micros(instance.name),
                       .period_us = micros(instance.period),
                       .at = world_.now(),
-                      .bytes = static_cast<std::int32_t>(turn.output_bytes)});
+                      .bytes = static_cast<std::int32_t>(turn.output_bytes),
+                      .agent = agent});
 }
 
 const Programs::Log& Programs::log_of(const std::string& chain) const {
@@ -170,15 +171,15 @@ Buffer Programs::work(const Program& program, const attachment::Turn& turn) {
   return output;
 }
 
-void Programs::hear(const Program& sink, const attachment::Result& result) {
+void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Result& result) {
   const attachment::Instance& instance = result.instance;
   const bool is_result = result.cause == attachment::Cause::none;
   world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
                static_cast<int>(result.cause));
   if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
-                                         is_result ? mark_of(world_, result.payload, instance).trail : 0,
-                                         result.cause});
+                                         is_result ? mark_of(world_, result.payload, instance).trail : 0, result.cause,
+                                         0, agent});
 }
 
 }  // namespace hollowmere::simulation

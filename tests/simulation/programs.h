@@ -43,6 +43,7 @@ class Programs {
     std::uint64_t trail = 0;  // of a result; 0 for a cause
     attachment::Cause cause = attachment::Cause::none;
     std::int32_t bytes = 0;  // that a source may send
+    NodeIndex agent = 0;     // a hosted device has a process of its program on each host
   };
   // How a turn ended, or that a sink took a result.
   struct Answer {
@@ -74,10 +75,11 @@ class Programs {
   void start_lines();
   [[nodiscard]] bool was_stopped(const std::string& camera, Micros since) const;
 
-  void note_turn(const attachment::Program& program, const attachment::Turn& turn, attachment::Cause end);
+  void note_turn(const attachment::Program& program, NodeIndex agent, const attachment::Turn& turn,
+                 attachment::Cause end);
   // The output of a source or a stage.
   attachment::Buffer work(const attachment::Program& program, const attachment::Turn& turn);
-  void hear(const attachment::Program& sink, const attachment::Result& result);
+  void hear(const attachment::Program& sink, NodeIndex agent, const attachment::Result& result);
   // The last model that a result has passed, or else its camera.
   [[nodiscard]] const std::string& maker_of(const Frame& result) const { return makers_.at(result.trail); }
   [[nodiscard]] const Log& log_of(const std::string& chain) const;

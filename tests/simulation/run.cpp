@@ -11,6 +11,7 @@
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
 #include "simulation/marked_frames.h"
+#include "simulation/passive_plant.h"
 #include "simulation/repair_rules.h"
 #include "simulation/scenes.h"
 #include "simulation/storm.h"
@@ -300,7 +301,8 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
                      const std::filesystem::path& keep_log_as) {
   const Features features = kind == Kind::mix ? draw_features(world) : features_of(kind);
   Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
-  Run run(world, mix, members, plant_for(world, mix, kind));
+  const Layout layout = plant_for(world, mix, kind);
+  Run run(world, mix, members, choice.passive_seed ? with_passive_switches(layout, *choice.passive_seed) : layout);
   run.start();
   kind == Kind::mix ? run.storm() : run.drill(kind);
   run.heal();

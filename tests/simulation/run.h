@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include <cstdint>
+#include <optional>
 
 #include "simulation/mix.h"
 
@@ -28,6 +29,7 @@ enum class Kind : std::uint8_t {
 struct Choice {
   Features with = 0;
   Features without = 0;
+  std::optional<std::uint64_t> passive_seed;  // the plant gets passive switches and hosted devices, drawn from this
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.

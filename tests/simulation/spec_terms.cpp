@@ -1,6 +1,7 @@
 #include "simulation/spec_terms.h"
 
 #include "model/graph.h"
+#include "model/hosted.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -16,7 +17,7 @@ SpecTerms::Term& SpecTerms::term_of(const SpecPtr& spec) {
   return terms_[spec->id].try_emplace(serial_of(*spec), Term{spec}).first->second;
 }
 
-void SpecTerms::keep_only(const Chain& status, const std::vector<SpecPtr>& in_force, Micros now) {
+void SpecTerms::keep_only(const Plant& plant, const Chain& status, const std::vector<SpecPtr>& in_force, Micros now) {
   std::vector<const Term*> kept;
   for (const SpecPtr& spec : in_force) {
     if (!spec) continue;
@@ -24,7 +25,10 @@ void SpecTerms::keep_only(const Chain& status, const std::vector<SpecPtr>& in_fo
     term.asked_at = std::min(term.asked_at, now);
     kept.push_back(&term);
   }
-  const auto is_named = [&](const Source& source) { return std::ranges::count(status.unconfirmed, source.node) > 0; };
+  const auto is_named = [&](const Source& source) {
+    return std::ranges::any_of(status.unconfirmed,
+                               [&](NodeIndex node) { return may_run_on(plant, source.node, node); });
+  };
   for (auto& [serial, term] : terms_[status.id()]) {
     if (term.ended_at == kNever && std::ranges::count(kept, &term) == 0 &&
         std::ranges::none_of(sources_of(*term.spec), is_named))
@@ -34,7 +38,10 @@ void SpecTerms::keep_only(const Chain& status, const std::vector<SpecPtr>& in_fo
 
 void SpecTerms::end_as_aborted(const SpecPtr& spec, const ledger::Tables& tables, Micros now) {
   const auto has_failed = [&](const Source& source) {
-    return tables.health[node_part(source.node)].condition == Condition::failed;
+    const auto is_failed = [&](NodeIndex node) {
+      return tables.health[node_part(node)].condition == Condition::failed;
+    };
+    return is_failed(source.node) || std::ranges::any_of(possible_hosts(*tables.plant, source.node), is_failed);
   };
   if (Term& term = term_of(spec); std::ranges::none_of(sources_of(*spec), has_failed))
     term.ended_at = std::min(term.ended_at, now);

@@ -13,7 +13,7 @@ namespace hollowmere::simulation {
 class SpecTerms {
  public:
   // The chain may have frames of these specs now. Null ones are ignored.
-  void keep_only(const Chain& status, const std::vector<SpecPtr>& in_force, Micros now);
+  void keep_only(const Plant& plant, const Chain& status, const std::vector<SpecPtr>& in_force, Micros now);
   void set_start(const SpecPtr& spec, Micros plant_us) { term_of(spec).from_plant_us = plant_us; }
   // Once its change says `aborted`, only a source that has failed may still send on it.
   void end_as_aborted(const SpecPtr& spec, const ledger::Tables& tables, Micros now);
