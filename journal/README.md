@@ -168,3 +168,4 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [campaigns-of-the-last-round](campaigns-of-the-last-round.md): new seeds after the fixes, the excuses' counts, and faults that were seen once.
 - [last-checks](last-checks.md): what the last testers found from N321 on, what held, the checks that were changed, and leads.
 - [retests-of-the-late-fixes](retests-of-the-late-fixes.md): how often a fix caused a new bug, the checks that were changed, and leads.
+- [running-passive-plants](running-passive-plants.md): ways as links, hosted devices, and the seeds that fail.

@@ -114,12 +114,16 @@ void EventRecorder::note(const boost::json::value& status) {
 
 std::vector<PartIndex> EventRecorder::parts_in(const boost::json::value& status) const {
   std::vector<PartIndex> parts;
+  const auto add = [&](std::string_view id) {
+    const auto link = plant_->find_link(id);
+    if (!link) return;
+    const Link& ends = plant_->links()[*link];
+    parts.insert(parts.end(), {link_part(*link), node_part(ends.a), node_part(ends.b)});
+  };
   for (const boost::json::value& grant : client::list_of(status, "grants")) {
     for (const boost::json::value& hop : client::list_of(grant, "hops")) {
-      const auto link = plant_->find_link(client::text_of(hop, "link"));
-      if (!link) continue;
-      const Link& ends = plant_->links()[*link];
-      parts.insert(parts.end(), {link_part(*link), node_part(ends.a), node_part(ends.b)});
+      add(client::text_of(hop, "link"));
+      for (const boost::json::value& link : client::list_of(hop, "links")) add(link.as_string().c_str());
     }
   }
   sort_and_drop_repeats(parts);

@@ -39,7 +39,7 @@ class Agents {
   // All are started.
   Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& controllers);
 
-  // For a passive switch or a hosted device, it is one whose process never starts.
+  // For a passive switch, it is one whose process never starts.
   [[nodiscard]] Host& host_of(NodeIndex node);
   [[nodiscard]] std::deque<Host>& hosts() { return hosts_; }
 
