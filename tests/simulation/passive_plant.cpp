@@ -28,7 +28,8 @@ void give_hosts(World& dice, Layout& layout) {
     if (layout.nodes[device].kind != NodeKind::device || !dice.percent(density)) continue;
     std::vector<NodeIndex> reached;
     for (NodeIndex node = 0; node < layout.nodes.size(); ++node) {
-      if (layout.nodes[node].kind != NodeKind::device && !plant.is_passive(node) && !ways_between(plant, device, node).empty())
+      if (layout.nodes[node].kind != NodeKind::device && !plant.is_passive(node) &&
+          !ways_between(plant, device, node).empty())
         reached.push_back(node);
     }
     for (int wanted = dice.percent(75) ? 2 : 1; wanted > 0 && !reached.empty(); --wanted)

@@ -53,7 +53,8 @@ void ChecklistFacts::follow(const GrantTable::Entry& entry, const Moment& now) {
   std::erase_if(records, [&](const Record& record) { return (untested & bit_of(record.check)) == 0; });
   for (const Check check : entries_of(untested)) {
     const std::optional<NodeIndex> node = protocol::node_of(check, *holding.spec, *holding.grant);
-    if (node && grants_.has_node(protocol::host_of(check, *node, entry)) && std::ranges::count(records, check, &Record::check) == 0)
+    if (node && grants_.has_node(protocol::host_of(check, *node, entry)) &&
+        std::ranges::count(records, check, &Record::check) == 0)
       records.push_back({check, *node});
   }
 }

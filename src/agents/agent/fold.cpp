@@ -38,14 +38,16 @@ void name_hosts(protocol::Install& install) {
 
 void check_segments(const protocol::Install& install) {
   const std::vector<Hop>& hops = install.holding.grant->hops;
-  bool good = std::ranges::count(hops, Pacing::first, &Hop::pacing) == std::ssize(install.ways) && install.hosts.empty() && install.queues_us.empty();
+  bool good = std::ranges::count(hops, Pacing::first, &Hop::pacing) == std::ssize(install.ways) &&
+              install.hosts.empty() && install.queues_us.empty();
   for (std::size_t index = 0; index < hops.size(); ++index) {
     const Hop& hop = hops[index];
     if (hop.is_paced()) good &= hop.runs.size() == 1 && is_link_resource(hop.resource);
     if (hop.pacing > Pacing::first) good &= hop.pacing == Pacing::onward && index > 0 && hops[index - 1].is_paced();
   }
   for (const protocol::WayView& way : install.ways) good &= !way.parts.empty();
-  if (!good || (!install.ways.empty() && !protocol::has_places(install))) throw DecodeError("a grant is not consistent");
+  if (!good || (!install.ways.empty() && !protocol::has_places(install)))
+    throw DecodeError("a grant is not consistent");
 }
 
 void fold_segments(protocol::Install& install, std::span<const LinkIndex> links) {
@@ -68,7 +70,8 @@ void fold_segments(protocol::Install& install, std::span<const LinkIndex> links)
       ++segment;
     }
     if (whole->wiring.empty()) continue;
-    for (HopIndex& earlier : grant.wiring.emplace_back(whole->wiring[index]).after) earlier = listed_index(hops, earlier);
+    for (HopIndex& earlier : grant.wiring.emplace_back(whole->wiring[index]).after)
+      earlier = listed_index(hops, earlier);
   }
   for (Seat& seat : grant.seats) seat.hop = listed_index(hops, seat.hop);
   grant.kept_at = listed_index(hops, grant.kept_at);

@@ -97,8 +97,7 @@ void GrantTable::load_programs(Entry& entry, Micros now_local) {
 }
 
 bool GrantTable::is_source(const Entry& entry) const {
-  return std::ranges::any_of(entry.branches,
-                             [this](const protocol::Branch& branch) { return has_node(branch.host); });
+  return std::ranges::any_of(entry.branches, [this](const protocol::Branch& branch) { return has_node(branch.host); });
 }
 
 void GrantTable::index(const Entry& entry, bool is_present) {

@@ -49,7 +49,8 @@ Micros missed_at(Micros heard, const MonitorSettings& settings) {
 
 }  // namespace
 
-LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, Duration grace, const MonitorTime& now)
+LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link_delay_us, Duration grace,
+                         const MonitorTime& now)
     : link_(link),
       node_(node),
       inner_(inner),

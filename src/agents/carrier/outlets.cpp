@@ -92,7 +92,8 @@ Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
   if (entry == nullptr || flow.grant().hops[place - 1].runs.empty()) return way;
   const Run& last = flow.grant().hops[place - 1].runs.back();
   const Micros sent_us = (Micros{last.first} + last.count) * fabric_.timing().slot_us - flow.release_us;
-  const Micros crossing_us = Micros{entry->link.delay_us} + flow.legs[place - 1].queue_us + fabric_.timing().clock_error_us +
+  const Micros crossing_us = Micros{entry->link.delay_us} + flow.legs[place - 1].queue_us +
+                             fabric_.timing().clock_error_us +
                              simulator::draw_jitter(fabric_.jitter(entry->link.jitter), kNegligible);
   const Micros wait_us = flow.rate ? flow.rate.wait_us(deadline_us) : 0;
   way.patience_us = std::min(deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);

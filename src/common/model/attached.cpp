@@ -19,7 +19,8 @@ std::string_view name_of(Ailment ailment) {
                                       : "none";
 }
 
-const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program, std::optional<NodeIndex> host) const {
+const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, ProgramKey program,
+                                              std::optional<NodeIndex> host) const {
   const auto name = [](const AttachedProgram& one) { return std::pair(one.role, key_of_name(one.name)); };
   const AttachedProgram* best = nullptr;
   for (const AttachedProgram& one : std::ranges::equal_range(on(node), std::pair(role, program), {}, name)) {
@@ -33,7 +34,8 @@ std::span<const AttachedProgram> AttachedPrograms::on(NodeIndex node) const {
   return {range.begin(), range.end()};
 }
 
-std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, ProgramKey program, std::optional<NodeIndex> host) const {
+std::int32_t AttachedPrograms::processes(NodeIndex node, ProgramRole role, ProgramKey program,
+                                         std::optional<NodeIndex> host) const {
   if (assumed) return INT32_MAX;
   const AttachedProgram* found = find(node, role, program, host);
   return found != nullptr ? found->processes : 0;

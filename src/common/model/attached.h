@@ -107,7 +107,7 @@ struct AttachedProgram {
   std::vector<ChainStage> failing;  // those for which it has failed frame after frame, and made no result since
   // These two are only in its agent's reports.
   std::vector<Death> deaths;
-  bool keeps_dying = false;  // it goes as soon as it has attached, whatever the frames
+  bool keeps_dying = false;       // it goes as soon as it has attached, whatever the frames
   std::optional<NodeIndex> host;  // of a hosted device, whose program may be attached on each of its hosts
   bool operator==(const AttachedProgram&) const = default;
 
@@ -133,7 +133,8 @@ struct AttachedPrograms {
   [[nodiscard]] const AttachedProgram* find(NodeIndex node, ProgramRole role, ProgramKey program,
                                             std::optional<NodeIndex> host = std::nullopt) const;
   [[nodiscard]] std::span<const AttachedProgram> on(NodeIndex node) const;
-  [[nodiscard]] std::int32_t processes(NodeIndex node, ProgramRole role, ProgramKey program, std::optional<NodeIndex> host = std::nullopt) const;
+  [[nodiscard]] std::int32_t processes(NodeIndex node, ProgramRole role, ProgramKey program,
+                                       std::optional<NodeIndex> host = std::nullopt) const;
   [[nodiscard]] bool is_ready(NodeIndex node, ProgramKey program) const {
     return processes(node, ProgramRole::stage, program) > 0;
   }

@@ -11,7 +11,8 @@ namespace hollowmere::delivery {
 bool can_live_in(const Plant& plant, NodeIndex device, std::span<const NodeIndex> nodes) {
   const auto is_here = [&](NodeIndex node) { return std::ranges::binary_search(nodes, node); };
   return device < plant.nodes().size() &&
-         (is_here(device) || std::ranges::any_of(plant.ports(device), is_here, &Plant::Port::to) || std::ranges::any_of(plant.nodes()[device].hosts, is_here));
+         (is_here(device) || std::ranges::any_of(plant.ports(device), is_here, &Plant::Port::to) ||
+          std::ranges::any_of(plant.nodes()[device].hosts, is_here));
 }
 
 void keep_own_rows(const ledger::Ledger& ledger, const Store& store, std::uint64_t boot,

@@ -179,7 +179,8 @@ void ChainStore::note_links(const Plant& plant, std::size_t position, const Chai
   }
   // Its sink goes on counting when the grants that led there are gone, or are without it.
   const auto serves_duty = [&](const Holding& holding) { return holding.generation == chain.duty->generation; };
-  if (chain.duty && (!chain.duty->sinks.empty() || !chain.duty->hosts.empty() || std::ranges::none_of(chain.grants, serves_duty))) {
+  if (chain.duty &&
+      (!chain.duty->sinks.empty() || !chain.duty->hosts.empty() || std::ranges::none_of(chain.grants, serves_duty))) {
     for (const Duty& duty : duties_of(*chain.duty)) {
       for (const Plant::Port& port : plant.ports(sink_host(duty))) links.push_back(port.link);
     }

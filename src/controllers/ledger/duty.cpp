@@ -11,7 +11,8 @@ namespace hollowmere::ledger {
 namespace {
 
 // A sink that the grant is without stays where it has been counted.
-std::vector<SinkHost> hosts_of_sinks(const Plant& plant, const Spec& spec, const Grant& grant, std::span<const SinkHost> former) {
+std::vector<SinkHost> hosts_of_sinks(const Plant& plant, const Spec& spec, const Grant& grant,
+                                     std::span<const SinkHost> former) {
   std::vector<SinkHost> hosts;
   if (!plant.has_segments()) return hosts;
   for (const Sink& sink : sinks_of(spec)) {
