@@ -169,7 +169,11 @@ class Accounting {
   [[nodiscard]] bool may_be_out_of_phase(const Frame& sent) const {
     const NodeIndex camera = *plant_.find_node(sent.node);
     const auto is_out = [&](const Chain& chain) {
-      return chain.state != State::running || std::ranges::count(chain.without, camera) > 0;
+      const auto lacks_it = [&](const Holding& holding) {
+        return std::ranges::count(holding.grant->without, camera) > 0;
+      };
+      return chain.state != State::running || std::ranges::count(chain.without, camera) > 0 ||
+             std::ranges::any_of(chain.grants, lacks_it);
     };
     const Micros from = breakdowns_.last_in_touch(camera, sent.at);
     return from < sent.at || had_status(sent.at - kLongestWait, sent.at, is_out);

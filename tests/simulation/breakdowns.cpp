@@ -25,7 +25,8 @@ constexpr Micros kAftermath = 500 * kMillisecond;
 constexpr Micros kCatchUp = 700 * kMillisecond;
 // It looks like a failure for a while, but loses no simulated frame.
 constexpr Micros kLongestBriefStall = 150 * kMillisecond;
-constexpr Micros kLongestBacklog = 100 * kMillisecond;
+// A frame may pass one agent five times, and is dropped when it is 250 ms late.
+constexpr Micros kLongestBacklog = 50 * kMillisecond;
 
 // By Kind.
 constexpr std::array kFeaturesOfKinds{
@@ -604,7 +605,8 @@ void Breakdowns::require_frames_off_the_path(const Breakdown& breakdown) const {
       return holding.generation != chain->duty->generation || holding.phase == Phase::draining;
     });
     const auto ran_then = [&](const Holding& holding) {
-      return holding.phase == Phase::active && holding.start_us < record_.plant_now() - kPromise;
+      return holding.phase == Phase::active &&
+             std::max(holding.start_us, holding.from_us) < record_.plant_now() - kPromise;
     };
     const bool is_stuck = std::ranges::any_of(own, ran_then) &&
                           std::ranges::all_of(own, [&](const Holding& holding) { return harms(breakdown, holding); });

@@ -81,6 +81,43 @@ TEST_P(Coincidences, ASinkHearsOfTheFramesOfASlowerSpecThatIsCancelledAtItsInsta
   expect_each_frame_heard("press");
 }
 
+TEST_P(Coincidences, ASinkHearsOfAFirstFrameThatIsLostJustAfterARetire) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  plant.admit(plant.line("press", "old"));
+  Spec spec = plant.line("press", "new");
+  spec.release_us = 5'000;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  await_instant("press");
+  const Micros first_us = plant.status("press")->grants.back().until_us + *spec.release_us;
+  plant.run(first_us - 15 * kMillisecond - plant.record.plant_now());
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(plant.agents.programs.log_of("press").sent.back().instance_us, first_us);
+  EXPECT_EQ(plant.agents.programs.log_of("press").heard.back().instance_us, first_us);
+}
+
+TEST_P(Coincidences, ASinkHearsOfAnotherCamerasFrameBetweenTwoOfTheOldOnes) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  Spec spec = plant.line("press", "old");
+  spec.period_us *= 2;
+  spec.release_us = 25'000;
+  plant.admit(spec);
+  spec = plant.line("press", "new");
+  spec.source = camera_of(2);
+  spec.bytes = 35'000;
+  spec.stages.resize(3, spec.stages[0]);
+  spec.release_us = 19'000;
+  const ChangeId change = plant.put(spec).changes.at(0);
+  await_instant("press");
+  plant.run(plant.status("press")->grants.back().until_us - plant.record.plant_now() - 130 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(kSecond);
+  expect_each_frame_heard("press");
+}
+
 TEST_P(Coincidences, TheGapOfAProtectedSpecCoversTheLastFramesOfAQuickerOne) {
   Spec spec = simulated_line("press", 1);
   spec.period_us /= 2;
@@ -171,6 +208,16 @@ TEST_P(Coincidences, ASourceDoesNotStopOnItsNeighboursWordForASimulatedSpec) {
   EXPECT_EQ(missed("press"), 0);
 }
 
+TEST_P(Coincidences, NorForARealSpecThatPassesNoNeighbour) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  cut_off_when_armed(switch_of(0));
+  Spec local = plant.line("press", "");
+  local.stages.clear();
+  ASSERT_FALSE(plant.put(local).refusal);
+  EXPECT_EQ(plant.hears("press", 2 * kSecond), Words{"old"});
+}
+
 TEST_P(Coincidences, MovesThatSupersedeEachOtherOnSlowDisksLoseNoCycle) {
   constexpr std::uint32_t kMoves = 5;
   Spec spec = simulated_line("press", 0);
@@ -197,6 +244,18 @@ TEST_P(Coincidences, ARetireOfARevokedChainNamesASourceThatMayStillRun) {
   plant.breakdowns.heal();
   plant.run(2 * kSecond);
   EXPECT_THAT(plant.status("press")->unconfirmed, ::testing::IsEmpty());
+}
+
+TEST_P(Coincidences, ARetireNamesASourceThatHasJustMissedItsChainsRevocation) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    if (change.after->grants.empty()) plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  });
+  plant.breakdowns.inflict(Kind::kill, edge_of(0));
+  ASSERT_TRUE(plant.world.run_until(2 * kSecond, [&] { return plant.status("press")->over(); }));
+  ASSERT_FALSE(plant.retire("press").refusal);
+  EXPECT_EQ(plant.status("press")->unconfirmed, std::vector{camera_of(0)});
 }
 
 TEST_P(Coincidences, AChangeoverOfOneStepInterruptsItsChain) {

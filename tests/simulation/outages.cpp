@@ -338,6 +338,10 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
   if (chain.spec->protection == Protection::none || chain.over() || chain.state == State::displaced ||
       has_any(chain.exposed, breakdown.parts))
     return std::nullopt;
+  // After an interruption a chain is due at once, but its gap lasts until its fallbacks have loaded too.
+  const auto is_loading = [](const Holding& one) { return one.grant->is_fallback() && one.phase == Phase::installing; };
+  if (is_in_service(chain) && !chain.has_run && chain.from_us == 0 && std::ranges::any_of(chain.grants, is_loading))
+    return Cover{&breakdown};
   Cover cover{&breakdown};
   bool has_gap = breakdown.kind != Kind::skew;
   // The gap is stated for the set detection time, which busy agents stretch.
@@ -452,18 +456,11 @@ void Outages::allow_for_order(Account& account, const Chain& before) {
                                 "results that waited for those of a slower spec"});
     }
   };
-  for (const Version* next : after.all_versions()) {
-    const auto had_that_start = [&](const Version* was) {
-      return was->generation == next->generation && was->from_us == next->from_us;
-    };
-    const bool becomes_due = after.duty && after.duty->generation == next->generation &&
-                             (!before.duty || before.duty->from_us != after.duty->from_us);
-    if (std::ranges::none_of(before.all_versions(), had_that_start)) {
-      allow_from(*next, next->from_us);
-    } else if (becomes_due && after.duty->from_us >= next->from_us + kLongestFlight) {
-      allow_from(*next, after.duty->from_us);  // its source has switched late
-    }
-  }
+  if (after.duty && (!before.duty || before.duty->from_us != after.duty->from_us))
+    allow_from(after.leading(), after.duty->from_us);
+  // Its sources may have switched, though the ledger never learned of it.
+  if (switches_from(before) != 0 && leaves_its_change(before, after) && after.spec != before.spec)
+    allow_from(before, switches_from(before));
 }
 
 void Outages::require_reason(const Account& account, const ledger::StatusChange& change) const {

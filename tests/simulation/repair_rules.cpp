@@ -41,8 +41,9 @@ void RepairRules::on_revision(const ledger::StatusChange& change) {
   if (!change.before) return;
   const Chain& before = *change.before;
   if (was_out && after.state == State::displaced) require_same_two_seconds(before, after);
-  if (after.state == State::revoked && !before.over() && !before.is_waiting() && !breakdowns_.time_was_bent() &&
-      action_of<ledger::Repair>(record_.cause()) != nullptr && outages_.contains(before.id()))
+  if (after.state == State::revoked && !before.over() && !before.is_waiting() && !before.leading().over() &&
+      !breakdowns_.time_was_bent() && action_of<ledger::Repair>(record_.cause()) != nullptr &&
+      outages_.contains(before.id()))
     revocations_.push_back({change.before, outages_.at(before.id()).next_grant});
   if (after.state != State::displaced) return void(outages_.erase(after.id()));
   Outage& outage = outages_.try_emplace(after.id(), Outage{world_.now(), record_.tables().next_grant}).first->second;

@@ -38,6 +38,21 @@ TEST_P(Coincidences, AFailedChangeoverDoesNotRetireAChainThatItInterruptedBefore
   EXPECT_EQ(plant.status("press")->state, State::running);
 }
 
+TEST_P(Coincidences, ACorrectionThatInterruptsKeepsAChainThatItsChangeWasAdding) {
+  Spec press = simulated_line("press", 0);
+  press.stages[0].wcet_us = press.period_us * 8 / 10;
+  plant.admit(press);
+  Spec gauge = simulated_line("gauge", 2);
+  gauge.stages[0].startup_us = kSecond;
+  ASSERT_FALSE(plant.changeover({plant.step(simulated_line("press", 1)), plant.step(gauge)}).refusal);
+  press.period_us *= 2;
+  ledger::Put step = plant.step(press);
+  step.interrupt = true;
+  ASSERT_FALSE(plant.changeover({step, plant.step(gauge)}).refusal);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("gauge")->state, State::running);
+}
+
 // The edit gives the gauge the time to reach another edge node. Its change stays open, since the press stands still.
 ChangeId ease_gauge_in_open_change(Script& plant, Spec gauge) {
   plant.start_model("old", edge_of(0));

@@ -250,10 +250,12 @@ Micros GrantTable::late_start_us(const std::string& chain, Revision generation) 
   return 0;
 }
 
-bool GrantTable::has_held_simulated_grant(const std::string& chain) const {
+bool GrantTable::has_held_grant_unknown_to_neighbours(const std::string& chain) const {
   const auto found = ordered_.find(chain);
-  return found != ordered_.end() && std::ranges::any_of(found->second, [](const Entry* entry) {
-           return entry->holding.is_held && !entry->holding.spec->attached;
+  return found != ordered_.end() && std::ranges::any_of(found->second, [this](const Entry* entry) {
+           const auto is_here = [this](NodeIndex node) { return has_node(node); };
+           return entry->holding.is_held &&
+                  (!entry->holding.spec->attached || std::ranges::all_of(entry->path, is_here));
          });
 }
 

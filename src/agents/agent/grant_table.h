@@ -73,7 +73,7 @@ class GrantTable {
   // Whether a source here has yet to get a turn for a version of the chain that was aborted.
   [[nodiscard]] bool has_aborted_turns(const std::string& chain, Micros now_us) const;
   // Of those whose source is in this agent.
-  [[nodiscard]] bool has_held_simulated_grant(const std::string& chain) const;
+  [[nodiscard]] bool has_held_grant_unknown_to_neighbours(const std::string& chain) const;
   // Whether any of its sources is here.
   [[nodiscard]] bool is_source(const Entry& entry) const;
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }

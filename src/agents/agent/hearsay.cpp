@@ -25,9 +25,9 @@ bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
          std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
 }
 
-// A simulated successor may pass no neighbour that can tell of it, and the source would then never begin it.
+// A successor may pass no neighbour that can tell of it, and the source would then never begin it.
 bool would_leave_a_gap(const protocol::Terms& answer, const GrantTable::Entry& entry, const GrantTable& grants) {
-  return answer.until_us != 0 && !answer.stop_us && grants.has_held_simulated_grant(entry.holding.spec->id);
+  return answer.until_us != 0 && !answer.stop_us && grants.has_held_grant_unknown_to_neighbours(entry.holding.spec->id);
 }
 
 }  // namespace

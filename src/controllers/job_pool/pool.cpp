@@ -177,8 +177,9 @@ void Pool::on_changes(std::span<const ledger::StatusChange> changes) {
 
 void Pool::on_parts(std::span<const PartIndex> parts) {
   view_ = nullptr;
-  if (parts.empty()) return;
-  task::SetOpen set{.programs = ledger_->tables().programs, .closed_ways = ledger_->tables().closed_ways()};
+  // A chain can be barred from a program with no change of any part.
+  if (std::exchange(programs_, ledger_->tables().programs) == ledger_->tables().programs && parts.empty()) return;
+  task::SetOpen set{.programs = programs_, .closed_ways = ledger_->tables().closed_ways()};
   for (const PartIndex part : parts) set.parts.emplace_back(part, ledger_->tables().health[part].takes_grants());
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
     if (threads_[worker].loaded) tasks_[worker].emplace_back(set);

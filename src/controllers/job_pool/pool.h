@@ -102,6 +102,7 @@ class Pool {
 
   ledger::Ledger* ledger_ = nullptr;
   ledger::View view_;             // of the ledger as it is now, if one has been taken
+  AttachedProgramsPtr programs_;  // as the workers were last told
   std::uint64_t generation_ = 0;  // counts new ledgers and plants
   std::size_t grants_ = 0;
   Micros now_ = 0;

@@ -79,7 +79,10 @@ class Ledger::Decision {
       change_.interrupts |=
           is_interrupted(wish) || (wish.is_carried_over() && wish.candidate->kind == Candidate::interruption);
     }
-    const auto is_move = [&](const Wish& wish) { return wish.put != nullptr && takes_part(wish) && goes_beside(wish); };
+    const auto is_move = [&](const Wish& wish) {
+      return wish.put != nullptr && takes_part(wish) &&
+             (goes_beside(wish) || (wish.is_carried_over() && wish.candidate->version));
+    };
     is_open_ =
         !change_.chains.empty() && (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move)
                                                        : can_fail_later(decide_, wishes_));

@@ -5,6 +5,7 @@
 #include "ledger/lifecycle.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -47,13 +48,17 @@ void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chai
 
 // A source that is not heard has not heard either that its chain has lost its grants, and may be running on with its
 // hall. So it is named when a client ends that version.
-void ask_unheard_sources(const Tables& tables, const Version& was, Draft& chain) {
+void ask_unheard_sources(const Tables& tables, const Chain& before, Draft& chain) {
+  const Version& was = before.committed();
   const bool has_ended = chain.committed.state == State::retired || chain.committed.spec_revision != was.spec_revision;
   if (!has_ended || (was.state != State::revoked && was.state != State::displaced)) return;
+  // It takes a while to find that an agent is out of touch.
+  const bool is_recent = was.state == State::displaced || tables.time_us < before.changed_us + micros(timers::kPromise);
   for (const Source& source : sources_of(*was.spec)) {
     for (const NodeIndex node : possible_hosts(*tables.plant, source.node)) {
       const Condition condition = tables.health[node_part(node)].condition;
-      if (is_silent(condition) || is_out_of_touch(condition)) ask_source(tables, node, chain);
+      if (is_silent(condition) || is_out_of_touch(condition) || (is_recent && was.spec->attached))
+        ask_source(tables, node, chain);
     }
   }
 }
@@ -106,7 +111,7 @@ void give_orders(const Tables& tables, const Chain* before, Draft& chain) {
   give_terms(chain);
   if (before == nullptr || tables.programs->assumed) return;
   ask_for_confirmation(tables, *before, chain);
-  ask_unheard_sources(tables, before->committed(), chain);
+  ask_unheard_sources(tables, *before, chain);
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return !tables.plant->has_part(node_part(source)); });
   for (Version* version : chain.all_versions()) note_stops(tables, chain, *version);
 }
