@@ -104,16 +104,16 @@ No system could avoid N72, N339 or the rest of N274. N70 and N350 turn on facts 
 | Check | What it lets pass |
 |---|---|
 | Simulation, `gave_up_room` and `returns_without_its_room` | A revocation after an abort, whoever took the room. So the simulation cannot find N550. |
-| Simulation, `allow_for_unconfirmed` | Any number of misses once a source has been unconfirmed for 100 ms, even if it is in touch. Only the check at rest bounds that. |
-| Simulation, `has_broken_model` | A chain loses the check of its `gap_us`, and may be displaced, if any of its grants has a broken model. That includes a timed spec that has no frames yet. |
-| Simulation, `may_stay` | A graph stays on a sick program if any of its cameras was stopped, even one that does not feed that program. |
 | Simulation, `looks_failed` | A healthy chain is displaced beside any breakdown next to an agent without controllers. That is wider than K36. |
-| Simulation, `Dues` | It takes the end of a duty from the ledger's own `duty_ended_us`, where it used to work that out. A duty that ends too early hides its misses. |
 
 These were in that table too, and have been tightened since:
 
 | Check | What it let pass | Now |
 |---|---|---|
+| Simulation, `allow_for_unconfirmed` | Any misses once a source had been unconfirmed for 100 ms. | A source that is in touch gets 0.7 s at most, and only if a controller was harmed then. An operator's commit still excuses it. |
+| Simulation, `has_broken_model` | A broken model on any grant, also of a spec without frames. | The grant's term must have begun. |
+| Simulation, `may_stay` | A graph on a sick program, if any camera was stopped. | The stopped cameras must leave that stage with too few inputs. |
+| Simulation, `Dues` | A duty that ends too early. | It works out the earliest end from the changes' instants. That found a retire which took back a whole trial's counts. |
 | Simulation, `waits_for_an_agent` | Any displaced chain with an end without controllers, for any time. | It is deleted. Only a chain that says `unheard` may stay displaced. |
 | Checker, `_judge_lateness` | A timed change that is never armed, after any fault anywhere. | The fault must lie on a new spec's paths. Faults of controllers, and of the management network on its paths, excuse only their own time. |
 | Checker, `_abort_has_a_cause` | An abort after a fault on the old path alone, or beside any deaf agent. | The fault must hit a grant of the new spec, and a deaf agent must be on that chain's paths. |

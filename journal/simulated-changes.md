@@ -83,6 +83,8 @@ One planted bug showed a hole in the checks. An old spec that was never repaired
 
 ## What is open
 
+This was the state before [the next campaigns](rare-seeds.md), which mended the traced causes of N431 to N433 and have the present list.
+
 The aim of 100,000 clean seeds is not met. On b99931bc, 10 of fewer than 2,500 seeds from 50001 broke a rule; the run was stopped by its time limit, after seed 52335 at least.
 On e75b73ed it was 6 of 3,200 from 40001. Of those, 40960 and 41343 are mended, and 41178 was the checker's mistake. That campaign excused 495 counts with backdated cycles,
 46 frames of a former camera, 8 of a camera out of phase, and the rest of 140 runs after plant time was bent.

@@ -12,4 +12,7 @@ So the source hears of the instant, and of the abort's way back, when both have 
 **A fix that was dropped** let simulated frames do so too. Eleven such moves then missed only 3 to 5 cycles in all. But a seed counted 177 cycles where 144 were due, and `Move.WithNoControllerOneWhoseOldPathFailsCountsEachCycleOnce` failed.
 The next thing to try is to allow it only for versions that take turns at one source, and not for those that overlap.
 
-**Test.** `Coincidences.MovesThatSupersedeEachOtherOnSlowDisksLoseNoCycle` in `scripts_test` is expected to fail.
+**Mended.** A frame of another version covers a cycle if either version has a term, so that they take turns. It counts for the cycle that it was released in, whatever the two phases;
+that was the 3 to 5. The double count had another cause: a sink kept only 64 runs of good and bad cycles, and could not take back older ones.
+
+**Test.** `Coincidences.MovesThatSupersedeEachOtherOnSlowDisksLoseNoCycle` in `scripts_test`.

@@ -1,0 +1,76 @@
+# Rare seeds of the new life cycle
+
+## The problem
+
+Three or four seeds in 1,000 broke a rule, and the aim is 100,000 with none. **It is not met:** about one in 1,000 still does. No single cause was behind many of them.
+
+## What was wrong in the product
+
+| Effect | Cause, and the rule now |
+|---|---|
+| A revocation beside free room (N431) | A round's planner does not know what the end of a change frees, or that a placement will fail. Such ends now come first, and a revocation after either is planned again. |
+| A put got 429 for ever | The planners heard of a barred program only with the next change of a part. |
+| A chain said `running` on a grant that missed its deadline | A drain moved it during an edit that was then aborted. Now a drain must prove both specs, and an abort drains a repair that does not. |
+| An acknowledged chain was retired | A changeover took the room of one that had not begun, or a correction that interrupts dropped one that was being added. |
+| A result of a cancelled spec (N433) | A camera that has missed an abort no longer takes the chain from the old one. |
+| A retire named no running source | Its agent had been cut off too recently to show. A displaced or just revoked attached chain now always asks. |
+| A stage was committed untried | A draining grant on the same node counted as having run it. |
+| A graph never ran | Its checklist waited for a camera that led only to a lost sink. |
+| A repair was revoked at once when its link became degraded | It now has as long as one that was planned onto such a link. |
+| Cycles lost, or counted so (N432, N369) | A late simulated source did not say so. An abort paused another change's version, or skipped a first frame. A move began before the last one had. A duty outlasted a timed change or a retire. |
+| Too many or too few cycles counted | A sink forgot runs that it still had to take back, and a stale end took back a whole trial. |
+| A frame with no word (part of K11) | The forecast left out a first turn just before a retire, and an aborted spec's frames in two cases. |
+
+## What was wrong in the checks
+
+These now let more pass, each since the contract allows it:
+
+- The turn of a migration to another phase stays with the old grant until the instant that the agents use, also before the first duty.
+- An aborted timed change overtakes nothing, and a source counts as changed against the spec at the time of the request.
+- A trial may stay open while its graph has no room for the end that would try it.
+- A version that gets the frames on a failed path has its own two seconds, and one that goes back after an abort says `admitted`.
+- A spec that has only failed, or has yet to load its fallbacks after an interruption, has no gap to keep.
+
+These excuse open bugs, and are counted: K44 also on the way back from an abort, a camera that only the newer of two grants has (K11), and an agent whose datagrams wait over 50 ms (K24, N620).
+
+## What failed
+
+- Busy agents that read for 1 ms at a time, as real ones do, made lasting overloads more frequent, since a simulated datagram takes up to 0.8 ms. That was taken back.
+- Applying all of a round's revocations last held them up until 1.6 s, since a graph waited for the very chain whose revocation waited for it.
+- A seed did not get cheaper. The planner takes a third of the time, and no function has 1.5%.
+
+## The campaigns
+
+The long one, shortly after 9aa1c358, ran about 30,000 mixed seeds from 51000001, and 26 broke a rule. Its counts were lost. Each of the eleven other kinds ran 700 seeds, and two of `--haste` broke one.
+
+The last ran on 54236295 with the commit "Tell the planners of barred programs, and name a deaf source". Of 9,261 mixed seeds from 61000001 and 62000001, 7 broke a rule:
+61001195, 61002038, 62001282, 62001815, 62001829, 62002257 and 62002974. They look like N623 and N624, and were not traced.
+
+| It excused | Times |
+|---|---|
+| Cycles of a source that could not confirm its order | 19,362 |
+| Backdated cycles that a sink may lack | 1,503 |
+| A frame of a former camera that heard late | 413 |
+| Runs judged only until plant time was bent | 363 |
+| Results that waited for those of a slower spec | 63 |
+| A frame of a camera that was out of phase | 14 |
+| A late revocation beside room that opened while it was planned | 5 |
+| An agent that got more datagrams than it could read | 4 |
+
+The scenes are in `counts_test`, `room_test` and `coincidences_test` of `tests/simulation`, and in `forecast_test` and `sinks_test` of `tests/agent`.
+Only N369's was seen to fail without its fix. The others were written from failing seeds, and have run only with their fixes.
+
+## What is open
+
+The seeds are of the long campaign, and most were not traced. Later commits may give them other runs.
+
+| Bug | What breaks | Seeds |
+|---|---|---|
+| N620 | An overloaded agent seems late to its neighbours, whose hurried notices then keep it overloaded. | The runs that count "an overload that did not end by itself" |
+| N621 | A chain is revoked though it had a right to room. In one traced case its camera's switch was down, so no request waited for it, and the switch came back. | 51002092, 51006455, 51007099, 51010587, 51012943, 51017273, 51018130, 51022589 |
+| N622 | A retired chain does not get its room back after an abort. | 51011828, 51019096, 51022435, 51027674 |
+| N623 | A chain is not protected again on an empty plant, or gets repairs without end. | 51005711, 51015691, 51029935, 51008476, 51010614 |
+| N624 | A few cycles are lost or uncounted, a frame has no word, or a healthy chain is displaced. | 51002297, 51004168, 51006887, 51010681, 51014467, 51016015, 51016882, 51019919; `--haste` 53000679 and 53000691 |
+| N625 | A chain is changed although the request's condition did not hold, says the check. | 51012935 |
+
+K42, K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.
