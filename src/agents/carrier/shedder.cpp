@@ -97,12 +97,13 @@ void Shedder::shed_some(Micros now) {
 // A chain need not wait out its pause if others have left since. It goes before a higher one only if it is much
 // smaller.
 void Shedder::try_one_more(Micros now) {
-  const std::vector<Carried*> shed = ranked(true);
+  std::vector<Carried*> shed = ranked(true);
   if (shed.empty()) return;
   const std::int64_t room = too_much_ - load_of(ranked(false)) - load_of(shed);
   std::int64_t least_load = INT64_MAX;
-  for (auto next = shed.rbegin(); next != shed.rend(); ++next) {
-    Carried& chain = **next;
+  std::ranges::reverse(shed);
+  for (Carried* next : shed) {
+    Carried& chain = *next;
     if (chain.load <= least_load / 2 && (room > 0 || now - chain.changed >= chain.pause_us))
       return set_shed(chain, false, now);
     least_load = std::min(least_load, chain.load);
