@@ -41,7 +41,8 @@ bool WayGuide::keeps(Label label, Label from, ResourceIndex link, Test is_no_bet
     TreeSet& theirs = trails_[known].best_for;
     if ((theirs & trail.best_for).none()) continue;
     if (is_no_better_than(known)) {
-      if ((trail.best_for &= ~theirs).none()) return false;
+      trail.best_for &= ~theirs;
+      if (trail.best_for.none()) return false;
     } else if (beats(known)) {
       theirs &= ~trail.best_for;
     }
