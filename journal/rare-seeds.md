@@ -31,7 +31,7 @@ These now let more pass, each since the contract allows it:
 - A version that gets the frames on a failed path has its own two seconds, and one that goes back after an abort says `admitted`.
 - A spec that has only failed, or has yet to load its fallbacks after an interruption, has no gap to keep.
 
-These excuse open bugs, and are counted: K44 also on the way back from an abort, a camera that only the newer of two grants has (K11), and an agent whose datagrams wait over 50 ms (K24, N620).
+These excuse open bugs, and are counted: K44 also on the way back from an abort, a camera that only the newer of two grants has (K11), and an agent whose datagrams wait over 50 ms (K23, N620).
 
 ## What failed
 

@@ -39,3 +39,5 @@ While all witnesses stand still or their reports are lost, a dead node and a liv
 
 **K23 in 0.5.0.** A flood no longer fills an agent's socket ([K5](k5-k6-open-guards.md)), and [too many real frames](../carry-limit.md#an-agent-that-falls-behind-anyway) are shed by priority. The marked test, with simulated frames, still fails.
 It would pass if the neighbours called their links to the busy agent `degraded`, but that blames sound cables. It needs a condition for a node that is too slow, which was not built.
+
+K2, and parts of K27 and K31, are listed again after [a second reading](../second-reading-of-the-excuses.md).

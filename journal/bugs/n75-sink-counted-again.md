@@ -19,3 +19,5 @@ That broke the promise that a change of the plant loses no cycle unless an inter
 | **Refuse it unless it comes with `interrupt`** | Chosen, since moves have the same rule. It also holds for a chain that is admitted while the change waits. |
 
 So the hand-over itself loses frames as before. `DevicePasses` in `agent_test` now bounds them by the new agent's lag, and `DeviceHome` in `repair_test` has the refusal.
+
+N75 and N292 are listed again after [a second reading](../second-reading-of-the-excuses.md).
