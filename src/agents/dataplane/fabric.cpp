@@ -172,6 +172,7 @@ std::vector<Fabric::NamedPart> Fabric::parts_of_ways(const Fault& fault) const {
       crossed.emplace(is_link_part(port->way->parts[at]), port->way->ids[at]);
   }
   std::vector<NamedPart> parts;
+  parts.reserve(fault.nodes.size() + fault.links.size());
   for (const std::string& id : fault.nodes) parts.emplace_back(false, id);
   for (const std::string& id : fault.links) parts.emplace_back(true, id);
   std::erase_if(parts, [&](const NamedPart& part) {
