@@ -33,6 +33,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [same-message](same-message.md): slots shared only by one message, and three wrong refusals.
 - [segments](segments.md): ordinary switches and hosted devices in the same planner and ledger.
 - [ways](ways.md): the trees that passive switches are configured with, what they cost, and how keep-alives are booked.
+- [commissioning](commissioning.md): exporting the switches' settings, checking a network from its hosts, and the bed of Linux bridges.
 - [queue-bound](queue-bound.md): how long a passive switch's queue can get, and why a rate counts at all times.
 - [pacing](pacing.md): real frames across ordinary switches, and when freed room may be used again.
 - [carry-limit](carry-limit.md): booking the real frames that an agent can carry.
