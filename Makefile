@@ -2,7 +2,8 @@
 #
 #   make                 build/bin/hollowmere
 #   make demo            the steelworks, through a changeover and crashes
-#   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches
+#   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches;
+#                        then a line on a ring of Linux bridges, or without the bridges if you are not root
 #   make test            every test; TESTS=REGEX picks some
 #   make test-sanitized  every test under ASan and UBSan, then those with threads under TSan; CI runs only the short ones
 #   make lint            formatters and linters
@@ -24,7 +25,7 @@ export CCACHE_NOHASHDIR ?= 1
 FRESH = $(shell grep -qsxF 'CMAKE_HOME_DIRECTORY:INTERNAL=$(CURDIR)' $(BUILD)/CMakeCache.txt || echo --fresh)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS) --target
 # Debian's own Python is the one that has its OpenCV.
-WITH_SDK = PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk" CPATH="$(CURDIR)/sdk" /usr/bin/python3 -B
+WITH_SDK = PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk:$(CURDIR)/tests/networks" CPATH="$(CURDIR)/sdk" /usr/bin/python3 -B
 
 .PHONY: all configure demo demo-real test test-programs test-sanitized lint package clean
 .NOTPARALLEL:
@@ -41,7 +42,9 @@ demo: all
 
 demo-real: all
 	@scripts/setup.sh demo-real
-	$(WITH_SDK) examples/strip/demo.py $(BUILD)/strip.png; strip=$$?; $(WITH_SDK) examples/batches/demo.py && exit $$strip
+	failed=0; for demo in 'strip/demo.py $(BUILD)/strip.png' batches/demo.py pilot/demo.py; do \
+	  $(WITH_SDK) examples/$$demo || failed=1; \
+	done; exit $$failed
 
 test-programs: configure
 	@scripts/setup.sh test

@@ -10,6 +10,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION ${documents} COMPONENT pa
 install(FILES ../web/openapi.json DESTINATION ${documents}/web COMPONENT pages)
 install(DIRECTORY ../docs ../examples ../journal DESTINATION ${documents} COMPONENT pages USE_SOURCE_PERMISSIONS
         PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ../tests/networks/bed DESTINATION ${documents}/examples/pilot PATTERN __pycache__ EXCLUDE)
 
 function(install_completion shell name destination)
   set(script ${CMAKE_CURRENT_BINARY_DIR}/${name})

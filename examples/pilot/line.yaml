@@ -1,0 +1,11 @@
+# A line-scan camera: 512 lines of 410 pixels, 20 times a second.
+id: line
+attached: true
+readmit: true
+period_us: 50000
+release_us: 0
+deadline_us: 100000
+source: cam-line
+sink: plc
+bytes: 210900
+stages: [{program: detect, wcet_us: 8000, out_bytes: 1024}]
