@@ -175,7 +175,7 @@ struct Version {
   std::vector<NodeIndex> without;  // of a graph that runs on: the sources and sinks that it lacks now
   bool standby_missing = false;    // it asks for a standby and has no working one
   // Of a protected chain, by the grants and fallbacks that work and are ready.
-  std::vector<PartIndex> exposed;   // whose loss would stop it now
+  std::vector<PartIndex> exposed;   // the parts and zones whose loss would stop it now
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
   // While protection is missing: the grants and fallbacks that last gave it all. No search is sure to find them again.

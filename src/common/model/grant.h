@@ -98,10 +98,11 @@ struct Grant {
   std::vector<ProgramUse> programs;  // of the stages that must be loaded
   std::vector<Seat> seats;           // one for each hop that has seats (bind_seats)
   bool attached = false;             // then every stage has one, and runs only where that is ready
-  // Of a protected chain: the parts of the path that the topology has no way around. Ascending.
+  // Of a protected chain: the parts and zones of the path that the topology has no way around. Ascending.
   std::vector<PartIndex> unavoidable;
   // A fallback carries nothing until one of the parts that it covers fails, and is booked in the reserve. Its first
   // hops are those of a grant of its chain. The node after those keeps each frame, and the rest may start late.
+  // One that covers a zone also lists its twin's nodes in that zone, so agents can start it without knowing of zones.
   std::vector<PartIndex> covers;  // ascending
   std::uint32_t kept_at = 0;      // the first hop of its own
   Rate rate;                      // the spec's. Runs leave out its leap slots (model/pattern.h).
@@ -112,13 +113,16 @@ struct Grant {
   bool is_too_close = false;       // a standby that shares a part with its twin, which a plan of both would avoid
   // What the agents of an attached chain carry (model/carry.h). A grant that release 0.4.0 stored has none.
   std::vector<Payload> payloads;
+  // Of a protected chain whose gap needs it: the agents on its path send keep-alives, and its simulated frames, at
+  // least so often. Zero if their usual tick will do.
+  std::int32_t tick_us = 0;
   bool operator==(const Grant&) const = default;
 
   [[nodiscard]] bool is_fallback() const { return !covers.empty(); }
 
   TAGS(release_us = 1, period_us = 2, hops = 3, cuts_frames = 4, chain = 5, programs = 6, unavoidable = 7, covers = 8,
        kept_at = 9, rate = 10, attached = 11, seats = 12, books_headers = 15, wiring = 20, without = 21,
-       is_too_close = 22, payloads = 30);
+       is_too_close = 22, payloads = 30, tick_us = 40);
 };
 
 using GrantPtr = std::shared_ptr<const Grant>;
@@ -150,8 +154,11 @@ bool any_part(const Plant& plant, const Grant& grant, Test test) {
   return false;
 }
 
+// The part may be a zone.
 inline bool uses(const Plant& plant, const Grant& grant, PartIndex part) {
-  return any_part(plant, grant, [&](PartIndex used) { return used == part; });
+  if (!is_zone_part(part)) return any_part(plant, grant, [&](PartIndex used) { return used == part; });
+  return any_part(plant, grant,
+                  [&](PartIndex used) { return !is_link_part(used) && plant.goes_with(index_of_part(used), part); });
 }
 
 }  // namespace hollowmere

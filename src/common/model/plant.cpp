@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/sorted.h"
+#include "model/spec.h"
 #include "model/tree_choice.h"
 #include "model/trees.h"
 
@@ -25,6 +26,13 @@ std::string plainly(std::string_view label) {
 
 }  // namespace
 
+// Even, like the number of a node. Two names with one hash count as one zone, which asks more of a protection, not
+// less.
+PartIndex zone_part(std::string_view name) {
+  constexpr std::uint64_t kNumbers = kNoZone / 2 - 1;
+  return name.empty() ? kNoZone : PartIndex(kNoZone + 2 * (1 + key_of_name(name) % kNumbers));
+}
+
 double Jitter::exceeds(double us) const {
   if (us < 0) return 1;
   // The floor keeps an unbounded delay from ever passing for a hard bound.
@@ -42,7 +50,12 @@ Plant::Plant(Layout layout)
   for (NodeIndex index = 0; index < nodes().size(); ++index) {
     const Node& node = nodes()[index];
     zones_.push_back(zones.try_emplace(node.zone, zones.size()).first->second);
+    const PartIndex zone = zone_by_node_.emplace_back(zone_part(node.zone));
     if (node.removed) continue;
+    if (zone != kNoZone) {
+      if (!nodes_by_zone_.contains(zone)) zone_parts_.push_back(zone);
+      nodes_by_zone_[zone].push_back(index);
+    }
     node_by_id_.emplace(node.id, index);
     if (node.passive || !node.hosts.empty()) {
       roles_.resize(nodes().size());
@@ -91,13 +104,21 @@ std::span<const std::string_view> Plant::spellings_of(std::string_view label) co
   return found == spellings_.end() ? std::span<const std::string_view>() : found->second;
 }
 
+std::span<const NodeIndex> Plant::nodes_in(PartIndex zone) const {
+  const auto found = nodes_by_zone_.find(zone);
+  return found == nodes_by_zone_.end() ? std::span<const NodeIndex>() : found->second;
+}
+
 bool Plant::has_part(PartIndex part) const {
+  if (is_zone_part(part)) return nodes_by_zone_.contains(part);
   const std::uint32_t index = index_of_part(part);
   return is_link_part(part) ? index < links().size() && !links()[index].removed
                             : index < nodes().size() && !nodes()[index].removed;
 }
 
 const std::string& Plant::part_id(PartIndex part) const {
+  static const std::string kFormerZone = "(former)";
+  if (is_zone_part(part)) return has_part(part) ? nodes()[nodes_in(part).front()].zone : kFormerZone;
   return is_link_part(part) ? links()[index_of_part(part)].id : nodes()[index_of_part(part)].id;
 }
 

@@ -30,6 +30,12 @@ constexpr PartIndex link_part(LinkIndex link) { return 2 * link + 1; }
 constexpr bool is_link_part(PartIndex part) { return part % 2 == 1; }
 constexpr std::uint32_t index_of_part(PartIndex part) { return part / 2; }
 
+// In the lists that tell what a protected chain survives, a part may also be a whole zone. Its number is a hash of its
+// name, so no change of the plant alters it. Zones sort after all nodes and links, and are no index into any table.
+inline constexpr PartIndex kNoZone = 1U << 31;  // of the nodes that name none
+constexpr bool is_zone_part(PartIndex part) { return part >= kNoZone; }
+PartIndex zone_part(std::string_view name);
+
 // A resource is what has slots: an edge node's lanes, or one direction of a link.
 using ResourceIndex = IndexOf<struct ResourceTag>;
 constexpr ResourceIndex node_resource(NodeIndex node) { return 3 * node; }
@@ -204,7 +210,7 @@ class Plant {
   // Bounds for tables that are indexed by part or by resource. Not every index below them is in use.
   [[nodiscard]] std::size_t part_bound() const { return capacity_.size() / 3 * 2; }
   [[nodiscard]] std::size_t resource_bound() const { return capacity_.size(); }
-  // Whether the index names a part that is there and not removed.
+  // Whether the index names a part or a zone that is there and not removed.
   [[nodiscard]] bool has_part(PartIndex part) const;
   [[nodiscard]] const std::string& part_id(PartIndex part) const;
 
@@ -213,8 +219,17 @@ class Plant {
   // Where a message is before and after it uses a resource. Both are the node itself for an edge node's lanes.
   [[nodiscard]] NodeIndex from(ResourceIndex resource) const { return end_of(resource, resource % 3 - 1); }
   [[nodiscard]] NodeIndex to(ResourceIndex resource) const { return end_of(resource, 2 - resource % 3); }
-  // The same number for nodes of the same zone.
+  // The same small number for nodes of the same zone. It may differ in another version of the plant.
   [[nodiscard]] std::uint32_t zone_of(NodeIndex node) const { return zones_[node]; }
+  [[nodiscard]] PartIndex zone_part_of(NodeIndex node) const { return zone_by_node_[node]; }
+  // The zones that have a node, in the order of their first nodes.
+  [[nodiscard]] std::span<const PartIndex> zone_parts() const { return zone_parts_; }
+  // Ascending. None for a zone that the plant does not have.
+  [[nodiscard]] std::span<const NodeIndex> nodes_in(PartIndex zone) const;
+  // Whether the loss of `lost`, which is a part or a zone, is the loss of this node.
+  [[nodiscard]] bool goes_with(NodeIndex node, PartIndex lost) const {
+    return lost == (is_zone_part(lost) ? zone_part_of(node) : node_part(node));
+  }
 
   // Whether any switch is passive, or any device has a host.
   [[nodiscard]] bool has_segments() const { return !roles_.empty(); }
@@ -256,6 +271,9 @@ class Plant {
   Layout layout_;
   std::vector<std::array<NodeIndex, 2>> ends_;  // of each link, apart from the rest so that they stay in the cache
   std::vector<std::uint32_t> zones_;
+  std::vector<PartIndex> zone_by_node_;
+  std::vector<PartIndex> zone_parts_;
+  absl::flat_hash_map<PartIndex, std::vector<NodeIndex>> nodes_by_zone_;
   std::vector<Role> roles_;  // by node; empty if all are plain
   std::vector<std::vector<Port>> ports_;
   std::vector<std::int32_t> capacity_;

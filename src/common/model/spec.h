@@ -105,6 +105,7 @@ enum class Protection : std::uint8_t {
   none,
   edge,  // of any edge node
   full,  // of any node or link
+  zone,  // of any edge node, or of all nodes of any one zone
 };
 
 // An operator's own note on a chain, for filters. The planner ignores it.
