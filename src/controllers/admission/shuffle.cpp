@@ -102,6 +102,8 @@ Shuffle::Grants Shuffle::search(const Mover& mover, const Spec& spec, const Gran
     if (place.empty()) return place;
     place.insert(place.begin(), base.begin(), base.end());
     std::ranges::stable_partition(place, std::not_fn(&Grant::is_fallback));
+    // Beside kept grants the planner offers what fallbacks it can, even slow ones. A repair would undo such a move.
+    if (!base.empty() && !repair::is_protected_by(*tables_.plant, spec, place)) return Grants();
     return !ledger::is_same_place(place, mover.place) && will_do(place) && fits(place) ? place : Grants();
   };
   Grants place;

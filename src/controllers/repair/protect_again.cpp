@@ -167,6 +167,10 @@ std::optional<planner::Plan> pair_apart(const ledger::Tables& tables, planner::P
 
 }  // namespace
 
+bool is_protected_by(const Plant& plant, const Spec& spec, const Grants& place) {
+  return exposure_with(plant, spec, ledger::lasting(place), {}).missing.empty();
+}
+
 bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec) {
   return is_pair_apart(plant, spec, empty.plan(spec, {.explain = false}));
 }

@@ -16,6 +16,9 @@ std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Version& v
 // The same, if all of that room is free.
 std::vector<GrantPtr> free_home(const ledger::Tables& tables, planner::Planner& planner, const Version& version);
 
+// Whether the ledger would find no protection missing once the chain has these grants and fallbacks.
+bool is_protected_by(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& place);
+
 // Whether a planner with nothing booked or closed finds a grant and a standby that share no part with a way around.
 // On a ring, say, not all of those ways can be taken at once.
 bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec);
