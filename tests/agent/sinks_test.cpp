@@ -63,6 +63,16 @@ TEST(ALateDuty, IsCountedWholeThoughAStandbyHasBroughtOnlyBadCopies) {
   EXPECT_EQ(sinks.tallies(3 * kSecond + kPeriod, kNever).at(0).on_time, 200);
 }
 
+// The chain has interrupted itself, and lost its new grant, while this agent was out of touch.
+TEST(ALateDuty, IsCountedWholeThoughNoGrantHasAnnouncedIt) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond}}, 2 * kSecond);
+  sinks.end({"c", 1, 3 * kSecond});
+  EXPECT_EQ(sinks.tallies(5 * kSecond, kNever).at(0).lost, 200);
+}
+
 TEST(ALateEnd, TakesBackCyclesOfWhichEveryOtherWasGood) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   Sinks sinks;

@@ -144,10 +144,11 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   if (known != account.logs.end()) return known->follow(message.duty);
   account.row = row_of(message.chain, message.duty);
   account.sink_key = key_of(message.duty.sink);
-  // A graph runs without a sink that it cannot reach, so no grant may have announced these cycles.
+  // No grant may have announced these cycles: a graph runs without a sink that it cannot reach, and a chain that
+  // interrupts is due at once, though its grant may be gone again before this agent hears of it.
   const auto past = past_.find(account.row);
   const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
-  if (message.duty.index && !is_counted && account.arrivals.size() < kMostRuns / 2)
+  if (!is_counted && account.arrivals.size() < kMostRuns / 2)
     account.watched_from_us = std::min(account.watched_from_us, watching_since_);
   // A table repeats recent duties, also those that have been counted to their end.
   if (is_counted && account.arrivals.empty() && message.duty.from_us <= past->second.last_from_us)
