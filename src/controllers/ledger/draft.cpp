@@ -81,6 +81,7 @@ void tell_of_committed(const Tables& tables, const Version& committed, Chain& ch
   const Roster roster(tables, committed);
   if (is_protected(chain) && committed.is_releasing() && roster.delivers())
     add_exposure(tables, committed, roster, true, chain);
+  note_gap_of_draining(tables, committed, chain);
 }
 
 void list_all_grants(const Version& shown, Chain& chain) {

@@ -19,16 +19,17 @@ std::vector<const Holding*> draining_family(const Version& version, Revision gen
 }
 
 // The loss of a part that they are not protected against costs all the frames that they have left.
-void add_exposure_of_draining(const Tables& tables, std::vector<const Holding*> family, Version& version) {
+void add_exposure_of_draining(const Tables& tables, const Version& owner, std::vector<const Holding*> family,
+                              Version& version) {
   const Holding& old = *family.front();
   // A twin that stays has the same frames.
-  for (const Holding& twin : version.grants) {
+  for (const Holding& twin : owner.grants) {
     const bool is_twin = twin.twin == old.id || old.twin == twin.id || (old.twin != 0 && old.twin == twin.twin);
     if (!is_twin || twin.phase != Phase::active || twin.grant->is_fallback()) continue;
-    const Ranked ranked = rank(tables, version, twin);
+    const Ranked ranked = rank(tables, owner, twin);
     const auto is_ready = [](const Ranked& fallback) { return fallback.works() && fallback.active(); };
     if (ranked.delivers())
-      std::ranges::copy(family_of(tables, version, std::span(&ranked, 1), is_ready), std::back_inserter(family));
+      std::ranges::copy(family_of(tables, owner, std::span(&ranked, 1), is_ready), std::back_inserter(family));
   }
   const Exposure exposure = exposure_of(tables, version, family);
   version.gap_us = std::max(version.gap_us, exposure.gap_us);
@@ -80,13 +81,13 @@ void add_exposure(const Tables& tables, const Version& owner, const Roster& rost
   version.protection_missing |= !exposure.missing.empty();
 }
 
-void note_gap_of_draining(const Tables& tables, Version& version) {
+void note_gap_of_draining(const Tables& tables, const Version& owner, Version& version) {
   if (!is_protected(version)) return;
-  for (const Holding& holding : version.grants) {
-    if (holding.phase != Phase::draining || version.over()) continue;
-    const std::vector<const Holding*> family = draining_family(version, holding.generation);
-    if (!family.empty() && family.front() == &holding && rank(tables, version, holding).works())
-      add_exposure_of_draining(tables, family, version);
+  for (const Holding& holding : owner.grants) {
+    if (holding.phase != Phase::draining || owner.over()) continue;
+    const std::vector<const Holding*> family = draining_family(owner, holding.generation);
+    if (!family.empty() && family.front() == &holding && rank(tables, owner, holding).works())
+      add_exposure_of_draining(tables, owner, family, version);
   }
 }
 

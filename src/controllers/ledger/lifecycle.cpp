@@ -411,7 +411,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
       grants.size() < version.grants.size() &&
       (std::ranges::any_of(version.grants, &Grant::is_fallback, &Holding::grant) || has_twin(*version.spec));
   version.grants = std::move(grants);
-  note_gap_of_draining(tables, version);
+  note_gap_of_draining(tables, version, version);
   // A fallback or a twin that it has let go may have held up a hand-over, or have counted as protection.
   if (has_shed) settle_grants(tables, version, is_confirmed);
 }
