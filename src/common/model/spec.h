@@ -72,6 +72,8 @@ struct Stage {
   std::string name;             // by which later stages and sinks take its message
   std::vector<Message> from;    // empty for the stage before, or for all sources if it is the first
   std::uint8_t min_inputs = 0;  // if set, it starts on time with the inputs that have come, if they are so many
+  // The most that one turn may leave for the next. model/state.h says how that travels.
+  std::int32_t state_bytes = 0;
   bool operator==(const Stage&) const = default;
 
   // Whether it matters that a node has its program already.
@@ -80,7 +82,7 @@ struct Stage {
   [[nodiscard]] bool can_be_batched() const;
 
   TAGS(wcet_us = 1, out_bytes = 2, startup_us = 3, written = 4, needs = 5, on = 6, wcet_us_on = 7, program = 8,
-       memory_mb = 9, batch_us = 10, name = 20, from = 21, min_inputs = 22);
+       memory_mb = 9, batch_us = 10, name = 20, from = 21, min_inputs = 22, state_bytes = 30);
 };
 
 struct Source {
@@ -142,13 +144,14 @@ struct Spec {
   Message sink_from = Message::none;  // of the first sink, as in Sink
   std::int32_t sink_deadline_us = 0;
   std::vector<Sink> other_sinks;
+  std::string params;            // the JSON text that each turn gets; empty if the spec has none
   Unstored<bool> books_headers;  // set only inside the planner, for the grants that it makes
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
        standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, attached = 15,
        labels = 16, readmit = 17, rate = 20, other_sources = 30, sink_from = 31, sink_deadline_us = 32,
-       other_sinks = 33);
+       other_sinks = 33, params = 40);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
