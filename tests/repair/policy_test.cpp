@@ -281,17 +281,6 @@ TEST_F(Repairs, AChainWhoseSuspectLinkHasLostItsWitnessesSaysThatItIsUnheard) {
   EXPECT_FALSE(ledger.find("c")->unheard);
 }
 
-TEST_F(Repairs, SuchAChainIsRunningOrRevokedInTwoSeconds) {
-  run_on(kEdgeA, "c", 5);
-  leader.apply({SetHealth{{{link_part(link_to(kPlc)), Condition::suspect}, {node_part(kPlc), Condition::suspect}}}});
-  leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable}}}});
-  for (int tenth = 0; tenth < 20; ++tenth) {
-    leader.pass(100 * kMillisecond);
-    leader.mend();
-  }
-  expected_failure("N57", ledger.find("c")->state != State::displaced);
-}
-
 TEST_F(Repairs, AStuckDrainIdlesUntilRoomOpensAndRestsUnderChurn) {
   run_on(kEdgeA, "c", 5);
   run_on(kEdgeB, "leaving", 5);

@@ -463,17 +463,6 @@ bool Breakdowns::has_lost_controllers(NodeIndex node) const {
       present_, [&](const Breakdown* each) { return each->kind == Kind::cut_management && is_in(node, *each->host); });
 }
 
-bool Breakdowns::looks_failed(const Holding& holding) const {
-  return std::ranges::any_of(present_, [&](const Breakdown* cut) {
-    const auto is_beside = [&](const Breakdown* other) {
-      return !other->program && other->kind != Kind::cut_management &&
-             (other->host == cut->host || !links_between(*cut->host, *other->host).empty());
-    };
-    return cut->kind == Kind::cut_management && crosses(holding, parts_in(*cut->host)) &&
-           std::ranges::any_of(present_, is_beside);
-  });
-}
-
 bool Breakdowns::is_cut_off(NodeIndex node) const {
   std::vector<NodeIndex> region{plant_->home(node)};
   for (std::size_t next = 0; next < region.size(); ++next) {

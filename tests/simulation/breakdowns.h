@@ -95,9 +95,6 @@ class Breakdowns {
   // controller hears that.
   [[nodiscard]] bool is_cut_off(NodeIndex node) const;
   [[nodiscard]] bool has_lost_controllers(NodeIndex node) const;
-  // Whether a node on its path has lost the controllers while one of its links is broken. Nobody can tell that from the
-  // first signs of that node's failure.
-  [[nodiscard]] bool looks_failed(const Holding& holding) const;
   [[nodiscard]] bool was_broken(NodeIndex node, Micros from, Micros until) const;
   // The last time, up to `at`, at which the node's agent surely followed the ledger.
   [[nodiscard]] Micros last_in_touch(NodeIndex node, Micros at) const;

@@ -246,7 +246,7 @@ bool ChangeRules::was_harmed(const std::string& id, Micros since) const {
           (!is_of_an_end || breakdown.kind == Kind::program_crashes) && breakdowns_.touches(breakdown, holding))
         return true;
     }
-    if (breakdowns_.is_cut_off(holding.spec->source) || breakdowns_.looks_failed(holding)) return true;
+    if (breakdowns_.is_cut_off(holding.spec->source)) return true;
   }
   return breakdowns_.time_was_bent();
 }

@@ -470,10 +470,7 @@ void Outages::require_reason(const Account& account, const ledger::StatusChange&
   if (after.state == change.before->state || change.before->committed().state == State::revoked) return;
   // A switch is in doubt when all its links are, though the chains between its own devices run on.
   const bool is_in_doubt = breakdowns_.is_cut_off(after.spec->source);
-  const bool looks_failed =
-      after.state == State::displaced &&
-      std::ranges::any_of(change.before->grants, std::bind_front(&Breakdowns::looks_failed, &breakdowns_));
-  world_.require(was_touched || is_in_doubt || looks_failed || after.state != State::displaced,
+  world_.require(was_touched || is_in_doubt || after.state != State::displaced,
                  "{} is displaced, though its path is healthy", after.id());
   if (after.state != State::revoked || (is_in_doubt && !was_touched)) return;
   const bool is_out = std::ranges::all_of(sinks_of(*change.before->leading().spec),

@@ -17,6 +17,7 @@
 #include "agent/path_probe.h"
 #include "agent/program_watch.h"
 #include "agent/protection.h"
+#include "agent/report_relay.h"
 #include "agent/shut_out.h"
 #include "agent/stopwatch.h"
 #include "agent/ways.h"
@@ -163,6 +164,7 @@ class Agent::Parts final : private dataplane::Listener {
     notices.poll(now_);
     if (serving()) {
       if (tick && !session.is_served()) hearsay.ask(now_);
+      if (tick) relay_reports();
       probe.poll(now_);
       for (const protocol::Checked& fact : facts.take_reports(tick, now_)) session.send(fact);
       if (tick || now_.local >= next_defect_) look_for_defects();
@@ -243,6 +245,8 @@ class Agent::Parts final : private dataplane::Listener {
     session.renew();
   }
 
+  void on_relayed(const protocol::RelayedReport& report) override { relay_.receive(report, now_.plant); }
+
   void follow(const GrantTable::Entry& entry) {
     facts.follow(entry, now_);
     probe.follow(entry, now_);
@@ -255,6 +259,11 @@ class Agent::Parts final : private dataplane::Listener {
     monitor.tick(late_us, now_);
     if (session.expects_crowd(host_time(now_.local))) monitor.expect_stalls(micros(timers::kTableStall));
     if (serving()) monitor.send_keep_alives(now_, session.expects_table());
+  }
+
+  void relay_reports() {
+    for (const protocol::RelayedReport& report : relay_.tick(session.is_answered(), now_.plant))
+      dataplane.relay(report, now_);
   }
 
   void look_for_defects() {
@@ -271,6 +280,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (!has_table_) return {};
     protocol::LinkReports reports = monitor.reports(now_);
     reports.programs = programs_.reports(now_);
+    reports.relayed = relay_.on_heartbeat(reports, now_.plant);
     return reports;
   }
 
@@ -465,6 +475,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   ProgramWatch programs_;
   Marking marking_;
+  ReportRelay relay_;
   ShutOut shut_out_;
   Stopwatch stopwatch_;
   PlantClock clock_;

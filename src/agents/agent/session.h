@@ -22,6 +22,8 @@ class Session {
   [[nodiscard]] bool current() const { return stage_ == Stage::current; }
   // Its controller answers, and has a current ledger.
   [[nodiscard]] bool is_served() const { return served_ && !cut_; }
+  // That controller has also answered its last heartbeat.
+  [[nodiscard]] bool is_answered() const { return is_served() && own_ && !lines_[*own_].asked; }
   // It is changing controller.
   [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
   // It has lost all controllers, and stands in line at one. So do all agents on its host, which will then be busy.

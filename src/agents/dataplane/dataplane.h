@@ -77,6 +77,7 @@ class Listener {
   virtual void on_notice(protocol::LinkNotice notice) = 0;
   // `back` is the direction that leads to its sender.
   virtual void on_terms(const protocol::Terms& terms, ResourceIndex back) = 0;
+  virtual void on_relayed(const protocol::RelayedReport& report) = 0;
 
  protected:
   ~Listener() = default;
@@ -104,6 +105,8 @@ class Dataplane {
   virtual void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) = 0;
   // Only if that direction leads from this process to another.
   virtual void send(ResourceIndex link, protocol::Terms terms, const Moment& now) = 0;
+  // Over every link that leads to another process.
+  virtual void relay(const protocol::RelayedReport& report, const Moment& now) = 0;
 
   // Gives a grant its slots here, or a known one a new spec. Its stages here run nothing before `loaded_local`.
   virtual void install(const protocol::Install& install, Micros loaded_local, const Moment& now) = 0;

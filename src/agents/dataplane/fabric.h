@@ -101,6 +101,7 @@ class Fabric {
   [[nodiscard]] Channel* channel(std::string_view address, protocol::LinkName way);
 
   [[nodiscard]] Port& port_at(PortIndex number) { return *port_order_[number]; }
+  [[nodiscard]] const std::vector<Port*>& ports() { return port_order_; }
   [[nodiscard]] auto& channels() { return channels_; }
 
  private:

@@ -125,6 +125,17 @@ void SimulatedDataplane::hand_over(Port& port, const protocol::Terms& terms, Mic
   if (!port.node->silent) listener_.on_terms(terms, port.out);
 }
 
+void SimulatedDataplane::relay(const protocol::RelayedReport& report, const Moment& now) {
+  for (Port* end : fabric_.ports()) {
+    if (end->channel != nullptr && !end->node->silent) fabric_.send(*end, protocol::Relay{.report = report}, now.local);
+  }
+}
+
+void SimulatedDataplane::hand_over(const Port& port, const protocol::Relay& relay, Micros /*arrived_local*/,
+                                   const Moment& /*now*/) {
+  if (!port.node->silent) listener_.on_relayed(relay.report);
+}
+
 void SimulatedDataplane::hand_over(Port& port, const protocol::ParcelsMissed& /*missed*/, Micros /*arrived_local*/,
                                    const Moment& /*now*/) {
   if (!port.node->silent) send_test_parcel(port.out);

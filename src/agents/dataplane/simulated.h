@@ -23,6 +23,7 @@ class SimulatedDataplane : public Dataplane {
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::Terms terms, const Moment& now) override;
+  void relay(const protocol::RelayedReport& report, const Moment& now) override;
 
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;
@@ -67,6 +68,7 @@ class SimulatedDataplane : public Dataplane {
   template <class Notice>
   void send_notice(ResourceIndex link, Notice notice, const Moment& now);
   void hand_over(Port& port, const protocol::ParcelsSent& sent, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, const protocol::Relay& relay, Micros arrived_local, const Moment& now);
   void hand_over(Port& port, const protocol::Terms& terms, Micros arrived_local, const Moment& now);
   void hand_over(Port& port, const protocol::ParcelsMissed& missed, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::ReserveClaim& claim, Micros arrived_local, const Moment& now);

@@ -36,6 +36,16 @@ struct LinkReport {
   TAGS(link = 1, witness = 2, state = 3, since_us = 4, loss_ppm = 5, delay_us = 6, offset_us = 7, way = 8);
 };
 
+// The word of an agent that no controller answers, on a cable or a way of its own that has fallen silent of late.
+struct RelayedReport {
+  NodeIndex witness = 0;
+  LinkIndex link = 0;
+  std::optional<Way> way;
+  Micros at_us = 0;
+  Micros silent_for_us = 0;  // 0 if it works again
+  TAGS(witness = 1, link = 2, way = 3, at_us = 4, silent_for_us = 5);
+};
+
 // All that one agent knows now. Each node listed is alive, and vouches for those of its links that have no report.
 struct LinkReports {
   std::vector<NodeIndex> nodes;           // ascending, with the devices that are not hosted
@@ -43,7 +53,8 @@ struct LinkReports {
   std::vector<AttachedProgram> programs;  // on those nodes; with no process if one has just gone
   Micros stall_us = 0;                    // the longest of its host's recent stalls
   bool is_behind = false;                 // its host is short of processor time (agent/lost_time.h)
-  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, stall_us = 4);
+  std::vector<RelayedReport> relayed;     // for other agents (agent/report_relay.h)
+  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relayed = 6, stall_us = 4);
 };
 
 }  // namespace hollowmere::protocol

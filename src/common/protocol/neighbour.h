@@ -10,6 +10,7 @@
 
 #include "base/tags.h"
 #include "model/chain.h"
+#include "protocol/link_report.h"
 #include "protocol/way.h"
 
 namespace hollowmere::protocol {
@@ -163,7 +164,14 @@ struct ParcelsMissed {
   PACKED_FIELDS;
 };
 
+// For the controllers, from an agent that cannot reach them itself (agent/report_relay.h).
+struct Relay {
+  LinkName link = 0;  // that it is crossing
+  RelayedReport report;
+  PACKED_FIELDS;
+};
+
 using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms,
-                            ParcelsMissed, ReserveClaim>;
+                            ParcelsMissed, ReserveClaim, Relay>;
 
 }  // namespace hollowmere::protocol

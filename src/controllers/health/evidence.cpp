@@ -70,6 +70,14 @@ const LinkReport* Testimony::report_on(const Way& way) const {
   return found == reports.end() || found->way != way ? nullptr : &*found;
 }
 
+const protocol::RelayedReport* Testimony::relayed_on(LinkIndex link, const std::optional<Way>& way,
+                                                     PlantTime now) const {
+  const auto found = std::ranges::find_if(relayed, [&](const protocol::RelayedReport& report) {
+    return report.link == link && report.way == way && now - plant_time(report.at_us) < timers::kLease;
+  });
+  return found == relayed.end() ? nullptr : &*found;
+}
+
 Condition condition_after(Duration silence) {
   if (silence >= timers::kFailAfter) return Condition::failed;
   return silence >= timers::kDownAfter ? Condition::down : Condition::suspect;
@@ -112,6 +120,19 @@ void Evidence::note_call(const protocol::Heartbeat& heartbeat, PlantTime now) {
   }
 }
 
+void Evidence::hear_relayed(const protocol::RelayedReport& report, PlantTime now) {
+  constexpr std::size_t kMostOfANode = 256;
+  if (report.witness >= nodes_.size() || !is_instant(report.at_us) || !is_instant(report.silent_for_us)) return;
+  Testimony& last = nodes_[report.witness];
+  if (report.at_us <= last.sent_us || plant_time(report.at_us) > now + timers::kTick) return;
+  const protocol::RelayedReport* known = last.relayed_on(report.link, report.way, now);
+  if (known != nullptr && known->at_us >= report.at_us) return;
+  std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
+    return (old.link == report.link && old.way == report.way) || now - plant_time(old.at_us) >= timers::kLease;
+  });
+  if (last.relayed.size() < kMostOfANode) last.relayed.push_back(report);
+}
+
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
   if (!heartbeat.plant_us || !is_instant(*heartbeat.plant_us)) return false;
   // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
@@ -129,6 +150,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
   std::ranges::stable_sort(programs, {}, &AttachedProgram::witness);
 
   if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
+  for (const protocol::RelayedReport& report : heartbeat.links.relayed) hear_relayed(report, now);
   bool changed = false;
   for (const NodeIndex node : heartbeat.links.nodes) {
     if (node >= plant.nodes().size()) continue;
@@ -158,6 +180,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     }
     last.node = node;
     last.read_at = now;
+    last.relayed.clear();
     last.is_behind = heartbeat.links.is_behind;
     last.boot = boot;
     last.local_us = heartbeat.local_us;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -25,6 +26,7 @@ struct Testimony {
   bool has_called = false;  // its agent has had a connection to this controller
   bool is_behind = false;   // its host is short of processor time
   PlantTime read_at;
+  std::vector<protocol::RelayedReport> relayed;  // what it has said since, by way of other agents
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
@@ -33,6 +35,9 @@ struct Testimony {
   // Null if it vouches for the cable, or for the way that leaves it by that name.
   [[nodiscard]] const protocol::LinkReport* report_on(const Way& way) const;
   [[nodiscard]] const protocol::LinkReport* report_on(LinkIndex link) const;
+  // Null unless it has said something of that cable, or of that way over it, within a lease.
+  [[nodiscard]] const protocol::RelayedReport* relayed_on(LinkIndex link, const std::optional<Way>& way,
+                                                          PlantTime now) const;
 };
 
 // Suspect, down or failed.
@@ -73,7 +78,12 @@ class Evidence {
   [[nodiscard]] PlantTime roll_called() const { return roll_called_; }
   // The roll call is over: it has read what was said well after the last answer.
   [[nodiscard]] bool is_informed() const { return newest_word_ - last_answer_ >= timers::kOverdueAfter; }
-  // It is not, and answers may still come.
+  // For a silence of that length. None is final before that: it would revoke chains whose places may be on the nodes
+  // that have yet to answer.
+  [[nodiscard]] Condition condition_for(Duration silence) const {
+    return std::min(condition_after(silence), is_informed() ? Condition::failed : Condition::down);
+  }
+  // The roll call is not over, and answers may still come.
   [[nodiscard]] bool awaits_answers(PlantTime now) const {
     return !is_informed() && now - last_answer_ < timers::kLease;
   }
@@ -85,6 +95,7 @@ class Evidence {
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
 
  private:
+  void hear_relayed(const protocol::RelayedReport& report, PlantTime now);
   bool are_most_absent(PlantTime now);
   void note_return(const Testimony& last, PlantTime now);
 

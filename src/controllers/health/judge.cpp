@@ -124,8 +124,7 @@ class Evaluation {
         std::ranges::max({present(node_part(way.ends[0])), present(node_part(way.ends[1]))}, {}, &Verdict::condition);
     if (word.kind == WayWord::none && is_silent(ends.condition)) return ends;
     if (!word.is_silent() || !(is_silent(ends.condition) || passive_->words.is_ripe(word.since))) return {};
-    return {std::min(condition_after(word.said - word.since), is_informed() ? Condition::failed : Condition::down),
-            word.since};
+    return {evidence_.condition_for(word.said - word.since), word.since};
   }
 
   // Nearly all of a plant is healthy and unreported, and stays so.
@@ -193,6 +192,13 @@ class Evaluation {
   }
 
   [[nodiscard]] std::optional<Verdict> word_of(NodeIndex end, LinkIndex link, const Verdict& was) const {
+    // It has lost the controllers since the silence began, and tells them through its neighbours how that ends.
+    if (const auto* relayed = evidence_.of(end).relayed_on(link, std::nullopt, now_);
+        relayed != nullptr && is_silent(was.condition)) {
+      const Duration age = plant_time(relayed->at_us) - was.since;
+      if (relayed->silent_for_us > 0) return Verdict{std::max(was.condition, evidence_.condition_for(age)), was.since};
+      if (age >= timers::kHeartbeatEvery) return Verdict{Condition::healthy, now_};
+    }
     if (!has_lease(end) || is_starting(end, link)) return std::nullopt;
     const LinkReport* report = report_of(end, link);
     const PlantTime sent = evidence_.of(end).sent();
@@ -213,10 +219,7 @@ class Evaluation {
       const PlantTime since = is_silent(was.condition) ? was.since : std::min(plant_time(report->since_us), sent);
       if (!is_silent(was.condition) && may_be_stall(evidence_.of(end), evidence_.of(other), sent - since))
         return std::nullopt;
-      // A final verdict revokes chains, whose places may be on the nodes that have yet to answer.
-      const Condition by_age =
-          std::min(condition_after(sent - since), is_informed() ? Condition::failed : Condition::down);
-      return Verdict{std::max(by_age, silence_of(was.condition)), since};
+      return Verdict{std::max(evidence_.condition_for(sent - since), silence_of(was.condition)), since};
     }
     // The last heartbeat of an agent that died still vouches for its links.
     if (is_silent(was.condition) && sent < was.since + timers::kHeartbeatEvery) return std::nullopt;
@@ -250,6 +253,7 @@ class Evaluation {
     bool together = false;
     bool lacks_a_witness = false;
     Duration longest{};
+    PlantTime last_crossed = plant_time(-kNever);
     for (const NodeIndex node : agent) {
       for (const Neighbour& other : neighbours_of(node)) {
         // A switch's own devices notice its failure no sooner than other agents, and must not vouch for it meanwhile.
@@ -266,6 +270,7 @@ class Evaluation {
         }
         best = std::min(best, link.condition);
         longest = std::max(longest, now_ - link.since);
+        last_crossed = std::max(last_crossed, link.since);
         const Testimony& own = evidence_.of(node);
         const bool outlived_it = other.is_missed || own.sent() > link.since + timers::kHeartbeatEvery;
         together |= !outlived_it && (may_wait || link.since - own.sent() < timers::kOverdueAfter);
@@ -274,7 +279,14 @@ class Evaluation {
     // One cut link is all that there may be to it, and the agent's own report of that may come next.
     if (lacks_a_witness && std::min(longest, unheard_for(agent.front())) < 2 * timers::kHeartbeatEvery)
       return Condition::healthy;
-    return together ? best : Condition::healthy;
+    // Its word has come round by a neighbour that is not heard either.
+    const PlantTime fresh = std::max(last_crossed + 2 * timers::kTick, now_ - timers::kLease);
+    const bool is_relayed = together && std::ranges::any_of(agent, [&](NodeIndex node) {
+                              return std::ranges::any_of(evidence_.of(node).relayed, [&](const auto& report) {
+                                return plant_time(report.at_us) > fresh;
+                              });
+                            });
+    return together && !is_relayed ? best : Condition::healthy;
   }
 
   void find_missed_agents() {

@@ -83,11 +83,10 @@ class Inquiry {
     return lost_.contains(way.ends[0]) || lost_.contains(way.ends[1]);
   }
 
-  // A final verdict revokes chains, whose places may be on the nodes that have yet to answer the roll call.
+  // A silence keeps the date that it was first given.
   [[nodiscard]] Verdict aged(const Verdict& was, PlantTime since, PlantTime said) const {
     if (is_silent(was.condition)) since = was.since;
-    const Condition most = evidence_.is_informed() ? Condition::failed : Condition::down;
-    return {std::max(was.condition, std::min(condition_after(said - since), most)), since};
+    return {std::max(was.condition, evidence_.condition_for(said - since)), since};
   }
 
   void examine(PartIndex part) {

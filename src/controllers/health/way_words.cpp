@@ -47,6 +47,13 @@ std::optional<PlantTime> WayWords::next_ripe() const {
 WayWord WayWords::word_of_end(const KnownWay& way, std::size_t end) const {
   const Testimony& own = evidence_.of(way.ends.at(end));
   const Testimony& other = evidence_.of(way.ends.at(1 - end));
+  const Way out = end == 0 ? way.name : reversed(way.name);
+  if (const protocol::RelayedReport* relayed = own.relayed_on(index_of_resource(out.first), out, now_)) {
+    const PlantTime said = plant_time(relayed->at_us);
+    const Duration silence(relayed->silent_for_us);
+    if (silence <= Duration::zero()) return {.kind = WayWord::works, .said = said};
+    if (!may_be_stall(own, other, silence)) return {WayWord::missed, said - silence, said};
+  }
   // A word from before the roll call is from a backlog, in which the one that ends the alarm may come next.
   if (!own.has_lease(now_) || own.sent() < evidence_.roll_called()) return {};
   const LinkReport* report = report_on(evidence_, way, way.ends.at(end));
