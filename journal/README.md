@@ -127,6 +127,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [networks](networks.md): no dead peer, name or address delays a living one.
 - [heartbeats-by-relay](heartbeats-by-relay.md): why the site melted down on 109 machines.
 - [false-alarms-on-machines](false-alarms-on-machines.md): a wait that the whole plant learns.
+- [hosts-that-are-behind](hosts-that-are-behind.md): why a busy host displaced healthy chains.
+- [judging-passive-switches](judging-passive-switches.md): from silent ways to the failed part.
 - [cost-of-a-tick](cost-of-a-tick.md): the floor of an agent's processor time.
 
 ## Using and running it
