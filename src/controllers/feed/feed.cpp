@@ -445,6 +445,11 @@ void Feed::on_new_plant(const ledger::Tables& tables) {
 
 void Feed::follow_plant(const ledger::Tables& tables, bool renews_all_tables) {
   plant_ = tables.plant;
+  may_count_.assign(plant_->nodes().size(), false);
+  for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
+    if (plant_->nodes()[node].kind != NodeKind::device) continue;
+    for (const NodeIndex host : possible_hosts(*plant_, node)) may_count_[host] = true;
+  }
   std::vector<SessionId> leaving;
   for (auto& [id, session] : sessions_) {
     session.named = nodes_named(*plant_, session.hello);
@@ -476,8 +481,7 @@ void Feed::ask_tallies(const protocol::AskTallies& ask) {
 }
 
 bool Feed::has_devices(const Session& session) const {
-  return std::ranges::any_of(session.hosted,
-                             [&](NodeIndex node) { return plant_->nodes()[node].kind == NodeKind::device; });
+  return std::ranges::any_of(session.hosted, [&](NodeIndex node) { return may_count_[node]; });
 }
 
 void Feed::reject(SessionId id, std::string why, bool starts_afresh) {

@@ -140,6 +140,7 @@ class Feed {
   std::uint32_t feature_version_ = 0;  // the cluster's
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node
+  std::vector<bool> may_count_;   // by node: it is a device, or a host of one, so a sink may count its cycles there
   std::size_t subscribers_ = 0;
   std::vector<Start> starts_;
   std::map<GrantId, PartialStart> partial_starts_;
