@@ -41,3 +41,7 @@ While all witnesses stand still or their reports are lost, a dead node and a liv
 It would pass if the neighbours called their links to the busy agent `degraded`, but that blames sound cables. It needs a condition for a node that is too slow, which was not built.
 
 K2, and parts of K27 and K31, are listed again after [a second reading](../second-reading-of-the-excuses.md).
+
+**K36 is mended** by [relayed reports](../../docs/internals/failures.md#relayed-reports). Only the reports on new silences are passed on, and not whole heartbeats,
+which would flood the plant's links whenever all controllers are down. Its test is now in `tests/e2e/test_relayed_reports.py`, and the simulation has lost the excuse `looks_failed`.
+A review found that the first version let any agent speak for any other. A relayed report now counts only while its witness's own heartbeat is late.

@@ -72,6 +72,8 @@ const LinkReport* Testimony::report_on(const Way& way) const {
 
 const protocol::RelayedReport* Testimony::relayed_on(LinkIndex link, const std::optional<Way>& way,
                                                      PlantTime now) const {
+  // Nothing proves who made a relayed report, so none counts against an agent that still speaks for itself.
+  if (now - sent() < timers::kHeartbeatEvery * 3 / 2) return nullptr;
   const auto found = std::ranges::find_if(relayed, [&](const protocol::RelayedReport& report) {
     return report.link == link && report.way == way && now - plant_time(report.at_us) < timers::kLease;
   });
@@ -125,12 +127,14 @@ void Evidence::hear_relayed(const protocol::RelayedReport& report, PlantTime now
   if (report.witness >= nodes_.size() || !is_instant(report.at_us) || !is_instant(report.silent_for_us)) return;
   Testimony& last = nodes_[report.witness];
   if (report.at_us <= last.sent_us || plant_time(report.at_us) > now + timers::kTick) return;
-  const protocol::RelayedReport* known = last.relayed_on(report.link, report.way, now);
-  if (known != nullptr && known->at_us >= report.at_us) return;
+  const auto is_alike = [&](const protocol::RelayedReport& old) {
+    return old.link == report.link && old.way == report.way;
+  };
   std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
-    return (old.link == report.link && old.way == report.way) || now - plant_time(old.at_us) >= timers::kLease;
+    return (is_alike(old) && old.at_us < report.at_us) || now - plant_time(old.at_us) >= timers::kLease;
   });
-  if (last.relayed.size() < kMostOfANode) last.relayed.push_back(report);
+  if (last.relayed.size() < kMostOfANode && std::ranges::none_of(last.relayed, is_alike))
+    last.relayed.push_back(report);
 }
 
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {

@@ -35,7 +35,7 @@ struct Testimony {
   // Null if it vouches for the cable, or for the way that leaves it by that name.
   [[nodiscard]] const protocol::LinkReport* report_on(const Way& way) const;
   [[nodiscard]] const protocol::LinkReport* report_on(LinkIndex link) const;
-  // Null unless it has said something of that cable, or of that way over it, within a lease.
+  // Null unless its heartbeats have stopped, and its word on that cable or way has been relayed within a lease.
   [[nodiscard]] const protocol::RelayedReport* relayed_on(LinkIndex link, const std::optional<Way>& way,
                                                           PlantTime now) const;
 };
