@@ -291,9 +291,13 @@ struct ChainRecord {
 
   std::optional<std::shared_ptr<const OldRoom>> old_room;  // until its committed version has a place again, or is over
 
+  // The plant time at which it first had a stage with state since it was last retired, or 0. Its states are kept under
+  // this number, so a new chain with the same id does not inherit them.
+  Micros stateful_since_us = 0;
+
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
-       is_successor = 110);
+       is_successor = 110, stateful_since_us = 160);
 };
 
 // What a status has only while its chain is in an open change.
