@@ -12,5 +12,12 @@ answered since the controller's own stall. The source repeats its report.
 
 **Tests.** `Feeds.AMoveDoesNotTakeOverOnAPathThatMayHaveFailed`.
 
-**Cost and limits.** Still open: a report that was in the log already when the quorum went is committed late all the same.
-`OpenMoves.NoFrameTakesANewPathThatDied…` in `agent_test` loses two frames, and is expected to fail.
+**The rest, mended in 0.5.0.** A report that was in the log already when the quorum went is committed late all the same, and the source then switched to the dead path for up to three frames.
+The ledger cannot tell, since the entry carries the time at which it was proposed. The source can: its order names an instant that is long past. So a source that hears of a switch over 0.1 s
+after its instant probes the new path again, and keeps to the old spec until that has answered. It confirms nothing meanwhile, and to the ledger it is only a source that hears late.
+After a second it switches anyway, since a verdict would have come by then.
+
+`OpenMoves.NoFrameTakesANewPathThatDied…` in `agent_test` lost two frames, and now loses none.
+
+**Cost and limits.** Such a source switches later by the probe's round trip. The cameras of a graph that are in several agents do not wait, since the others may have switched in time.
+Probing each held grant all the time would need no such delay, but a timed change can hold thousands for hours.

@@ -1,7 +1,6 @@
-// Changes of a spec that meet a failure. A test that ends in `expected_failure` shows an open bug.
+// Changes of a spec that meet a failure.
 
 #include "changes.h"
-#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -41,8 +40,7 @@ TEST_F(OpenMoves, NoFrameTakesANewPathThatDiedBeforeItsReportWasCommitted) {
   run(kSecond);
   ASSERT_EQ(chain().spec->stages[0].program, "v1");
   ASSERT_TRUE(heard("c").back().is_intact);
-  EXPECT_LE(lost(), 3);
-  expected_failure("K42", lost() == 0);
+  EXPECT_EQ(lost(), 0);
 }
 
 // A graph of two cameras runs on kEdge1. A put waits in line, since its trial would not end before a timed put.

@@ -61,9 +61,7 @@ class LateNews(CountingTest):
             self.restart_from_snapshots()
 
     def test_the_new_path_dies_while_both_grants_run(self):
-        """The move is taken back, or revoked if it had run. Whether its cycles are good or lost, they were due.
-
-        One that is taken back may cost the three cycles of K42's rest."""
+        """The move is taken back, or revoked if it had run. Whether its cycles are good or lost, they were due."""
         def has_ended():
             status = self.get(self.names["in-phase"])
             return status["state"] == ("running" if "failed_change" in status else "revoked")
@@ -84,4 +82,4 @@ class LateNews(CountingTest):
             self.assertIn("running", [status["state"] for status in self.events(first["revision"], last["revision"])
                                       if status["id"] == last["id"] and status["spec"] != first["spec"]])
         elif not SANITIZED:
-            self.assertLessEqual(after["missed"]["lost"] - before["missed"]["lost"], 3)
+            self.assertEqual(after["missed"]["lost"], before["missed"]["lost"])

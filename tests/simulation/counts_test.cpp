@@ -118,6 +118,24 @@ TEST_P(Coincidences, ANewCameraSendsNothingIfItsChangeIsCancelledBeforeItHasHear
   EXPECT_EQ(std::ranges::count(plant.agents.programs.log_of("press").sent, "cam2", &Programs::Frame::node), 0);
 }
 
+TEST_P(Coincidences, TheGapOfAStatusCountsTheLastFramesOfTheSpecBeforeTheRunningOne) {
+  Spec spec = simulated_line("press", 0);
+  spec.stages[0].on = {};
+  spec.protection = Protection::edge;
+  spec.deadline_us = 25 * kMillisecond;
+  plant.admit(spec);
+  spec.standby = true;
+  spec.bytes *= 4;
+  spec.stages[0].wcet_us += kMillisecond;
+  const ChangeId change = plant.put(spec).changes.at(0);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(change) == ChangeState::committed; }));
+  const Micros gap_us = plant.status("press")->gap_us;
+  ASSERT_GT(gap_us, 0);
+  spec.stages[0].wcet_us += kMillisecond;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  EXPECT_EQ(plant.status("press")->gap_us, gap_us);
+}
+
 TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFrame) {
   plant.start_model("old", edge_of(2));
   Spec spec = plant.line("press", "old", 2);

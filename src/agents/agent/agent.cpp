@@ -146,7 +146,7 @@ class Agent::Parts final : private dataplane::Listener {
     grants.end_batch(now_);
     for (protocol::AskConfirm& ask : std::exchange(to_confirm_, {})) {
       // A change is `aborted` once its sources have confirmed, and no frame must be taken for it after that.
-      if (grants.has_aborted_turns(ask.chain, now_.plant)) {
+      if (grants.has_aborted_turns(ask.chain, now_.plant) || grants.is_in_doubt(ask.chain)) {
         to_confirm_.push_back(std::move(ask));
         continue;
       }

@@ -1,5 +1,6 @@
 #include "agent/grant_table.h"
 
+#include <absl/container/btree_set.h>
 #include <algorithm>
 #include <iterator>
 
@@ -13,6 +14,10 @@ namespace {
 using dataplane::Moment;
 
 const GrantTable::Entries kNone;
+
+// An order that is heard within this time of its instant is no older than the path's next keep-alives can tell.
+constexpr Micros kLateOrder = 100 * kMillisecond;
+constexpr Micros kLongestDoubt = kSecond;
 
 void check(const protocol::Install& message) {
   const protocol::HoldingView& holding = message.holding;
@@ -211,6 +216,35 @@ void GrantTable::note_order(Entry& entry) {
   if (reordered_.empty() || reordered_.back() != holding.spec->id) reordered_.push_back(holding.spec->id);
 }
 
+bool GrantTable::doubts_order(const std::string& chain, const Moment& now) {
+  const auto found = ordered_.find(chain);
+  const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.host); };
+  // A source in another agent may have switched in time, and a join needs all of them to run one spec.
+  const auto begins_late = [&](const Entry* entry) {
+    const protocol::HoldingView& holding = entry->holding;
+    return holding.is_candidate && holding.phase != Phase::draining && !holding.grant->is_fallback() &&
+           !entry->is_withdrawn && entry->term.is_empty() && ordered_term(holding).contains(now.plant) &&
+           holding.from_us + kLateOrder < now.plant && std::ranges::all_of(entry->branches, is_here);
+  };
+  const auto is_first_order = [&](const Entry* entry) { return entry->ordered.is_empty() && begins_late(entry); };
+  if (found != ordered_.end() && std::ranges::any_of(found->second, is_first_order))
+    doubts_.try_emplace(chain, now.local + kLongestDoubt);
+  const auto doubt = doubts_.find(chain);
+  if (doubt == doubts_.end()) return false;
+  if (found == ordered_.end() || now.local >= doubt->second || std::ranges::none_of(found->second, begins_late)) {
+    doubts_.erase(doubt);
+    return false;
+  }
+  for (const Entry* entry : found->second) {
+    if (begins_late(entry)) doubted_.push_back(entry->holding.id);
+  }
+  return true;
+}
+
+void GrantTable::end_doubt(const std::string& chain) {
+  if (const auto doubt = doubts_.find(chain); doubt != doubts_.end()) doubt->second = -kNever;
+}
+
 void GrantTable::follow_order(const std::string& chain, const Moment& now) {
   const auto found = ordered_.find(chain);
   if (found == ordered_.end()) return;
@@ -285,7 +319,13 @@ void GrantTable::on_clock_step(const Moment& now) {
 }
 
 void GrantTable::end_batch(const Moment& now) {
-  for (const std::string& chain : std::exchange(reordered_, {})) follow_order(chain, now);
+  doubted_.clear();
+  absl::btree_set<std::string> put_off;
+  for (const std::string& chain : std::exchange(reordered_, {})) {
+    if (put_off.contains(chain)) continue;
+    doubts_order(chain, now) ? void(put_off.insert(chain)) : follow_order(chain, now);
+  }
+  reordered_.assign(put_off.begin(), put_off.end());
   for (const ProgramOnNode& key : std::exchange(released_, {})) {
     if (--programs_.at(key).users == 0) programs_.erase(key);
   }

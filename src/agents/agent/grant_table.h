@@ -59,6 +59,8 @@ class GrantTable {
   const Entry* update(const protocol::Update& update, const dataplane::Moment& now);
   // Its path is ready, so its sources here release as soon as their order allows.
   void set_probed(GrantId grant, const dataplane::Moment& now);
+  // The path of a doubted grant has answered, so its source may switch.
+  void end_doubt(const std::string& chain);
   void remove(GrantId grant, Micros at_us, const dataplane::Moment& now);
   // A neighbour says that it has been removed, so its sources stop. Its sinks keep their frames' counts until a
   // controller has told them what was due.
@@ -68,6 +70,11 @@ class GrantTable {
   void end_batch(const dataplane::Moment& now);
 
   [[nodiscard]] const Entry* find(GrantId grant) const;
+  // An order that comes long after its instant may have been decided before the new path died, as when the controllers
+  // have lost their majority meanwhile. The source then keeps to its last order until one of these grants has answered
+  // a probe, or the ledger has had the time to find out. It confirms nothing until then.
+  [[nodiscard]] const std::vector<GrantId>& doubted() const { return doubted_; }
+  [[nodiscard]] bool is_in_doubt(const std::string& chain) const { return doubts_.contains(chain); }
   // Where the sources here begin that generation of the chain, if that is later than they were told. Otherwise 0.
   [[nodiscard]] Micros late_start_us(const std::string& chain, Revision generation) const;
   // Whether a source here has yet to get a turn for a version of the chain that was aborted.
@@ -99,6 +106,7 @@ class GrantTable {
   void load_programs(Entry& entry, Micros now_local);
   void index(const Entry& entry, bool is_present);
   void note_order(Entry& entry);
+  bool doubts_order(const std::string& chain, const dataplane::Moment& now);
   void follow_order(const std::string& chain, const dataplane::Moment& now);
   void follow_phase(const Entry& entry, const dataplane::Moment& now);
 
@@ -114,7 +122,9 @@ class GrantTable {
   std::vector<ProgramOnNode> released_;  // since the last batch
   // By chain: the grants with a source here that are attached, or have had a term.
   absl::flat_hash_map<std::string, absl::InlinedVector<Entry*, 2>> ordered_;
-  std::vector<std::string> reordered_;  // those chains whose order has changed since the last batch
+  std::vector<std::string> reordered_;               // those chains whose order has changed since the last batch
+  absl::flat_hash_map<std::string, Micros> doubts_;  // by chain: the local time at which the doubt ends
+  std::vector<GrantId> doubted_;
 };
 
 }  // namespace hollowmere::agent

@@ -82,6 +82,20 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   }
 }
 
+void PathProbe::probe_doubted(const Moment& now) {
+  auto before = std::exchange(doubted_, {});
+  for (const GrantId grant : grants_.doubted()) {
+    const Entry* entry = grants_.find(grant);
+    if (entry == nullptr) continue;
+    Launch& launch = doubted_[grant] = std::move(before[grant]);
+    if (!launch.answers.empty() && now.local < launch.next_local) continue;
+    launch.answers.resize(entry->branches.size());
+    launch.next_local = now.local + kFirstPause;
+    for (std::uint32_t branch = 0; branch < entry->branches.size(); ++branch)
+      pass(*entry, Probe{grant, branch * kForEachBranch}, now);
+  }
+}
+
 void PathProbe::receive(const Probe& probe, const Moment& now) {
   const Entry* entry = grants_.find(probe.grant);
   if (entry == nullptr) {
@@ -126,6 +140,11 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
 // The sources release as soon as their branches are ready. If results do not flow yet, the probes go on asking.
 void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, const Moment& now) {
   if (entry.branches.size() == 1) expected_.erase(entry.holding.id);
+  if (const auto doubted = doubted_.find(entry.holding.id); doubted != doubted_.end()) {
+    auto& answers = doubted->second.answers;
+    if (branch < answers.size()) answers[branch] = answer;
+    if (std::ranges::min(answers) != Answer::none) grants_.end_doubt(entry.holding.spec->id);
+  }
   const auto found = launches_.find(entry.holding.id);
   if (found == launches_.end() || found->second.first_release_us || branch >= found->second.answers.size()) return;
   if (entry.is_undecided) return;  // the next probe finds out when it may release
@@ -146,6 +165,7 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
 
 void PathProbe::poll(const Moment& now) {
   if (now.local > expected_until_ && !expected_.empty()) expected_.clear();
+  probe_doubted(now);
   while (next_poll() <= now.local) {
     const auto [at_local, grant, place] = startups_.extract(startups_.begin()).value();
     if (const Entry* entry = grants_.find(grant)) pass(*entry, Probe{grant, place}, now);

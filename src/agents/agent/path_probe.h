@@ -45,6 +45,7 @@ class PathProbe {
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);
   void repeat(const Entry& entry, Launch& launch, const Moment& now);
+  void probe_doubted(const Moment& now);
   void pass(const Entry& entry, protocol::Probe probe, const Moment& now);
   void start(const Entry& entry, std::size_t branch, Answer answer, const Moment& now);
 
@@ -53,6 +54,7 @@ class PathProbe {
   dataplane::Dataplane& dataplane_;
   Session& session_;
   absl::btree_map<GrantId, Launch> launches_;
+  absl::btree_map<GrantId, Launch> doubted_;  // see GrantTable::doubted
   // By local time. Most launches are over by then, so these wait for the next poll and cause none.
   absl::btree_set<std::pair<Micros, GrantId>> repeats_;
   // The local time, grant and place of each probe that waits for its stage's start-up.
