@@ -96,6 +96,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
   } else if (std::holds_alternative<protocol::Table>(message)) {
     stage_ = Stage::current;
     had_table_ = true;
+    bookmark_.reset();  // its own may follow in a later frame
   } else if (!current() && !may_precede_table(message)) {
     throw DecodeError("a change came before the table");
   } else if (const auto* bookmark = std::get_if<protocol::Bookmark>(&message)) {
