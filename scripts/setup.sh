@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the packages that are missing for the given purposes: build, test, lint, package, demo-real, bench.
+# Installs the packages that are missing for the given purposes: build, test, devices, lint, package, demo-real, bench.
 # It does so on Debian 12 and 13. On any other system it lists them, and the build says which are not found.
 set -euo pipefail
 
@@ -8,6 +8,7 @@ declare -A packages=(
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
   [test]="chromium chromium-driver curl iproute2 nftables nginx openssl procps promtool strace"
+  [devices]="gcc make pkgconf libaravis-dev aravis-tools-cli libopen62541-1.4-dev"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
   [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll iproute2 nftables procps"
@@ -103,6 +104,28 @@ unpack() {
   rm -r "$folder"
 }
 
+# Debian 12 has no open62541, and the package of Debian 13 needs a newer libc. So this compiles that package's source,
+# which takes about a minute. apt keeps Debian 13's lists in a folder of their own, so the system never sees them.
+build_open62541() {
+  local folder uri
+  uri=$(source_of bookworm "Origin: Debian")
+  [[ -n $uri ]] || fail "apt has no source of Debian's own from which to take open62541"
+  folder=$(mktemp -d)
+  mkdir -p "$folder/lists/partial" "$folder/cache" "$folder/source"
+  echo "deb-src [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $uri trixie main" >"$folder/sources.list"
+  local apt=(apt-get -qq -o Dir::Etc::SourceList="$folder/sources.list" -o Dir::Etc::SourceParts=/dev/null
+    -o Dir::State::Lists="$folder/lists" -o Dir::Cache="$folder/cache")
+  (cd "$folder" && "${apt[@]}" update && "${apt[@]}" source --download-only open62541) ||
+    fail "apt could not fetch the source of open62541 from Debian 13"
+  tar -xf "$folder"/open62541_*.orig.tar.* -C "$folder/source" --strip-components=1
+  cmake -S "$folder/source" -B "$folder/build" -G Ninja --log-level=ERROR -DCMAKE_BUILD_TYPE=MinSizeRel \
+    -DUA_ENABLE_ENCRYPTION=OPENSSL -DUA_FORCE_WERROR=OFF -DCMAKE_INTERPROCEDURAL_OPTIMIZATION=OFF
+  cmake --build "$folder/build" --parallel "$("$(dirname "$0")/jobs.sh")" >"$folder/log" ||
+    fail "open62541 does not compile; see $folder/log"
+  as_root cmake --install "$folder/build" --prefix /usr/local >/dev/null
+  rm -r "$folder"
+}
+
 wanted=()
 for purpose in "$@"; do
   # shellcheck disable=SC2206 # The list is split on purpose.
@@ -123,6 +146,7 @@ missing=()
 needs_backports=false
 needs_promtool=false
 needs_nginx=false
+needs_open62541=false
 for name in "${wanted[@]}"; do
   case $debian:$name in
     *:libboost-json-dev) name=$(boost_packages) ;;
@@ -138,15 +162,22 @@ for name in "${wanted[@]}"; do
       command -v hollowmere-test-nginx >/dev/null || needs_nginx=true
       continue
       ;;
+    12:libopen62541-1.4-dev)
+      [[ -e /usr/local/include/open62541/client.h ]] && continue
+      needs_open62541=true
+      for tool in cmake ninja-build libssl-dev python3; do grep -qxF $tool <<<"$present" || missing+=("$tool"); done
+      continue
+      ;;
     12:zlib1g-dev | 12:libzstd-dev) continue ;; # only the OpenSSL of Debian 13 needs them
     13:clang-*-16) fail "the linters are those of LLVM 16, which only Debian 12 has" ;;
   esac
   [[ -z $name ]] || grep -qxF "$name" <<<"$present" || missing+=("$name")
 done
-((${#missing[@]} > 0)) || $needs_backports || $needs_promtool || $needs_nginx || exit 0
+((${#missing[@]} > 0)) || $needs_backports || $needs_promtool || $needs_nginx || $needs_open62541 || exit 0
 
 echo "setup: installing with apt: ${missing[*]}$($needs_backports && echo " libraft-dev (from bookworm-backports)")$(
-  $needs_promtool && echo " promtool (in /usr/local/bin)")$($needs_nginx && echo " nginx (in /usr/local/bin)")"
+  $needs_promtool && echo " promtool (in /usr/local/bin)")$($needs_nginx && echo " nginx (in /usr/local/bin)")$(
+  $needs_open62541 && echo " open62541 (compiled from Debian 13's source, in /usr/local)")"
 ((EUID == 0)) || command -v sudo >/dev/null || fail "that needs root, and sudo is missing: run '$0 $*' as root"
 # One broken source of some other software fails the update; the install says so if it matters.
 apt_get update || true
@@ -154,3 +185,4 @@ apt_get update || true
 ! $needs_backports || install_raft_from_backports
 ! $needs_promtool || unpack prometheus usr/bin/promtool promtool
 ! $needs_nginx || unpack nginx usr/sbin/nginx hollowmere-test-nginx
+! $needs_open62541 || build_open62541

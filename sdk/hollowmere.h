@@ -53,6 +53,7 @@ struct hm_turn {
   const char* program; /* for a sink: the stage that made the payload or is at fault, and its node; or empty */
   const char* node;
   size_t origin_count; /* see hm_origin_at() */
+  const char* hop;     /* for a sink: where the frame was dropped, as "edge-1" or "sw-1 -> edge-1"; or empty */
   /* The rest is private. */
   const char* memory;
   uint64_t origins_offset;
@@ -110,6 +111,7 @@ struct hm_agent_record {
   char text[HM_TEXT_BYTES]; /* the chain, or the reason for a refusal */
   uint64_t origins_offset;
   uint32_t origin_count, frames_after; /* in the same batch */
+  uint64_t hop_offset, hop_length;     /* of a result: a text in the input memory, unless its length is 0 */
 };
 
 struct hm_origin_record {
@@ -345,6 +347,7 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->skipped = record->skipped;
   turn->origin_count = record->origin_count;
   turn->origins_offset = record->origins_offset;
+  turn->hop = self->took_late ? self->attach.node : record->hop_length > 0 ? turn->memory + record->hop_offset : "";
   turn->program = turn->node = "";
   if (record->kind != HM_RESULT || turn->origin_count == 0) return;
   turn->program = hm_origin_at(turn, turn->origin_count - 1).name;

@@ -35,8 +35,8 @@ _SLOW_AGAIN_WITHIN = 128  # results; a sink that takes longer than a period twic
 _LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_RECORD = struct.Struct("=IIQQ")
-_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQII")
-_DETAILS_BYTES = 16  # at its end, which an agent may leave out
+_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQ")
+_DETAILS_BYTES = 32  # at its end, which an agent may leave out
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
 _log = logging.getLogger("hollowmere")
 
@@ -63,6 +63,8 @@ class _Record(NamedTuple):
     origins_offset: int
     origin_count: int
     frames_after: int
+    hop_offset: int
+    hop_length: int
 
 
 class _Connection:
@@ -72,6 +74,7 @@ class _Connection:
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.poller = select.poll()
         self.poller.register(self.socket, select.POLLIN)
+        self.node = _text(_ATTACH_RECORD.unpack(attach)[4])
         self.memory: list[memoryview] = []
         self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
         try:
@@ -215,6 +218,7 @@ class Result(_Instance):
     deadline_us: int
     payload: memoryview  # read-only; empty if there is a cause
     cause: str | None  # why there is no payload
+    hop: str | None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
     stage: int | None  # the one at fault: 0 is the source and 1 the first stage
     skipped: int  # results just before this one that were left out because the sink was too slow for them
     made_by: list[tuple[str, str]]  # the program and the node of each stage that it has passed
@@ -224,8 +228,11 @@ class Result(_Instance):
     def __init__(self, connection: _Connection, record: _Record):
         super().__init__(record)
         self.deadline_us, self.skipped, self.cause = record.finish_by_us, record.skipped, _cause(record.cause)
+        self.hop = None
+        if record.hop_length:
+            self.hop = str(connection.input_at(record.hop_offset, record.hop_length), "utf-8")
         if self.cause in (None, "nothing") and now_us() > self.deadline_us:
-            self.cause, connection.owed[record.number] = "late", _TOOK_LATE
+            self.cause, self.hop, connection.owed[record.number] = "late", connection.node, _TOOK_LATE
         self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
         self.stage = record.stage if record.stage >= 0 else None
         self.made_by = [(_text(program), _text(node)) for *_, program, node in connection.origins_of(record)]

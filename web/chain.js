@@ -81,9 +81,11 @@ function missesOf({ cycles, on_time: onTime, missed }) {
   return `${count(cycles - onTime)} in ${plural(cycles, "cycle")}` + (causes.length > 0 ? ` (${causes.join(", ")})` : "");
 }
 
-function measuredOf({ measured }) {
+function measuredOf({ id, measured }) {
   if (measured === null) return "no frames counted";
-  return measured.sinks?.map((one) => html("div", {}, nodeLink(one.sink), `: ${missesOf(one)}`)) ?? missesOf(measured);
+  const hasMissed = (measured.sinks ?? [measured]).some((one) => one.on_time < one.cycles);
+  return [measured.sinks?.map((one) => html("div", {}, nodeLink(one.sink), `: ${missesOf(one)}`)) ?? missesOf(measured),
+    hasMissed && html("div", {}, link("misses", id, "When and why"))];
 }
 
 // A selector takes a sign as part of a label only after a backslash.

@@ -5,13 +5,14 @@ import { Refused, forgetToken, get, hasToken, keepToken } from "./api.js";
 import { chainView } from "./chain.js";
 import { byId, chartWidth, heading, html, lengthen, note, show, swapLimits } from "./dom.js";
 import { find, partsView, problemView, searchView, stateView } from "./lists.js";
+import { missesView } from "./misses.js";
 import { linkView, nodeView } from "./part.js";
 import { showOutOfService, showSilence, showStatus } from "./status.js";
 import { showZones, zoneView } from "./zones.js";
 
 const VIEWS = {
   chain: chainView, node: nodeView, link: linkView, zone: zoneView, state: stateView, problem: problemView,
-  parts: partsView, search: searchView, failover: failoverView, refusals: refusalsView,
+  parts: partsView, search: searchView, failover: failoverView, refusals: refusalsView, misses: missesView,
 };
 const PATIENCE_MS = 1200;
 const main = document.querySelector("main");

@@ -104,6 +104,12 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_carrier(const carrier::Report& report) {
     dataplane.count(report.outcomes, now_);
+    for (const auto& [drop, cycle_us] : report.drops) dataplane.drops().add(drop, cycle_us);
+    for (const auto& [chain, release_us, node, stage, came_us] : report.late_answers) {
+      const auto index = stage > 0 ? std::optional<std::uint8_t>(stage - 1) : std::nullopt;
+      dataplane.drops().add_answer(chain, release_us, node, index, came_us);
+    }
+    stopwatch_.note_shed(report.counters.messages_shed, now_.local);
     if (report.vacated != 0) session.send(protocol::Vacated{report.vacated});
     for (const carrier::Observation& seen : report.observations) facts.note(seen, now_);
     for (const carrier::TurnEnd& turn : report.turns) {
@@ -467,10 +473,16 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::AskTallies& ask) {
     std::vector<Delivery> rows = protocol::follow_tallies(told_, dataplane.tallies(now_, ask.known_us));
     told_ = rows;
+    duties_known_us_ = ask.known_us;
     // Otherwise the question was slow, or this clock has jumped ahead and the controller will drop the answer.
     if (now_.plant - micros(timers::kMaxLag) <= ask.plant_us) told_on_time_ = rows;
     session.send(
         protocol::Tallies{ask.query, std::move(rows), counting_from_, now_.plant, settings.traffic, waited_us_});
+  }
+
+  void take(const protocol::AskMisses& ask) {
+    const bool is_informed = session.is_served() && session.current();
+    session.send_to(speaker_, dataplane.misses(ask, now_, is_informed ? now_.plant : duties_known_us_));
   }
 
   ProgramWatch programs_;
@@ -496,7 +508,8 @@ class Agent::Parts final : private dataplane::Listener {
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
   Micros started_local_ = 0;
-  Micros waited_us_ = 0;  // for its first table
+  Micros waited_us_ = 0;        // for its first table
+  Micros duties_known_us_ = 0;  // as in the last AskTallies
   std::vector<Delivery> told_;
   std::vector<Delivery> told_on_time_;
   Micros stale_until_ = -kNever;

@@ -31,7 +31,8 @@ class Session {
   [[nodiscard]] std::uint8_t rank_of(std::uint32_t controller) const;
 
   // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
-  // all but a rejection from the other controllers. Throws DecodeError if it is out of order.
+  // all but a rejection and a question about misses from the other controllers. Throws DecodeError if it is out of
+  // order.
   bool accept(std::uint32_t controller, const protocol::ToAgent& message);
   // The connection has closed, or must.
   void failed(std::uint32_t controller, HostTime now);
@@ -47,6 +48,7 @@ class Session {
 
   // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
+  void send_to(std::uint32_t controller, const protocol::ToController& message) { tell(controller, message); }
   void send_to_all(const protocol::ToController& message);
   // Whether a controller has answered for the first time since the last call. It has missed what was sent to all.
   bool take_newcomer() { return std::exchange(has_newcomer_, false); }

@@ -11,6 +11,8 @@ namespace hollowmere::agent {
 class Stopwatch {
  public:
   void add(const protocol::Timed& subject, Micros us, Micros now);
+  // The carrier has now shed so many messages in all.
+  void note_shed(std::uint64_t messages, Micros now);
   // Nothing unless a report is due.
   [[nodiscard]] std::optional<protocol::Timings> take_report(Micros now);
   // The next one is due at once, if anything has been measured.
@@ -30,6 +32,8 @@ class Stopwatch {
   absl::btree_map<protocol::Timed, Record> records_;
   Micros next_report_ = kNever;
   Micros newer_since_ = 0;
+  std::uint64_t messages_shed_ = 0;
+  Micros overloaded_until_ = -kNever;
 };
 
 }  // namespace hollowmere::agent

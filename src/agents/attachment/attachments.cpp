@@ -52,8 +52,8 @@ bool may_be_throttled(pid_t process) {
   return runtime_us >= 0 && runtime_us < period_us;
 }
 
-std::unique_ptr<Crew> new_crew(Role role, uid_t user, Events& events) {
-  if (role == Role::sink) return std::make_unique<Reader>(user, events);
+std::unique_ptr<Crew> new_crew(const Program& program, uid_t user, Events& events) {
+  if (program.role == Role::sink) return std::make_unique<Reader>(user, events, program.node);
   return std::make_unique<Workers>(user, events);
 }
 
@@ -214,7 +214,7 @@ class Attachments::State {
     const ucred peer = peer_of(socket);
     make_way(program, peer.uid, now);
     const auto [entry, is_new] = entries.try_emplace(program);
-    if (is_new) entry->second.crew = new_crew(program.role, peer.uid, events);
+    if (is_new) entry->second.crew = new_crew(program, peer.uid, events);
     try {
       entry->second.crew->join(socket, greeting);
     } catch (const InputError&) {

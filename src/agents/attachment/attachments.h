@@ -97,6 +97,7 @@ struct Result {
   Buffer payload;
   std::vector<Origin> origins;  // the last made the payload, or is at fault
   std::uint64_t tag = 0;        // the caller's own
+  std::string hop;              // on which its frame was dropped, if that is known
 };
 
 // Whether a sink has taken a result by its deadline.

@@ -60,6 +60,14 @@ std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, con
   return loan;
 }
 
+void Process::name_hop(Loan& loan, const std::string& hop) {
+  const std::optional<Buffer> text = inputs_->allocate(hop.size() + 1, reach_);
+  if (!text) return;
+  std::memcpy(text->data(), hop.c_str(), hop.size() + 1);
+  loan.record.hop_offset = inputs_->offset_of(loan.inputs.emplace_back(*text), reach_).value_or(0);
+  loan.record.hop_length = hop.size();
+}
+
 bool Process::lend(Loan loan) {
   loan.record.number = ++sent_;
   if (!send_record(socket_, loan.record, takes_details_)) return false;

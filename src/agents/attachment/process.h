@@ -43,6 +43,8 @@ class Process {
   // Puts a frame where the process can see it. Nothing if there is no room.
   std::optional<Loan> prepare(const hm_agent_record& record, const Buffer& input, std::span<const Origin> origins,
                               std::size_t output_bytes);
+  // Adds that text to a result. Without room for it, the result goes without.
+  void name_hop(Loan& loan, const std::string& hop);
   // False if the process has gone.
   bool lend(Loan loan);
   Loan take_back(std::uint64_t number);

@@ -68,6 +68,7 @@ void Reader::hand_out(HostTime now) {
     record.stage = result.stage ? *result.stage : -1;
     record.skipped = skipped;
     if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 0)) {
+      if (!result.hop.empty()) process.name_hop(*loan, result.hop);
       loan->tag = result.tag;
       loan->is_over = missed.has_value();
       loan->missed = missed;
@@ -83,7 +84,10 @@ void Reader::mark_overdue(HostTime now) {
   for (auto& [result, skipped, missed] : waiting_) {
     if (result.deadline >= now || missed) continue;
     missed = now;
-    if (result.cause == Cause::none || result.cause == Cause::nothing) result.cause = Cause::late;
+    if (result.cause == Cause::none || result.cause == Cause::nothing) {
+      result.cause = Cause::late;
+      result.hop = node_;
+    }
     result.payload = {};
     miss(result.tag, now);
   }

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <string>
+#include <utility>
 
 #include "attachment/crew.h"
 
@@ -12,7 +14,7 @@ namespace hollowmere::attachment {
 // finds all that have come. The others wait here, where each can still be marked as late.
 class Reader final : public Crew {
  public:
-  using Crew::Crew;
+  Reader(uid_t user, Events& events, std::string node) : Crew(user, events), node_(std::move(node)) {}
 
   void deliver(Result result, HostTime now);
   void on_answer(int socket, const Answer& answer, HostTime now) override;
@@ -34,6 +36,7 @@ class Reader final : public Crew {
   void judge(HostTime now);
   void miss(std::uint64_t tag, HostTime now);
 
+  std::string node_;  // of the sink
   std::deque<Waiting> waiting_;
   std::uint32_t skipped_ = 0;
   std::optional<HostTime> behind_since_;  // the first miss that it has yet to catch up with

@@ -141,6 +141,7 @@ void explain_lack(const Flow& flow, Message& message, std::span<const Message> i
   if (const auto failed = std::ranges::find_if(inputs, has_failed); failed != inputs.end()) {
     message.label.culprit = failed->label.culprit;
     message.label.content = failed->label.content;
+    message.dropped_on = failed->dropped_on;
     return message.drop(failed->label.frame.fate);
   }
   message.label.content = Content::no_frame;
@@ -410,12 +411,13 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   expiries_.emplace(std::max(call.output_until_us, overrun_us), done.tag);
 }
 
-void Calls::on_overrun(const attachment::Overrun& overrun) {
+void Calls::on_overrun(const attachment::Overrun& overrun, const Moment& now) {
   const auto found = calls_.find(overrun.tag);
   if (found == calls_.end()) return;
   const Call& call = found->second;
   if (call.is_stuck) report_.casualties.push_back({call.program, call.key.chain, call.key.stage, Casualty::answered});
   if (call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
+  report_.late_answers.push_back({call.key.chain, call.taken_us, call.key.node, call.key.stage, now.plant});
   note_run_time(call, overrun.run_time);
 }
 

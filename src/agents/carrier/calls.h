@@ -49,7 +49,7 @@ class Calls {
   [[nodiscard]] Micros next_start() const { return next_start_us_; }
 
   void on_done(attachment::Done done, const Moment& now);
-  void on_overrun(const attachment::Overrun& overrun);
+  void on_overrun(const attachment::Overrun& overrun, const Moment& now);
   void on_unanswered(const attachment::Unanswered& turn, const Moment& now);
   void on_presence(const attachment::Presence& presence);
 

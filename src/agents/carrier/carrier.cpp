@@ -229,7 +229,9 @@ Micros Carrier::next_step() const {
 
 void Carrier::sweep() {
   forwarder_.sweep(now_);
-  inbox_.sweep(now_.plant);
+  for (const Frame& frame : inbox_.sweep(now_.plant)) {
+    if (const Flow* flow = flow_at_place(frame)) drop_notes_.note_incomplete(*flow, frame);
+  }
   calls_.sweep(now_.plant);
   pacers_.sweep(now_);
   while (!crossings_.empty() && crossings_.front().until_us < now_.plant) crossings_.pop_front();
@@ -263,7 +265,7 @@ void Carrier::run(CallSource task) {
 void Carrier::on_programs(attachment::Events events, Micros now) {
   set_time(now);
   for (attachment::Done& done : events.done) calls_.on_done(std::move(done), now_);
-  for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun);
+  for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun, now_);
   for (const attachment::Unanswered& turn : events.unanswered) calls_.on_unanswered(turn, now_);
   for (const attachment::Taken& taken : events.taken) outlets_.on_taken(taken);
   for (const attachment::Presence& presence : events.presence) calls_.on_presence(presence);
@@ -279,6 +281,8 @@ void Carrier::take_answers() {
     const Flow* flow = flow_at_place(frame);
     if (flow == nullptr) continue;
     if (by_source && frame.release_us >= flow->stop_us) message.drop(Fate::no_grant);
+    if (!message.is_alive())
+      drop_notes_.note_unanswered(*flow, message, by_source ? place_of_program(*flow, frame.hop) : frame.hop);
     const Micros injected_us = injected(flow->places[frame.hop].node->spec.jitter);
     // A source's frame may take its place before the release, since no slot begins earlier. That saves a timer.
     const bool goes_at_once = injected_us == 0 && message.is_alive();
@@ -311,6 +315,7 @@ void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
                               simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss)});
     if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
   }
+  if (!message.is_alive()) drop_notes_.note_arrived(flow, message, at_us, now_);
   schedule(at_us, Arrive{std::move(message), at_us});
 }
 
@@ -370,6 +375,7 @@ void Carrier::run(Depart task) {
     }
     if (is_unwanted(*flow, task.message)) {
       task.message.drop(Fate::host_lag);
+      drop_notes_.note_shed(*flow, task.message, refused_.contains({frame.grant, frame.hop}));
       return pass_news(*flow, std::move(task.message));
     }
     const Passage passage = forwarder_.take_slots(*flow, task.held, now_.plant > task.until_us, frame);
@@ -466,11 +472,11 @@ void Carrier::send_piece(Flow& flow, Depart task) {
 // News needs no slot.
 void Carrier::pass_news(Flow& flow, Message message) {
   message.payload = {};
+  drop_notes_.note_unserved(flow, message, now_);
   const Flow::Leg& leg = flow.legs[message.label.frame.hop++];
   if (leg.node == nullptr) return;
   if (leg.is_link && is_lost_on(*leg.port)) return;
-  if (leg.is_link && leg.port->twin == nullptr)
-    return transmit(*leg.port, {.label = message.label, .lineage = message.lineage}, {});
+  if (leg.is_link && leg.port->twin == nullptr) return transmit_news(*leg.port, message);
   schedule(now_.plant, Arrive{std::move(message), now_.plant});
 }
 

@@ -19,6 +19,7 @@
 #include <variant>
 
 #include "carrier/calls.h"
+#include "carrier/drop_notes.h"
 #include "carrier/inbox.h"
 #include "carrier/loss_meter.h"
 #include "carrier/orders.h"
@@ -137,6 +138,9 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void hold(Flow& flow, Message message, const Flow::Held& held) override;
   void pass_news(Flow& flow, Message message) override;
   void deliver(Flow& flow, Message message, const Moment& now) override;
+  void note_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) override {
+    drop_notes_.note_late(flow, message, place, at_us);
+  }
   void share_crossing(const Flow& flow, Depart& task, bool has_own_slots);
   void send_piece(Flow& flow, Depart task);
   void send_paced(Flow& flow, Depart task);
@@ -151,6 +155,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   std::size_t write_head(const dataplane::Port& port, ParcelHead head, bool is_counted, std::size_t bytes,
                          std::size_t room = SIZE_MAX);
   void transmit(const dataplane::Port& port, const ParcelHead& head, std::span<const std::byte> bytes);
+  void transmit_news(const dataplane::Port& port, const Message& message);
   Traffic& note_use(const PortUse& use);
   bool is_lost_on(const dataplane::Port& port);
   Micros injected(JitterIndex profile);
@@ -169,6 +174,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   dataplane::Flows flows_{fabric_, nullptr};
   dataplane::Forwarder<Message> forwarder_{dataplane::Pace::real, fabric_.timing(), flows_, *this,
                                            report_.counters.messages_switched};
+  DropNotes drop_notes_{report_, fabric_.timing()};
   Inbox inbox_{host_};
   Calls calls_{host_, report_};
   Outlets outlets_{host_, fabric_, report_};

@@ -80,9 +80,15 @@ Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head)
   return {};
 }
 
-void Inbox::sweep(Micros now_plant) {
-  for (; !expiries_.empty() && expiries_.begin()->first < now_plant; expiries_.erase(expiries_.begin()))
-    entries_.erase(expiries_.begin()->second);
+std::vector<protocol::Frame> Inbox::sweep(Micros now_plant) {
+  std::vector<protocol::Frame> incomplete;
+  for (; !expiries_.empty() && expiries_.begin()->first < now_plant; expiries_.erase(expiries_.begin())) {
+    const auto& [release_us, grant, hop] = expiries_.begin()->second;
+    const auto entry = entries_.extract(expiries_.begin()->second);
+    if (entry && entry.mapped().missing > 0)
+      incomplete.push_back({.grant = grant, .hop = hop, .release_us = release_us});
+  }
+  return incomplete;
 }
 
 }  // namespace hollowmere::carrier

@@ -27,7 +27,8 @@ class Inbox {
   // Lets go of the message, and ignores its further parcels. Returns false if that was done already.
   bool give_up(const Flow& flow, const ParcelHead& head);
   // Lets go of what has passed its deadline.
-  void sweep(Micros now_plant);
+  // Lets go of the messages whose deadline has passed, and returns those of which only a part had come.
+  std::vector<protocol::Frame> sweep(Micros now_plant);
   void clear() {
     entries_.clear();
     expiries_.clear();

@@ -68,6 +68,7 @@ struct Message {
   Label label;
   attachment::Buffer payload;
   Lineage lineage;
+  std::optional<protocol::HopEnds> dropped_on;  // a parcel with only news has this after its empty payload
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
   [[nodiscard]] bool is_nothing() const { return is_alive() && label.content != Content::frame; }

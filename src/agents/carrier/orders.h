@@ -74,6 +74,26 @@ struct Outcome {
   std::uint8_t sink = 0;  // its index in the spec
   Micros release_us = 0;
   protocol::Fate fate = protocol::Fate::lost;
+  // For the record of a result that the sink's program misses.
+  ChainKey chain = kNoChain;
+  NodeIndex node = 0;
+  Micros deadline_us = 0;
+  Micros cycle_us = 0;
+};
+
+// A frame has been dropped here (carrier/drop_notes.h).
+struct Dropped {
+  protocol::Drop drop;
+  Micros cycle_us = 0;  // of its chain
+};
+
+// A source or a stage has answered after its frame had been dropped for lack of that.
+struct LateAnswer {
+  ChainKey chain = kNoChain;
+  Micros release_us = 0;
+  NodeIndex node = 0;
+  std::uint8_t stage = 0;  // as in attachment::Turn
+  Micros came_us = 0;
 };
 
 // What one frame has shown about one entry of a checklist.
@@ -181,6 +201,8 @@ struct Report {
   std::vector<PortUse> port_uses;
   std::vector<Observation> observations;
   std::vector<Shedding> sheddings;
+  std::vector<Dropped> drops;
+  std::vector<LateAnswer> late_answers;
   Revision vacated = 0;  // answers the latest AskVacate, or is 0
   Counters counters;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "carrier/drop_notes.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::carrier {
@@ -204,6 +205,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (message.is_alive() &&
       (found == outlets_.end() || (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.is_ending())))
     message.drop(Fate::no_grant);
+  if (!message.is_alive()) DropNotes(report_, fabric_.timing()).note_arrived(flow, message, now.plant, now);
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
     message.drop(Fate::host_lag);
@@ -217,7 +219,11 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const Outcome outcome{.generation = generation,
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),
                         .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
-                        .fate = label.frame.fate};
+                        .fate = label.frame.fate,
+                        .chain = flow.grant().chain,
+                        .node = flow.path[place],
+                        .deadline_us = deadline_us,
+                        .cycle_us = frame.end_us - frame.start_us};
   if (!message.is_alive()) report_.outcomes.push_back(outcome);
   if (found == outlets_.end()) return;
 
@@ -230,6 +236,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const bool is_stale = is_alive && now.plant > frame.deadline_us;
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
+  if (!is_alive) word.hop = hop_text(flow, message);
   if (is_stale) word.receipt->fate = Fate::no_grant;
   word.used = stages_passed(flow, message);
   if (message.cause() == Cause::none) (word.subject = arrival_of(flow, label))->check.kind = Check::sink;
@@ -296,6 +303,7 @@ void Outlets::count(Receipt& receipt) {
   for (Outcome& copy : std::exchange(receipt.copies, {})) {
     copy.fate = *receipt.fate;
     report_.outcomes.push_back(copy);
+    if (copy.fate == Fate::absent || copy.fate == Fate::overran) report_.drops.push_back(dropped_by_sink(copy));
   }
 }
 
@@ -381,7 +389,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                  .stage = word.message.culprit(),
                  .payload = std::move(word.message.payload),
                  .origins = std::move(word.origins),
-                 .tag = tags_});
+                 .tag = tags_,
+                 .hop = std::move(word.hop)});
 }
 
 void Outlets::poll(const Moment& now) {

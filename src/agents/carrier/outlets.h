@@ -60,6 +60,7 @@ class Outlets {
     Micros held_until_us = -kNever;      // another grant may do better
     StageSet used = 0;                   // those that have had a part in a result
     std::optional<Observation> subject;  // as in its receipt
+    std::string hop;                     // on which it was dropped
   };
 
   // The last message of a grant that has brought a result.

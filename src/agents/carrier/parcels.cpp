@@ -42,6 +42,8 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   const auto head = decoder.get<ParcelHead>();
   const auto payload = decoder.get<std::string_view>();
   const Frame& frame = head.label.frame;
+  std::optional<protocol::HopEnds> dropped_on;
+  if (frame.fate != Fate::on_time && !decoder.done()) dropped_on = decoder.get<protocol::HopEnds>();
   if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
       frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())
     throw DecodeError("a parcel makes no sense");
@@ -70,7 +72,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   } else if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
     messages = inbox_.add(*flow, head, payload);
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
-    messages.push_back({head.label, {}, head.lineage});
+    messages.emplace_back(Message{head.label, {}, head.lineage}).dropped_on = dropped_on;
   }
   for (Message& message : messages) {
     const Flow* own = flow_at_place(message.label.frame);
@@ -148,6 +150,14 @@ void Carrier::transmit(const Port& port, const ParcelHead& head, std::span<const
   if (port.channel == nullptr) return;
   write_head(port, head, !port.way, bytes.size());
   host_.send(port.channel->address(), route_of(port, Class::keep_alives), head_, bytes);
+}
+
+// The hop follows the head, so that a frame which is on time carries no byte for it.
+void Carrier::transmit_news(const Port& port, const Message& message) {
+  if (port.channel == nullptr) return;
+  write_head(port, {.label = message.label, .lineage = message.lineage}, !port.way, 0);
+  if (message.dropped_on) Encoder(head_).put(*message.dropped_on);
+  host_.send(port.channel->address(), route_of(port, Class::keep_alives), head_, {});
 }
 
 Carrier::Traffic& Carrier::note_use(const PortUse& use) {

@@ -1,28 +1,11 @@
 #include "carrier/slot_times.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/check.h"
 #include "dataplane/budget.h"
 
 namespace hollowmere::carrier {
-namespace {
-
-Micros last_chance_on(const Flow& flow, const protocol::Frame& frame, std::size_t hop, Micros slot_us) {
-  if (flow.grant().hops[hop].runs.empty()) return kNever;
-  const Flow::Leg& leg = flow.legs[hop];
-  const Run& last = flow.grant().hops[hop].runs.back();
-  const auto end =
-      static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
-  // What another agent's hop needs is not known here, so all of its slots count.
-  const auto has_chance = [&](std::int64_t ready) { return leg.node == nullptr || done_from(flow, leg, ready); };
-  const auto slots = std::views::iota(std::int32_t{0}, end);
-  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
-  return dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us;
-}
-
-}  // namespace
 
 Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us) {
   const Flow::Leg& leg = flow.legs[held.frame.hop];
@@ -55,14 +38,14 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
   Micros latest_us = flow.places[place].is_sink() ? frame.release_us + flow.places[place].deadline_us : -kNever;
   for (const std::size_t hop : flow.places[place].next)
-    latest_us = std::max(latest_us, last_chance_on(flow, frame, hop, slot_us));
+    latest_us = std::max(latest_us, dataplane::last_chance_on(flow, frame, hop, slot_us));
   return std::min(latest_us, frame.release_us + flow.deadline_us);
 }
 
 Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
   Micros earliest_us = kNever;
   for (const std::size_t hop : flow.places[place].next)
-    earliest_us = std::min(earliest_us, last_chance_on(flow, frame, hop, slot_us));
+    earliest_us = std::min(earliest_us, dataplane::last_chance_on(flow, frame, hop, slot_us));
   return earliest_us;
 }
 

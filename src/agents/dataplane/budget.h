@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <ranges>
 #include <span>
 
 #include "dataplane/frame_slots.h"
@@ -110,6 +111,20 @@ inline Turn turn_of(const Flow& flow, const protocol::Frame& frame, Micros slot_
   const FrameSlots slots(flow, frame, slot_us);
   return {slots.in_plant_time(runs.front().first) * slot_us,
           slots.in_plant_time(std::int64_t{runs.back().first} + runs.back().count) * slot_us};
+}
+
+// The latest plant time at which the frame can come to that hop, and still have a chance on it.
+inline Micros last_chance_on(const Flow& flow, const protocol::Frame& frame, std::size_t hop, Micros slot_us) {
+  if (flow.grant().hops[hop].runs.empty()) return kNever;
+  const Flow::Leg& leg = flow.legs[hop];
+  const Run& last = flow.grant().hops[hop].runs.back();
+  const auto end =
+      static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
+  // What another agent's hop needs is not known here, so all of its slots count.
+  const auto has_chance = [&](std::int64_t ready) { return leg.node == nullptr || done_from(flow, leg, ready); };
+  const auto slots = std::views::iota(std::int32_t{0}, end);
+  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
+  return FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us;
 }
 
 // Notices of one failure may come from several links.

@@ -101,6 +101,7 @@ void CycleLog::fold_before(std::int64_t period) {
     if (kept >= kUsualRuns && periods > kKeepRuns / duty_.period_us) break;
     periods += runs_[runs_.size() - 1 - kept].periods;
   }
+  set_aside_misses(runs_.size() - kept);
   for (const Run& run : std::span(runs_).first(runs_.size() - kept)) sum_.add(run.fate, run.periods);
   runs_.erase(runs_.begin(), runs_.end() - static_cast<std::ptrdiff_t>(kept));
 }

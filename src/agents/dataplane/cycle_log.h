@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "model/chain.h"
@@ -47,6 +48,18 @@ class CycleLog {
   // The id is left empty. The duty may have ended at any time after `known_us`, so a gap stops there.
   [[nodiscard]] Delivery tally(Micros now, Micros known_us = kNever) const;
 
+  // Periods in a row that were missed in the same way. dataplane/missed_cycles.cpp has these calls.
+  struct Missed {
+    protocol::Fate fate;
+    std::int64_t first;
+    std::int64_t periods;
+  };
+  // Those that `tally` counts, oldest first, but for the ones that have been taken.
+  [[nodiscard]] std::vector<Missed> misses(Micros now, Micros known_us = kNever) const;
+  // The log keeps the places of only so many. Whoever wants to remember older ones must take them now and then.
+  [[nodiscard]] bool has_old_misses() const { return !old_misses_.empty(); }
+  [[nodiscard]] std::vector<Missed> take_old_misses() { return std::exchange(old_misses_, {}); }
+
  private:
   // Counts in order. The misses since the last good period are kept apart, so that they can be taken back.
   struct Sum {
@@ -68,6 +81,8 @@ class CycleLog {
   [[nodiscard]] std::int64_t closed_by(Micros now) const;
   [[nodiscard]] protocol::Fate fate_of(std::int64_t period) const;
   [[nodiscard]] Sum sum_before(std::int64_t period) const;
+  [[nodiscard]] std::int64_t first_of_runs() const;
+  void set_aside_misses(std::size_t runs);
   void fold_before(std::int64_t period);
   void end_before(std::int64_t period);
 
@@ -79,6 +94,7 @@ class CycleLog {
   std::int64_t end_ = kNever;
   mutable std::int64_t told_before_ = 0;  // a tally has counted the periods before this one
   std::int64_t joining_until_ = 0;        // counting begins with the first frame, if that is of an earlier period
+  std::vector<Missed> old_misses_;        // of the runs that have gone into `sum_`
 };
 
 }  // namespace hollowmere::dataplane

@@ -48,6 +48,8 @@ class Forwarder {
     // It is dropped, and crosses that hop without slots or payload.
     virtual void pass_news(Flow& flow, Message message) = 0;
     virtual void deliver(Flow& flow, Message message, const Moment& now) = 0;
+    // It has just been dropped, since it was at that place too late for the hop that its frame names.
+    virtual void note_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) = 0;
 
    protected:
     ~Driver() = default;
@@ -143,8 +145,12 @@ class Forwarder {
     if (flow.legs[hop].inputs <= 1) return enter(flow, hop, std::move(input.message), input.at_us, now);
     protocol::Frame& frame = frame_in(input.message);
     if (frame.fate == protocol::Fate::on_time &&
-        !place_in_budget(flow, on_hop(frame, hop), input.at_us, timing_.slot_us))
+        !place_in_budget(flow, on_hop(frame, hop), input.at_us, timing_.slot_us)) {
       frame.fate = protocol::Fate::jitter;
+      const std::uint32_t place = std::exchange(frame.hop, hop);
+      driver_.note_late(flow, input.message, place, input.at_us);
+      frame.hop = place;
+    }
     const Micros until_us = turn_of(flow, on_hop(frame, hop), timing_.slot_us).until_us + micros(timers::kMaxLag);
     if (auto joined = joins_.add(flow, hop, std::move(input), until_us))
       enter(flow, hop, std::move(joined->message), joined->at_us, now);
@@ -152,13 +158,14 @@ class Forwarder {
 
   void enter(Flow& flow, std::uint32_t hop, Message message, Micros at_us, const Moment& now) {
     protocol::Frame& frame = frame_in(message);
-    frame.hop = hop;
+    const std::uint32_t place = std::exchange(frame.hop, hop);
     if (frame.fate == protocol::Fate::on_time) {
       if (const auto held = place_in_budget(flow, frame, at_us, timing_.slot_us)) {
         if (flow.is_fallback) arbiter_.claim(flow, *held);
         return driver_.hold(flow, std::move(message), *held);
       }
       frame.fate = protocol::Fate::jitter;
+      driver_.note_late(flow, message, place, at_us);
     }
     if (flow.is_fallback) arbiter_.note_loss(flow, {.due_us = now.plant, .frame = frame});
     driver_.pass_news(flow, std::move(message));

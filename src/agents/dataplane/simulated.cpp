@@ -23,7 +23,10 @@ bool has_frames(const Flow& flow, Micros now_us) {
 }  // namespace
 
 SimulatedDataplane::SimulatedDataplane(std::uint64_t seed, double traffic, Listener& listener)
-    : traffic_(traffic), listener_(listener), fabric_(seed), driver_(seed, fabric_, flows_, sinks_, counters_) {}
+    : traffic_(traffic),
+      listener_(listener),
+      fabric_(seed),
+      driver_(seed, fabric_, flows_, sinks_, drops_, counters_) {}
 
 void SimulatedDataplane::configure(const protocol::Slice& slice, const Moment& now) {
   take_in();

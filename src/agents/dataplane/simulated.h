@@ -45,6 +45,12 @@ class SimulatedDataplane : public Dataplane {
 
   // Not for a cut. Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void inject(const Fault& fault);
+  // What this agent remembers of the chain's misses. Cycles after `known_us` in which nothing came may not have been
+  // due.
+  [[nodiscard]] protocol::Misses misses(const protocol::AskMisses& ask, const Moment& now, Micros known_us) const {
+    return {ask.query, sinks_.misses(ask.chain, now.plant, known_us), drops_.of(ask.chain)};
+  }
+  [[nodiscard]] DropLog& drops() { return drops_; }
   // It should be polled again at once.
   [[nodiscard]] bool is_in_round() const { return driver_.is_in_round(); }
   // Their frames should be read as they come.
@@ -80,6 +86,7 @@ class SimulatedDataplane : public Dataplane {
   Listener& listener_;
   Counters counters_;
   Sinks sinks_;
+  DropLog drops_;
   Fabric fabric_;
   Flows flows_{fabric_, &sinks_};
   VirtualDriver driver_;

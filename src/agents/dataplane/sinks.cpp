@@ -143,6 +143,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   const auto known = std::ranges::find(account.logs, message.duty.from_us, start_of);
   if (known != account.logs.end()) return known->follow(message.duty);
   account.row = row_of(message.chain, message.duty);
+  account.chain = chain_key(message.chain);
   account.sink_key = key_of(message.duty.sink);
   // No grant may have announced these cycles: a graph runs without a sink that it cannot reach, and a chain that
   // interrupts is due at once, though its grant may be gone again before this agent hears of it.
@@ -257,6 +258,7 @@ void Sinks::step(Micros from_us, Micros to_us) {
 void Sinks::close_oldest(Account& account, Micros now) {
   Past& past = past_[account.row];
   past.delivery.add(account.logs.front().tally(now));
+  remember(account, account.logs.front(), account.logs.front().misses(now));
   past.last_from_us = std::max(past.last_from_us, start_of(account.logs.front()));
   past.closed_us = now;
   past.delivery.sink_key = account.sink_key;
@@ -285,6 +287,13 @@ void Sinks::erase(Key key) {
 }
 
 void Sinks::sweep(Micros now) {
+  const auto has_old_misses = [](const Account& one) {
+    return std::ranges::any_of(one.logs, &CycleLog::has_old_misses);
+  };
+  for (const Key& key : keys_where(accounts_, has_old_misses)) {
+    Account& account = accounts_.at(key);
+    for (CycleLog& log : account.logs) remember(account, log, log.take_old_misses());
+  }
   const auto is_over = [&](const Account& account) {
     return account.grants == 0 && (account.logs.empty() || account.logs.back().settled(now));
   };

@@ -3,7 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+#include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -46,6 +49,8 @@ class Sinks {
   void sweep(Micros now);
   // By row_id. Misses that no good cycle follows count only up to `known_us`.
   [[nodiscard]] std::vector<Delivery> tallies(Micros now, Micros known_us) const;
+  // The chain's latest cycles that those count as missed, oldest first.
+  [[nodiscard]] std::vector<protocol::MissedCycles> misses(ChainKey chain, Micros now, Micros known_us) const;
 
  private:
   // Frames with one fate, and no period without one between them.
@@ -67,6 +72,7 @@ class Sinks {
     std::optional<ChainAtSink> place;
     std::vector<Key> peers;  // the other generations of its chain at this sink
     std::string row;
+    ChainKey chain = kNoChain;  // once it has had a duty
     std::uint32_t sink_key = 0;
     Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
     // Its frames are sent in place of the other versions', and not beside them as in a simulated move that overlaps.
@@ -99,6 +105,9 @@ class Sinks {
   void close_oldest(Account& account, Micros now);
   void close(Account& account, Micros now);
   void erase(Key key);
+  static void list(const Account& account, const CycleLog& log, std::span<const CycleLog::Missed> runs,
+                   absl::FunctionRef<void(const protocol::MissedCycles&)> take);
+  void remember(const Account& account, const CycleLog& log, std::span<const CycleLog::Missed> runs);
 
   absl::flat_hash_map<Key, Account> accounts_;
   absl::flat_hash_map<ChainAtSink, absl::InlinedVector<Key, 1>> by_place_;
@@ -106,6 +115,7 @@ class Sinks {
   absl::flat_hash_map<std::string, std::pair<NodeIndex, std::uint32_t>> sinks_of_lines_;  // by row, with their keys
   absl::flat_hash_map<NodeIndex, std::uint32_t> sink_keys_;
   absl::btree_map<std::uint64_t, std::string> past_order_;
+  std::deque<protocol::MissedCycles> past_misses_;  // that no log has any more
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;
   Micros restored_us_ = -kNever;  // the cycles before then were counted by the duties of an earlier epoch

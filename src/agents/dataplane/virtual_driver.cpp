@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "model/timers.h"
@@ -12,6 +13,7 @@ namespace {
 
 using protocol::Fate;
 using protocol::Frame;
+using protocol::Mishap;
 
 constexpr Micros kMaxLag = micros(timers::kMaxLag);
 constexpr std::size_t kLineLength = 12;
@@ -104,6 +106,8 @@ void VirtualDriver::release(Flow& flow, const Moment& now) {
       const SimulatedNode& source = *flow.places[place].node;
       Frame frame{.grant = flow.holding.id, .hop = place, .release_us = release_us, .age_us = -source.skew_us};
       add_jitter(frame, source.spec.jitter);
+      if (frame.fate != Fate::on_time)
+        drops_.add(drop_at(flow, place, frame, Mishap::came_late), Cycles(flow).length_us());
       arrive(flow, frame, now);
       ++counters_.released;
     }
@@ -171,9 +175,33 @@ void VirtualDriver::hold(Flow& flow, Frame /*frame*/, const Flow::Held& held) {
 
 void VirtualDriver::deliver(Flow& flow, Frame frame, const Moment& now) {
   const Flow::Place& place = flow.places[frame.hop];
+  const bool was_alive = frame.fate == Fate::on_time;
   if (frame.fate == Fate::on_time && frame.age_us > place.deadline_us) frame.fate = Fate::jitter;
   if (frame.fate == Fate::on_time && lags(frame.release_us + frame.age_us, now)) frame.fate = Fate::host_lag;
+  if (was_alive && frame.fate != Fate::on_time) note_missed_deadline(flow, frame, now);
   sinks_.arrive({flow.holding.generation, place.sink}, frame.release_us, frame.fate, now.plant);
+}
+
+void VirtualDriver::note_late(const Flow& flow, Frame& frame, std::uint32_t place, Micros at_us) {
+  drops_.add(late_drop(flow, place, frame, at_us, fabric_.timing().slot_us), Cycles(flow).length_us());
+}
+
+void VirtualDriver::note_missed_deadline(const Flow& flow, const Frame& frame, const Moment& now) {
+  const bool lagged = frame.fate == Fate::host_lag;
+  protocol::Drop drop = drop_at(flow, frame.hop, frame, lagged ? Mishap::agent_late : Mishap::came_late);
+  drop.due_us = frame.release_us + (lagged ? frame.age_us + kMaxLag : flow.places[frame.hop].deadline_us);
+  drop.came_us = lagged ? now.plant : frame.release_us + frame.age_us;
+  drops_.add(std::move(drop), Cycles(flow).length_us());
+}
+
+void VirtualDriver::note_unserved(const Flow& flow, const Flow::Held& held, const Frame& frame, const Moment& now) {
+  protocol::Drop drop = drop_on(flow, frame, frame.fate == Fate::no_grant ? Mishap::no_slots : Mishap::came_late);
+  if (frame.fate == Fate::host_lag) {
+    drop.mishap = Mishap::agent_late;
+    drop.due_us = held.due_us + kMaxLag;
+    drop.came_us = now.plant;
+  }
+  drops_.add(std::move(drop), Cycles(flow).length_us());
 }
 
 void VirtualDriver::depart(Flow& flow, const Flow::Held& held, const Moment& now) {
@@ -195,6 +223,7 @@ void VirtualDriver::depart(Flow& flow, const Flow::Held& held, const Moment& now
     if (port != nullptr) frame.age_us += Micros{port->link.delay_us} + leg.queue_us + fabric_.timing().clock_error_us;
     add_jitter(frame, port != nullptr ? port->link.jitter : leg.node->spec.jitter);
   }
+  if (frame.fate != held.frame.fate) note_unserved(flow, held, frame, now);
   ++frame.hop;
   if (flow.is_long && port != nullptr && port->channel != nullptr) port->channel->hurry();
   if (port == nullptr || fabric_.send(*port, frame, now.local)) arrive(flow, frame, now);

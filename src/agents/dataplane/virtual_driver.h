@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "dataplane/drops.h"
 #include "dataplane/forwarder.h"
 
 namespace hollowmere::dataplane {
@@ -15,8 +16,8 @@ namespace hollowmere::dataplane {
 // fifths of a large agent's processor time (journal/frames.md), and changes no result.
 class VirtualDriver final : private Forwarder<protocol::Frame>::Driver {
  public:
-  VirtualDriver(std::uint64_t seed, Fabric& fabric, Flows& flows, Sinks& sinks, Counters& counters)
-      : fabric_(fabric), flows_(flows), sinks_(sinks), counters_(counters), draws_(seed) {}
+  VirtualDriver(std::uint64_t seed, Fabric& fabric, Flows& flows, Sinks& sinks, DropLog& drops, Counters& counters)
+      : fabric_(fabric), flows_(flows), sinks_(sinks), drops_(drops), counters_(counters), draws_(seed) {}
 
   [[nodiscard]] Forwarder<protocol::Frame>& forwarder() { return forwarder_; }
 
@@ -47,6 +48,9 @@ class VirtualDriver final : private Forwarder<protocol::Frame>::Driver {
   void hold(Flow& flow, protocol::Frame frame, const Flow::Held& held) override;
   void pass_news(Flow& flow, protocol::Frame frame) override { hold(flow, frame, {.frame = frame}); }
   void deliver(Flow& flow, protocol::Frame frame, const Moment& now) override;
+  void note_late(const Flow& flow, protocol::Frame& frame, std::uint32_t place, Micros at_us) override;
+  void note_missed_deadline(const Flow& flow, const protocol::Frame& frame, const Moment& now);
+  void note_unserved(const Flow& flow, const Flow::Held& held, const protocol::Frame& frame, const Moment& now);
   void line_up_due(Flow& flow, const Moment& now);
   void line_up(Flow& flow, const Flow::Held& held);
   void serve_line(std::size_t left, const Moment& now);
@@ -58,6 +62,7 @@ class VirtualDriver final : private Forwarder<protocol::Frame>::Driver {
   Fabric& fabric_;
   Flows& flows_;
   Sinks& sinks_;
+  DropLog& drops_;
   Counters& counters_;
   std::uint64_t draws_;
   Forwarder<protocol::Frame> forwarder_{Pace::simulated, fabric_.timing(), flows_, *this, counters_.frames_switched};

@@ -3,6 +3,7 @@
 
 #include "analysis/proof.h"
 #include "api/explain.h"
+#include "cli/misses.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "cli/wording.h"
@@ -202,6 +203,8 @@ void print_measured(const json::value& measured) {
   const json::array& sinks = client::list_of(measured, "sinks");
   if (sinks.empty()) print_counts(measured, "");
   for (const json::value& sink : sinks) print_counts(sink, " at " + text_of(sink, "sink"));
+  const auto has_missed = [](const json::value& counts) { return number_of(counts, "miss_rate") > 0; };
+  if (has_missed(measured) || std::ranges::any_of(sinks, has_missed)) say("With --misses, this tells when and why.");
 }
 
 void print_waits(client::Client& client, const json::value& chain) {
@@ -239,6 +242,11 @@ json::value explanation_from_files(const Arguments& arguments) {
 }
 
 int explain(const Arguments& arguments) {
+  const auto is_given = [&](const char* name) { return arguments.has(name); };
+  if (std::ranges::any_of(std::array{"--misses", "--instance", "--since", "--until", "--limit"}, is_given)) {
+    if (is_given("--plant") || is_given("--ledger")) throw InputError("only a running cluster knows of misses");
+    return explain_misses(arguments);
+  }
   std::optional<client::Client> client;
   if (!arguments.has("--plant") && !arguments.has("--ledger")) client.emplace(settings_of(arguments));
   const std::string path = client::chain_path(arguments.text("CHAIN"));
@@ -288,6 +296,11 @@ const Registration kExplain({
     "explain",
     "Show where a chain's deadline goes, hop by hop, with its proven and its measured miss rate",
     with_connection({{"CHAIN", "Its id", Option::required},
+                     {"--misses", "List its latest misses instead, each with its time, hop and reason", Option::flag},
+                     {"--instance", "Only the miss of this frame, by the number that its programs were told"},
+                     {"--since", "Only misses from then on: an age or a local time, such as 12h or 22:00"},
+                     {"--until", "The same, for the end"},
+                     {"--limit", "Only the latest so many misses [default: 20]"},
                      {"--plant", "Ask no cluster, but read this plant's file and --ledger"},
                      {"--ledger", "A ledger from `schedule` or GET /v1/ledger"}}),
     explain,

@@ -16,6 +16,7 @@
 #include "model/feature_version.h"
 #include "protocol/clock.h"
 #include "protocol/link_report.h"
+#include "protocol/misses.h"
 #include "protocol/timings.h"
 #include "protocol/way.h"
 
@@ -108,8 +109,8 @@ struct Tallies {
   TAGS(query = 1, chains = 2, from_us = 3, at_us = 4, traffic = 5, waited_us = 20);
 };
 
-using ToController =
-    std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed, Checked, Vacated>;
+using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed,
+                                  Checked, Vacated, Misses>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
@@ -312,6 +313,6 @@ struct AskTallies {
 };
 
 using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
-                             AskTallies, AskConfirm, Contact, AskVacate, TablePart, Bookmark>;
+                             AskTallies, AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses>;
 
 }  // namespace hollowmere::protocol

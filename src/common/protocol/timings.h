@@ -9,6 +9,7 @@
 
 #include "analysis/histogram.h"
 #include "base/tags.h"
+#include "model/plant.h"
 
 namespace hollowmere::protocol {
 
@@ -33,7 +34,9 @@ struct Measurement {
 // Sent to every controller every few seconds, once there is any. Each replaces the last.
 struct Timings {
   std::vector<Measurement> all;
-  TAGS(all = 1);
+  bool is_overloaded = false;              // it has lately dropped frames that it had no time to carry
+  Unstored<std::vector<NodeIndex>> nodes;  // of the agent; the controller fills them in
+  TAGS(all = 1, is_overloaded = 2);
 };
 
 using TimingsPtr = std::shared_ptr<const Timings>;

@@ -153,6 +153,17 @@ void judge_timings(std::vector<Problem>& problems, const controller::Reply& repl
   problems.insert(problems.end(), {stages, nodes, links});
 }
 
+void judge_agents(std::vector<Problem>& problems, const controller::Cluster& cluster, const Plant& plant) {
+  Problem overloaded{"node", "overloaded", true, "with an overloaded agent, which drops some chains' frames"};
+  for (const protocol::TimingsPtr& timings : cluster.timings) {
+    if (!timings->is_overloaded) continue;
+    for (const NodeIndex node : timings->nodes.value) {
+      if (plant.has_part(node_part(node))) overloaded.add(plant.nodes()[node].id);
+    }
+  }
+  problems.push_back(std::move(overloaded));
+}
+
 std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tables) {
   const std::vector<PartIndex> parts = draining_parts(tables);
   if (parts.empty()) return [](const Chain& /*chain*/) { return false; };
@@ -254,6 +265,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
     judge_upgrade(problems, *reply.cluster, *reply.view);
     judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);
     judge_timings(problems, reply, census);
+    judge_agents(problems, *reply.cluster, *reply.view->plant);
   }
   std::ranges::stable_partition(problems, &Problem::urgent);
   return problems;

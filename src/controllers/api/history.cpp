@@ -1,13 +1,11 @@
 // GET /v1/history.
 
-#include <absl/time/time.h>
 #include <algorithm>
 #include <array>
 #include <variant>
 
 #include "api/activity.h"
 #include "api/routes.h"
-#include "base/error.h"
 #include "format/write.h"
 
 namespace hollowmere::api {
@@ -39,14 +37,6 @@ struct Story {
   std::vector<Found> found;
   std::vector<Outage> outages;
 };
-
-std::optional<Micros> time_in(const Target& target, const std::string& name) {
-  const auto text = target.text(name);
-  absl::Time time;
-  if (!text) return std::nullopt;
-  if (absl::ParseTime(absl::RFC3339_full, std::string(*text), &time, nullptr)) return absl::ToUnixMicros(time);
-  throw InputError(name + ": must be a time such as 2027-01-06T22:00:00Z, not " + format::quote(*text), name);
-}
 
 void find_entries(Story& story, const Wanted& wanted) {
   for (const History::Topic topic : {History::requests, History::refusals, History::verdicts, History::upkeep}) {
@@ -157,8 +147,8 @@ void write_outage(std::string& text, const Outage& outage, const Plant& plant) {
 }  // namespace
 
 void get_history(Call& call) {
-  Wanted wanted{.since_us = time_in(call.target, "since").value_or(0),
-                .until_us = time_in(call.target, "until").value_or(kNever),
+  Wanted wanted{.since_us = call.target.time("since").value_or(0),
+                .until_us = call.target.time("until").value_or(kNever),
                 .limit = call.target.number("limit").value_or(kDefaultLimit)};
   if (const auto chain = call.target.text("chain")) wanted.chain = *chain;
   call.with_ledger([wanted](Call& call, const ledger::View& view) {

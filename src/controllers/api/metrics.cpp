@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <tuple>
 
 #include "api/attention.h"
 #include "api/changes.h"
@@ -19,6 +21,10 @@ namespace hollowmere::api {
 namespace {
 
 using controller::Counters;
+
+// A series' rank, and the share of the samples that lie above it.
+constexpr std::array kTails{std::pair("0.5", 0.5), std::pair("0.99", 1e-2), std::pair("0.999", 1e-3),
+                            std::pair("1", 0.0)};
 
 double seconds(Micros micros) { return static_cast<double>(micros) / kSecond; }
 
@@ -173,8 +179,6 @@ void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& surv
 // A plant may have any number of profiles and programs, so only the first of each get series.
 void add_timings(Exposition& out, const std::vector<Comparison>& all) {
   constexpr std::size_t kMostGroups = 50;
-  constexpr std::array kTails{std::pair("0.5", 0.5), std::pair("0.99", 1e-2), std::pair("0.999", 1e-3),
-                              std::pair("1", 0.0)};
   struct Group {
     analysis::Histogram measured;
     const Jitter* profile = nullptr;
@@ -212,6 +216,36 @@ void add_timings(Exposition& out, const std::vector<Comparison>& all) {
   for (const auto& [labels, group] : programs) out.sample(seconds(group.wcet_us), labels);
 }
 
+// The slowest get the series, since those are what people look for.
+void add_run_times_by_node(Exposition& out, const std::vector<Comparison>& all, const Plant& plant) {
+  constexpr std::size_t kMostPairs = 200;
+  struct Pair {
+    analysis::Histogram measured;
+    double share_of_wcet = 0;  // that its longest turn took
+  };
+  std::map<std::string, Pair> by_labels;
+  for (const Comparison& one : all) {
+    if (!one.is_stage() || one.measured->recent.bins.empty()) continue;
+    const std::string& node = plant.part_id(part_of(one.subject().resource));
+    Pair& pair = by_labels[label("node", node) + "," + label("program", one.subject().program)];
+    pair.measured.add(one.measured->recent);
+    pair.share_of_wcet = std::max(pair.share_of_wcet,
+                                  seconds(one.measured->recent.longest_us) / seconds(std::max<Micros>(1, one.wcet_us)));
+  }
+  std::vector<std::pair<std::string, Pair>> pairs(by_labels.begin(), by_labels.end());
+  std::ranges::stable_sort(pairs, std::greater(), [](const auto& one) { return one.second.share_of_wcet; });
+  out.gauge("node_run_time_seconds",
+            "What that share of a program's turns on one node stayed within in the last minutes.");
+  for (const auto& [labels, pair] : pairs | std::views::take(kMostPairs)) {
+    for (const auto& [rank, tail] : kTails) {
+      const std::optional<Micros> us = pair.measured.passed_by(tail);
+      if (us) out.sample(seconds(*us), labels + "," + label("rank", rank));
+    }
+  }
+  out.gauge("node_run_times_left_out", "Pairs of a node and a program that have no such series.")
+      .sample(pairs.size() - std::min(pairs.size(), kMostPairs));
+}
+
 void add_processes(Exposition& out, const AttachedPrograms& programs) {
   out.gauge("program_processes", "Users' processes that are attached and ready.");
   for (const ProgramRole role : {ProgramRole::source, ProgramRole::stage, ProgramRole::sink}) {
@@ -221,13 +255,46 @@ void add_processes(Exposition& out, const AttachedPrograms& programs) {
   }
 }
 
+Delivery at_all_sinks(const Delivery& chain) {
+  Delivery all;
+  for (const Delivery& sink : chain.sinks.value.empty() ? std::span(&chain, 1) : std::span(chain.sinks.value))
+    all.add(sink);
+  for (const Delivery& sink : chain.former_sinks.value) all.add(sink);
+  return all;
+}
+
+// If there are too many chains, those that have missed lately come first, and then those that have missed most.
+void add_counts_by_chain(Exposition& out, const Counts& counts, const ledger::Tables& tables,
+                         const RecentMisses& recent) {
+  constexpr std::size_t kMostChains = 500;
+  struct Row {
+    std::string_view id;
+    bool has_missed_lately = false;
+    std::uint64_t missed = 0;
+    std::uint64_t cycles = 0;
+  };
+  std::vector<Row> rows;
+  for_each_chain(tables, [&](const Chain& chain) {
+    const auto counted = std::ranges::lower_bound(counts.deliveries, chain.id(), {}, &Delivery::id);
+    if (counted == counts.deliveries.end() || counted->id != chain.id()) return;
+    const Delivery all = at_all_sinks(*counted);
+    rows.push_back({counted->id, recent.has_missed(chain.id()), all.cycles() - all.on_time, all.cycles()});
+  });
+  const std::span shown = std::span(rows).first(std::min(rows.size(), kMostChains));
+  std::ranges::partial_sort(rows, rows.begin() + std::ssize(shown), [](const Row& one, const Row& other) {
+    return std::tie(other.has_missed_lately, other.missed, one.id) <
+           std::tie(one.has_missed_lately, one.missed, other.id);
+  });
+  out.counter("chain_cycles", "Cycles that one chain's sinks have counted.");
+  for (const Row& row : shown) out.sample(row.cycles, label("chain", row.id));
+  out.counter("chain_misses", "Those of them that were missed.");
+  for (const Row& row : shown) out.sample(row.missed, label("chain", row.id));
+  out.gauge("chains_left_out", "Chains that have no such series.").sample(rows.size() - shown.size());
+}
+
 void add_delivery(Exposition& out, const Counts& reply) {
   Delivery all;
-  for (const Delivery& chain : reply.deliveries) {
-    for (const Delivery& sink : chain.sinks.value.empty() ? std::span(&chain, 1) : std::span(chain.sinks.value))
-      all.add(sink);
-    for (const Delivery& sink : chain.former_sinks.value) all.add(sink);
-  }
+  for (const Delivery& chain : reply.deliveries) all.add(at_all_sinks(chain));
   // A gauge, since a sink's counts go when its agent restarts or forgets a retired chain.
   auto&& cycles = out.gauge("cycles", "Cycles that the sinks have counted: on time, or missed for the cause given.");
   cycles.sample(all.on_time, label("outcome", "on_time"));
@@ -253,12 +320,15 @@ void get_metrics(Call& call) {
     if (reply.view) {
       add_chains(out, *reply.view, census);
       add_processes(out, *reply.view->programs);
-      add_timings(out, compare_timings(reply, census));
+      const std::vector<Comparison> timings = compare_timings(reply, census);
+      add_timings(out, timings);
+      add_run_times_by_node(out, timings, *reply.view->plant);
       add_parts(out, *reply.view, *call.context.surveys.recent(*reply.view));
     }
     if (!is_serving(*reply.cluster)) return call.answer(std::move(out).response());
-    with_recent_counts(call, [out = std::move(out)](Call& call, const Counts& counts) mutable {
+    with_recent_counts(call, [out = std::move(out), view = reply.view](Call& call, const Counts& counts) mutable {
       if (!counts.refusal) add_delivery(out, counts);
+      if (!counts.refusal && view) add_counts_by_chain(out, counts, *view, *call.context.counts.misses());
       call.answer(std::move(out).response());
     });
   });

@@ -26,6 +26,7 @@ class RecentMisses {
 
   // Until when the chain is below its promise at some sink, if it misses no more. Nothing if it is not.
   [[nodiscard]] std::optional<Micros> below_promise_until(const Chain& chain) const;
+  [[nodiscard]] bool has_missed(const std::string& id) const { return trails_.contains(id); }
   [[nodiscard]] bool empty() const { return trails_.empty(); }
 
   struct Missed {

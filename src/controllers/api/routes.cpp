@@ -45,6 +45,7 @@ std::span<const Route> routes() {
       {"GET",    "/v1/timings",             local<get_timings>, read,   heavy},
       {"GET",    "/v1/cluster",             local<get_cluster>, read,   heavy},
       {"GET",    "/v1/chains/{id}/explain", explain_chain,    read,   heavy},
+      {"GET",    "/v1/chains/{id}/misses",  list_misses,      read,   heavy, {"since", "until", "instance", "limit"}},
       {"GET",    "/v1/maintenance",         get_maintenance,  read,   search, {"node", "link"}, 0, true},
       {"POST",   "/v1/maintenance",         post_maintenance, full,   huge,  {}, kSmall, true},
       {"POST",   "/v1/what-if",             post_what_if,     read,   search, {}, kLarge, true},

@@ -63,6 +63,8 @@ void get_health(Call& call);
 void get_cluster(Call& call);
 // explain.cpp
 void explain_chain(Call& call);
+// miss_list.cpp
+void list_misses(Call& call);
 // maintenance.cpp
 void get_maintenance(Call& call);
 void post_maintenance(Call& call);

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <absl/time/time.h>
 #include <algorithm>
 #include <charconv>
 
@@ -124,6 +125,14 @@ std::optional<std::string_view> Target::text(std::string_view name) const {
 std::optional<std::uint64_t> Target::number(std::string_view name) const {
   const auto value = text(name);
   return value ? std::optional(parse_number(*value, name)) : std::nullopt;
+}
+
+std::optional<std::int64_t> Target::time(const std::string& name) const {
+  const auto given = text(name);
+  absl::Time parsed;
+  if (!given) return std::nullopt;
+  if (absl::ParseTime(absl::RFC3339_full, std::string(*given), &parsed, nullptr)) return absl::ToUnixMicros(parsed);
+  throw InputError(name + ": must be a time such as 2027-01-06T22:00:00Z, not " + format::quote(*given), name);
 }
 
 bool Target::flag(std::string_view name) const {

@@ -26,6 +26,7 @@ class Target {
   // These refuse a parameter that is given twice.
   [[nodiscard]] std::optional<std::string_view> text(std::string_view name) const;
   [[nodiscard]] std::optional<std::uint64_t> number(std::string_view name) const;
+  [[nodiscard]] std::optional<std::int64_t> time(const std::string& name) const;  // in microseconds since 1970
   [[nodiscard]] bool flag(std::string_view name) const;
 
  private:

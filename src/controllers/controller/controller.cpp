@@ -13,6 +13,7 @@
 #include "controller/reads.h"
 #include "controller/standing.h"
 #include "delivery/collector.h"
+#include "delivery/inquiries.h"
 #include "delivery/own_rows.h"
 #include "feed/feed.h"
 #include "health/monitor.h"
@@ -124,7 +125,7 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_request(RequestId id, Request request) {
-    const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers();
+    const std::size_t waiting = admissions.size() + reads.size() + deliveries.readers() + inquiries.size();
     Write* write = std::get_if<Write>(&request);
     if (const auto* read = std::get_if<ReadCluster>(&request)) {
       auto cluster = std::make_shared<Cluster>(describe());
@@ -162,6 +163,7 @@ class Controller::Parts final : private admission::Context {
       admissions.work();
       if (standing.serving()) reads.work();
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
+      inquiries.poll(standing.now);
       free_drained();
       out_.decide = look_ahead_.take_work(standing.role.term, proposer.flush(), standing.now);
       std::ranges::move(standing.ledger->take_chores(), std::back_inserter(out_.chores));
@@ -206,6 +208,7 @@ class Controller::Parts final : private admission::Context {
   Agreement agreement{settings.self, settings.members, [this](Fingerprint fingerprint) { send_to_all(fingerprint); }};
   health::Monitor monitor;
   delivery::Collector deliveries;
+  delivery::Inquiries inquiries;
   feed::Feed feed{
       proposer,
       deliveries.store(),
@@ -222,7 +225,10 @@ class Controller::Parts final : private admission::Context {
          if (standing.tables().addresses[node] == hello.address) return std::nullopt;
          return monitor.word_of_other(node, hello.boot, host_time(standing.now));
        },
-       [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); }}};
+       [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); },
+       [this](const std::string& address, protocol::Misses misses) {
+         inquiries.on_answer(address, std::move(misses));
+       }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool};
@@ -308,6 +314,8 @@ class Controller::Parts final : private admission::Context {
                      .tallies = counts.tallies,
                      .unheard_agents = counts.unheard_agents});
         });
+      } else if (const auto* missed = std::get_if<ReadMisses>(&request)) {
+        ask_for_misses(id, missed->id);
       } else if (const auto* wanted = std::get_if<ReadChain>(&request)) {
         Result result{standing.ledger->find(wanted->id)};
         if (!result.status)
@@ -320,6 +328,15 @@ class Controller::Parts final : private admission::Context {
         reply(id, {});
       }
     }
+  }
+
+  void ask_for_misses(RequestId id, const std::string& chain) {
+    if (inquiries.size() >= delivery::Inquiries::kMost)
+      return reply(id, {make_refusal(Reason::busy, "too many questions about misses are waiting here; try again")});
+    const std::vector<std::string> asked = feed.ask_misses({id, chain_key(chain)}, standing.tables());
+    inquiries.open(id, asked, standing.now, [this, id](std::shared_ptr<const delivery::Testimony> testimony) {
+      reply(id, {.view = standing.ledger->view(), .testimony = std::move(testimony)});
+    });
   }
 
   void apply(const LogEntry& entry) {

@@ -13,6 +13,7 @@
 #include "base/tags.h"
 #include "controller/counters.h"
 #include "delivery/record.h"
+#include "delivery/testimony.h"
 #include "health/status.h"
 #include "ledger/tables.h"
 #include "protocol/timings.h"
@@ -40,6 +41,11 @@ struct ReadDelivery {
   bool lasting = false;  // no later read finds less, even after a crash of everything. That costs a write to disk
 };
 
+// Gives `testimony` and `view`.
+struct ReadMisses {
+  std::string id;
+};
+
 // Gives `cluster` and `view` as this controller sees them. It needs no quorum; `view` and `plant` are null in
 // quarantine.
 struct ReadCluster {
@@ -48,7 +54,7 @@ struct ReadCluster {
   bool with_view = true;
 };
 
-using Request = std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDelivery, ReadCluster>;
+using Request = std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDelivery, ReadCluster, ReadMisses>;
 
 struct Cluster {
   replica::Member self = 0;
@@ -75,6 +81,7 @@ struct Reply {
   std::shared_ptr<const ledger::Decide> draft;
   ledger::View view;
   std::shared_ptr<const Cluster> cluster;
+  std::shared_ptr<const delivery::Testimony> testimony;
   delivery::Tallies tallies;
   std::size_t unheard_agents = 0;  // whose counts are the last that this controller got, if any
 };

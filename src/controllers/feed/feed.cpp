@@ -45,25 +45,27 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
     auto message = in.get<protocol::ToController>();
     const auto found = sessions_.find(id);
     if (std::holds_alternative<protocol::Hello>(message) != (found == sessions_.end())) return close(id);
-    const Overloaded take{[&](protocol::Hello& hello) { greet(id, std::move(hello), key); },
-                          [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
-                          [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
-                          [&](protocol::Unsubscribe) {
-                            stop_feeding(found->second);
-                            found->second.subscription.reset();
-                          },
-                          [&](protocol::Started& started) {
-                            starts_.push_back({id, std::move(started)});
-                          },
-                          [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
-                          [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
-                          [&](protocol::Vacated& answer) {
-                            if (found->second.fed) vacating_.note(found->second.hosted, answer);
-                          },
-                          [&](protocol::Tallies& tallies) {
-                            listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
-                          },
-                          [&](protocol::Timings& timings) { keep(found->second, std::move(timings)); }};
+    const Overloaded take{
+        [&](protocol::Hello& hello) { greet(id, std::move(hello), key); },
+        [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
+        [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
+        [&](protocol::Unsubscribe) {
+          stop_feeding(found->second);
+          found->second.subscription.reset();
+        },
+        [&](protocol::Started& started) {
+          starts_.push_back({id, std::move(started)});
+        },
+        [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
+        [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
+        [&](protocol::Vacated& answer) {
+          if (found->second.fed) vacating_.note(found->second.hosted, answer);
+        },
+        [&](protocol::Tallies& tallies) {
+          listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
+        },
+        [&](protocol::Misses& misses) { listeners_.misses(found->second.hello.address, std::move(misses)); },
+        [&](protocol::Timings& timings) { keep(found->second, std::move(timings)); }};
     std::visit(take, message);
   }
 } catch (const DecodeError&) {
@@ -130,6 +132,7 @@ void Feed::keep(Session& session, protocol::Timings timings) const {
            !std::ranges::binary_search(session.hosted, plant_->to(resource)) || !one.recent.is_valid() ||
            !one.total.is_valid();
   });
+  timings.nodes.value = session.named;
   session.timings = std::make_shared<const protocol::Timings>(std::move(timings));
 }
 
@@ -478,6 +481,16 @@ void Feed::ask_tallies(const protocol::AskTallies& ask) {
   for (auto& [id, session] : sessions_) {
     if (session.fed && (ask.query != 0 || has_devices(session))) tell(session, ask);
   }
+}
+
+std::vector<std::string> Feed::ask_misses(const protocol::AskMisses& ask, const ledger::Tables& tables) {
+  std::vector<std::string> asked;
+  for (const auto& [id, session] : sessions_) {
+    if (session.named.empty() || !session.is_registered(tables)) continue;
+    tell(session, ask, true);
+    asked.push_back(session.hello.address);
+  }
+  return asked;
 }
 
 bool Feed::has_devices(const Session& session) const {

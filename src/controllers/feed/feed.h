@@ -32,6 +32,7 @@ class Feed {
       return std::optional<PlantTime>();
     };
     std::function<void(std::string node_and_address)> second_agent;
+    std::function<void(const std::string& address, protocol::Misses)> misses = [](const auto&, const auto&) {};
   };
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
@@ -50,6 +51,8 @@ class Feed {
   void on_new_plant(const ledger::Tables& tables);
   // Query 0 goes only to agents that have devices.
   void ask_tallies(const protocol::AskTallies& ask);
+  // Asks each registered agent that is connected here, whichever controller feeds it. Returns their addresses.
+  std::vector<std::string> ask_misses(const protocol::AskMisses& ask, const ledger::Tables& tables);
 
   // Proposes agents' addresses and reports, and orders tables. Call it only while the controller serves.
   void work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now);
