@@ -40,8 +40,8 @@ Spec Contest::lane_filler(std::string id, std::uint8_t priority, std::vector<Nod
 
 void Contest::admit(const Spec& spec, const std::vector<PartIndex>& closed) {
   clients_.ask({ledger::SetMode{closed, Mode::cordoned}});
-  world_.require(!clients_.ask({ledger::Decide{{ledger::Put{std::make_shared<const Spec>(spec)}}}}, true).refusal,
-                 "a free lane takes no chain");
+  const auto answer = clients_.ask({ledger::Decide{{ledger::Put{std::make_shared<const Spec>(spec)}}}}, true);
+  world_.require(!answer.refusal, "a free lane takes no chain: {}", answer.refusal ? answer.refusal->message : "");
   clients_.ask({ledger::SetMode{closed, Mode::open}});
 }
 

@@ -53,6 +53,30 @@ TEST_P(Coincidences, ACorrectionThatInterruptsKeepsAChainThatItsChangeWasAdding)
   EXPECT_EQ(plant.status("gauge")->state, State::running);
 }
 
+TEST_P(Coincidences, ARepeatedPutCostsTheNextRequestNoRoom) {
+  Spec spec = simulated_line("press", 0);
+  spec.stages[0].wcet_us = spec.period_us * 4 / 10;
+  const controller::Write first{{ledger::Decide{{plant.step(spec)}}, ledger::make_claim("key", "press")}};
+  ASSERT_FALSE(plant.ask(first).refusal);
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(kSecond);
+  plant.controllers.call(*plant.controllers.group.leader(), first, [](const auto&) {});
+  plant.run(static_cast<Micros>(GetParam()) * 100);
+  spec.id = "saw";
+  spec.stages[0].wcet_us *= 2;
+  EXPECT_FALSE(plant.put(spec).refusal);
+}
+
+TEST_P(Coincidences, AChainSaysSoIfNobodyCanTellWhetherItsProgramIsBack) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  plant.agents.programs.set({attachment::Role::stage, "edge0", "old"}, {});
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.status("press")->state == State::displaced; }));
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  plant.run(2 * kSecond);
+  EXPECT_TRUE(plant.status("press")->state == State::revoked || plant.status("press")->unheard);
+}
+
 // The edit gives the gauge the time to reach another edge node. Its change stays open, since the press stands still.
 ChangeId ease_gauge_in_open_change(Script& plant, Spec gauge) {
   plant.start_model("old", edge_of(0));

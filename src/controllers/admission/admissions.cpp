@@ -44,12 +44,6 @@ void hold_to_present_specs(Decide& decide, const ledger::Ledger& ledger) {
   for (ledger::Step& step : decide.steps) require_spec_as_of(*revision, ledger.find(id_of(step)), step);
 }
 
-bool takes_room(const Decide& decide) {
-  return !decide.moves.empty() || std::ranges::any_of(decide.steps, [](const ledger::Step& step) {
-    return is_put(step) && !std::get<Put>(step).grants.empty();
-  });
-}
-
 }  // namespace
 
 void Admissions::turn_away(RequestId id, std::string why) {

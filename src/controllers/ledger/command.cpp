@@ -1,12 +1,20 @@
 #include "ledger/command.h"
 
 #include <xxhash.h>
+#include <algorithm>
 
 namespace hollowmere::ledger {
 
 const std::string& id_of(const Step& step) {
   const Put* put = std::get_if<Put>(&step);
   return put != nullptr ? put->spec->id : std::get<Retire>(step).id;
+}
+
+bool takes_room(const Decide& decide) {
+  return !decide.moves.empty() || std::ranges::any_of(decide.steps, [](const Step& step) {
+    const Put* put = std::get_if<Put>(&step);
+    return put != nullptr && !put->grants.empty();
+  });
 }
 
 const Put* first_refused(const Decide& decide) {

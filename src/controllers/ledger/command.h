@@ -80,6 +80,8 @@ struct Decide {
 
 // Null if the planner has refused none of its puts.
 const Put* first_refused(const Decide& decide);
+// Whether it brings new grants.
+bool takes_room(const Decide& decide);
 
 // Room that chains are being moved out of, and that no other request may take meanwhile. Its grants are not booked.
 // It ends with the next decision on one of its ids.

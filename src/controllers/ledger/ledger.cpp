@@ -166,6 +166,14 @@ std::size_t Ledger::prefetch_expiries() const {
 }
 
 Outcome Ledger::apply(const Command& command) {
+  Outcome outcome = outcome_of(command);
+  // Its controller's planners had set room aside for it, and may have refused a later request for the lack of that.
+  const auto* decide = std::get_if<Decide>(&command.action);
+  if (decide != nullptr && (outcome.repeated.value || outcome.refusal) && takes_room(*decide)) ++tables_.openings;
+  return outcome;
+}
+
+Outcome Ledger::outcome_of(const Command& command) {
   // The controller that took the request may not have heard of the revocation.
   if (command.author && !tables_.access->knows((*command.author)->name, command.token))
     return {.revision = tables_.revision, .refusal = make_refusal(Reason::unauthorized, "this token is revoked")};

@@ -112,6 +112,7 @@ class Ledger {
   using Grants = absl::flat_hash_set<GrantPtr>;
   using Key = std::pair<std::uint64_t, std::uint64_t>;
 
+  Outcome outcome_of(const Command& command);
   Outcome run(const Decide& decide);
   Outcome run(const Commit& request);
   Outcome run(const Cancel& request);

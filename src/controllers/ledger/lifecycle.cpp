@@ -283,9 +283,12 @@ void note_health(const Tables& tables, const Roster& roster, Version& version) {
     return !is_link_part(part) && !tables.plant->is_passive(index_of_part(part)) &&
            tables.health[part].condition != Condition::unheard;
   });
-  if (version.state == State::displaced)
-    version.unheard |=
-        any_part(*tables.plant, *in_use.grant, [&](PartIndex part) { return is_doubt_unheard(tables, part); });
+  if (version.state != State::displaced) return;
+  version.unheard |=
+      any_part(*tables.plant, *in_use.grant, [&](PartIndex part) { return is_doubt_unheard(tables, part); });
+  // A program's only witness is its own agent.
+  version.unheard |=
+      best.worst_program && best.awaits_verdict() && is_out_of_touch(tables.health[best.worst_part].condition);
 }
 
 // A graph that runs on remembers the failure that has cost it a sink.
