@@ -98,6 +98,13 @@ class Cluster:
             connection.close()
 
     def await_healthy(self) -> None:
+        """Waits for the controllers and all parts. Chains may have been late."""
         end = time.monotonic() + 60
-        while self.cli("status", check=time.monotonic() > end).returncode != 0:
+        while True:
+            status = json.loads(self.cli("status", "-o", "json", check=False).stdout or "{}")
+            if status.get("ready") and not status["parts"] and all(
+                    each["health"] == "healthy" for each in self.get("/v1/cluster")["controllers"]):
+                return
+            if time.monotonic() > end:
+                raise TimeoutError(f"the cluster is not healthy: {status}")
             time.sleep(0.1)
