@@ -47,6 +47,13 @@ TEST(Pacer, NoScheduleOfTheSenderMakesItExceedAPacketAndItsWindow) {
   }
 }
 
+TEST(Pacer, WaitsAsLongAfterAShortPacketAsAfterAFullOne) {
+  const SegmentPace pace{100, 125, 0, 1'500};
+  Pacer pacer;
+  pacer.charge(pace, 1'500 + 84, kSecond);
+  EXPECT_EQ(pacer.earliest(pace, kSecond), kSecond + Micros{2} * 15 * 125);
+}
+
 TEST(Pacer, LosesNoTimeAndWakesAtMostTwiceInAWindowIfItIsLessThanHalfAWindowLate) {
   for (const std::int64_t rate : {7, 900, 15'000, 150'000}) {
     const SegmentPace pace{rate, 125, 250, 1'542};

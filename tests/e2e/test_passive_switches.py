@@ -98,6 +98,14 @@ class Queues(Planned):
             self.assertEqual(refusal["reason"], "no_room")
             self.assertIn(words, refusal["message"])
 
+    def test_slow_pacers_are_booked_by_whole_frames(self):
+        # By their bursts and rates, these would need 40 frames and over 15,000 bytes more.
+        chains = [camera(index, 7_000, deadline_us=20_000) for index in range(40)]
+        self.assertEqual(self.plan(funnel(cameras=40, port_buffer_bytes=68_000), chains)["refusals"], [])
+        self.assertEqual((self.simulate()["packets"]["dropped"], self.late_chains()), (0, []))
+        self.write("plant.json", funnel(cameras=40, port_buffer_bytes=56_000))
+        self.assertGreater(self.simulate()["packets"]["dropped"], 0)
+
     def test_slow_inputs_need_little_memory_in_a_fast_port(self):
         plant = funnel(port_buffer_bytes=16_000)
         plant["links"][-2]["mbps"] = 10_000

@@ -55,7 +55,9 @@ void MarkedFrames::require_pace(const Machine::Sent& parcel, const Grant& grant,
   const double us_a_byte = record_.tables().plant->timing().slot_us / static_cast<double>(first.rate);
   auto& [at, lead_us] = leads_[{grant.chain, first.sender, first.message, first.pacer}];
   lead_us = std::max(0.0, lead_us - static_cast<double>(std::abs(parcel.at - std::exchange(at, parcel.at))));
-  lead_us += us_a_byte * static_cast<double>(sealed + packets * (kIpv6UdpAndHead + kFrameOverhead));
+  // A short packet counts as a full one.
+  const std::int64_t wire_bytes = sealed + packets * (kIpv6UdpAndHead + kFrameOverhead);
+  lead_us += us_a_byte * static_cast<double>(std::max(wire_bytes, packets * first.frame_bytes));
   const double most_us = static_cast<double>(first.lag_us) + us_a_byte * static_cast<double>(first.frame_bytes);
   world_.require(lead_us <= most_us + 1e-3, "grant {} sends marked bytes {} us ahead of its rate, where {} are booked",
                  parcel.head.label.frame.grant, lead_us, most_us);

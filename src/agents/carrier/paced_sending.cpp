@@ -11,7 +11,7 @@ namespace hollowmere::carrier {
 
 SegmentPace Carrier::pace_of(const Flow::Leg& segment) const {
   return {segment.runs.front().amount, slot_us(), send_window_us(segment.node->spec),
-          fabric_.packets().mtu + kFrameOverhead};
+          std::min<std::int64_t>(segment.work, fabric_.packets().mtu + kFrameOverhead)};
 }
 
 // The proof gives a message up when its run ends. But queues are seldom as long as the proof allows for, so it may go
@@ -20,7 +20,7 @@ Micros Carrier::last_packet_by(const Flow& flow, const protocol::Frame& frame, M
   const Flow::Leg& segment = flow.legs[frame.hop];
   const SegmentPace pace = pace_of(segment);
   const dataplane::Turn run = dataplane::turn_of(flow, frame, slot_us());
-  const Micros rest_us = pace.micros_for(std::min<std::int64_t>(segment.work, pace.full_packet));
+  const Micros rest_us = pace.micros_for(pace.full_packet);
   const Micros next_run_us = run.from_us + flow.period_us - slot_us();  // a rate's cycles differ by a slot
   return std::max(run.until_us, std::min(useful_until_us, next_run_us - rest_us));
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 // The pacer of docs/switches.md. It keeps a time `next`, and lets a packet go no earlier than a send window before
-// that. So in any time t at most one packet and rate * (t + window) bytes leave, however the sender is scheduled.
+// that. A short packet counts as a full one. So in any time t at most one packet leaves, and as many more whole ones as
+// rate * (t + window) bytes make, however the sender is scheduled.
 // Times are the host's monotonic clock, so no correction of plant time can cause a burst.
 
 #include <algorithm>
@@ -16,9 +17,12 @@ struct SegmentPace {
   std::int64_t rate = 0;  // bytes on the wire in a slot
   Micros slot_us = 0;
   Micros window_us = 0;
-  std::int64_t full_packet = 0;  // its bytes on the wire
+  std::int64_t full_packet = 0;  // the bytes on the wire of the segment's largest
 
-  [[nodiscard]] std::int64_t nanos_for(std::int64_t bytes) const { return ceil_div(bytes * slot_us * 1'000, rate); }
+  // For packets that are all full but the last.
+  [[nodiscard]] std::int64_t nanos_for(std::int64_t bytes) const {
+    return ceil_div(ceil_div(bytes, full_packet) * full_packet * slot_us * 1'000, rate);
+  }
   [[nodiscard]] Micros micros_for(std::int64_t bytes) const { return ceil_div(bytes * slot_us, rate); }
 };
 

@@ -130,8 +130,8 @@ class Follower {
                          plant_.nodes()[receiver].id);
     }
     const PacedMessage message = message_in(plant_, spec_, segment, hops_[segment.first].message);
-    if (segment.hops.front().frame_bytes < message.largest_frame())
-      return fmt::format("the segment from {} is booked for smaller frames", from);
+    if (segment.hops.front().frame_bytes != message.largest_frame())
+      return fmt::format("the segment from {} is booked for frames of another size", from);
     if (segment.run().count + message.slots_to_rest(segment.run().amount) > spec_.period_us / plant_.timing().slot_us)
       return fmt::format("the run from {} leaves its pacer no time to rest before the next instance", from);
     return std::nullopt;

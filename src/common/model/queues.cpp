@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <utility>
 
 #include "model/keep_alives.h"
@@ -14,6 +15,9 @@ namespace hollowmere {
 namespace {
 
 __extension__ using Wide = __int128;
+
+// A step is the time in which a port sends so many full frames. Counting in steps overstates a backlog by up to that.
+constexpr std::int64_t kFramesInAStep = 4;
 
 // The bytes that a rate gives in a time, rounded up. The ceiling is past any memory, and safe to add up.
 std::int64_t bytes_in(Micros us, std::int64_t rate, Micros slot_us) {
@@ -43,6 +47,8 @@ bool PortDraw::shares_with(const PortDraw& other) const {
 }
 
 void PortDraw::widen_to(const PortDraw& other) {
+  if (other.rate == 0) return;
+  counts_frames = counts_frames && other.counts_frames && frame_bytes == other.frame_bytes;
   rate = std::max(rate, other.rate);
   frame_bytes = std::max(frame_bytes, other.frame_bytes);
   lag_us = std::max(lag_us, other.lag_us);
@@ -61,7 +67,8 @@ std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* c
           .pacer = segment.hops.front().pacer,
           .frame_bytes = segment.hops.front().frame_bytes,
           .lag_us = send_window_us(plant, segment.sender(plant)),
-          .has_keep_alives = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant))};
+          .has_keep_alives = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant)),
+          .counts_frames = !plant.is_hosted(segment.sender(plant))};
       for (const Hop& hop : segment.hops) {
         draw.port = hop.resource;
         draw.queue_us = hop.queue_us;
@@ -107,6 +114,41 @@ std::int64_t Queues::backlog_bytes(const Inputs& inputs, std::int64_t capacity) 
   return bytes;  // the rates alone overbook the port
 }
 
+Micros Queues::step_us(ResourceIndex port) const {
+  return ceil_div(kFramesInAStep * full_frame(*plant_) * plant_->timing().slot_us,
+                  std::int64_t{std::max(plant_->capacity(port), 1)});
+}
+
+// A slow pacer brings a whole frame or none, so in a short time it brings less than its burst and its rate would.
+// Within a step, the backlog is at most what can have come by the step's end, less what has left by its start. After
+// the last step, the bursts and the rates bound it. Both bounds hold, so this gives the lesser.
+std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Inputs& inputs, std::int64_t to_beat) const {
+  const Micros slot_us = plant_->timing().slot_us;
+  const Micros step = step_us(port);
+  const auto sent_in = [&](std::size_t steps) {
+    return static_cast<std::int64_t>(steps) * step * plant_->capacity(port) / slot_us;
+  };
+  std::int64_t burst_bytes = 0;
+  std::int64_t rate = 0;
+  for (const Input& input : inputs) {
+    burst_bytes += input.burst_bytes;
+    rate += input.rate;
+  }
+  const std::int64_t in_all_steps = burst_bytes + bytes_in(Micros{kSteps} * step, rate, slot_us);
+  std::int64_t backlog = in_all_steps - sent_in(kSteps);
+  if (backlog >= to_beat || in_all_steps > UINT32_MAX || rate > plant_->capacity(port)) return to_beat;
+  std::array<std::int64_t, kSteps> come{};
+  for (const Input& input : inputs) {
+    const std::int64_t line_step = bytes_in(step, input.line_rate, slot_us);
+    std::int64_t line = input.link == kOwnFrames ? UINT32_MAX : input.line_burst_bytes;
+    for (std::size_t index = 0; index < kSteps; ++index)
+      come[index] += std::min<std::int64_t>(line += line_step, input.bytes_by_step[index]);
+  }
+  for (std::size_t index = 0; index < kSteps && backlog < to_beat; ++index)
+    backlog = std::max(backlog, come[index] - sent_in(index));
+  return std::min(backlog, to_beat);
+}
+
 void Queues::add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const {
   const Micros slot_us = plant_->timing().slot_us;
   Input* input = std::ranges::find(inputs, draw.input, &Input::link);
@@ -121,6 +163,17 @@ void Queues::add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) con
   }
   input->rate += sign * draw.rate;
   input->burst_bytes += sign * draw.burst_bytes(slot_us);
+  // A frame, and then as many whole units as the rate gives in the lag and the steps so far.
+  const std::int64_t unit = draw.counts_frames ? std::max<std::int64_t>(draw.frame_bytes, 1) : 1;
+  const auto units_in = [&](Micros us) { return std::div(us * draw.rate, unit * slot_us); };
+  const auto in_a_step = units_in(step_us(draw.port));
+  auto units = units_in(draw.lag_us);
+  for (std::uint32_t& bytes : input->bytes_by_step) {
+    const bool carries = (units.rem += in_a_step.rem) >= unit * slot_us;
+    units.rem -= carries ? unit * slot_us : 0;
+    units.quot += in_a_step.quot + (carries ? 1 : 0);
+    bytes += static_cast<std::uint32_t>(sign * (draw.frame_bytes + unit * units.quot));
+  }
   if (input->rate == 0) inputs.erase(input);
 }
 
@@ -129,7 +182,8 @@ Queues::Fill Queues::fill_of(ResourceIndex port, const Inputs& inputs) const {
   if (inputs.empty()) return fill;
   for (const Input& input : inputs) fill.rate += input.rate;
   const std::int64_t capacity = std::max(plant_->capacity(port), 1);
-  const std::int64_t ahead = backlog_bytes(inputs, capacity) + other_bytes(*plant_, port);
+  const std::int64_t ahead =
+      backlog_of_frames(port, inputs, backlog_bytes(inputs, capacity)) + other_bytes(*plant_, port);
   std::int64_t product = 0;
   fill.stay_us =
       __builtin_mul_overflow(ahead, plant_->timing().slot_us, &product) ? kNever : ceil_div(product, capacity);

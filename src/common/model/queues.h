@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -34,6 +35,8 @@ struct PortDraw {
   Micros lag_us = 0;              // the send window, and the most that the ports before can have held a frame up
   Micros queue_us = kMaxQueueUs;  // the longest stay here that the proof allows for
   bool has_keep_alives = false;   // it runs between two agents (model/keep_alives.h)
+  // Its pacer takes as long over every frame as over one of `frame_bytes`, so the rate brings only whole frames.
+  bool counts_frames = false;
   auto operator<=>(const PortDraw&) const = default;
 
   [[nodiscard]] std::int64_t burst_bytes(Micros slot_us) const;
@@ -85,6 +88,9 @@ class Queues {
   [[nodiscard]] std::string describe(ResourceIndex port, const Fill& fill, Limit limit) const;
 
  private:
+  // Whole frames are counted at so many instants, which are a step apart.
+  static constexpr std::size_t kSteps = 32;
+
   struct Input {
     ResourceIndex link = kOwnFrames;
     std::int64_t rate = 0;
@@ -92,8 +98,10 @@ class Queues {
     // The cable itself brings at most this burst, and then its line rate.
     std::int64_t line_rate = 0;
     std::int64_t line_burst_bytes = 0;
+    // The most that its draws bring until the end of each step. The sums may wrap around, and are then not used.
+    std::array<std::uint32_t, kSteps> bytes_by_step{};
   };
-  using Inputs = absl::InlinedVector<Input, 4>;
+  using Inputs = absl::InlinedVector<Input, 1>;
   struct Port {
     Inputs inputs;
     absl::btree_map<Micros, std::int32_t> allowances;  // how many draws have each queue_us
@@ -103,6 +111,8 @@ class Queues {
   void add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const;
   [[nodiscard]] Fill fill_of(ResourceIndex port, const Inputs& inputs) const;
   [[nodiscard]] static std::int64_t backlog_bytes(const Inputs& inputs, std::int64_t capacity);
+  [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Inputs& inputs, std::int64_t to_beat) const;
+  [[nodiscard]] Micros step_us(ResourceIndex port) const;
   [[nodiscard]] Fill with_surroundings(ResourceIndex port, Fill own) const;
   [[nodiscard]] std::int64_t rate_with_keep_alives(const Fill& fill) const;
   [[nodiscard]] std::int64_t memory_of(NodeIndex node) const;

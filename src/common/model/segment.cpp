@@ -45,15 +45,13 @@ std::int64_t arrival_slot(const Plant& plant, const Segment& segment) {
 }
 
 PacedMessage::PacedMessage(std::int64_t wire_bytes, std::int64_t full_frame)
-    : largest_frame_(std::min(wire_bytes, full_frame)),
-      last_frame_((wire_bytes - 1) % full_frame + 1),
-      before_last_(wire_bytes - last_frame_) {}
+    : largest_frame_(std::min(wire_bytes, full_frame)), before_last_((wire_bytes - 1) / full_frame * full_frame) {}
 
 std::int64_t PacedMessage::least_rate(std::int64_t to_send, std::int64_t in_all) const {
   const auto is_too_slow = [&](std::int64_t rate) {
     return slots_to_send(rate) > to_send || slots_to_send(rate) + slots_to_rest(rate) > in_all;
   };
-  std::int64_t enough = before_last_ + last_frame_;
+  std::int64_t enough = before_last_ + largest_frame_;
   if (is_too_slow(enough)) return INT32_MAX;
   for (std::int64_t too_slow = 0; enough - too_slow > 1;) {
     const std::int64_t rate = (too_slow + enough) / 2;

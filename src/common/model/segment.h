@@ -40,7 +40,7 @@ Micros travel_us(const Plant& plant, const Segment& segment);
 std::int64_t arrival_slot(const Plant& plant, const Segment& segment);
 
 // The time that a pacer takes over one message. It sends the first frame at once, and after each frame it waits for as
-// long as that frame's bytes take at its rate. Rates are in bytes a slot.
+// long as the largest frame takes at its rate. Rates are in bytes a slot.
 class PacedMessage {
  public:
   explicit PacedMessage(std::int64_t wire_bytes, std::int64_t full_frame = 1'542);
@@ -49,13 +49,12 @@ class PacedMessage {
   // From the first frame to the last.
   [[nodiscard]] std::int64_t slots_to_send(std::int64_t rate) const { return ceil_div(before_last_, rate); }
   // From the last frame until the pacer can start afresh.
-  [[nodiscard]] std::int64_t slots_to_rest(std::int64_t rate) const { return ceil_div(last_frame_, rate); }
+  [[nodiscard]] std::int64_t slots_to_rest(std::int64_t rate) const { return ceil_div(largest_frame_, rate); }
   // The least rate that takes at most `to_send` slots to send, and `in_all` with the rest. INT32_MAX if there is none.
   [[nodiscard]] std::int64_t least_rate(std::int64_t to_send, std::int64_t in_all) const;
 
  private:
   std::int64_t largest_frame_;
-  std::int64_t last_frame_;
   std::int64_t before_last_;
 };
 

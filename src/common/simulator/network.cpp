@@ -91,7 +91,7 @@ void Network::emit(Event event) {
   event.bytes = std::min(own.sending.wire_bytes - own.sent_bytes, full_frame(plant_));
   own.sent_bytes += event.bytes;
   event.is_last = own.sent_bytes == own.sending.wire_bytes;
-  pacer.next = std::max(pacer.next, now_) + time_for(event.bytes, route.picos_a_byte);
+  pacer.next = std::max(pacer.next, now_) + time_for(route.hops.front().frame_bytes, route.picos_a_byte);
   ++counts_.sent;
   if (!event.is_last) pace(event.transfer);
   forward(event);

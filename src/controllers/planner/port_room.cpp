@@ -78,8 +78,10 @@ void PortRoom::find_shared_pacers(const Spec& spec, SearchFilter filter) {
 }
 
 PortDraw PortRoom::first_draw(NodeIndex sender, std::size_t layer) const {
-  PortDraw draw{
-      .sender = sender, .lag_us = send_window_us(plant_, sender), .has_keep_alives = !plant_.is_hosted(sender)};
+  PortDraw draw{.sender = sender,
+                .lag_us = send_window_us(plant_, sender),
+                .has_keep_alives = !plant_.is_hosted(sender),
+                .counts_frames = !plant_.is_hosted(sender)};
   // A branch numbers its stages in its own way.
   const Message message = layer == 0 ? sent_by(spec_->source) : made_by(layer - 1);
   for (const PortDraw& booked : shared_) {

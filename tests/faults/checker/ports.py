@@ -10,7 +10,7 @@ from checker import specs
 from checker.books import limits_of
 from checker.statuses import fallbacks, spec_of
 
-Flow = namedtuple("Flow", "rate frame lag_us queue_us has_keep_alives")
+Flow = namedtuple("Flow", "rate frames lag_us queue_us has_keep_alives is_hosted")
 
 
 class Cabling:
@@ -84,24 +84,51 @@ class Ports:
         lag_us, before = self._cabling.nodes[hop["from"]].get("send_window_us", 250), None
         joins_agents = not any(map(self._cabling.hosts, self._cabling.stops(hop)))
         for link, at, queue_us in zip(hop["links"], self._cabling.stops(hop), hop["queue_us"]):
-            known = self._flows[link, at].get((before, pacer), Flow(0, 0, 0, inf, False))
-            self._flows[link, at][before, pacer] = Flow(max(known.rate, hop["runs"][0][2]), max(known.frame, frame),
+            known = self._flows[link, at].get((before, pacer), Flow(0, frozenset(), 0, inf, False, False))
+            self._flows[link, at][before, pacer] = Flow(max(known.rate, hop["runs"][0][2]), known.frames | {frame},
                                                         max(known.lag_us, lag_us), min(known.queue_us, queue_us),
-                                                        known.has_keep_alives or joins_agents)
+                                                        known.has_keep_alives or joins_agents,
+                                                        bool(self._cabling.hosts(hop["from"])))
             lag_us, before = lag_us + queue_us + self._cabling.crossing_us(link), link
+
+    def _brought(self, flow, us, counts_frames=False):
+        """The most that a flow brings in that time."""
+        frame, more = max(flow.frames), Fraction(flow.rate * (flow.lag_us + us), self._slot_us)
+        is_even = len(flow.frames) == 1 and not flow.is_hosted
+        return frame + (more // frame * frame if counts_frames and is_even else more // 1 if counts_frames else more)
+
+    def _line(self, link):
+        """What a cable can pass at once, and then in each slot."""
+        line = Fraction(str(self._cabling.links[link]["mbps"])) * self._slot_us / 8
+        return self._frame + line * self._cabling.crossing_us(link) / self._slot_us, line
+
+    def _backlog_of_frames(self, port):
+        """The lesser of the backlog, and of what counting whole frames in 32 steps gives."""
+        flows, capacity = self._flows[port], self._limits[port]
+        step_us = -(-4 * self._frame * self._slot_us // capacity)
+        sent = [Fraction(capacity * step_us * steps, self._slot_us) for steps in range(33)]
+        backlogs = [sum(self._brought(flow, 32 * step_us) for flow in flows.values()) - sent[32]]
+        for steps in range(1, 33):
+            come = Counter()
+            for (before, _), flow in flows.items():
+                come[before] += self._brought(flow, steps * step_us, counts_frames=True)
+            for before in come.keys() - {None}:
+                head, line = self._line(before)
+                come[before] = min(come[before], head + line * steps * step_us / self._slot_us)
+            backlogs.append(sum(come.values()) - sent[steps - 1])
+        return min(self._backlog(port), max(backlogs))
 
     def _backlog(self, port):
         """Each input brings the least of its lines, each a burst and a rate. The worst time is where two cross."""
         sums = defaultdict(lambda: (0, 0))
         for (before, _), flow in self._flows[port].items():
             burst, rate = sums[before]
-            sums[before] = burst + flow.frame + Fraction(flow.rate * flow.lag_us, self._slot_us), rate + flow.rate
+            sums[before] = burst + self._brought(flow, 0), rate + flow.rate
         inputs, times = [], [0]
         for before, (burst, rate) in sums.items():
             inputs.append([(burst, rate)])
             if before is not None:
-                line = Fraction(str(self._cabling.links[before]["mbps"])) * self._slot_us / 8
-                head = self._frame + line * self._cabling.crossing_us(before) / self._slot_us
+                head, line = self._line(before)
                 inputs[-1].append((head, line))
                 if line > rate and burst > head:
                     times.append((burst - head) / (line - rate))
@@ -116,24 +143,31 @@ class Ports:
         return mbps > 0.95000001 * link["mbps"] and not any(self._cabling.hosts(link[end]) for end in "ab")
 
     def faults(self):
-        memory = Counter()
-        for (link, at), flows in self._flows.items():
-            capacity, node = self._limits[link, at], self._cabling.nodes[at]
+        links = defaultdict(list)
+        for link, at in self._flows:
+            links[at].append(link)
+        for at in links:
+            if any(self._faults_at(at, links[at], self._backlog)):  # that is much quicker, and mostly enough
+                yield from self._faults_at(at, links[at], self._backlog_of_frames)
+
+    def _faults_at(self, at, links, backlog):
+        memory, node = 0, self._cabling.nodes[at]
+        for link in links:
+            flows, capacity = self._flows[link, at], self._limits[link, at]
             if (rate := sum(flow.rate for flow in flows.values())) > capacity:
                 yield f"link {link} from {at} has a rate of {rate}, and holds {capacity}"
                 continue
             if self._lacks_room_for_keep_alives(link, rate):
                 yield f"link {link} from {at} leaves no room for keep-alives"
-            ahead = self._backlog((link, at)) + self._cabling.links[link].get("other_bytes", self._frame)
+            ahead = backlog((link, at)) + self._cabling.links[link].get("other_bytes", self._frame)
             if ahead * self._slot_us > capacity * min(flow.queue_us for flow in flows.values()):
                 yield f"link {link} from {at} can hold a frame for {float(ahead * self._slot_us / capacity):.1f} us"
             if node.get("passive"):
-                memory[at] += ahead + self._frame
+                memory += ahead + self._frame
                 if ahead + self._frame > node.get("port_buffer_bytes", inf):
                     yield f"link {link} from {at} can queue {float(ahead + self._frame):.0f} bytes"
-        for at, used in memory.items():
-            if used > self._cabling.nodes[at]["buffer_bytes"]:
-                yield f"switch {at} can queue {float(used):.0f} bytes"
+        if memory > node.get("buffer_bytes", inf):
+            yield f"switch {at} can queue {float(memory):.0f} bytes"
 
 
 def overloaded_agents(plant, statuses):
