@@ -44,8 +44,7 @@ class Agents {
   [[nodiscard]] std::deque<Host>& hosts() { return hosts_; }
 
   void start(Host& host);
-  // From now on a datagram takes no time to read.
-  void end_busy_time() { time_for_a_datagram_ = 0; }
+  void set_time_for_a_datagram(Micros time) { time_for_a_datagram_ = time; }
   void kill(Host& host, bool closes_socket);
   // Lost if the process is down or has no plant yet. Returns whether it was done.
   bool inject(Host& host, const agent::Fault& fault);

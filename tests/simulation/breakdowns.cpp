@@ -378,10 +378,8 @@ void Breakdowns::note_overload(Agents::Host& host) {
   if (std::ranges::count(present_, &host, &Breakdown::host) == 0)
     world_.count("excused: an agent that got more datagrams than it could read");
   stall(host, 0);
-  // The notices of its neighbours can keep it overloaded for ever, which is N620 in docs/known-issues.md.
-  if (world_.now() - kPromise < healed_at_) return;
-  world_.count("excused: an overload that did not end by itself");
-  agents_.end_busy_time();
+  world_.require(world_.now() - kPromise < healed_at_, "the overload of {} does not end by itself",
+                 plant_->nodes()[host.node].id);
 }
 
 void Breakdowns::watch() {
@@ -544,7 +542,11 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
              std::max(each->struck_at, each->stalled_again_at) > world_.now() - kAftermath && harms(*each, holding);
     });
     // After an abort it says `admitted` until its sources have confirmed the way back.
-    const bool goes_back = chain->state == State::admitted && !chain->aborting.empty();
+    const auto may_not_have_heard = [&](NodeIndex source) {
+      return chain->changed_us + kAftermath > record_.plant_now() || last_in_touch(source, world_.now()) < world_.now();
+    };
+    const bool goes_back = chain->state == State::admitted && !chain->aborting.empty() &&
+                           std::ranges::any_of(chain->unconfirmed, may_not_have_heard);
     const bool runs = (chain->state == State::running || is_stalled || goes_back) && holding.phase == Phase::active;
     // A chain stays with a program that answers badly until there is another place, which may have opened only now.
     const bool may_begin_late = startup_of(*chain->spec) > 0 ||

@@ -81,6 +81,13 @@ void Channel::seal(Micros now) {
   others_.clear();
 }
 
+// A long pause between keep-alives may be the link's doing. It is the sender's if that says itself that it runs late.
+void Channel::note_keep_alive(const protocol::KeepAlive& keep_alive, Micros arrived) {
+  const Micros pause_us = arrived - std::exchange(keep_alive_came_, arrived);
+  if (pause_us >= 2 * micros(timers::kTick) && keep_alive.stalls_ms * kMillisecond >= micros(timers::kTick))
+    far_is_behind_until_ = arrived + std::min(2 * pause_us, micros(timers::kMaxLag));
+}
+
 void Channel::ask_for_gaps(Micros now) {
   std::erase_if(gaps_, [this](Gap& gap) {
     auto& [first, count] = gap.request;

@@ -28,7 +28,9 @@ class Channel {
   void send(const protocol::Record& record, Micros now);
   // Has what was sent leave at the next poll, and not wait for the tick.
   void hurry() { hurried_ = true; }
-  [[nodiscard]] bool hurried() const { return hurried_; }
+  // A neighbour that is behind would read it no sooner, and each further datagram would keep it behind.
+  [[nodiscard]] bool hurried(Micros now) const { return hurried_ && now >= far_is_behind_until_; }
+  void note_keep_alive(const protocol::KeepAlive& keep_alive, Micros arrived);
   void flush(Micros now, std::vector<Datagram>& out);
 
   // Returns how many datagrams were skipped before this one. Throws DecodeError.
@@ -74,6 +76,8 @@ class Channel {
   std::uint64_t far_number_ = 0;  // the greatest so far
   std::bitset<kWindow> seen_;     // by number, modulo the window
   std::vector<Gap> gaps_;
+  Micros keep_alive_came_ = kNever;  // the last
+  Micros far_is_behind_until_ = -kNever;
 };
 
 }  // namespace hollowmere::dataplane

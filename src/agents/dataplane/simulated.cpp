@@ -96,6 +96,7 @@ void SimulatedDataplane::send_notice(ResourceIndex link, Notice notice, const Mo
 void SimulatedDataplane::hand_over(Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local,
                                    const Moment& now) {
   if (port.node->silent || !is_instant(keep_alive.age_us)) return;
+  if (port.channel != nullptr) port.channel->note_keep_alive(keep_alive, arrived_local);
   const Micros stamp_us = now.plant - (now.local - arrived_local);
   listener_.on_keep_alive(
       port.number, keep_alive,
@@ -263,7 +264,7 @@ void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram
   if (steps) driver_.step(now);
   const bool ends_round = steps && !driver_.is_in_round();
   for (auto& [address, channel] : fabric_.channels()) {
-    if (tick || ends_round || channel.hurried()) channel.flush(now.local, out);
+    if (tick || ends_round || channel.hurried(now.local)) channel.flush(now.local, out);
   }
   if (now.local < next_sweep_) return;
   next_sweep_ = now.local + kSweepEvery;
