@@ -82,6 +82,29 @@ TEST_F(Failure, AnUnreachableAgentKeepsItsChainsButCannotStartOne) {
   EXPECT_FALSE(need("new")->is_final());
 }
 
+// Its camera has taken the repair's phase, and will go on with it until it hears again.
+TEST_F(Failure, ARealRepairOfAnEarlierPhaseStaysUntilItsSourceHasHeardThatItIsGivenUp) {
+  Spec spec = chain_spec("c");
+  spec.attached = true;
+  spec.stages[0].program = "model";
+  Grant late = *grant_on(kEdgeA);
+  late.release_us = 1'000;
+  for (Hop& hop : late.hops) ++hop.runs[0].first;
+  apply({SetHealth{.programs = {{kCamera, ProgramRole::source, "c", 1},
+                                {kPlc, ProgramRole::sink, "c", 1},
+                                {kEdgeA, ProgramRole::stage, "model", 1},
+                                {kEdgeB, ProgramRole::stage, "model", 1}}}});
+  apply(request(Put{.spec = share(spec), .grants = {std::make_shared<const Grant>(late)}}));
+  start("c");
+  ASSERT_EQ(state("c"), State::running);
+  judge(kEdgeA, Condition::suspect);
+  repair("c", {.grants = {grant_on(kEdgeB)}});
+  judge(kEdgeA, Condition::degraded);
+  ASSERT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}, {kEdgeA, Phase::active}}));
+  judge(kEdgeB, Condition::unreachable);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}, {kEdgeB, Phase::draining}}));
+}
+
 TEST_F(Failure, AChainOfWhichNothingIsHeardIsNotDisplacedBeforeItHasStarted) {
   apply(request(put_on("a", kEdgeA)));
   for (const NodeIndex node : {kSwitch, kCamera, kPlc, kEdgeA})

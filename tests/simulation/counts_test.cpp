@@ -136,6 +136,46 @@ TEST_P(Coincidences, TheGapOfAStatusCountsTheLastFramesOfTheSpecBeforeTheRunning
   EXPECT_EQ(plant.status("press")->gap_us, gap_us);
 }
 
+TEST_P(Coincidences, AnAgentThatHasFallenBehindIsNotKeptThereByItsNeighboursNotices) {
+  for (NodeIndex cell = 0; cell < 3; ++cell) plant.start_model("old", edge_of(cell));
+  for (NodeIndex number = 0; number < 6; ++number) {
+    Spec spec = plant.line(fmt::format("press{}", number), "old", number % 3);
+    spec.sink = plc_of((number + 1 + number / 3) % 3);
+    spec.protection = Protection::full;
+    plant.admit(spec);
+  }
+  // Keep-alives alone then take three quarters of a switch's time.
+  plant.agents.set_time_for_a_datagram(2'500);
+  Agents::Host& host = plant.agents.host_of(switch_of(0));
+  plant.breakdowns.stall(host, 100 * kMillisecond);
+  plant.run(3 * kSecond);
+  const auto is_behind = [&] {
+    return !host.socket.empty() && std::get<1>(host.socket.front()) + 50 * kMillisecond < plant.world.now();
+  };
+  EXPECT_FALSE(plant.world.run_until(2 * kSecond, is_behind));
+}
+
+TEST_P(Coincidences, ARetiredChainKeepsItsLastFrameIfItIsAddedAgainAtOnce) {
+  Spec press = simulated_line("press", 0);
+  plant.start_model("old", edge_of(1));
+  plant.start_model("new", edge_of(1));
+  Spec gauge = plant.line("gauge", "old", 1);
+  press.period_us *= 2;
+  press.release_us = press.period_us - kMillisecond;
+  gauge.period_us /= 2;
+  plant.admit(press);
+  plant.admit(gauge);
+  for (NodeIndex round = 0; round < 6; ++round) {
+    plant.run(plant.world.between(100, 140) * kMillisecond);
+    gauge.stages[0].program = round % 2 == 0 ? "new" : "old";
+    const ChangeId change = plant.changeover({ledger::Retire{"press"}, plant.step(gauge)}).changes.at(0);
+    ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(change) == ChangeState::committed; }));
+    plant.admit(press);
+  }
+  plant.run(kSecond);
+  EXPECT_EQ(missed("press"), 0);
+}
+
 TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFrame) {
   plant.start_model("old", edge_of(2));
   Spec spec = plant.line("press", "old", 2);

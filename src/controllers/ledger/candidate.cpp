@@ -355,6 +355,8 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
 }
 
 void stop(const Tables& tables, Draft& chain) {
+  // A retire may have been committed a little before its instant, and the sinks expect the frames until then.
+  const Micros due_until_us = chain.committed.state == State::retired ? chain.duty_ended_us : 0;
   if (const Version* leading = chain.with_frames()) {
     const bool has_ended = leading->until_us != 0 && leading->until_us <= tables.time_us;
     end_duty(chain, has_ended ? first_withheld(*leading, leading->until_us) : tables.time_us);
@@ -372,7 +374,7 @@ void stop(const Tables& tables, Draft& chain) {
     withdraw(tables, chain, chain.immediate);
     chain.committed.spec_revision = shown;
   }
-  drain_all(chain.committed, stop_us);
+  drain_all(chain.committed, std::max(stop_us, due_until_us));
 }
 
 void drop_timed_if_done(const Tables& tables, Draft& chain) {

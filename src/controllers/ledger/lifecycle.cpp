@@ -83,6 +83,15 @@ Micros notice_of_phase(const Holding& old, const Holding& next) {
   return old.spec->attached && old.grant->release_us != next.grant->release_us ? kLeastNotice / 2 : 0;
 }
 
+// A repair takes a real source's turns at once, and a picture of its earlier phase is stale on the other grant. So it
+// has to carry those pictures until the source has heard that it is given up, which may take long if an agent is cut
+// off.
+bool may_have_the_turn(const Ranked& ranked, const Holding& best) {
+  const Holding& holding = *ranked.holding;
+  return ranked.grade == Grade::stranded && holding.repairs && holding.spec->attached && !holding.is_held &&
+         best.phase == Phase::active && holding.grant->release_us < best.grant->release_us;
+}
+
 void keep_grants(const Tables& tables, const Version& version, const Roster& roster, std::vector<Holding>& grants) {
   // Nothing flows, so no new grant can start, and no old one has anything to lose.
   const bool is_relieved =
@@ -97,7 +106,11 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
           !is_relieved &&
           (may_end_outage(roster, ranked) ||
            (roster.kept == 1 && is_stranded_twin(tables, holding, best) && awaits_agent(tables, version, best)));
-      if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) continue;
+      if (!ranked.active() && !ranked.awaits_verdict() && roster.works() && !is_awaited) {
+        if (may_have_the_turn(ranked, best))
+          grants.push_back(drained_from(holding, tables.time_us + 2 * Cycles(*holding.grant).length_us()));
+        continue;
+      }
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
           !is_still_needed(version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
