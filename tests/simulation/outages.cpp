@@ -50,10 +50,10 @@ bool loses_a_provisional_repair(const ledger::StatusChange& change) {
          });
 }
 
-// A changeover that has taken the room of a simulated chain which it retires is aborted.
+// A changeover that retires a simulated chain is aborted or superseded, and has taken its room or let it fail.
 bool returns_without_its_room(const ledger::StatusChange& change) {
   return change.before->state == State::retired && change.after->duty && !change.after->spec->attached &&
-         change.after->generation == change.before->generation &&
+         change.after->duty->generation == change.before->generation &&
          std::ranges::count(change.before->grants, Phase::active, &Holding::phase) == 0;
 }
 
@@ -339,8 +339,10 @@ std::optional<Outages::Cover> Outages::cover_of(const Chain& chain, const Breakd
       has_any(chain.exposed, breakdown.parts))
     return std::nullopt;
   // After an interruption a chain is due at once, but its gap lasts until its fallbacks have loaded too.
-  const auto is_loading = [](const Holding& one) { return one.grant->is_fallback() && one.phase == Phase::installing; };
-  if (is_in_service(chain) && !chain.has_run && chain.from_us == 0 && std::ranges::any_of(chain.grants, is_loading))
+  const auto is_loading = [&](const Holding& one) {
+    return one.phase == Phase::installing && has_any(one.grant->covers, breakdown.parts);
+  };
+  if (interrupted_.contains(chain.generation) && !chain.has_run && std::ranges::any_of(chain.grants, is_loading))
     return Cover{&breakdown};
   Cover cover{&breakdown};
   bool has_gap = breakdown.kind != Kind::skew;
@@ -417,16 +419,26 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;
   // A spec that replaces one which has yet to end its gap prolongs that gap.
-  const bool inherits_gap = change.before && change.before->state != State::running && after.duty &&
-                            after.duty->generation == after.revision &&
-                            (account.out_at == world_.now() || has_only_failed(change.before->committed()));
-  const bool interrupts = is_new && (inherits_gap || interrupting_.contains(serial_of(*after.spec)));
+  const bool is_due_at_once = is_new && change.before && change.before->state != State::running && after.duty &&
+                              after.duty->generation == after.revision;
+  const bool interrupts =
+      (is_due_at_once && account.out_at == world_.now()) || (is_new && interrupting_.contains(serial_of(*after.spec)));
+  if (is_due_at_once && has_only_failed(change.before->committed())) {
+    interrupted_.insert(after.generation);
+    account.cover.reset();
+    for (auto& [sink, outlet] : account.outlets) {
+      if (!gets_results(after.id(), sink)) allow(account, outlet);
+    }
+  }
   // A change with no way back is made even for a chain whose new spec has lost its place.
   const bool is_made_without_a_place = change.before && action_of<ledger::Repair>(record_.cause()) != nullptr &&
                                        leaves_its_change(*change.before, after) &&
                                        change.before->immediate()->version && after.spec == change.before->spec &&
                                        after.state != State::running;
-  if (interrupts) mix_.note(Feature::interrupt, after.id());
+  if (interrupts) {
+    mix_.note(Feature::interrupt, after.id());
+    interrupted_.insert(after.generation);
+  }
   const bool is_taken_back =
       !account.cover && (loses_a_provisional_repair(change) ||
                          (after.state == State::displaced && account.out_at + kProvisional > world_.now()));
@@ -437,6 +449,13 @@ void Outages::on_revision(const ledger::StatusChange& change) {
   }
   if (change.before) allow_for_order(account, *change.before);
   review(account);
+}
+
+bool Outages::gets_results(const std::string& id, NodeIndex sink) const {
+  return std::ranges::any_of(agents_.programs.log_of(id).heard, [&](const Programs::Frame& frame) {
+    return frame.trail != 0 && frame.at + kLongestPeriod >= world_.now() &&
+           frame.node == record_.tables().plant->nodes()[sink].id;
+  });
 }
 
 // A sink is told in order, so the first results of a quicker spec may have to wait for the last of the one before.
@@ -475,8 +494,12 @@ void Outages::require_reason(const Account& account, const ledger::StatusChange&
   if (after.state != State::revoked || (is_in_doubt && !was_touched)) return;
   const bool is_out = std::ranges::all_of(sinks_of(*change.before->leading().spec),
                                           [&](const Sink& sink) { return account.outlets.at(sink.node).is_out; });
-  world_.require(was_touched && (is_out || !is_in_service(*change.before)), "{} is revoked, though {} is healthy",
-                 after.id(), is_line(*after.spec) ? "its path" : "the way to a sink");
+  // The last frames of a grant that a move has left are no path for the chain.
+  const bool has_no_path =
+      std::ranges::all_of(change.before->grants, [](const Holding& one) { return one.phase == Phase::draining; });
+  world_.require(was_touched && (is_out || has_no_path || !is_in_service(*change.before)),
+                 "{} is revoked, though {} is healthy", after.id(),
+                 is_line(*after.spec) ? "its path" : "the way to a sink");
   world_.require(!account.cover, "{} is revoked by a failure that it was protected against", after.id());
   // A witness takes a step of its clock for a stall, through which the silence may have lasted.
   const Micros soonest = breakdowns_.has_stepped_a_clock(world_.now() - kProvisional)

@@ -81,6 +81,7 @@ class Outages {
   [[nodiscard]] bool has_switched(const Chain& chain) const;
   [[nodiscard]] bool is_harmed(const Holding& holding, const WalkedHop& hop) const;
   [[nodiscard]] bool delivers(const Holding& holding, NodeIndex sink) const;
+  [[nodiscard]] bool gets_results(const std::string& id, NodeIndex sink) const;
   [[nodiscard]] bool is_safe(const Chain& chain, NodeIndex sink) const;
   [[nodiscard]] std::optional<Cover> cover_of(const Chain& chain, const Breakdowns::Breakdown& breakdown) const;
   void update_cover(Account& account, const ledger::StatusChange& change) const;
@@ -97,7 +98,8 @@ class Outages {
   std::map<std::string, Account> accounts_;
   std::vector<Reader> readers_;  // by agent
   std::set<std::uint32_t> interrupting_;
-  std::uint64_t clock_steps_ = 0;  // of controllers
+  std::set<Revision> interrupted_;  // the generations that began with a gap
+  std::uint64_t clock_steps_ = 0;   // of controllers
   Micros clock_stepped_at_ = -kNever;
   bool ended_ = false;
 };
