@@ -15,6 +15,7 @@
 #include <mutex>
 #include <thread>
 
+#include "agent_host/keep_awake.h"
 #include "base/check.h"
 #include "base/log.h"
 #include "model/timers.h"
@@ -30,6 +31,8 @@ constexpr Micros kRetryAfter = 200;
 constexpr Micros kLongestStretch = 200;
 // A stall that ends before the thread was due to wake does not show, so it never sleeps for longer.
 constexpr Micros kLongestSleep = micros(timers::kHungAfter) / 10;
+// The core stays awake for so long after a timer is due, by when the thread has set its next.
+constexpr Micros kTimeToWake = 500;
 constexpr int kRealTimePriority = 20;  // below the kernel's interrupt threads
 
 // Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
@@ -178,6 +181,7 @@ class Runner final : private carrier::Host {
     socket_.flush();
     return monotonic_now();
   }
+  void stay_awake(Micros until) override { keep_awake_.until(until + kTimeToWake); }
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {
     return programs_ == nullptr ? attachment::Buffer(size) : programs_->buffer_for(program, size);
   }
@@ -198,6 +202,7 @@ class Runner final : private carrier::Host {
   bool has_mail_ = false;
   Micros due_ = kNever;          // the next round, unless the thread is held up
   std::uint32_t overflows_ = 0;  // of which the carrier has been told
+  KeepAwake keep_awake_;
   carrier::Carrier carrier_;
 };
 

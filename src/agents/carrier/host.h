@@ -19,6 +19,8 @@ class Host {
   // Reserved parcels may wait for this, so that those for one way are one write. Returns the host's clock, read after
   // all parcels have left.
   virtual Micros flush() = 0;
+  // A pacer's next packet is due at that time of the host's clock, and waking late for it would cost its message time.
+  virtual void stay_awake(Micros /*until*/) {}
 
   // These are Attachments' calls of the same names.
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;

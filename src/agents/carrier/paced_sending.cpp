@@ -8,6 +8,13 @@
 #include "model/passive.h"
 
 namespace hollowmere::carrier {
+namespace {
+
+// A pacer never makes up for waking late, so the lateness of all wake-ups within one message adds up. Where they are
+// further apart than this, they are too few to be worth keeping a core awake.
+constexpr Micros kLongestWaitAwake = 5 * kMillisecond;
+
+}  // namespace
 
 SegmentPace Carrier::pace_of(const Flow::Leg& segment) const {
   return {segment.runs.front().amount, slot_us(), send_window_us(segment.node->spec),
@@ -77,6 +84,7 @@ void Carrier::send_paced(Flow& flow, Depart task) {
   unfinished_us = frame.release_us;
   const Micros wake_local = std::max(pacer.earliest(pace, now_.local),
                                      std::min(pacer.wake_at(pace, now_.local), until_local - pace.window_us));
+  if (wake_local - now_.local < kLongestWaitAwake) host_.stay_awake(wake_local);
   schedule(wake_local + clock_.offset_us, std::move(task));
 }
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "base/time.h"
+
+namespace hollowmere::agent_host {
+
+// Keeps one thread's core from going to sleep, so that the thread's timers fire on time.
+//
+// A core with nothing to run enters a sleep state, and a virtual one is given back to the hypervisor. Either can take
+// milliseconds to come back, whatever the priority of the thread that is due. So a second thread spins on that core, at
+// the idle priority, which yields to all other work. journal/paced-wake-ups.md has the figures and the other options.
+class KeepAwake {
+ public:
+  KeepAwake() = default;
+  ~KeepAwake();
+  KeepAwake(const KeepAwake&) = delete;
+  KeepAwake& operator=(const KeepAwake&) = delete;
+
+  // The caller's present core stays awake at least until that time of the monotonic clock. It never waits.
+  void until(Micros time);
+
+ private:
+  void spin();
+
+  std::atomic<Micros> until_ = -kNever;
+  std::atomic<int> core_ = -1;
+  std::atomic<bool> is_resting_ = false;  // the spinner waits for the bell
+  std::atomic<bool> is_stopping_ = false;
+  Descriptor bell_;
+  std::thread spinner_;  // started at the first call
+};
+
+}  // namespace hollowmere::agent_host
