@@ -99,6 +99,62 @@ TEST(Carry, AFallbackHasItsLoadBookedOnTheSpare) {
   EXPECT_THAT(desk.refuse(spec).message, HasSubstr("carry_mbps"));
 }
 
+// Cameras with agents, a PLC and servers on one passive switch, with links of 25 Gbit/s.
+struct PassiveHall {
+  explicit PassiveHall(int server_count) {
+    const NodeIndex hub = sketch.passive_switch();
+    const auto plugged_in = [&](NodeIndex node) {
+      sketch.link(node, hub, 312'500);
+      return node;
+    };
+    plc = plugged_in(sketch.device());
+    for (int i = 0; i < server_count; ++i) servers.push_back(plugged_in(sketch.edge(64)));
+    for (int i = 0; i < 80; ++i) cameras.push_back(plugged_in(sketch.device()));
+  }
+
+  [[nodiscard]] Spec chain(std::size_t camera, std::int32_t bytes, std::int32_t deadline_us) const {
+    return {.source = cameras[camera],
+            .sink = plc,
+            .deadline_us = deadline_us,
+            .bytes = bytes,
+            .period_us = 100'000,
+            .stages = {{.wcet_us = 100, .out_bytes = 16, .program = "ends"}},
+            .attached = true};
+  }
+
+  Sketch sketch{{.cycle_us = 100'000, .slot_us = 100, .hyperperiod_us = 100'000}};
+  NodeIndex plc = 0;
+  std::vector<NodeIndex> servers;
+  std::vector<NodeIndex> cameras;
+};
+
+TEST(Carry, APacedMessageCountsAtTheSpeedThatItsRunAsksFor) {
+  // Its mean is 400 Mbit/s, but a deadline of 5 ms asks for over 8,000.
+  const PassiveHall hall(1);
+  Desk desk(hall.sketch.plant());
+  const Refusal refusal = desk.refuse(hall.chain(0, 5'000'000, 5'000));
+  EXPECT_EQ(refusal.reason, Reason::impossible);
+  EXPECT_EQ(refusal.field, "carry_mbps");
+  desk.admit(hall.chain(0, 5'000'000, 25'000));
+}
+
+TEST(Carry, SlowStreamsCountForTheirManyParcels) {
+  // Each has 20 Mbit/s, in 167 parcels of one packet, and so counts as 50.
+  const PassiveHall hall(1);
+  Desk desk(hall.sketch.plant());
+  for (std::size_t camera = 0; camera < 47; ++camera) desk.admit(hall.chain(camera, 250'000, 400'000));
+  EXPECT_EQ(desk.refuse(hall.chain(47, 250'000, 400'000)).field, "carry_mbps");
+}
+
+TEST(Carry, TheSearchPassesOverServersThatHaveRoomOnlyForAMessagesMean) {
+  const PassiveHall hall(60);
+  Layout layout = hall.sketch.plant()->layout();
+  for (const NodeIndex server : std::span(hall.servers).first(59)) layout.nodes[server].carry_mbps = 1'000;
+  layout.nodes[hall.servers.back()].lanes = 1;
+  const GrantPtr grant = Desk(std::make_shared<const Plant>(layout)).admit(hall.chain(0, 5'000'000, 25'000)).front();
+  EXPECT_EQ(grant->programs.front().node, hall.servers.back());
+}
+
 TEST(Carry, GrantsStoredBeforeTheLimitAreKeptAndLeaveNoRoomForNewOnes) {
   Hall hall(1);
   const PlantPtr plant = hall.sketch.plant();

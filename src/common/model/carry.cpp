@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "model/passive.h"
 #include "model/segment.h"
 #include "model/walk.h"
 
@@ -44,6 +45,20 @@ std::int64_t carry_load(std::int64_t bytes, std::int32_t period_us) {
   return ceil_div(8 * (bytes + kCarryBytesForAMessage) * kSecond, std::max(period_us, 1));
 }
 
+std::int64_t carry_load(const Plant& plant, const Grant& grant, HopIndex hop, std::int64_t bytes) {
+  const std::int64_t mean = carry_load(bytes, grant.period_us);
+  const std::int64_t packets = ceil_div(bytes, std::int64_t{plant.layout().packets.mtu});
+  if (!grant.hops[hop].is_paced() || packets <= 1) return mean;
+  const Segment segment = segment_at(grant.hops, hop);
+  if (plant.is_hosted(segment.sender(plant)) || plant.is_hosted(segment.receiver(plant))) return mean;
+  const Micros run_us = std::max<Micros>(Micros{segment.run().count} * plant.timing().slot_us, 1);
+  // A sender wakes twice in each send window, and sends all that is due as one parcel.
+  const Micros window_us = send_window_us(plant, segment.sender(plant));
+  const std::int64_t parcels = window_us == 0 ? packets : std::min(packets, ceil_div(2 * run_us, window_us));
+  const std::int64_t in_run = ceil_div(8 * (bytes + parcels * kCarryBytesForAParcel) * kSecond, run_us);
+  return std::max(mean, carry_load(0, grant.period_us) + in_run);
+}
+
 std::string describe_carry(const Node& node, std::int64_t load) {
   return fmt::format("{} Mbit/s of real frames, and its carry_mbps is {}{}", ceil_div(load, kMegabit),
                      carry_limit(node) / kMegabit, node.carry_mbps ? "" : " by default");
@@ -60,7 +75,7 @@ void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, s
       if (hop.is_job() || hop.runs().empty()) continue;
       std::int64_t& load = sendings[{hop.resource, hop.message, grant->period_us, grant->release_us,
                                      hop.runs().front().first, hop.hop->pacer}];
-      load = std::max(load, carry_load(bytes_of(*grant, hops, hop.message), grant->period_us));
+      load = std::max(load, carry_load(plant, *grant, hop.index, bytes_of(*grant, hops, hop.message)));
     }
   }
   for (const auto& [sending, load] : sendings) {

@@ -18,10 +18,15 @@ namespace hollowmere {
 inline constexpr std::int32_t kDefaultCarryMbps = 2'500;
 // Waking up for a message and handing it on take about as long as so many further bytes would.
 inline constexpr std::int64_t kCarryBytesForAMessage = 32'768;
+// Sealing or opening a paced parcel, and its own call to the kernel, take about as long as so many further bytes would.
+inline constexpr std::int64_t kCarryBytesForAParcel = 2'048;
 
 std::int64_t carry_limit(const Node& node);
 // The load of one message in each period, on its sender and again on its receiver.
 std::int64_t carry_load(std::int64_t bytes, std::int32_t period_us);
+// The load of a message that passes the grant's hop. One that is paced from one agent to another in several packets
+// must get through within its run, however short a part of the period that is, and goes as many small parcels.
+std::int64_t carry_load(const Plant& plant, const Grant& grant, HopIndex hop, std::int64_t bytes);
 // For a person, such as "3100 Mbit/s of real frames, and its carry_mbps is 2500 by default".
 std::string describe_carry(const Node& node, std::int64_t load);
 

@@ -16,11 +16,26 @@ std::int64_t CarryRoom::booked_on(NodeIndex agent, bool empty) const {
   return empty || found == loads.end() ? 0 : found->second;
 }
 
+std::int64_t CarryRoom::bytes_in(std::size_t layer) const {
+  return layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes;
+}
+
 // In slots that are borrowed from the chain's own grant, the message is sent already.
 std::int64_t CarryRoom::load_on(ResourceIndex link, std::size_t layer, NodeIndex agent) const {
   const bool is_sent = !empty_ && bookings_.borrowing() != nullptr && bookings_.borrowing()->has_own(link);
   if ((is_sent && !plant_.is_paced(link)) || std::ranges::count(agents_at(plant_, link), agent) == 0) return 0;
-  return carry_load(layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes, spec_->period_us);
+  const bool is_expected = plant_.is_paced(link) && layer < paced_loads_.size();
+  return std::max(carry_load(bytes_in(layer), spec_->period_us), is_expected ? paced_loads_[layer] : 0);
+}
+
+void CarryRoom::expect_loads_of(const Grant& line) {
+  paced_loads_.assign(spec_->stages.size() + 1, 0);
+  std::size_t layer = 0;
+  for (HopIndex hop = 0; hop < line.hops.size(); ++hop) {
+    if (!is_link_resource(line.hops[hop].resource)) ++layer;
+    if (line.hops[hop].pacing != Pacing::first) continue;
+    paced_loads_[layer] = std::max(paced_loads_[layer], carry_load(plant_, line, hop, bytes_in(layer)));
+  }
 }
 
 bool CarryRoom::has_room(ResourceIndex link, std::size_t layer, std::optional<Arrival> before) {

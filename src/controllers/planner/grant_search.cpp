@@ -301,7 +301,10 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
   }
   bind_to_chain(grant, spec);
   if (!has_memory(grant)) return false;
-  if (carry().matters() && bookings_.borrowing() == nullptr && carry().overload_by(grant, filter.empty)) return false;
+  if (carry().matters() && bookings_.borrowing() == nullptr && carry().overload_by(grant, filter.empty)) {
+    carry().expect_loads_of(grant);
+    return false;
+  }
   if (plant().has_segments() && !ports().fits_together(grant)) return false;
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));
   if (!fits_as_booked(proven)) return false;

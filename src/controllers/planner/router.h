@@ -28,7 +28,10 @@ class Router {
   Router(Topology& topology, Bookings& bookings, CostModel& costs, const Marks& marks, Effort& effort);
 
   // Call this before the first search for a spec, and again if what it may use has changed.
-  void begin_search() { precheck_outcome_.reset(); }
+  void begin_search() {
+    precheck_outcome_.reset();
+    carry_.forget_loads();
+  }
   // Whether a failed search has shown that there is no route, however slow.
   [[nodiscard]] bool has_ruled_out() const { return precheck_outcome_.value_or(false); }
   // The cost model must be open for the spec. A thorough search finds a route whenever each hop by itself has room.
