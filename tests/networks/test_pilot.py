@@ -7,11 +7,10 @@ from pathlib import Path
 from rings import harness
 
 ROOT = Path(__file__).parents[2]
-sys.path += [str(ROOT / "sdk"), str(ROOT / "tests/known"), str(ROOT / "examples/pilot")]
+sys.path += [str(ROOT / "sdk"), str(ROOT / "examples/pilot")]
 os.environ["PYTHONPATH"] = str(ROOT / "sdk")
 
 import demo  # noqa: E402
-import known  # noqa: E402
 import sites  # noqa: E402
 
 
@@ -27,12 +26,10 @@ class Pilot(harness.TestCase):
         pilot.play()
         print(*pilot.facts, *pilot.timings, sep="\n")
         self.assertEqual([words for kept, words in pilot.facts if not kept], [])
-        return pilot
+        self.assertEqual(pilot.booked_paces(), pilot.paces)
 
     def test_on_a_ring_of_bridges(self):
         self.play(sites.Ring)
 
-    @known.expected_failure("N780")
-    def test_without_root_and_with_cameras_that_keep_their_pace(self):
-        pilot = self.play(sites.Desk)
-        known.demand(pilot.booked_paces() == pilot.paces, f"{pilot.paces} became {pilot.booked_paces()}")
+    def test_without_root(self):
+        self.play(sites.Desk)

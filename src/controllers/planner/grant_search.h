@@ -42,6 +42,8 @@ class GrantSearch {
   [[nodiscard]] Bookings& bookings() { return bookings_; }
   [[nodiscard]] Stretches& stretches() { return router_.stretches(); }
   [[nodiscard]] PortRoom& ports() { return router_.ports(); }
+  // They hold until the next call.
+  void keep_paces(std::vector<CameraPace> paces) { segments_.keep_paces(std::move(paces)); }
   [[nodiscard]] CarryRoom& carry() { return router_.carry(); }
   [[nodiscard]] Marks& marks() { return marks_; }
   [[nodiscard]] Effort& effort() { return effort_; }

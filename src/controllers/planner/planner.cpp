@@ -59,6 +59,20 @@ class Planner::Impl {
   Plan plan(const Spec& spec, const PlanOptions& options) {
     search_.carry().forget_overloads();
     if (!plant_->has_segments()) return plan_with_hosts(spec, options);
+    std::vector<GrantPtr> earlier{options.replaces, options.mends};
+    std::ranges::copy(search_.bookings().booked_for(chain_key(spec.id)), std::back_inserter(earlier));
+    std::vector<CameraPace> paces = paces_to_keep(*plant_, spec, earlier);
+    if (!paces.empty() && !options.twin && options.protects.empty()) {
+      PlanOptions quick = options;
+      quick.explain = false;
+      if (Plan plan = plan_at_paces(spec, quick, paces); std::holds_alternative<Grants>(plan)) return plan;
+    }
+    for (CameraPace& pace : paces) pace.may_rise = true;
+    return plan_at_paces(spec, options, std::move(paces));
+  }
+
+  Plan plan_at_paces(const Spec& spec, const PlanOptions& options, std::vector<CameraPace> paces) {
+    search_.keep_paces(std::move(paces));
     search_.ports().forget_causes();
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
     std::optional<Plan> best;

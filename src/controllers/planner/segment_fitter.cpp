@@ -70,6 +70,12 @@ void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter
 }
 
 std::int64_t SegmentFitter::rate_for(const Draft& draft, Slots sending) const {
+  const auto kept = std::ranges::find(paces_, draft.draw.sender, &CameraPace::camera);
+  if (kept == paces_.end()) return least_rate(draft, sending);
+  return std::max(kept->rate, least_rate(draft, kept->may_rise ? sending : kForever));
+}
+
+std::int64_t SegmentFitter::least_rate(const Draft& draft, Slots sending) const {
   return draft.message.least_rate(sending, period_ - std::max(draft.spare, draft.least_sending));
 }
 

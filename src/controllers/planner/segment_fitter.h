@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "planner/camera_paces.h"
 #include "planner/placer.h"
 #include "planner/port_room.h"
 
@@ -17,6 +18,7 @@ class SegmentFitter {
   // All must outlive this.
   SegmentFitter(const Topology& topology, PortRoom& room, Placer& placer, Effort& effort);
 
+  void keep_paces(std::vector<CameraPace> paces) { paces_ = std::move(paces); }
   // Marks the paced legs, and gives them their least time. The spec and the route must stay until the next call.
   void open(const Spec& spec, Route& route, SearchFilter filter);
   // As Placer::place, which is all that it does for a route without segments. The placer must be open for the route.
@@ -50,6 +52,7 @@ class SegmentFitter {
 
   void add_draft(std::size_t first, std::size_t layer, SearchFilter filter);
   [[nodiscard]] std::int64_t rate_for(const Draft& draft, Slots sending) const;
+  [[nodiscard]] std::int64_t least_rate(const Draft& draft, Slots sending) const;
   void allow_for_queues(Draft& draft, double generosity);
   void find_fastest(Draft& draft);
   Slots hurry(Drafts drafts);
@@ -69,6 +72,7 @@ class SegmentFitter {
   Placer& placer_;
   Effort& effort_;
 
+  std::vector<CameraPace> paces_;
   const Spec* spec_ = nullptr;
   Route* route_ = nullptr;
   Slots period_ = 0;
