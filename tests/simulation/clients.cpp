@@ -164,7 +164,7 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
   world_.require(*status.spec == *put->spec && status.revision == status.spec_revision, "{} got another's answer",
                  status.id());
   if (!put->if_match || decide.changeover) return;
-  const ChainPtr before = record_.status_at(status.id(), status.revision - 1);
+  const ChainPtr before = record_.status_at(status.id(), record_.boundary_before(status.revision));
   const bool absent = !before || before->state == State::retired;
   world_.require(*put->if_match == 0 ? absent : before && before->revision == *put->if_match,
                  "{} was changed although its condition did not hold", status.id());

@@ -61,6 +61,10 @@ class Record {
   [[nodiscard]] Micros plant_now() const { return world_.now() - plant_began_at_; }
   // Whether no command is half done at that revision.
   [[nodiscard]] bool is_boundary(Revision revision) const { return boundaries_.contains(revision); }
+  // The ledger's revision before the command that made this one. A command may revise one chain several times.
+  [[nodiscard]] Revision boundary_before(Revision revision) const {
+    return *std::prev(boundaries_.lower_bound(revision));
+  }
   // Null if the id was unknown then.
   [[nodiscard]] ChainPtr status_at(const std::string& id, Revision revision) const;
   [[nodiscard]] std::vector<ChainPtr> statuses_at(Revision revision) const;
