@@ -156,6 +156,20 @@ TEST_F(KeptRoom, AnAbortGivesBackTheOldGrantWithNoPlanner) {
   EXPECT_EQ(*ledger.find("old")->grants.front().grant, *before);
 }
 
+TEST_F(KeptRoom, AChainComesBackWithoutAFallbackThatItCannotHave) {
+  run_attached("c");
+  Spec spec = *simulated("old", 9'000, {kEdgeA, kEdgeC}).spec;
+  spec.protection = Protection::edge;
+  ASSERT_TRUE(admits({{Put{share(spec)}}}));
+  ASSERT_EQ(ledger.find("old")->grants.size(), 2U);
+  const GrantPtr before = ledger.find("old")->grants.front().grant;
+  const bool is_on_a = uses(ledger.plant(), *before, node_part(kEdgeA));
+  begin_trial("c", {Retire{"old"}, simulated("new", 2'000, {is_on_a ? kEdgeA : kEdgeC})});
+  leader.apply({ledger::SetMode{{node_part(is_on_a ? kEdgeC : kEdgeA)}, Mode::cordoned}});
+  ASSERT_TRUE(runs_after_a_cancel());
+  EXPECT_EQ(*ledger.find("old")->grants.front().grant, *before);
+}
+
 TEST_F(KeptRoom, ADrainTakesNoneOfIt) {
   reuse_a_part_of_the_lane();
   ASSERT_TRUE(admits({{simulated("guest", 4'500, {kEdgeA, kEdgeC})}}));

@@ -165,7 +165,7 @@ class Ledger {
   void end_nominations_of(const Decide& decide);
   void rebook_old_room(const Chain* before, const Chain& after);
   ChainPtr set_old_room(const ChainPtr& before, std::optional<OldRoom> room);
-  bool return_to_old_room(const ChainPtr& before);
+  bool return_to_old_room(const ChainPtr& before, bool is_last_chance);
   void tend_old_rooms();
   void tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains);
   void end_waits_for_room();

@@ -182,15 +182,23 @@ ChainPtr Ledger::set_old_room(const ChainPtr& before, std::optional<OldRoom> roo
   return publish(before, std::move(chain), Telling::nothing);
 }
 
-// False if its old grants do not fit yet, or their path takes no grants.
-bool Ledger::return_to_old_room(const ChainPtr& before) {
+// False if its old grants do not fit yet, or their path takes no grants. The reserve is shared, so others may have come
+// to rely on a fallback's part of it. At the last chance the chain therefore does without the twins that it cannot
+// have.
+bool Ledger::return_to_old_room(const ChainPtr& before, bool is_last_chance) {
   const OldRoom& room = **before->old_room;
-  if (!std::ranges::all_of(room.grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); }) ||
-      !book_instead(room.grants, room.rest))
-    return false;
+  std::vector<GrantPtr> grants;
+  for (const GrantPtr& grant : room.grants) {
+    if (tables_.takes_grant(*grant) && book_instead({grant}, room.rest)) {
+      grants.push_back(grant);
+    } else if (grants.empty() || !is_last_chance) {
+      for (const GrantPtr& booked : grants) occupancy_.release(*booked);
+      return false;
+    }
+  }
   Draft chain(*before);
   chain.old_room.reset();
-  add_grants(chain, chain.committed, room.grants);
+  add_grants(chain, chain.committed, grants);
   publish(before, std::move(chain));
   return true;
 }
@@ -221,7 +229,8 @@ void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
              (!grant->is_fallback() && analysis::grant_fault(plant(), *chain->committed().spec, *grant));
     });
     const bool is_back = chain->immediate() == nullptr;
-    if (is_proven && is_back && chain->committed().has_no_place && return_to_old_room(chain)) return true;
+    if (is_proven && is_back && chain->committed().has_no_place && return_to_old_room(chain, successors.empty()))
+      return true;
     // With nothing left to wait for, a repair may use that room.
     if (is_proven && !(is_back && successors.empty())) return false;
     set_old_room(chain, std::nullopt);
