@@ -1,5 +1,6 @@
-"""The bed's foreign traffic. The bed starts this in one of its namespaces. Each kind ends by itself."""
+"""The bed's foreign load. The bed starts this in one of its namespaces. Each kind ends by itself."""
 import contextlib
+import os
 import socket
 import sys
 import time
@@ -8,6 +9,7 @@ PORT = 9000
 UDP_SEGMENT, SO_SNDBUFFORCE = 103, 32
 PAYLOAD_BYTES, WIRE_BYTES = 1472, 1542
 PATIENCE_S = 120
+LONGEST_AWAKE_S = 3600
 
 
 def flood(address: str, mbps: str, seconds: str, dscp: str) -> None:
@@ -44,6 +46,15 @@ def receive_file(address: str, megabytes: str) -> None:
         while time.monotonic() < end and (part := peer.recv(1 << 20)):
             received += len(part)
     sys.exit(received != int(megabytes) * 1_000_000)
+
+
+def keep_awake(core: str) -> None:
+    """Takes only the time in which that core would sleep, and ends with the process that started it."""
+    os.sched_setaffinity(0, {int(core)})
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    parent, end = os.getppid(), time.monotonic() + LONGEST_AWAKE_S
+    while os.getppid() == parent and time.monotonic() < end:
+        os.sched_yield()
 
 
 if __name__ == "__main__":

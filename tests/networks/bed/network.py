@@ -120,6 +120,21 @@ class Bed(contextlib.ExitStack):
         self._load(f"pc@{switch}", "send_file", address, megabytes)
         return self._load(host, "receive_file", address, megabytes)
 
+    def give_switches_a_core(self) -> None:
+        """Keeps one of this thread's cores for the switches, and leaves the others to what it starts from now on.
+
+        Otherwise Linux does a bridge's work on whichever core has sent it a packet. An agent then spends milliseconds
+        in one call, forwarding other senders' packets, as it never would in front of a hardware switch.
+        """
+        *others, core = cores = sorted(os.sched_getaffinity(0))
+        mask = ",".join(f"{1 << core >> shift & 0xffffffff:x}" for shift in range(core // 32 * 32, -1, -32))
+        for switch in self.named("switch"):
+            self.shell(switch, "unshare --mount sh -ec 'mount -t sysfs sysfs /mnt; "
+                               f"for cores in /mnt/class/net/*/queues/rx-*/rps_cpus; do echo {mask} > $cores; done'")
+        self._load("office", "keep_awake", core)
+        os.sched_setaffinity(0, others or cores)
+        self.callback(os.sched_setaffinity, 0, cores)
+
     def cut(self, link: str) -> None:
         """Nothing passes any more, and neither end is told."""
         for plug in self._plugs(link):
@@ -175,8 +190,9 @@ class Bed(contextlib.ExitStack):
         with self._returning():
             call_libc("unshare", CLONE_NEWNET)
             self.namespaces[name] = self.enter_context(open("/proc/thread-self/ns/net")).fileno()
-        # Without IPv6, no card sends anything of its own accord.
-        self.shell(name, "ip link set lo up; sysctl -qew net.ipv6.conf.default.disable_ipv6=1")
+        # Without IPv6, no card sends anything of its own accord. A bridge need not pass packets through iptables.
+        self.shell(name, "ip link set lo up; sysctl -qew net.ipv6.conf.default.disable_ipv6=1 "
+                         "net.bridge.bridge-nf-call-iptables=0")
 
     def _lay_cable(self, one: str, port: str, other: str, other_port: str) -> None:
         self.shell(one, f"ip link add name {port} type veth peer name {other_port} "
