@@ -39,4 +39,8 @@ that heard a good result in each of those periods still had them counted as lost
 ## In 0.5.0
 
 K70 is mended by [claims that travel ahead of the frames](../reserve-claims.md). `Reserve.IsKeptForAFallbackWhoseFirstFrameHasYetToCome` uses real frames, which take their slots at the start and not at the end.
-K69's chain now stays `admitted`, and names the agent that it waits for. It may still be moved.
+K69's chain now stays `admitted`, and names the agent that it waits for.
+
+K69 itself is mended. The leader cannot see the line at another controller, but it does see the agents that come out of it. So when an agent returns, those that fell silent with it, within a heartbeat and on the
+same controller, get one more lease before they are called unreachable. Each agent returns once, so the wait ends. It holds up no verdict on a link or a dead node, only the move of a chain that has yet to start.
+The test is `Verdicts.AgentsThatStandInLineForSlowHandshakesAreAwaited`. An agent that is first in a line that takes over 0.9 s still looks like one that is cut off, and nothing can tell the two apart.

@@ -1,7 +1,6 @@
 #include "health/judge.h"
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <boost/json/value.hpp>
 #include <map>
@@ -316,9 +315,8 @@ TEST_F(Verdicts, NorIsItsFirstVerdictFinal) {
   EXPECT_EQ(link(edge_link(0)), Condition::failed);
 }
 
-// K69. They have lost their controller, and the others have just restarted. A chain that has yet to start on such a
-// node is then moved if it can be.
-TEST_F(Verdicts, IsExpectedToFailToAwaitAgentsThatStandInLineForSlowHandshakes) {
+// They have lost their controller, and the others have just restarted.
+TEST_F(Verdicts, AgentsThatStandInLineForSlowHandshakesAreAwaited) {
   out_of_touch = {edge(0), edge(1), edge(2)};
   std::size_t blamed = 0;
   for (; !out_of_touch.empty(); out_of_touch.erase(out_of_touch.begin())) {
@@ -327,7 +325,15 @@ TEST_F(Verdicts, IsExpectedToFailToAwaitAgentsThatStandInLineForSlowHandshakes) 
   }
   pass(10ms);
   ASSERT_TRUE(all_is_well());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blamed, 0U), "blamed");
+  EXPECT_EQ(blamed, 0U);
+}
+
+TEST_F(Verdicts, AnAgentThatDoesNotFollowTheOthersIsAwaitedForOneLease) {
+  out_of_touch = {edge(0), edge(1)};
+  pass(450ms);
+  out_of_touch.erase(edge(0));
+  pass(timers::kLease + 20ms);
+  EXPECT_EQ(node(edge(1)), Condition::unreachable);
 }
 
 // All controllers have restarted. The witness gets in first, and the other handshakes take 2.5 s together.

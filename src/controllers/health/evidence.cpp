@@ -104,6 +104,11 @@ bool Evidence::are_most_absent(PlantTime now) {
   return now >= half_heard_until_;
 }
 
+bool Evidence::may_follow_a_return(NodeIndex node, PlantTime now) const {
+  return last_return_ && now - last_return_->at < timers::kLease && of(node).controller == last_return_->controller &&
+         std::chrono::abs(of(node).sent() - last_return_->last_word) <= timers::kHeartbeatEvery;
+}
+
 void Evidence::note_return(const Testimony& last, PlantTime now) {
   // Words that all come late, but keep coming, are no return. The roll call would never end.
   const bool was_away = now - last.read_at >= timers::kOverdueAfter;
@@ -162,7 +167,11 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     // An agent's plant time can step back, and its own clock cannot.
     const bool same_clock = last.boot == boot && last.local_us != heartbeat.local_us;
     if (same_clock ? heartbeat.local_us < last.local_us : sent_us < last.sent_us) continue;
-    if (now - last.sent() >= timers::kOverdueAfter) note_return(last, now);
+    if (now - last.sent() >= timers::kOverdueAfter) {
+      note_return(last, now);
+      if (last.exists() && now - plant_time(sent_us) < timers::kOverdueAfter)
+        last_return_ = {now, last.sent(), last.controller};
+    }
     newest_word_ = std::max(newest_word_, plant_time(sent_us));
     // Nearly always there is nothing to say, and a site has 300,000 such words a second.
     if (!reports.empty() || !programs.empty() || !last.reports.empty() || !last.programs.all.empty()) {

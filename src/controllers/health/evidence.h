@@ -62,6 +62,10 @@ class Evidence {
     return !of(node).has_called && now - last_newcomer_ < timers::kLease;
   }
 
+  // An agent that fell silent with this one, on the same controller, has only just got in somewhere. So this one may be
+  // in line behind it at another controller, which this controller cannot see.
+  [[nodiscard]] bool may_follow_a_return(NodeIndex node, PlantTime now) const;
+
   // How long the reported silences had lasted that have ended since the last call.
   [[nodiscard]] std::vector<Duration> take_ended_silences() { return std::exchange(ended_silences_, {}); }
 
@@ -99,6 +103,13 @@ class Evidence {
   bool are_most_absent(PlantTime now);
   void note_return(const Testimony& last, PlantTime now);
 
+  struct Return {
+    PlantTime at;
+    PlantTime last_word;  // before it, and the controller that the agent had then
+    std::optional<std::uint32_t> controller;
+  };
+
+  std::optional<Return> last_return_;
   PlantTime roll_called_;
   PlantTime last_answer_;
   PlantTime last_newcomer_ = plant_time(-kNever);

@@ -450,6 +450,7 @@ class Evaluation {
     if (has_lease(node)) return {Condition::healthy, now_};
     const bool reached = paths_[node] == Condition::healthy;
     if (silence < timers::kLease || evidence_.may_be_in_line(node, now_) ||
+        (was.condition == Condition::healthy && evidence_.may_follow_a_return(node, now_)) ||
         (was.condition == Condition::failed && !reached))
       return was;
 
