@@ -32,13 +32,8 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
   const Chain& after = *change.after;
   Account& account = accounts_[after.id()];
   account.over_at = after.over() ? now : kNever;
-  for (const Holding& holding : after.grants) {
-    if (holding.phase == Phase::active) installed_.insert(holding.generation);
-  }
   if (!change.before) return;
   const Chain& before = *change.before;
-  const bool switches = before.timed && before.next().at.plant_us <= after.changed_us;
-  account.switched_unready |= switches && !is_ready_to_switch(before);
   const bool has_same_duty = before.duty && after.duty && before.duty->generation == after.duty->generation &&
                              before.duty->from_us == after.duty->from_us;
   if (has_same_duty) return;
@@ -52,14 +47,12 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
                        after.duty->hosts != before.duty->hosts && after.duty->from_us == after.duty_ended_us;
   world.require(goes_on || after.duty_ended_us >= earliest_end(before, after), "the duty of {} ends too early, at {}",
                 after.id(), after.duty_ended_us);
-  const bool was_installed = installed_.contains(before.duty->generation);
   for (const Duty& duty : duties_of(*before.duty)) {
     Due& due = account.rows[row_of(after, duty.index, duty.sink)];
     due.sinks.insert(duty.sink);
     due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
-    // A sink counts from when it has a grant, which it may never have had. An end that lies ahead may yet
-    // come sooner.
-    if (was_installed) due.least += cycles_ended_by(duty, std::min(after.duty_ended_us, after.changed_us));
+    // An end that lies ahead may yet come sooner.
+    due.least += cycles_ended_by(duty, std::min(after.duty_ended_us, after.changed_us));
     // An interruption gives up the frames that are on their way, though they are of the duty before an abort.
     if (after.duty_ended_us < std::min(duty.from_us, after.changed_us))
       due.least -= ceil_div(std::min(duty.from_us, after.changed_us) - after.duty_ended_us, duty.period_us);
@@ -81,23 +74,22 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
     for (const auto& [id, due] : account.rows) {
       const auto is_open_at = [&, over_at = account.over_at](NodeIndex sink) { return over_at >= until(sink); };
       if (account.over_at == kNever || std::ranges::any_of(due.sinks, is_open_at)) continue;
-      // A sink counts from when it has a grant. If it is killed or its clock steps, it forgets the frames that it has
-      // no duty for yet.
-      std::int64_t uncounted = 0;
+      // If a sink is killed or its clock steps, it forgets the frames that it has no duty for yet.
+      std::int64_t forgotten = 0;
       for (const Backdated& backdated : account.backdated) {
         const auto hits = [&sinks = due.sinks, &backdated](const Lapse& lapse) {
           return sinks.contains(lapse.node) && lapse.from <= backdated.until && backdated.from <= lapse.until;
         };
-        uncounted += account.switched_unready || std::ranges::any_of(lapses, hits) ? backdated.cycles : 0;
+        forgotten += std::ranges::any_of(lapses, hits) ? backdated.cycles : 0;
       }
-      if (counted[id] < due.least && uncounted > 0) world.count("excused: backdated cycles that a sink may lack");
-      uncounted += kept_.contains(id) ? kept_.at(id) : 0;
+      std::int64_t uncounted = kept_.contains(id) ? kept_.at(id) : 0;
       for (const auto& [node, time_us] : unwatched)
         uncounted += due.sinks.contains(node) ? time_us / due.shortest_period_us : 0;
+      if (counted[id] < due.least - uncounted) world.count("excused: backdated cycles that a sink may lack");
       world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id],
                     due.most);
-      world.require(counted[id] >= due.least - uncounted, "{} has counted only {} cycles, and {} were due", id,
-                    counted[id], due.least);
+      world.require(counted[id] >= due.least - uncounted - forgotten, "{} has counted only {} cycles, and {} were due",
+                    id, counted[id], due.least);
       world.count("chains whose count was held against their history");
     }
   }

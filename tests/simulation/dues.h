@@ -49,7 +49,6 @@ class Dues {
   struct Account {
     std::map<std::string, Due> rows;  // a graph has one for each sink
     std::vector<Backdated> backdated;
-    bool switched_unready = false;
     Micros over_at = kNever;
   };
 
@@ -59,7 +58,6 @@ class Dues {
 
   PlantPtr plant_;
   std::map<std::string, Account> accounts_;
-  std::set<Revision> installed_;              // the generations that have had an active grant
   std::map<std::string, std::int64_t> kept_;  // by row
 };
 
