@@ -42,7 +42,7 @@ demo: all
 
 demo-real: all
 	@scripts/setup.sh demo-real
-	failed=0; for demo in 'strip/demo.py $(BUILD)/strip.png' batches/demo.py pilot/demo.py; do \
+	failed=0; for demo in 'strip/demo.py $(BUILD)/strip.png' batches/demo.py tracker/demo.py pilot/demo.py; do \
 	  $(WITH_SDK) examples/$$demo || failed=1; \
 	done; exit $$failed
 

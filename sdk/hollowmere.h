@@ -54,6 +54,15 @@ struct hm_turn {
   const char* node;
   size_t origin_count; /* see hm_origin_at() */
   const char* hop;     /* for a sink: where the frame was dropped, as "edge-1" or "sw-1 -> edge-1"; or empty */
+  const char* params;  /* of a turn: its spec's `params` as JSON, or "{}" */
+  size_t params_length;
+  int64_t taken_us;   /* when the oldest picture behind it was taken, or 0 if no source has said; see hm_done_taken() */
+  uint32_t pace_kbps; /* for a hosted camera: the rate on the wire at which it must send this frame; otherwise 0 */
+  const void* state;  /* for a stage with `state_bytes`: what the last turn that counts has kept; see hm_keep() */
+  size_t state_length;
+  size_t state_capacity;
+  uint32_t missed; /* frames since that turn which the state knows nothing of */
+  int state_reset; /* the state begins anew, and empty. A sink hears this with the first payload after that */
   /* The rest is private. */
   const char* memory;
   uint64_t origins_offset;
@@ -89,6 +98,7 @@ enum { HM_MAPS_ALL = 2 };
 enum { HM_LONGEST_NAME_PART = 250, HM_SOCKET_NAME_BYTES = 4 * HM_TEXT_BYTES };
 /* A sink that takes longer than a period twice in so many results is too slow. */
 enum { HM_SLOW_AGAIN_WITHIN = 128 };
+enum { HM_OLDEST_FRAME_S = 1800 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
@@ -101,6 +111,15 @@ struct hm_answer_record {
   uint64_t number, length;
 };
 
+/* In place of that, for a turn that has kept a state or says when its frame was taken. */
+struct hm_long_answer_record {
+  struct hm_answer_record answer;
+  uint32_t has_kept, has_taken;
+  uint64_t kept_length;
+  int64_t taken_us;
+};
+
+/* A later agent may add fields at its end, and an earlier one leaves some out. */
 struct hm_agent_record {
   uint32_t kind, cause;
   int32_t stage;
@@ -112,6 +131,10 @@ struct hm_agent_record {
   uint64_t origins_offset;
   uint32_t origin_count, frames_after; /* in the same batch */
   uint64_t hop_offset, hop_length;     /* of a result: a text in the input memory, unless its length is 0 */
+  uint64_t params_offset, params_length, state_offset, state_length; /* in the input memory */
+  uint64_t keep_offset, keep_capacity;                               /* in the output memory */
+  int64_t taken_us, state_since; /* 0 for none. The second is the instance with which the state last began anew */
+  uint32_t missed, pace_kbps;
 };
 
 struct hm_origin_record {
@@ -130,8 +153,10 @@ struct hm_program {
   struct hm_agent_record records[HM_MOST_FRAMES];
   int taken, ended; /* of those */
   int took_late;
-  int64_t back_by_us; /* a sink that keeps up asks for its next result by then; or 0 */
-  int slow_for;       /* so many more results, it counts that the sink has taken longer than a period */
+  struct hm_long_answer_record next_answer; /* what is known of it so far */
+  int64_t knows_states_until;               /* a sink has been told of each reset up to this instance */
+  int64_t back_by_us;                       /* a sink that keeps up asks for its next result by then; or 0 */
+  int slow_for; /* so many more results, it counts that the sink has taken longer than a period */
   pid_t attached_by;
   int64_t retry_at_us;
   void* memory[2];
@@ -192,6 +217,7 @@ static inline void hm_close(struct hm_program* self) {
   if (self->socket >= 0) close(self->socket);
   self->socket = -1;
   self->taken = self->ended = 0;
+  memset(&self->next_answer, 0, sizeof self->next_answer);
   for (int i = 0; i < 2; ++i) {
     if (self->memory[i]) munmap(self->memory[i], self->memory_bytes[i]);
     self->memory[i] = NULL;
@@ -208,7 +234,11 @@ static inline void hm_give_up_(struct hm_program* self, const char* problem) {
 
 /* If the agent has gone, the next read finds out. */
 static inline void hm_send_(struct hm_program* self, struct hm_answer_record answer) {
-  while (send(self->socket, &answer, sizeof answer, MSG_NOSIGNAL) < 0 && errno == EINTR) continue;
+  struct hm_long_answer_record* whole = &self->next_answer;
+  const size_t size = whole->has_kept || whole->has_taken ? sizeof *whole : sizeof answer;
+  whole->answer = answer;
+  while (send(self->socket, whole, size, MSG_NOSIGNAL) < 0 && errno == EINTR) continue;
+  memset(whole, 0, sizeof *whole);
 }
 
 static inline void hm_end_(struct hm_program* self, enum hm_outcome outcome, size_t length) {
@@ -218,10 +248,34 @@ static inline void hm_end_(struct hm_program* self, enum hm_outcome outcome, siz
   hm_send_(self, answer);
 }
 
-/* These three end the turn. In a batch they end the first frame that is still open, so call one for each in order. */
+/* Leaves a copy of `data` as the next turn's state, if this turn ends with hm_done() or hm_skip(). Without it the state
+ * stays as it was. In a batch it is for the first frame that is still open. Returns 0 if it is longer than the stage's
+ * `state_bytes`, and the sink then hears HM_TOO_LARGE. */
+static inline int hm_keep(struct hm_program* self, const void* data, size_t length) {
+  if (self->ended == self->taken) return 0;
+  const struct hm_agent_record* record = &self->records[self->ended];
+  self->next_answer.has_kept = 1;
+  self->next_answer.kept_length = length;
+  if (length > record->keep_capacity) return 0;
+  if (length > 0) memcpy((char*)self->memory[1] + record->keep_offset, data, length);
+  return 1;
+}
+
+/* These four end the turn. In a batch they end the first frame that is still open, so call one for each in order. */
 
 /* With the first `length` bytes of its output. */
 static inline void hm_done(struct hm_program* self, size_t length) { hm_end_(self, HM_MADE, length); }
+
+/* The same for a source that knows when its frame was taken, on the clock of hm_now_us(). Returns 0 if that time is in
+ * the future or over half an hour ago, as one from another clock would be. The frame then goes without it. */
+static inline int hm_done_taken(struct hm_program* self, size_t length, int64_t taken_us) {
+  const int64_t now_us = hm_now_us();
+  const int is_sane = taken_us <= now_us && taken_us >= now_us - (int64_t)HM_OLDEST_FRAME_S * 1000000;
+  self->next_answer.has_taken = is_sane && self->ended < self->taken;
+  self->next_answer.taken_us = taken_us;
+  hm_done(self, length);
+  return is_sane;
+}
 
 /* With no output. The sink hears HM_FAILED. */
 static inline void hm_fail(struct hm_program* self) { hm_end_(self, HM_GAVE_UP, 0); }
@@ -328,6 +382,16 @@ static inline void hm_receive_(struct hm_program* self) {
   }
 }
 
+/* A sink may not get the first result of a new state, so it is told with the first payload that it does get. */
+static inline int hm_is_reset_(struct hm_program* self, const struct hm_agent_record* record, enum hm_cause cause) {
+  if (record->kind != HM_RESULT) return record->keep_capacity > 0 && record->state_since == record->instance;
+  if (self->knows_states_until == 0) self->knows_states_until = record->instance - 1;
+  if (cause != HM_OK) return 0;
+  const int is_reset = record->state_since > self->knows_states_until;
+  self->knows_states_until = record->instance;
+  return is_reset;
+}
+
 static inline void hm_read_(struct hm_program* self, const struct hm_agent_record* record, struct hm_turn* turn) {
   const int is_good = record->cause == HM_OK || record->cause == HM_NOTHING;
   self->took_late = record->kind == HM_RESULT && is_good && hm_now_us() > record->finish_by_us;
@@ -348,6 +412,15 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->origin_count = record->origin_count;
   turn->origins_offset = record->origins_offset;
   turn->hop = self->took_late ? self->attach.node : record->hop_length > 0 ? turn->memory + record->hop_offset : "";
+  turn->params = record->params_length > 0 ? turn->memory + record->params_offset : "{}";
+  turn->params_length = record->params_length > 0 ? record->params_length : 2;
+  turn->taken_us = turn->cause == HM_OK ? record->taken_us : 0;
+  turn->pace_kbps = record->pace_kbps;
+  turn->state = turn->memory + record->state_offset;
+  turn->state_length = record->state_length;
+  turn->state_capacity = record->keep_capacity;
+  turn->missed = record->missed;
+  turn->state_reset = hm_is_reset_(self, record, turn->cause);
   turn->program = turn->node = "";
   if (record->kind != HM_RESULT || turn->origin_count == 0) return;
   turn->program = hm_origin_at(turn, turn->origin_count - 1).name;

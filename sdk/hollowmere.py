@@ -9,6 +9,8 @@ from __future__ import annotations
 
 import array
 import fcntl
+import functools
+import json
 import logging
 import mmap
 import os
@@ -35,8 +37,10 @@ _SLOW_AGAIN_WITHIN = 128  # results; a sink that takes longer than a period twic
 _LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_RECORD = struct.Struct("=IIQQ")
-_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQ")
-_DETAILS_BYTES = 32  # at its end, which an agent may leave out
+_ANSWER_DETAILS = struct.Struct("=IIQq")  # follows an answer that has kept a state, or says when its frame was taken
+_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
+_SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
+_OLDEST_FRAME_US = 1800 * 10**6
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
 _log = logging.getLogger("hollowmere")
 
@@ -65,6 +69,16 @@ class _Record(NamedTuple):
     frames_after: int
     hop_offset: int
     hop_length: int
+    params_offset: int
+    params_length: int
+    state_offset: int
+    state_length: int
+    keep_offset: int
+    keep_capacity: int
+    taken_us: int
+    state_since: int
+    missed: int
+    pace_kbps: int
 
 
 class _Connection:
@@ -98,7 +112,7 @@ class _Connection:
             data, rights, _, _ = self.socket.recvmsg(_AGENT_RECORD.size, socket.CMSG_LEN(2 * files.itemsize))
             files.frombytes(b"".join(numbers for _, _, numbers in rights))
         try:
-            if len(data) < _AGENT_RECORD.size - _DETAILS_BYTES:
+            if len(data) < _SHORTEST_RECORD_BYTES:
                 raise ConnectionError("the agent has gone")
             record = _Record._make(_AGENT_RECORD.unpack(data.ljust(_AGENT_RECORD.size, b"\0")))
             if record.kind == _REFUSED:
@@ -117,12 +131,18 @@ class _Connection:
     def input_at(self, offset: int, length: int) -> memoryview:
         return self.memory[0][offset:offset + length]
 
+    def copy_at(self, offset: int, length: int) -> bytes:
+        return bytes(self.input_at(offset, length)) if length else b""
+
     def origins_of(self, record: _Record) -> Iterator[tuple[Any, ...]]:
         size = record.origin_count * _ORIGIN_RECORD.size
         return _ORIGIN_RECORD.iter_unpack(self.input_at(record.origins_offset, size))
 
-    def answer(self, number: int, outcome: int, length: int = 0) -> None:
+    def answer(self, number: int, outcome: int, length: int = 0, kept: int | None = None,
+               taken_us: int | None = None) -> None:
         record = _ANSWER_RECORD.pack(_DONE, outcome, number, length)  # a bad length leaves the turn open
+        if kept is not None or taken_us is not None:
+            record += _ANSWER_DETAILS.pack(kept is not None, taken_us is not None, kept or 0, taken_us or 0)
         if self.owed.pop(number, None) is None:
             return
         try:
@@ -152,6 +172,11 @@ def _socket_name(node: str) -> str:
     return os.fsdecode(b".more/".join(parts) + b".sock")
 
 
+def _copy(data: memoryview, room: memoryview) -> None:
+    if data.nbytes > 0:
+        room[:data.nbytes] = data.cast("B") if data.c_contiguous else data.tobytes()
+
+
 def _text(field: bytes) -> str:
     return field.partition(b"\0")[0].decode()
 
@@ -165,10 +190,12 @@ class _Instance:
     instance: int  # the release in plant time: it ascends, and is the same on every node
     release_us: int  # the same instant on this machine
     period_us: int
+    taken_us: int | None  # when the oldest picture behind it was taken, if a source has said so
 
     def __init__(self, record: _Record):
         self.chain, self.instance = _text(record.text), record.instance
         self.release_us, self.period_us = record.release_us, record.period_us
+        self.taken_us = record.taken_us or None
 
 
 class Turn(_Instance):
@@ -179,6 +206,10 @@ class Turn(_Instance):
     inputs: dict[str, memoryview]  # those that came, by their names in the stage's `from`
     missing: dict[str, str | None]  # the others, each with its cause
     output: memoryview  # as long as the spec allows
+    pace_kbps: int  # for a hosted camera: the rate on the wire at which it must send this frame; otherwise 0
+    state: bytes  # for a stage with `state_bytes`: what the last turn that counts has kept
+    missed: int  # frames since that turn which the state knows nothing of
+    state_reset: bool  # the state begins anew with this turn, and is empty
 
     def __init__(self, connection: _Connection, record: _Record):
         super().__init__(record)
@@ -191,18 +222,44 @@ class Turn(_Instance):
             else:
                 self.inputs[_text(name)] = connection.input_at(offset, length)
         self.output = connection.memory[1][record.output_offset:][:record.output_capacity]
-        self._connection, self._number = connection, record.number
+        self.pace_kbps, self.missed = record.pace_kbps, record.missed
+        self.state = connection.copy_at(record.state_offset, record.state_length)
+        self.state_reset = record.keep_capacity > 0 and record.state_since == record.instance
+        self._params = connection.copy_at(record.params_offset, record.params_length) or b"{}"
+        self._connection, self._number, self._record = connection, record.number, record
+        self._kept: int | None = None  # the length of the next state
 
-    def done(self, length: int) -> None:
-        """Ends the turn with the first `length` bytes of `output`."""
-        self._connection.answer(self._number, _MADE, length)
+    @functools.cached_property
+    def params(self) -> Any:
+        """The `params` of this frame's spec, or an empty dict."""
+        return json.loads(self._params)
 
-    def send(self, data: Any) -> None:
+    def keep(self, data: Any) -> None:
+        """Leaves a copy of any buffer as the next turn's state. Call it before the turn ends, also by skip().
+
+        If it does not fit, the turn ends, the sink hears `too_large`, and ValueError is raised."""
+        view, record = memoryview(data), self._record
+        if self._number not in self._connection.owed:
+            raise ValueError("the turn has ended: call keep() before send(), done() or skip()")
+        self._kept = view.nbytes
+        if view.nbytes > record.keep_capacity:
+            self.done(0)
+            raise ValueError(f"a state of {view.nbytes} bytes does not fit: state_bytes is {record.keep_capacity}")
+        _copy(view, self._connection.memory[1][record.keep_offset:])
+
+    def done(self, length: int, taken_us: int | None = None) -> None:
+        """Ends the turn with the first `length` bytes of `output`. A source may say when its frame was taken."""
+        if taken_us is not None and not 0 <= now_us() - taken_us <= _OLDEST_FRAME_US:
+            raise ValueError(f"taken_us is {taken_us}, which is in the future or over half an hour ago: "
+                             f"it must be on the clock of now_us(), which reads {now_us()}")
+        self._connection.answer(self._number, _MADE, length, self._kept, None if taken_us is None else int(taken_us))
+
+    def send(self, data: Any, taken_us: int | None = None) -> None:
         """Ends the turn with a copy of any buffer, such as an array. If it does not fit, the sink hears `too_large`."""
         view = memoryview(data)
-        if 0 < view.nbytes <= len(self.output) and self._number in self._connection.owed:
-            self.output[:view.nbytes] = view.cast("B") if view.c_contiguous else view.tobytes()
-        self.done(view.nbytes)
+        if view.nbytes <= len(self.output) and self._number in self._connection.owed:
+            _copy(view, self.output)
+        self.done(view.nbytes, taken_us)
 
     def fail(self) -> None:
         """Ends the turn with no output. The sink hears `failed`."""
@@ -210,7 +267,7 @@ class Turn(_Instance):
 
     def skip(self) -> None:
         """There is nothing to send this period. No later stage is called, and the sink hears `nothing`: no miss."""
-        self._connection.answer(self._number, _HAD_NOTHING)
+        self._connection.answer(self._number, _HAD_NOTHING, kept=self._kept)
 
 
 class Result(_Instance):
@@ -224,6 +281,7 @@ class Result(_Instance):
     made_by: list[tuple[str, str]]  # the program and the node of each stage that it has passed
     program: str | None  # the last of those, which made the payload or is at fault
     node: str | None
+    state_reset: bool  # a stage's state has begun anew since the last payload that this program got
 
     def __init__(self, connection: _Connection, record: _Record):
         super().__init__(record)
@@ -237,6 +295,8 @@ class Result(_Instance):
         self.stage = record.stage if record.stage >= 0 else None
         self.made_by = [(_text(program), _text(node)) for *_, program, node in connection.origins_of(record)]
         self.program, self.node = self.made_by[-1] if self.made_by else (None, None)
+        self.taken_us = None if self.cause else self.taken_us
+        self.state_reset, self._state_since = False, record.state_since
 
 
 def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result:
@@ -275,6 +335,7 @@ class Program(Generic[_Item]):
         self._retry_at = 0.0
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
+        self._knows_states_until: int | None = None  # a sink has been told of each reset up to this instance
         _programs.add(self)
 
     def __iter__(self) -> Iterator[_Item]:
@@ -314,6 +375,7 @@ class Program(Generic[_Item]):
                             if is_too_slow:
                                 items[0] = _skip_overdue(self._connection, items[0], end)
                             self._back_by_us = now_us() + items[0].period_us
+                            self._tell_of_reset(items[0])
                         return items
                     self.problem = None
             except OSError as error:
@@ -324,6 +386,14 @@ class Program(Generic[_Item]):
                 end = time.monotonic() + 1e6
             elif time.monotonic() >= end:
                 return []
+
+    def _tell_of_reset(self, result: Result) -> None:
+        """A sink may not get the first result of a new state, so it is told with the first payload that it does get."""
+        if self._knows_states_until is None:
+            self._knows_states_until = result.instance - 1
+        if not result.cause:
+            result.state_reset = result._state_since > self._knows_states_until
+            self._knows_states_until = result.instance
 
     def _is_too_slow(self) -> bool:
         """Whether a sink has taken longer than a period again. After a single pause it catches up by itself."""

@@ -81,6 +81,11 @@ add_test(NAME simulation.haste
          COMMAND simulation --haste --runs ${scenes} --threads 4 --reach "gaps held against gap_us"
                  "edits that kept their grants" "moves that healed a chain" "timed changes made")
 set_tests_properties(simulation.haste PROPERTIES PROCESSORS 4)
+add_test(NAME simulation.states
+         COMMAND simulation --states --with attached --runs ${scenes} --threads 4
+                 --reach "results that went on with the state of the last" "turns that were told of missed frames"
+                 "states that began anew for a reason")
+set_tests_properties(simulation.states PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 --threads 4)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice --threads 4)
 set_tests_properties(simulation.bad_links simulation.regions simulation.clocks simulation.attrition
@@ -135,6 +140,9 @@ if(NOT SANITIZE)
   plant_bug(fickle_timed_change ledger/change.cpp "if (change.state == ChangeState::armed) return"
             "if (change.state == ChangeState::armed && !change.at) return" "is aborted without a cause"
             --with timed_change ${quick})
+  plant_bug(forgotten_result carrier/keeper.cpp "kept_ = std::move(next)"
+            "if (kept_.empty() || holding.phase != Phase::installing) kept_ = std::move(next)"
+            "was not told of a new state" --states --with attached drain move ${plain})
   plant_bug(stale_table feed/welcome.cpp "chain.revision <= draft->known" "holding.generation <= draft->known"
             "has an outdated grant" --with move crash pause ${quick})
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${quick})

@@ -34,7 +34,7 @@ bool has_source(const SpecPtr& old, const Source& source) {
 
 bool has_sink(const SpecPtr& old, const Spec& spec, const Sink& sink) {
   return old && old->attached && std::ranges::any_of(sinks_of(*old), [&](const Sink& was) {
-           return was.node == sink.node && bytes_of(*old, was.from) == bytes_of(spec, sink.from);
+           return was.node == sink.node && program_bytes_of(*old, was.from) == program_bytes_of(spec, sink.from);
          });
 }
 

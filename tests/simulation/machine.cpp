@@ -131,7 +131,9 @@ void Machine::call(const Program& program, attachment::Turn turn) {
     } else if (is_source && programs_.was_stopped(program.node, world_.now())) {
       end(at, Cause::nothing, {}, Duration(run_time));
     } else {
-      end(at, Cause::none, programs_.work(program, each), Duration(run_time));
+      attachment::Done made{.tag = each.tag, .run_time = Duration(run_time)};
+      programs_.work(program, each, made);
+      *end(at, made.cause) = made;
     }
   }
 }

@@ -55,6 +55,9 @@ class Machine final : private carrier::Host {
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override;
   void call(const attachment::Program& program, attachment::Turn turn) override;
   void deliver(const attachment::Program& sink, attachment::Result result) override;
+  std::unique_ptr<carrier::Shelf> shelf_for(const attachment::Program& sink) override {
+    return programs_.states.shelf_for(node_, sink);
+  }
 
   [[nodiscard]] std::size_t ready(const attachment::Program& program) const;
   Micros take_lane(Crew& crew, Micros run_time, Micros finish_by);

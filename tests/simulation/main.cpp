@@ -51,6 +51,7 @@ struct Plan {
   Choice choice;
   bool all_pairs = false;
   bool passive = false;
+  bool states = false;
   bool trace = false;
   bool frames = false;
   bool twice = false;
@@ -153,6 +154,7 @@ class Campaign {
       if (!choice) return;
       const std::uint64_t seed = plan_.first + run;
       if (plan_.passive) choice->passive_seed = seed;
+      if (plan_.states) choice->state_seed = seed;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
       world.traces_frames = plan_.frames;
@@ -168,9 +170,10 @@ class Campaign {
       }
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {} {}{}{}{}: {}\n", seed, members,
+      fmt::print("--seed {} --controllers {} {}{}{}{}{}: {}\n", seed, members,
                  kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
-                 as_option("--with", choice->with), as_option("--without", choice->without), violation);
+                 plan_.states ? " --states" : "", as_option("--with", choice->with),
+                 as_option("--without", choice->without), violation);
       std::fflush(stdout);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
@@ -227,6 +230,7 @@ int main(int count, char** arguments) {
     app.add_flag_callback(
         name, [&, kind = hollowmere::simulation::Kind{kind++}] { plan.kind = kind; }, help);
   app.add_flag("--passive", plan.passive, "Give the plant passive switches and hosted devices");
+  app.add_flag("--states", plan.states, "Give stages state, and specs params");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--frames", plan.frames, "Also print each simulated frame that leaves an agent")->needs("--trace");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");

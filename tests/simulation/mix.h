@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -130,6 +131,8 @@ class Mix {
   // What its spec asks for lasts as long as the spec.
   void note(const Chain& chain);
   [[nodiscard]] const Meetings& meetings() const { return meetings_; }
+
+  std::optional<std::uint64_t> state_seed;  // if set, specs get states and params that are drawn from this
 
  private:
   struct Scope {

@@ -3,6 +3,7 @@
 #include "job_pool/mirror.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/state.h"
 #include "model/timers.h"
 #include "simulation/accounting.h"
 
@@ -132,7 +133,7 @@ std::optional<Micros> diverges_from(const Chain& before, const Chain& after) {
   const Candidate* own = before.immediate();
   if (leaves_its_change(before, after) && own->from_us != 0) return own->from_us;
   // The other cameras of a graph switch without it.
-  const bool has_several = !after.spec->other_sources.empty() || !after.committed().spec->other_sources.empty();
+  const bool has_several = senders_of(*after.spec).size() > 1 || senders_of(*after.committed().spec).size() > 1;
   return has_several && switches_from(after) != 0 ? std::optional(switches_from(after)) : std::nullopt;
 }
 

@@ -35,10 +35,17 @@ Mark mark_of(World& world, const Buffer& payload, const attachment::Instance& in
   return mark;
 }
 
+// It follows the mark, in a payload that has room for it.
+States::Past past_of(const Buffer& payload) {
+  States::Past past = 0;
+  if (payload.size() >= sizeof(Mark) + sizeof past) std::memcpy(&past, payload.data() + sizeof(Mark), sizeof past);
+  return past;
+}
+
 std::vector<std::uint64_t> trails_of(const Plant& plant, const Spec& spec, Message message) {
   if (is_from_source(message)) return {extended(0, plant.nodes()[source_of(message)].id)};
   std::vector<std::uint64_t> trails;
-  for (const Message input : inputs_of(spec, stage_of(message))) {
+  for (const Message input : frame_inputs_of(spec, stage_of(message))) {
     for (const std::uint64_t trail : trails_of(plant, spec, input))
       trails.push_back(extended(trail, spec.stages[stage_of(message)].program));
   }
@@ -156,19 +163,24 @@ Programs::State Programs::state_of(const Program& program) const {
   return found == states_.end() ? State{} : found->second;
 }
 
-Buffer Programs::work(const Program& program, const attachment::Turn& turn) {
+void Programs::work(const Program& program, const attachment::Turn& turn, attachment::Done& done) {
+  std::vector<States::Past> pasts;
   const attachment::Instance& instance = turn.instance;
   Mark mark{chain_key(instance.chain), micros(instance.name), extended(0, program.node)};
   if (program.role == Role::stage) {
     mark.trail = extended(mark_of(world_, turn.input, instance).trail, program.name);
     for (const attachment::Origin& origin : turn.origins) {
       if (origin.input.size() > 0) mark_of(world_, origin.input, instance);
+      pasts.push_back(past_of(origin.input));
     }
   }
   makers_.try_emplace(mark.trail, program.role == Role::source ? program.node : program.name);
-  Buffer output(world_.percent(20) ? turn.output_bytes : sizeof mark);
-  std::memcpy(output.data(), &mark, sizeof mark);
-  return output;
+  const States::Past past = states.work(program.name, turn, pasts, done);
+  done.output = Buffer(world_.percent(20) ? turn.output_bytes : sizeof mark + (past == 0 ? 0 : sizeof past));
+  std::memcpy(done.output.data(), &mark, sizeof mark);
+  if (done.output.size() >= sizeof mark + sizeof past)
+    std::memcpy(done.output.data() + sizeof mark, &past, sizeof past);
+  if (on_work) on_work(program, turn, done);
 }
 
 void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Result& result) {
@@ -176,6 +188,8 @@ void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Resu
   const bool is_result = result.cause == attachment::Cause::none;
   world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
                static_cast<int>(result.cause));
+  if (is_result) states.hear(sink, result, past_of(result.payload));
+  if (on_result) on_result(result);
   if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
                                          is_result ? mark_of(world_, result.payload, instance).trail : 0, result.cause,

@@ -8,6 +8,7 @@
 #include "attachment/attachments.h"
 #include "model/spec.h"
 #include "replica/world.h"
+#include "simulation/states.h"
 
 namespace hollowmere::simulation {
 
@@ -57,7 +58,7 @@ class Programs {
     std::vector<Frame> heard;
   };
 
-  explicit Programs(World& world) : world_(world) {}
+  explicit Programs(World& world) : states(world), world_(world) {}
 
   void start_models(const Plant& plant);
   void start_broken_models(const Plant& plant);
@@ -77,8 +78,8 @@ class Programs {
 
   void note_turn(const attachment::Program& program, NodeIndex agent, const attachment::Turn& turn,
                  attachment::Cause end);
-  // The output of a source or a stage.
-  attachment::Buffer work(const attachment::Program& program, const attachment::Turn& turn);
+  // Fills in what a source or a stage has made.
+  void work(const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done);
   void hear(const attachment::Program& sink, NodeIndex agent, const attachment::Result& result);
   // The last model that a result has passed, or else its camera.
   [[nodiscard]] const std::string& maker_of(const Frame& result) const { return makers_.at(result.trail); }
@@ -86,6 +87,9 @@ class Programs {
   // By chain.
   [[nodiscard]] const std::map<std::string, Log>& logs() const { return logs_; }
 
+  States states;
+  std::function<void(const attachment::Program&, const attachment::Turn&, attachment::Done&)> on_work;  // may be empty
+  std::function<void(const attachment::Result&)> on_result;                                             // likewise
   std::function<void(const attachment::Program&)> on_change;
   // From the release. Otherwise sources answer well before it.
   std::optional<Micros> source_answers_after_us;

@@ -19,11 +19,13 @@ constexpr std::string_view kTokenName = "ci";
 }  // namespace
 
 Spec Clients::random_spec(std::string id) {
-  return simulation::random_spec(world_, mix_, cells(), std::move(id), next_serial());
+  Spec spec = simulation::random_spec(world_, mix_, cells(), std::move(id), next_serial());
+  return mix_.state_seed ? with_states(std::move(spec), *mix_.state_seed) : spec;
 }
 
 SpecPtr Clients::edited_spec(const Spec& spec) {
-  return simulation::edited_spec(world_, mix_, cells(), spec, next_serial());
+  const SpecPtr edited = simulation::edited_spec(world_, mix_, cells(), spec, next_serial());
+  return mix_.state_seed ? std::make_shared<const Spec>(with_states(*edited, *mix_.state_seed)) : edited;
 }
 
 // Two ids are hot. The others are mostly recent ones, and so alive.

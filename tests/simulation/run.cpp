@@ -117,6 +117,7 @@ class Run {
   void check_whole_history() {
     controllers_.require_equal_ledgers();
     clients_.require_refusals_stood();
+    agents_.programs.states.require_one_line(record_);
     change_rules_.require_frames_of_specs_in_force();
     breakdowns_.require_each_cycle_counted_once();
     outages_.require_no_lost_cycle();
@@ -301,6 +302,7 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
                      const std::filesystem::path& keep_log_as) {
   const Features features = kind == Kind::mix ? draw_features(world) : features_of(kind);
   Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
+  mix.state_seed = choice.state_seed;
   const Layout layout = plant_for(world, mix, kind);
   Run run(world, mix, members, choice.passive_seed ? with_passive_switches(layout, *choice.passive_seed) : layout);
   run.start();

@@ -30,6 +30,7 @@ struct Choice {
   Features with = 0;
   Features without = 0;
   std::optional<std::uint64_t> passive_seed;  // the plant gets passive switches and hosted devices, drawn from this
+  std::optional<std::uint64_t> state_seed;    // as in Mix
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.

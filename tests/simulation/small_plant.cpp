@@ -150,7 +150,9 @@ SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, st
   spec.priority = static_cast<std::uint8_t>(world.below(10));
   if (world.percent(20)) spec.deadline_us = static_cast<std::int32_t>(world.between(8'000, 80'000));
   if (world.percent(30)) spec.bytes = static_cast<std::int32_t>(world.between(spec.bytes / 2 + 50, 3 * spec.bytes / 2));
-  if (!has_graph_form(spec)) {
+  Spec stateless = spec;
+  for (Stage& stage : stateless.stages) stage.state_bytes = 0;
+  if (!has_graph_form(stateless)) {
     if (mix.percent(Feature::other_camera, 30)) spec.source = camera_of(world.below(cells));
     if (world.percent(5)) spec.sink = plc_of(world.below(cells));
   } else if (world.percent(15)) {

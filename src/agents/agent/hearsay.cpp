@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/graph.h"
+#include "model/state.h"
 #include "protocol/grants.h"
 
 namespace hollowmere::agent {
@@ -21,7 +22,7 @@ bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
     return old.generation != entry.holding.generation &&
            std::ranges::count(sources_of(*old.spec), spec.source, &Source::node) > 0;
   };
-  return entry.holding.is_held && spec.other_sources.empty() && grants.is_source(entry) &&
+  return entry.holding.is_held && senders_of(spec).size() == 1 && grants.is_source(entry) &&
          std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
 }
 

@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "agent_host/keep_awake.h"
+#include "agent_host/state_file.h"
 #include "base/check.h"
 #include "base/log.h"
 #include "model/timers.h"
@@ -68,8 +69,13 @@ struct Mailbox {
 // The thread's own side.
 class Runner final : private carrier::Host {
  public:
-  Runner(const carrier::Settings& settings, Mailbox& mailbox, PayloadSocket& socket, Attachments* programs)
-      : mailbox_(mailbox), socket_(socket), programs_(programs), carrier_(settings, *this) {}
+  Runner(const carrier::Settings& settings, Mailbox& mailbox, PayloadSocket& socket, Attachments* programs,
+         std::filesystem::path folder)
+      : mailbox_(mailbox),
+        socket_(socket),
+        programs_(programs),
+        folder_(std::move(folder)),
+        carrier_(settings, *this) {}
 
   void run() {
     for (Ready ready{.orders = true}; !mailbox_.stopping; ready = wait()) {
@@ -193,10 +199,14 @@ class Runner final : private carrier::Host {
     if (programs_ == nullptr) return unanswered_.taken.push_back({result.tag, attachment::Cause::absent});
     programs_->deliver(sink, std::move(result), host_time(monotonic_now()));
   }
+  std::unique_ptr<carrier::Shelf> shelf_for(const attachment::Program& sink) override {
+    return programs_ == nullptr ? nullptr : open_state_file(folder_, sink);
+  }
 
   Mailbox& mailbox_;
   PayloadSocket& socket_;
-  Attachments* programs_;  // null if none can attach
+  Attachments* programs_;         // null if none can attach
+  std::filesystem::path folder_;  // of the programs' socket
   attachment::Events unanswered_;
   std::deque<carrier::Order> orders_;
   bool has_mail_ = false;
@@ -213,7 +223,10 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   State(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
         const carrier::Settings& settings, const attachment::Settings& programs)
       : socket_(socket), keys_(keys), contact_(std::move(contact)), settings_(settings), watcher_(loop.context()) {
-    if (!programs.socket.empty()) programs_.emplace(programs);
+    if (programs.socket.empty()) return;
+    programs_.emplace(programs);
+    folder_ = std::filesystem::absolute(programs.socket).parent_path();
+    remove_old_state_files(folder_);
   }
 
   void watch_for_programs() {
@@ -286,7 +299,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     pthread_setname_np(pthread_self(), "carrier");
     socket_.open(keys_, contact_);
     log(Level::info, "carrier_started", {{"real_time_priority", ask_for_exact_timers()}});
-    Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr).run();
+    Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr, folder_).run();
   } catch (const std::exception&) {
     const std::lock_guard lock(mailbox_->mutex);
     mailbox_->failure = std::current_exception();
@@ -297,6 +310,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   std::string contact_;
   carrier::Settings settings_;
   std::optional<Attachments> programs_;
+  std::filesystem::path folder_;  // of their socket
   boost::asio::posix::stream_descriptor watcher_;
   // These three until the thread starts.
   carrier::SetClock clock_;

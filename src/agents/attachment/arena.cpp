@@ -21,6 +21,12 @@ constexpr std::size_t kPage = 4096;
 
 Buffer::Buffer(std::size_t size) : data_(std::make_shared_for_overwrite<std::byte[]>(size)), size_(size) {}
 
+Buffer Buffer::copy_of(std::string_view bytes) {
+  Buffer copy(bytes.size());
+  std::ranges::copy(std::as_bytes(std::span(bytes)), copy.data());
+  return copy;
+}
+
 Buffer Buffer::first(std::size_t size) const {
   CHECK(size <= size_);
   return {data_, size};

@@ -64,6 +64,14 @@ struct Turn {
   std::vector<Origin> origins;
   std::uint32_t frames_after = 0;     // so many of the next turns for this program are in the same batch
   Duration booked = Duration::max();  // the slots of a stage's batch
+  Buffer params;                      // its spec's, as JSON with a zero byte after it; empty if that has none
+  std::uint32_t pace_kbps = 0;        // of a hosted camera: the rate on the wire at which it must send this frame
+  std::optional<HostTime> taken;      // when the oldest picture behind its inputs was taken, if a source has said so
+  // The rest is for a stage with state.
+  Buffer state;
+  std::size_t state_bytes = 0;           // the most that it may keep
+  std::optional<PlantTime> state_since;  // the instance whose turn began with no state; it may be this one
+  std::uint32_t missed = 0;              // frames since the turn that left the state
 };
 
 // How a turn ended.
@@ -74,6 +82,8 @@ struct Done {
   std::optional<Duration> run_time;  // from the hand-over to the answer, if one came in time
   bool is_at_work = false;           // it overran in a process, and not while it waited for one
   bool has_died = false;             // it is `absent`, and its process had read the turn
+  std::optional<Buffer> kept;        // the state that it leaves, if that is not the one which it got
+  std::optional<HostTime> taken;     // when a source says that it took its frame
 };
 
 // An answer that came after its turn had ended as `overran`. Only its run time is of use.
@@ -98,6 +108,9 @@ struct Result {
   std::vector<Origin> origins;  // the last made the payload, or is at fault
   std::uint64_t tag = 0;        // the caller's own
   std::string hop;              // on which its frame was dropped, if that is known
+  // These two are only for a payload.
+  std::optional<HostTime> taken;         // as in Turn
+  std::optional<PlantTime> state_since;  // as in Turn; of several stages with state, the latest
 };
 
 // Whether a sink has taken a result by its deadline.

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "format/limits.h"
 
@@ -20,10 +21,12 @@ class Buffer {
   Buffer() = default;
   // In the agent's own memory, and not cleared.
   explicit Buffer(std::size_t size);
+  static Buffer copy_of(std::string_view bytes);
 
   [[nodiscard]] std::byte* data() const { return data_.get(); }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::span<std::byte> bytes() const { return {data(), size_}; }
+  [[nodiscard]] std::string_view text() const { return {reinterpret_cast<const char*>(data()), size_}; }
   [[nodiscard]] Buffer first(std::size_t size) const;
 
  private:

@@ -68,6 +68,29 @@ void Process::name_hop(Loan& loan, const std::string& hop) {
   loan.record.hop_length = hop.size();
 }
 
+std::optional<Process::Loan> Process::prepare(const Turn& turn) {
+  hm_agent_record record = record_of(HM_TURN, turn.instance, turn.finish_by);
+  record.stage = turn.stage;
+  record.pace_kbps = turn.pace_kbps;
+  record.missed = turn.missed;
+  record.taken_us = turn.taken ? micros(*turn.taken) : 0;
+  record.state_since = turn.state_since ? micros(*turn.state_since) : 0;
+  std::optional<Loan> loan = prepare(record, turn.input, turn.origins, turn.output_bytes);
+  if (!loan) return std::nullopt;
+  const std::optional<std::size_t> params_offset = share(turn.params, *loan);
+  const std::optional<std::size_t> state_offset = share(turn.state, *loan);
+  const std::optional<Buffer> kept = turn.state_bytes > 0 ? outputs_->allocate(turn.state_bytes, reach_) : Buffer();
+  if (!params_offset || !state_offset || !kept) return std::nullopt;
+  loan->kept = *kept;
+  loan->record.params_offset = *params_offset;
+  loan->record.params_length = turn.params.size() > 0 ? turn.params.size() - 1 : 0;
+  loan->record.state_offset = *state_offset;
+  loan->record.state_length = turn.state.size();
+  loan->record.keep_offset = outputs_->offset_of(*kept, reach_).value_or(0);
+  loan->record.keep_capacity = kept->size();
+  return loan;
+}
+
 bool Process::lend(Loan loan) {
   loan.record.number = ++sent_;
   if (!send_record(socket_, loan.record, takes_details_)) return false;

@@ -20,6 +20,7 @@ class Process {
     hm_agent_record record;
     std::vector<Buffer> inputs;
     Buffer output;
+    Buffer kept;  // the room for a stage's next state
     std::uint64_t tag = 0;
     HostTime began;
     bool is_over = false;            // the caller has been told how it ended
@@ -45,6 +46,8 @@ class Process {
                               std::size_t output_bytes);
   // Adds that text to a result. Without room for it, the result goes without.
   void name_hop(Loan& loan, const std::string& hop);
+  // The same for a turn, with its params and its state.
+  std::optional<Loan> prepare(const Turn& turn);
   // False if the process has gone.
   bool lend(Loan loan);
   Loan take_back(std::uint64_t number);

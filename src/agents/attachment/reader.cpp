@@ -67,6 +67,8 @@ void Reader::hand_out(HostTime now) {
     record.cause = static_cast<std::uint32_t>(result.cause);
     record.stage = result.stage ? *result.stage : -1;
     record.skipped = skipped;
+    record.taken_us = result.taken ? micros(*result.taken) : 0;
+    record.state_since = result.state_since ? micros(*result.state_since) : 0;
     if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 0)) {
       if (!result.hop.empty()) process.name_hop(*loan, result.hop);
       loan->tag = result.tag;

@@ -24,8 +24,8 @@ constexpr std::size_t kWideReach = 2 * kLargestFrame * HM_MOST_FRAMES;
 
 template <typename Record>
 Record copy_of(std::string_view bytes) {
-  Record record;
-  std::memcpy(&record, bytes.data(), sizeof record);
+  Record record{};
+  std::memcpy(&record, bytes.data(), bytes.size());
   return record;
 }
 
@@ -62,9 +62,13 @@ Attach read_attach(const hm_attach_record& record) {
           within_file_size_limit(is_wide ? kWideReach : std::size_t{HM_MEMORY_BYTES})};
 }
 
-Answer read_answer(const hm_answer_record& record) {
+Answer read_answer(const hm_long_answer_record& whole) {
+  const hm_answer_record& record = whole.answer;
   const hm_outcome outcome = record.outcome > HM_TOOK_LATE ? HM_GAVE_UP : static_cast<hm_outcome>(record.outcome);
-  return {record.number, outcome, record.length};
+  Answer answer{record.number, outcome, record.length};
+  if (whole.has_kept != 0) answer.kept_length = whole.kept_length;
+  if (whole.has_taken != 0) answer.taken = host_time(whole.taken_us);
+  return answer;
 }
 
 }  // namespace
@@ -73,10 +77,10 @@ Request read_request(std::string_view bytes) {
   if (bytes.size() == sizeof(hm_attach_record)) {
     const auto record = copy_of<hm_attach_record>(bytes);
     if (record.kind == HM_ATTACH) return read_attach(record);
-  } else if (bytes.size() == sizeof(hm_answer_record)) {
-    const auto record = copy_of<hm_answer_record>(bytes);
-    if (record.kind == HM_READY) return Ready{};
-    if (record.kind == HM_DONE) return read_answer(record);
+  } else if (bytes.size() == sizeof(hm_answer_record) || bytes.size() == sizeof(hm_long_answer_record)) {
+    const auto record = copy_of<hm_long_answer_record>(bytes);
+    if (record.answer.kind == HM_READY) return Ready{};
+    if (record.answer.kind == HM_DONE) return read_answer(record);
   }
   throw InputError("it sent something that is no record");
 }

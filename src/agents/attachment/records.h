@@ -24,6 +24,8 @@ struct Answer {
   std::uint64_t number = 0;
   hm_outcome outcome = HM_MADE;
   std::uint64_t length = 0;
+  std::optional<std::uint64_t> kept_length;
+  std::optional<HostTime> taken;
 };
 
 using Request = std::variant<Attach, Ready, Answer>;

@@ -9,10 +9,12 @@ namespace {
 
 constexpr std::size_t kMostRemembered = 4'096;
 
-Cause cause_of(const Answer& answer, std::size_t room) {
+Cause cause_of(const Answer& answer, const Process::Loan& loan) {
+  const bool is_good = answer.outcome == HM_MADE || answer.outcome == HM_HAD_NOTHING;
+  if (is_good && answer.kept_length > loan.kept.size()) return Cause::too_large;
   if (answer.outcome == HM_HAD_NOTHING) return Cause::nothing;
   if (answer.outcome != HM_MADE) return Cause::failed;
-  return answer.length > room ? Cause::too_large : Cause::none;
+  return answer.length > loan.output.size() ? Cause::too_large : Cause::none;
 }
 
 HostTime expiry_of(const Process::Loan& loan) {
@@ -43,13 +45,15 @@ void Workers::call(Turn turn, HostTime now) {
 void Workers::on_answer(int socket, const Answer& answer, HostTime now) {
   Process& process = processes_.at(socket);
   const Process::Loan loan = process.take_back(answer.number);
-  const Cause cause = loan.is_over ? Cause::overran : cause_of(answer, loan.output.size());
+  const Cause cause = loan.is_over ? Cause::overran : cause_of(answer, loan);
   process.failures = cause == Cause::none || cause == Cause::nothing ? 0 : process.failures + 1;
   if (loan.is_over) {
     events_.overruns.push_back({loan.tag, now - loan.began});
   } else {
     const Buffer output = cause == Cause::none ? process.output_of(loan, answer.length) : Buffer();
-    events_.done.push_back({loan.tag, cause, output, now - loan.began});
+    Done& done = events_.done.emplace_back(Done{loan.tag, cause, output, now - loan.began});
+    if (process.failures == 0 && answer.kept_length) done.kept = loan.kept.first(*answer.kept_length);
+    done.taken = answer.taken;
   }
   if (run_times_.size() >= kMostRemembered) run_times_.clear();
   auto& run_times = run_times_[{loan.record.text, loan.record.stage}];
@@ -110,9 +114,7 @@ void Workers::lend(Process& process, Batch batch, HostTime now) {
   std::vector<Process::Loan> loans;
   Batch rest;
   for (Turn& turn : batch) {
-    hm_agent_record record = record_of(HM_TURN, turn.instance, turn.finish_by);
-    record.stage = turn.stage;
-    if (std::optional<Process::Loan> loan = process.prepare(record, turn.input, turn.origins, turn.output_bytes)) {
+    if (std::optional<Process::Loan> loan = process.prepare(turn)) {
       loan->tag = turn.tag;
       loan->began = now;
       loans.push_back(std::move(*loan));

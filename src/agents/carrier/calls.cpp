@@ -48,7 +48,7 @@ std::string maker_of(const Flow& flow, hollowmere::Message message) {
 std::vector<attachment::Origin> origins_of(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
   const Spec& spec = *flow.holding.spec;
   std::vector<attachment::Origin> origins;
-  for (const hollowmere::Message wanted : inputs_of(spec, stage)) {
+  for (const hollowmere::Message wanted : frame_inputs_of(spec, stage)) {
     attachment::Origin& origin = origins.emplace_back();
     origin.name = origin.node = maker_of(flow, wanted);
     if (!is_from_source(wanted)) {
@@ -103,7 +103,7 @@ std::size_t index_of_source(const Spec& spec, hollowmere::Message message) {
 JoinInputs join_inputs_of(const Flow& flow, std::size_t stage, std::span<const Message> inputs) {
   const Spec& spec = *flow.holding.spec;
   JoinInputs all;
-  for (const hollowmere::Message wanted : inputs_of(spec, stage)) {
+  for (const hollowmere::Message wanted : frame_inputs_of(spec, stage)) {
     if (std::ranges::count(flow.places, wanted, &Flow::Place::message) == 0) continue;
     const std::size_t index =
         is_from_source(wanted) ? index_of_source(spec, wanted) : spec.other_sources.size() + 1 + stage_of(wanted);
@@ -132,9 +132,32 @@ Observation subject_at(const Flow& flow, std::size_t place) {
   return {flow.grant().chain, flow.holding.generation, flow.path[place], check};
 }
 
+// Of the oldest picture that has a part in the inputs.
+std::optional<std::int32_t> oldest_exposure(std::span<const Message> inputs) {
+  std::optional<std::int32_t> oldest;
+  for (const Message& input : inputs) {
+    const std::optional<std::int32_t> own = input.cause() == Cause::none ? input.label.exposure_us : std::nullopt;
+    if (own && (!oldest || *own < *oldest)) oldest = own;
+  }
+  return oldest;
+}
+
+// As Label::exposure_us. A program may say anything, so the time is brought within what the label holds.
+std::int32_t exposure_from(HostTime taken, HostTime release) {
+  const Micros taken_us = std::clamp(micros(taken), micros(release) + INT32_MIN, micros(release) + INT32_MAX);
+  return static_cast<std::int32_t>(taken_us - micros(release));
+}
+
+// 0 unless the source at that place is a hosted camera.
+std::uint32_t pace_kbps_of(const Flow& flow, std::size_t place, Micros slot_us) {
+  const auto& next = flow.places[place].next;
+  if (next.empty() || !is_stretch(flow.legs[next.front()])) return 0;
+  return static_cast<std::uint32_t>(std::int64_t{flow.grant().hops[next.front()].runs.front().amount} * 8'000 /
+                                    slot_us);
+}
+
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
-void explain_lack(const Flow& flow, Message& message, std::span<const Message> inputs) {
-  const std::size_t carried = flow.legs[message.label.frame.hop].inputs;
+void explain_lack(Message& message, std::span<const Message> inputs, std::size_t carried) {
   const auto has_failed = [](const Message& input) {
     return !input.is_alive() && (input.cause() != Cause::absent || input.culprit() != 0);
   };
@@ -159,7 +182,7 @@ void Calls::call_source(const Flow& flow, Message message, Micros finish_us, con
   const Micros release_us = message.label.taken_us = message.label.frame.release_us;
   const attachment::Program source{attachment::Role::source, flow.places[message.label.frame.hop].node->spec.id,
                                    flow.holding.spec->id};
-  call(flow, source, message, {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
+  call(flow, source, message, {}, {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
 }
 
 void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
@@ -183,20 +206,30 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
   }
   const std::size_t stage = stage_of(flow.places[hop + 1].message);
-  if (inputs_of(*flow.holding.spec, stage).size() > 1) message.label.inputs = join_inputs_of(flow, stage, inputs);
-  if (inputs.size() > 1 && keep_one_instance(message, inputs) < flow.legs[hop].needed)
+  // From here on only the frames count as inputs. The message may stand for the state's return, if that came last.
+  TurnStates states(flow, stage, inputs);
+  const std::size_t returns = flow.holding.spec->stages[stage].state_bytes > 0 ? 1 : 0;
+  if (returns > 0 && !inputs.empty()) {
+    const protocol::Frame frame = message.label.frame;
+    (message = inputs.front()).label.frame = frame;
+  }
+  if (frame_inputs_of(*flow.holding.spec, stage).size() > 1) message.label.inputs = join_inputs_of(flow, stage, inputs);
+  if (inputs.size() > 1 && keep_one_instance(message, inputs) + returns < flow.legs[hop].needed)
     return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::no_grant);
   std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
   const std::size_t usable = std::ranges::count(origins, Cause::none, &attachment::Origin::cause);
-  if (usable < inputs_needed(*flow.holding.spec, stage)) {
-    explain_lack(flow, message, inputs);
+  if (usable + returns < inputs_needed(*flow.holding.spec, stage)) {
+    explain_lack(message, inputs, flow.legs[hop].inputs - returns);
+    if (message.is_alive()) message.payload = states.end({}, std::nullopt);
     report_.turns.push_back({stage_on(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us,
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
+  if (!states.is_whole()) return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::lost);
+  message.label.exposure_us = oldest_exposure(inputs);
   if (origins.size() > 1) message.lineage = lineage_of(flow, stage, inputs);
   message.payload = std::ranges::find(origins, Cause::none, &attachment::Origin::cause)->input;
-  call(flow, stage_on(flow, hop), message, std::move(origins), window, now);
+  call(flow, stage_on(flow, hop), message, std::move(origins), std::move(states), window, now);
 }
 
 void Calls::inherit(const Flow& flow, const Moment& now) {
@@ -221,7 +254,7 @@ bool Calls::has_rival(const Key& key, Micros release_us, const Window& window) c
 }
 
 void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
-                 std::vector<attachment::Origin> origins, const Window& window, const Moment& now) {
+                 std::vector<attachment::Origin> origins, TurnStates states, const Window& window, const Moment& now) {
   const Spec& spec = *flow.holding.spec;
   const protocol::Frame& frame = message.label.frame;
   const bool is_source = program.role == attachment::Role::source;
@@ -264,7 +297,9 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .behind = stages_behind(spec, flow.places[place].message),
                      .lineage = message.lineage,
                      .subject = subject_at(flow, place),
-                     .waiting = {message.label}};
+                     .waiting = {message.label},
+                     .exposure_us = message.label.exposure_us,
+                     .states = std::move(states)};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
@@ -278,9 +313,13 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                         .stage = key.stage,
                         .finish_by = on_host(window.finish_us, now),
                         .input = message.payload,
-                        .output_bytes = most_bytes(flow, place),
-                        .origins = std::move(origins)};
+                        .output_bytes = static_cast<std::size_t>(program_bytes_of(spec, flow.places[place].message)),
+                        .origins = std::move(origins),
+                        .pace_kbps = is_source ? pace_kbps_of(flow, place, timing_.slot_us) : 0,
+                        .taken = exposure_of(message.label, now)};
+  if (!spec.params.empty()) turn.params = attachment::Buffer::copy_of({spec.params.c_str(), spec.params.size() + 1});
   if (stage == 0) return host_.call(program, std::move(turn));
+  calls_.at(tags_).states.begin(flow, place, turn);
   lanes_[key.node].set_count(flow.places[place].node->spec.lanes);
   Seating seating{program, window.start_us, window.due_us};
   if (const Seat* seat = flow.legs[frame.hop].seat) seating.lengths.assign(seat->lengths.begin(), seat->lengths.end());
@@ -392,7 +431,8 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
     slow.until_us = now.plant + kAwaitOverrun + call.key.period_us;
   }
   if (call.batch && --call.batch->open == 0) lanes_[call.key.node].leave(call.batch->first_tag);
-  if (call.fate == Fate::on_time) call.output = std::move(done.output);
+  if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept);
+  if (call.key.stage == 0 && done.taken) call.exposure_us = exposure_from(*done.taken, on_host(call.taken_us, now));
   call.is_nothing = done.cause == Cause::nothing;
   observe(call, done);
   if (call.fate >= Fate::absent) {
@@ -451,7 +491,7 @@ void Calls::answer(const Call& call, const Label& asked) {
   const Content content = is_source && (call.is_nothing || call.fate != Fate::on_time) ? Content::no_frame
                           : call.is_nothing                                            ? Content::stage_skip
                                                                                        : Content::frame;
-  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs};
+  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs, call.exposure_us};
   answered_.push_back({{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
 }
 

@@ -15,6 +15,7 @@
 #include "carrier/message.h"
 #include "carrier/orders.h"
 #include "carrier/quarantine.h"
+#include "carrier/turn_states.h"
 
 namespace hollowmere::carrier {
 
@@ -30,7 +31,7 @@ class Calls {
     Micros for_all_us = kNever;  // a later answer misses some branch of a graph
   };
 
-  Calls(Host& host, Report& report) : host_(host), report_(report) {}
+  Calls(Host& host, const Timing& timing, Report& report) : host_(host), timing_(timing), report_(report) {}
 
   // The process before this one may have given the flow's sources their turns, up to a period ahead.
   void inherit(const Flow& flow, const Moment& now);
@@ -138,6 +139,8 @@ class Calls {
     std::optional<Fate> fate;
     bool is_nothing = false;
     attachment::Buffer output;
+    std::optional<std::int32_t> exposure_us;  // as in Label
+    TurnStates states;
 
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
@@ -146,7 +149,7 @@ class Calls {
   };
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
-            std::vector<attachment::Origin> origins, const Window& window, const Moment& now);
+            std::vector<attachment::Origin> origins, TurnStates states, const Window& window, const Moment& now);
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   void observe(const Call& call, const attachment::Done& done);
   void queue(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
@@ -157,6 +160,7 @@ class Calls {
   void note_run_time(const Call& call, Duration run_time);
 
   Host& host_;
+  const Timing& timing_;
   Report& report_;
   std::uint64_t tags_ = 0;
   absl::btree_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time

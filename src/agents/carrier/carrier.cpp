@@ -254,12 +254,24 @@ void Carrier::run(CallSource task) {
   if (is_due) flow->take_release();
   schedule_source(*flow);
   for (const protocol::PlaceIndex place : flow->sources) {
+    if (!is_due || !is_state_return(*flow, place)) continue;
+    const Micros at_us = task.release_us + delay_of(*flow->holding.spec, flow->places[place].message);
+    schedule(at_us, ReturnStates{{.grant = task.grant, .hop = place, .release_us = task.release_us}, at_us});
+  }
+  for (const protocol::PlaceIndex place : flow->sources) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
-    if (!is_due || flow_at_place(frame) == nullptr) continue;
+    if (!is_due || flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
     if (leaves_turn(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     const Micros finish_us = last_chance(*flow, frame, place_of_program(*flow, place), slot_us());
     calls_.call_source(*flow, {{frame}}, std::max(task.release_us, finish_us), now_);
   }
+}
+
+void Carrier::run(ReturnStates task) {
+  const Flow* flow = flow_at_place(task.frame);
+  if (flow == nullptr) return;
+  if (auto states = outlets_.states_to_return(*flow, task.frame.hop))
+    run(Arrive{{{task.frame, task.frame.release_us}, std::move(*states)}, task.at_us});
 }
 
 void Carrier::on_programs(attachment::Events events, Micros now) {
@@ -325,6 +337,8 @@ void Carrier::run(Arrive task) {
   if (flow == nullptr) return;
   // If this host is late with a message that came in time, the lateness counts on the next hop.
   forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
+  // A state that waits for a frame does not show that one was sent.
+  if (is_state_return(*flow, label.frame.hop)) return;
   for (const std::uint32_t hop : flow->places[label.frame.hop].next) {
     const Frame frame = dataplane::on_hop(label.frame, hop);
     if (flow->legs[hop].inputs > 1 && forwarder_.joins().waits(frame))
@@ -406,22 +420,22 @@ void Carrier::run(Depart task) {
 }
 
 void Carrier::share_crossing(const Flow& flow, Depart& task, bool has_own_slots) {
-  // A skip has no bytes to save.
-  if (task.message.is_nothing()) return;
+  // A skip has no bytes to save, unless it holds states.
+  if (task.message.is_nothing() && task.message.payload.size() == 0) return;
   const Frame& frame = task.held.frame;
   const hollowmere::Message message = flow.places[frame.hop + 1].message;
   const auto has_same_bytes = [&](const Crossing& earlier) {
     const Flow* other = earlier.frame.release_us == frame.release_us ? flow_at_hop(earlier.frame) : nullptr;
     return other != nullptr && other->siblings == flow.siblings && earlier.size == task.message.payload.size() &&
-           earlier.taken_us == task.message.label.taken_us &&
+           earlier.taken_us == task.message.label.taken_us && earlier.content == task.message.label.content &&
            other->legs[earlier.frame.hop].port == flow.legs[frame.hop].port &&
            other->places[earlier.frame.hop + 1].message == message &&
            (is_from_source(message) || other->holding.generation == flow.holding.generation);
   };
   const auto earlier = has_own_slots ? crossings_.end() : std::ranges::find_if(crossings_, has_same_bytes);
   if (earlier == crossings_.end())
-    return crossings_.push_back(
-        {deadline_of(flow, task.message.label), frame, task.message.payload.size(), task.message.label.taken_us});
+    return crossings_.push_back({deadline_of(flow, task.message.label), frame, task.message.payload.size(),
+                                 task.message.label.taken_us, task.message.label.content});
   task.head.same_as = earlier->frame.grant;
   task.head.same_hop = earlier->frame.hop + 1;
 }

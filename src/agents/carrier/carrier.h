@@ -65,6 +65,11 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     GrantId grant = 0;
     Micros release_us = 0;
   };
+  // The keeper at the frame's place sends the states back to their stages.
+  struct ReturnStates {
+    protocol::Frame frame;
+    Micros at_us = 0;
+  };
   struct Arrive {
     Message message;
     Micros at_us = 0;
@@ -83,7 +88,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   struct GiveUp {
     Label label;
   };
-  using Task = std::variant<CallSource, Arrive, Depart, GiveUp, protocol::Vacated>;
+  using Task = std::variant<CallSource, ReturnStates, Arrive, Depart, GiveUp, protocol::Vacated>;
 
   // The class in which passive switches queue a parcel. What is not paced goes with the keep-alives.
   enum class Class : std::uint8_t { ordinary, keep_alives, reserved };
@@ -99,6 +104,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     protocol::Frame frame;
     std::size_t size = 0;
     Micros taken_us = 0;
+    Content content = Content::frame;
   };
 
   void set_time(Micros now) { now_ = {now, now + clock_.offset_us}; }
@@ -121,6 +127,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void schedule(Micros at_us, Task task);
   void schedule_source(Flow& flow);
   void run(CallSource task);
+  void run(ReturnStates task);
   void run(Arrive task);
   void run(Depart task);
   void run(GiveUp task);
@@ -176,7 +183,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
                                            report_.counters.messages_switched};
   DropNotes drop_notes_{report_, fabric_.timing()};
   Inbox inbox_{host_};
-  Calls calls_{host_, report_};
+  Calls calls_{host_, fabric_.timing(), report_};
   Outlets outlets_{host_, fabric_, report_};
   Pacers pacers_{host_};
   Shedder shedder_{report_};

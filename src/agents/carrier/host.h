@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,6 +10,15 @@
 #include "net/datagram_route.h"
 
 namespace hollowmere::carrier {
+
+// Holds some bytes for the agent's next process. If the process dies in a write, it holds the old ones or the new.
+class Shelf {
+ public:
+  virtual ~Shelf() = default;
+  // Empty if nothing has been written.
+  [[nodiscard]] virtual std::string read() const = 0;
+  virtual void write(std::string_view bytes) = 0;
+};
 
 // What the carrier needs of the world. No call waits, or calls back.
 class Host {
@@ -26,6 +36,9 @@ class Host {
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
   virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
+
+  // For the states that the agent keeps for this sink. Null if the host has no place that outlasts the process.
+  virtual std::unique_ptr<Shelf> shelf_for(const attachment::Program& /*sink*/) { return nullptr; }
 
  protected:
   ~Host() = default;

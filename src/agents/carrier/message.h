@@ -11,6 +11,7 @@
 #include "dataplane/flows.h"
 #include "model/frames.h"
 #include "model/graph.h"
+#include "model/state.h"
 
 namespace hollowmere::carrier {
 
@@ -44,6 +45,8 @@ struct Label {
   std::uint8_t culprit = 0;  // if its fate is a program's fault: 0 for the source, 1 for the first stage
   Content content = Content::frame;
   JoinInputs inputs;
+  // When its picture was taken, counted from `taken_us`, if its source has said so. After a join, that of the oldest.
+  std::optional<std::int32_t> exposure_us;
   PACKED_FIELDS;
 };
 
@@ -110,11 +113,20 @@ inline constexpr Micros kMostInjected = 10 * kSecond;
 
 inline HostTime on_host(Micros plant_us, const Moment& now) { return host_time(plant_us - now.plant + now.local); }
 
+inline std::optional<HostTime> exposure_of(const Label& label, const Moment& now) {
+  return label.exposure_us ? std::optional(on_host(label.taken_us + *label.exposure_us, now)) : std::nullopt;
+}
+
 inline Micros deadline_of(const Flow& flow, const Label& label) { return label.frame.release_us + flow.deadline_us; }
 
 // The most that a message may hold at that place.
 inline std::size_t most_bytes(const Flow& flow, std::size_t place) {
   return bytes_of(*flow.holding.spec, flow.places[place].message);
+}
+
+// Whether the message at that place is the one in which a keeper sends states back (model/state.h).
+inline bool is_state_return(const Flow& flow, std::size_t place) {
+  return is_state_return(*flow.holding.spec, flow.places[place].message);
 }
 
 // The stage that makes it, and all that lead to that.

@@ -132,6 +132,9 @@ void Outlets::install(const Flow& flow, const Moment& now) {
   for (const auto& [sink, way] : ways_of(flow)) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
     outlet.forecast.install(flow.holding, way, now.plant);
+    if (!outlet.keeper && is_state_return(*flow.holding.spec, sent_by(sink)))
+      outlet.keeper.emplace(
+          host_.shelf_for({attachment::Role::sink, fabric_.node(sink)->spec.id, flow.holding.spec->id}));
     wake(outlet, now.plant);
   }
 }
@@ -205,6 +208,11 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (message.is_alive() &&
       (found == outlets_.end() || (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.is_ending())))
     message.drop(Fate::no_grant);
+  // A copy whose turns began with other states must not take the place of one that can be told.
+  StageStates states = take_states(flow, message);
+  const Keeper* keeper = found != outlets_.end() && found->second.keeper ? &*found->second.keeper : nullptr;
+  if (keeper != nullptr && !keeper->continues(flow.holding, states) && !keeper->repeats(states))
+    message.drop(Fate::lost);
   if (!message.is_alive()) DropNotes(report_, fabric_.timing()).note_arrived(flow, message, now.plant, now);
   // The sink has heard by now that it is lost, and no declared jitter explains that.
   if (found != outlets_.end() && label.frame.fate == Fate::jitter && !frame.follows(found->second.last))
@@ -238,6 +246,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   Word word{frame, message, origins_of(flow, message)};
   if (!is_alive) word.hop = hop_text(flow, message);
   if (is_stale) word.receipt->fate = Fate::no_grant;
+  if (keeper != nullptr) std::tie(word.holding, word.states) = std::pair(flow.holding, std::move(states));
   word.used = stages_passed(flow, message);
   if (message.cause() == Cause::none) (word.subject = arrival_of(flow, label))->check.kind = Check::sink;
   if (message.is_alive() && label.content != Content::no_frame) word.held_until_us = held_until(outlet, word, now);
@@ -279,6 +288,12 @@ Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) 
   }
   const Micros name_us = word.frame.name_us;
   return outlet.waiting.emplace(name_us, std::move(word)).first->second.receipt;
+}
+
+std::optional<attachment::Buffer> Outlets::states_to_return(const Flow& flow, std::size_t place) const {
+  const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
+  if (found == outlets_.end() || !found->second.keeper) return std::nullopt;
+  return found->second.keeper->to_return(flow.holding, flow.places[place].message);
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
@@ -367,11 +382,21 @@ void Outlets::wake(Outlet& outlet, Micros at_us) {
   if (at_us != kNever) timers_.emplace(at_us, *outlet.key);
 }
 
+// Makes the live word's states the kept ones, or else drops it. After its deadline the next turn has the older ones.
+void Outlets::pass_keeper(Keeper& keeper, Word& word, const Moment& now) {
+  const bool is_late = !word.states.empty() && now.plant > word.frame.deadline_us;
+  if (!is_late && keeper.continues(*word.holding, word.states)) return keeper.keep(*word.holding, word.states);
+  word.receipt->fate = is_late ? Fate::host_lag : Fate::lost;
+  word.message.drop(*word.receipt->fate);
+  word.origins.clear();
+}
+
 void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const auto& [chain, sink] = *outlet.key;
   const Forecast::Frame& frame = word.frame;
   const dataplane::SimulatedNode* node = fabric_.node(sink);
   const bool is_told = node != nullptr && !node->silent && is_news(outlet, word, now);
+  if (is_told && word.holding && word.message.is_alive()) pass_keeper(*outlet.keeper, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
   if (!is_told || !word.message.is_alive()) word.receipt->fate = word.receipt->fate.value_or(Fate::host_lag);
@@ -382,6 +407,10 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     word.receipt->subject = word.subject;
     outlet.serving = frame.generation;
   }
+  const bool has_payload = word.message.cause() == Cause::none;
+  std::optional<PlantTime> state_since;
+  if (has_payload && !word.states.empty())
+    state_since = plant_time(std::ranges::max_element(word.states, {}, &StageState::since_us)->since_us);
   host_.deliver({attachment::Role::sink, node->spec.id, chain},
                 {.instance = {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)},
                  .deadline = on_host(frame.deadline_us, now),
@@ -390,7 +419,9 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                  .payload = std::move(word.message.payload),
                  .origins = std::move(word.origins),
                  .tag = tags_,
-                 .hop = std::move(word.hop)});
+                 .hop = std::move(word.hop),
+                 .taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt,
+                 .state_since = state_since});
 }
 
 void Outlets::poll(const Moment& now) {

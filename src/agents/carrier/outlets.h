@@ -12,6 +12,7 @@
 #include "carrier/brought_inputs.h"
 #include "carrier/forecast.h"
 #include "carrier/host.h"
+#include "carrier/keeper.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
 
@@ -33,6 +34,9 @@ class Outlets {
   void end(const protocol::EndDuty& end, const Moment& now);
   // Reports what this copy counts as: at once if it is bad news, and otherwise when the sink has taken it or missed it.
   void arrive(const Flow& flow, Message message, const Moment& now);
+  // The payload of the message in which the keeper at that place of the flow sends its states back. None if its sink
+  // is not served here.
+  [[nodiscard]] std::optional<attachment::Buffer> states_to_return(const Flow& flow, std::size_t place) const;
   void on_taken(const attachment::Taken& taken);
 
   void poll(const Moment& now);
@@ -61,6 +65,9 @@ class Outlets {
     StageSet used = 0;                   // those that have had a part in a result
     std::optional<Observation> subject;  // as in its receipt
     std::string hop;                     // on which it was dropped
+    // These two only if the sink has a keeper.
+    std::optional<protocol::HoldingView> holding;
+    StageStates states;
   };
 
   // The last message of a grant that has brought a result.
@@ -80,6 +87,7 @@ class Outlets {
     absl::btree_map<Micros, ReceiptPtr> receipts;  // of the words for which a good copy can still come
     absl::btree_map<GrantId, Giver> givers;
     BroughtInputs brought;
+    std::optional<Keeper> keeper;  // once a spec has had a stage with state for this sink
     Micros timer_us = kNever;
   };
 
@@ -100,6 +108,7 @@ class Outlets {
   static Next next_word(const Outlet& outlet, Micros from_us);
   void advance(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
+  static void pass_keeper(Keeper& keeper, Word& word, const Moment& now);
   void tell(Outlet& outlet, Word word, const Moment& now);
   void count(Receipt& receipt);
 

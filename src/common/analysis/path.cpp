@@ -7,6 +7,7 @@
 #include "model/graph.h"
 #include "model/seats.h"
 #include "model/segment.h"
+#include "model/state.h"
 #include "model/walk.h"
 #include "model/ways.h"
 
@@ -59,6 +60,7 @@ class Follower {
       if (std::ranges::any_of(hop.after(), [&](HopIndex before) { return before >= hop.index; }))
         return "a hop follows one that is not before it";
       if (Fault fault = runs_fault(plant_, *hop.hop, release)) return fault;
+      if (leaves_too_soon(hop)) return "a state is sent back before the deadline of the frame before";
       if (Fault fault = hop.is_job() ? compute(hop) : send(hop)) return fault;
       if (!plant_.has_segments() && !hop.hop->is_paced()) continue;
       if (Fault fault = pacing_fault(hop)) return fault;
@@ -75,6 +77,11 @@ class Follower {
  private:
   [[nodiscard]] const Node& node_after(HopIndex hop) const { return plant_.nodes()[plant_.to(hops_[hop].resource)]; }
   [[nodiscard]] bool is_without(NodeIndex node) const { return std::ranges::count(grant_.without, node) > 0; }
+  [[nodiscard]] bool leaves_too_soon(const WalkedHop& hop) const {
+    return hop.after().empty() && !hop.runs().empty() &&
+           Micros{hop.runs().front().first} * plant_.timing().slot_us <
+               Micros{grant_.release_us} + delay_of(spec_, hop.message);
+  }
 
   [[nodiscard, gnu::always_inline]] Fault send(const WalkedHop& hop) const {
     const std::span<const HopIndex> after = hop.after();

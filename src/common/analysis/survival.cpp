@@ -8,6 +8,7 @@
 #include "analysis/proof.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/state.h"
 #include "model/trees.h"
 
 namespace hollowmere::analysis {
@@ -64,7 +65,7 @@ bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part, std::s
     places[message] = reached_from(plant, senders, part);
     if (!is_from_source(message)) places[message].merge(senders);
   };
-  for (const Source& source : sources_of(spec)) {
+  for (const Source& source : senders_of(spec)) {
     const NodeIndex sender = host_of(stretches, source.node, true);
     spread(sent_by(source.node), {sender});
     if (sender != source.node) places[sent_by(source.node)].insert(sender);

@@ -84,7 +84,7 @@ class Connector {
   std::string cycle_through(Message input, Message stage, absl::flat_hash_set<Message>& seen) const {
     if (input == stage) return name_of(stage);
     if (is_from_source(input) || !seen.insert(input).second) return {};
-    for (const Message earlier : inputs_of(spec_, stage_of(input))) {
+    for (const Message earlier : frame_inputs_of(spec_, stage_of(input))) {
       if (const std::string way = cycle_through(earlier, stage, seen); !way.empty())
         return way + " feeds " + name_of(input);
     }
@@ -92,7 +92,7 @@ class Connector {
   }
 
   void check_inputs(std::size_t index, const Fields& fields) const {
-    const Messages inputs = inputs_of(spec_, index);
+    const Messages inputs = frame_inputs_of(spec_, index);
     absl::flat_hash_set<Message> seen;
     for (const Message input : inputs) {
       if (const std::string way = cycle_through(input, made_by(index), seen); !way.empty())
@@ -123,7 +123,7 @@ class Connector {
     for (const Sink& sink : sinks_of(spec_)) taken.insert(sink.from);
     for (std::size_t index = spec_.stages.size(); index-- > 0;) {
       if (!taken.contains(made_by(index))) fail_item("stages", index, name_of(made_by(index)) + " leads to no sink");
-      for (const Message input : inputs_of(spec_, index)) taken.insert(input);
+      for (const Message input : frame_inputs_of(spec_, index)) taken.insert(input);
     }
     const Sources sources = sources_of(spec_);
     for (std::size_t index = 0; index < sources.size(); ++index) {
@@ -138,7 +138,7 @@ class Connector {
     const auto paths_to = [&](Message message) { return is_from_source(message) ? 1 : by_stage[stage_of(message)]; };
     for (std::size_t index = 0; index < spec_.stages.size(); ++index) {
       std::uint64_t paths = 0;
-      for (const Message input : inputs_of(spec_, index)) paths += paths_to(input);
+      for (const Message input : frame_inputs_of(spec_, index)) paths += paths_to(input);
       by_stage.push_back(paths);
     }
     std::uint64_t paths = 0;

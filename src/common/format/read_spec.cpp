@@ -7,9 +7,11 @@
 #include "format/read.h"
 #include "format/read_graph.h"
 #include "format/read_period.h"
+#include "format/read_state.h"
 #include "format/selector.h"
 #include "format/text.h"
 #include "model/graph.h"
+#include "model/state.h"
 
 namespace hollowmere::format {
 namespace {
@@ -135,7 +137,7 @@ Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool at
   Stage stage;
   const Reader read(object,
                     {"wcet_us", "out_bytes", "needs", "on", "startup_us", "wcet_us_on", "program", "memory_mb", "name",
-                     "from", "min_inputs"},
+                     "from", "min_inputs", "state_bytes"},
                     stage.written, mistakes);
   const bool has_program = read.fields().find("program").has_value();
   read.required("wcet_us", [&](const Field& field) { stage.wcet_us = read_times(field, has_program, stage.batch_us); });
@@ -155,6 +157,8 @@ Stage read_stage(const Field& object, const Plant& plant, bool admitted, bool at
   read.optional("min_inputs", [&](const Field& field) {
     stage.min_inputs = field.integer<std::uint8_t>(1, kMaxSources + kMaxGraphStages);
   });
+  read.optional("state_bytes",
+                [&](const Field& field) { stage.state_bytes = field.integer<std::int32_t>(0, kMaxStateBytes); });
   if (attached && !has_program) object.fail(R"(needs a "program", since its chain is attached)");
   return stage;
 }
@@ -255,7 +259,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
   const Reader read(object,
                     {"id",          "source",   "sink",       "deadline_us", "bytes",    "stages",  "period_us",
                      "release_us",  "rate_hz",  "trigger_us", "max_miss",    "priority", "standby", "protection",
-                     "survival_us", "attached", "labels",     "readmit",     "sources",  "sinks"},
+                     "survival_us", "attached", "labels",     "readmit",     "sources",  "sinks",   "params"},
                     spec.written, mistakes);
   const bool is_graph = is_written_as_graph(read.fields());
   mistakes.attempt([&] { spec.id = read_id(object, read.fields(), id); });
@@ -279,6 +283,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
   read.optional("standby", Written::standby, [&](const Field& field) { spec.standby = field.boolean(); });
   read.optional("labels", Written::labels, [&](const Field& field) { spec.labels = read_chain_labels(field); });
   read.optional("readmit", Written::readmit, [&](const Field& field) { spec.readmit = field.boolean(); });
+  read.optional("params", [&](const Field& field) { spec.params = read_params(field); });
   const bool knows_protection = read.optional("protection", Written::protection, [&](const Field& field) {
     spec.protection = static_cast<Protection>(field.one_of({"none", "edge", "full"}));
   });
@@ -288,6 +293,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
       field.fail(R"(needs a protection of "edge" or "full", which says what is to be survived)");
   });
   if (is_graph && mistakes.empty()) mistakes.attempt([&] { connect_graph(read.fields(), plant, spec); });
+  if (mistakes.empty()) mistakes.attempt([&] { check_states(read.fields(), plant, spec); });
   // Whoever gave the id knows which chain it is.
   mistakes.raise_for("chain", id.empty() ? std::string_view(spec.id) : "");
   return spec;

@@ -60,6 +60,7 @@ void write_stage(std::string& out, const Stage& stage, const Spec& spec, const P
     write_list(out += R"(,"from":)", stage.from,
                [&](Message input) { write_string(out, name_in_spec(input, spec, plant)); });
   if (stage.min_inputs > 0) put(out, R"(,"min_inputs":)", +stage.min_inputs);
+  if (stage.state_bytes > 0) put(out, R"(,"state_bytes":)", stage.state_bytes);
   out += '}';
 }
 
@@ -116,6 +117,7 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     }
     out += '}';
   }
+  if (!spec.params.empty()) out.append(R"(,"params":)").append(spec.params);
   if (spec.attached || written.has(Written::attached)) put(out, R"(,"attached":)", spec.attached);
   out += '}';
 }

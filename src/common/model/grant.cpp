@@ -1,6 +1,7 @@
 #include "model/grant.h"
 
 #include "model/graph.h"
+#include "model/state.h"
 #include "model/walk.h"
 
 namespace hollowmere {
@@ -11,9 +12,9 @@ void bind_to_chain(Grant& grant, const Spec& spec) {
   grant.books_headers = spec.books_headers.value;
   grant.payloads.clear();
   if (spec.attached) {
-    for (const Source& source : sources_of(spec)) grant.payloads.push_back({sent_by(source.node), source.bytes});
+    for (const Source& source : senders_of(spec)) grant.payloads.push_back({sent_by(source.node), source.bytes});
     for (std::size_t stage = 0; stage < spec.stages.size(); ++stage)
-      grant.payloads.push_back({made_by(stage), spec.stages[stage].out_bytes});
+      grant.payloads.push_back({made_by(stage), bytes_of(spec, made_by(stage))});
   }
   grant.programs.clear();
   for (const WalkedHop& job : jobs_of(grant)) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/state.h"
+
 namespace hollowmere {
 
 Sources sources_of(const Spec& spec) {
@@ -33,13 +35,25 @@ Ends ends_of(const Spec& spec) {
   return ends;
 }
 
-Messages inputs_of(const Spec& spec, std::size_t stage) {
+Messages frame_inputs_of(const Spec& spec, std::size_t stage) {
   const std::vector<Message>& stated = spec.stages[stage].from;
   if (!stated.empty()) return {stated.begin(), stated.end()};
   if (stage > 0) return {made_by(stage - 1)};
   Messages inputs;
   for (const Source& source : sources_of(spec)) inputs.push_back(sent_by(source.node));
   return inputs;
+}
+
+Messages inputs_of(const Spec& spec, std::size_t stage) {
+  Messages inputs = frame_inputs_of(spec, stage);
+  if (spec.stages[stage].state_bytes > 0) inputs.push_back(sent_by(keeper_of(spec, stage).node));
+  return inputs;
+}
+
+// The limit on a graph's paths bounds the work.
+bool leads_to(const Spec& spec, Message from, Message to) {
+  const auto is_on_the_way = [&](Message input) { return leads_to(spec, from, input); };
+  return from == to || (!is_from_source(to) && std::ranges::any_of(frame_inputs_of(spec, stage_of(to)), is_on_the_way));
 }
 
 std::size_t inputs_needed(const Spec& spec, std::size_t stage) {
@@ -50,13 +64,19 @@ std::size_t inputs_needed(const Spec& spec, std::size_t stage) {
 bool has_message(const Spec& spec, Message message) {
   if (!is_from_source(message)) return message != Message::none && stage_of(message) < spec.stages.size();
   return source_of(message) == spec.source ||
-         std::ranges::count(spec.other_sources, source_of(message), &Source::node) > 0;
+         std::ranges::count(spec.other_sources, source_of(message), &Source::node) > 0 ||
+         is_state_return(spec, message);
+}
+
+std::int32_t program_bytes_of(const Spec& spec, Message message) {
+  if (!is_from_source(message)) return spec.stages[stage_of(message)].out_bytes;
+  const auto other = std::ranges::find(spec.other_sources, source_of(message), &Source::node);
+  if (other != spec.other_sources.end()) return other->bytes;
+  return source_of(message) != spec.source && is_state_return(spec, message) ? 0 : spec.bytes;
 }
 
 std::int32_t bytes_of(const Spec& spec, Message message) {
-  if (!is_from_source(message)) return spec.stages[stage_of(message)].out_bytes;
-  const auto other = std::ranges::find(spec.other_sources, source_of(message), &Source::node);
-  return other == spec.other_sources.end() ? spec.bytes : other->bytes;
+  return program_bytes_of(spec, message) + (has_state(spec) ? state_bytes_in(spec, message) : 0);
 }
 
 bool has_graph_form(const Spec& spec) {
@@ -70,7 +90,8 @@ bool is_line(const Spec& spec) {
   Message last = sent_by(spec.source);
   for (std::size_t index = 0; index < spec.stages.size(); last = made_by(index++)) {
     const Stage& stage = spec.stages[index];
-    if (stage.min_inputs > 0 || std::ranges::count(stage.from, last) < std::ssize(stage.from)) return false;
+    if (stage.min_inputs > 0 || stage.state_bytes > 0 || std::ranges::count(stage.from, last) < std::ssize(stage.from))
+      return false;
   }
   return (spec.sink_from == Message::none || spec.sink_from == last) &&
          (spec.sink_deadline_us == 0 || spec.sink_deadline_us == spec.deadline_us);

@@ -25,16 +25,24 @@ Sinks sinks_of(const Spec& spec);
 // The nodes of the sources and then of the sinks, each once.
 Ends ends_of(const Spec& spec);
 
-// Each is from a source or from an earlier stage.
+// What a stage's program gets as inputs. Each is from a source or from an earlier stage.
+Messages frame_inputs_of(const Spec& spec, std::size_t stage);
+// All messages that a stage waits for: those, and last the return of its state if it has one (model/state.h).
 Messages inputs_of(const Spec& spec, std::size_t stage);
 // How many of its inputs a stage cannot do without.
 std::size_t inputs_needed(const Spec& spec, std::size_t stage);
 
+// Whether the second message is the first, or is made from it.
+bool leads_to(const Spec& spec, Message from, Message to);
+
 bool has_message(const Spec& spec, Message message);
-// The payload of one of the spec's messages.
+// The most that a program may put into one of the spec's messages.
+std::int32_t program_bytes_of(const Spec& spec, Message message);
+// The whole payload of that message, with the states that it holds.
 std::int32_t bytes_of(const Spec& spec, Message message);
 
-// Whether it states anything that only a graph can: further sources or sinks, names, inputs or a sink's own deadline.
+// Whether it states anything that only a graph can: further sources or sinks, names, inputs, a sink's own deadline or
+// state.
 bool has_graph_form(const Spec& spec);
 // Whether it means the same as a spec without all that, apart from the names of its stages.
 bool is_line(const Spec& spec);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/sorted.h"
+#include "model/state.h"
 
 namespace hollowmere {
 namespace {
@@ -55,8 +56,9 @@ Line line_through(const Spec& spec, std::span<const Edge> edges, Edge first, abs
   const Sink sink = sinks_of(spec)[last.second - spec.stages.size()];
   Spec& own = line.spec;
   std::tie(own.source, own.bytes) = std::pair(source_of(first.first), bytes_of(spec, first.first));
-  std::tie(own.sink, own.deadline_us) = std::pair(sink.node, sink.deadline_us);
+  std::tie(own.sink, own.deadline_us) = std::pair(sink.node, sink.deadline_us - delay_of(spec, first.first));
   std::tie(own.sink_from, own.sink_deadline_us) = std::pair(Message::none, 0);
+  if (delay_of(spec, first.first) > 0) own.release_us.reset();
   own.other_sources.clear();
   own.other_sinks.clear();
   own.stages.clear();
@@ -64,6 +66,7 @@ Line line_through(const Spec& spec, std::span<const Edge> edges, Edge first, abs
     Stage& stage = own.stages.emplace_back(spec.stages[index]);
     stage.from.clear();
     stage.min_inputs = 0;
+    std::tie(stage.out_bytes, stage.state_bytes) = std::pair(bytes_of(spec, made_by(index)), 0);
   }
   return line;
 }
@@ -74,7 +77,7 @@ StageInput input_of(const Spec& spec, const Sink& sink) { return {spec.stages.si
 
 Remnant remnant_of(const Spec& spec, std::span<const NodeIndex> lost, std::span<const StageInput> cut) {
   Messages made;
-  for (const Source& source : sources_of(spec)) {
+  for (const Source& source : senders_of(spec)) {
     if (!contains(lost, source.node)) made.push_back(sent_by(source.node));
   }
   const auto comes = [&](const StageInput& input) { return contains(made, input.message) && !contains(cut, input); };

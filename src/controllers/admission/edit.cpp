@@ -96,10 +96,11 @@ bool has_same_shape(const Spec& before, const Spec& spec) {
 
 bool changes_real_work(const Spec& before, const Spec& spec) {
   const auto work = [](const Stage& stage) {
-    return std::tie(stage.out_bytes, stage.wcet_us, stage.wcet_us_on, stage.batch_us);
+    return std::tie(stage.out_bytes, stage.wcet_us, stage.wcet_us_on, stage.batch_us, stage.state_bytes);
   };
   return spec.attached &&
-         (!std::ranges::equal(sources_of(before), sources_of(spec), {}, &Source::bytes, &Source::bytes) ||
+         (before.params != spec.params ||
+          !std::ranges::equal(sources_of(before), sources_of(spec), {}, &Source::bytes, &Source::bytes) ||
           !std::ranges::equal(before.stages, spec.stages, {}, work, work));
 }
 

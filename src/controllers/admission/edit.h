@@ -5,8 +5,8 @@
 
 namespace hollowmere::admission {
 
-// Its programs get other sizes or other times. They have to be tried with those, and real frames of the old spec may be
-// on their way, so such a change needs grants of its own and switches at one instance.
+// Its programs get other sizes, times or params. They have to be tried with those, and real frames of the old spec may
+// be on their way, so such a change needs grants of its own and switches at one instance.
 bool changes_real_work(const Spec& before, const Spec& spec);
 
 // Whether grants that were supplied or copied share a part with their standby that a plan of both might avoid.

@@ -10,6 +10,7 @@
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "ledger/drained_hosts.h"
+#include "ledger/state_rules.h"
 #include "model/graph.h"
 #include "model/hosts.h"
 #include "model/protection.h"
@@ -290,6 +291,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
     if (request.dry_run) {
       RefusalPtr mismatch = drained_host_of(ledger, step);
+      if (!mismatch) mismatch = harm_to_state(ledger, step);
       if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
     }

@@ -6,6 +6,7 @@
 #include "feed/ways_view.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/state.h"
 #include "protocol/places.h"
 
 namespace hollowmere::feed {
@@ -126,7 +127,7 @@ std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
 
 protocol::Update update_for(const Plant& plant, const Chain& chain, const Holding& holding) {
   const auto may_not_know = [&](NodeIndex node) {
-    return std::ranges::any_of(sources_of(*holding.spec), [&](const Source& source) {
+    return std::ranges::any_of(senders_of(*holding.spec), [&](const Source& source) {
       return source_host(plant, *holding.grant, source.node) == node &&
              std::ranges::count(holding.grant->without, source.node) == 0;
     });
@@ -156,7 +157,8 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
                   .is_candidate = holding.is_candidate,
                   .is_repair = holding.repairs.has_value(),
                   .yields_turn = holding.yields_turn,
-                  .awaits_room = holding.awaits_room},
+                  .awaits_room = holding.awaits_room,
+                  .stateful_since_us = chain.stateful_since_us},
       .path = path_of(plant, grant),
       .at_us = chain.changed_us,
       .rescue = version.state == State::displaced && holding.phase == Phase::installing,

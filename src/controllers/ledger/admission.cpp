@@ -7,6 +7,7 @@
 #include "ledger/drained_hosts.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
+#include "ledger/state_rules.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -141,6 +142,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
   const std::optional<Instant> at = decide.at ? std::optional(instant_of(decide)) : std::nullopt;
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     if (RefusalPtr refusal = drained_host_of(*this, decide.steps[index]))
+      return Outcome{.refusal = refusal, .refused_step = index};
+    if (RefusalPtr refusal = harm_to_state(*this, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = at ? ledger::untimely(tables_, decide, *at, wishes[index]) : nullptr)

@@ -10,6 +10,7 @@
 #include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/state.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -28,10 +29,10 @@ bool switches(const Candidate& candidate) {
 // Then the old sources can go on until the new ones have confirmed, and late news costs no cycle.
 bool has_only_new_sources(const Version& old, const Candidate& candidate) {
   const auto is_old = [&](const Source& one) {
-    return std::ranges::count(sources_of(*old.spec), one.node, &Source::node) > 0;
+    return std::ranges::count(senders_of(*old.spec), one.node, &Source::node) > 0;
   };
   return candidate.version && !candidate.overlaps && !candidate.at && !old.over() &&
-         std::ranges::none_of(sources_of(*candidate.version->spec), is_old);
+         std::ranges::none_of(senders_of(*candidate.version->spec), is_old);
 }
 
 // It cannot be told to stop, and would go on sending frames of its spec that no sink hears of.
@@ -43,7 +44,7 @@ bool has_deaf_source(const Tables& tables, const Version& version) {
            std::ranges::count(version.without, source.node) == 0;
   };
   return version.spec->attached && !version.over() && version.state != State::displaced && !version.is_held &&
-         std::ranges::any_of(sources_of(*version.spec), is_deaf);
+         std::ranges::any_of(senders_of(*version.spec), is_deaf);
 }
 
 // A source or a sink that the committed version has a way for, and that the other is without.
@@ -179,7 +180,7 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
   if (old.over()) return next_instant(tables, spec, spec);
   // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
   const bool hear_together =
-      candidate.version && old.is_releasing() && (!spec.other_sources.empty() || !old.spec->other_sources.empty());
+      candidate.version && old.is_releasing() && (senders_of(spec).size() > 1 || senders_of(*old.spec).size() > 1);
   const Micros more_us = hear_together                          ? kLeastNotice - kTimeToHear
                          : has_only_new_sources(old, candidate) ? kTimeToHear
                                                                 : 0;
@@ -187,7 +188,7 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
 }
 
 bool may_overlap(const Spec& old, const Spec& spec) {
-  const bool has_same_source = old.source == spec.source && old.other_sources.empty() && spec.other_sources.empty();
+  const bool has_same_source = old.source == spec.source && senders_of(old).size() == 1 && senders_of(spec).size() == 1;
   return !old.attached && !spec.attached && !has_same_source;
 }
 

@@ -48,28 +48,31 @@ Checks programs_behind(const Spec& spec, Message message) {
     return bit(Check::source, std::ranges::find(sources, source_of(message), &Source::node) - sources.begin());
   }
   Checks all = bit(Check::stage, stage_of(message));
-  for (const Message input : inputs_of(spec, stage_of(message))) all |= programs_behind(spec, input);
+  for (const Message input : frame_inputs_of(spec, stage_of(message))) all |= programs_behind(spec, input);
   return all;
 }
 
 // Whether a program would notice no difference between its parts in the two specs, nodes apart.
 bool is_same_program(const Spec& old, Check was, const Spec& spec, Check check) {
   if (was.kind != check.kind) return false;
+  if (check.kind != Check::sink && old.params != spec.params) return false;
   if (check.kind == Check::source) return sources_of(old)[was.index].bytes == sources_of(spec)[check.index].bytes;
   if (check.kind == Check::sink)
-    return bytes_of(old, sinks_of(old)[was.index].from) == bytes_of(spec, sinks_of(spec)[check.index].from);
+    return program_bytes_of(old, sinks_of(old)[was.index].from) ==
+           program_bytes_of(spec, sinks_of(spec)[check.index].from);
   const auto look = [](const Stage& one) {
-    return std::tie(one.program, one.out_bytes, one.wcet_us, one.wcet_us_on, one.batch_us, one.min_inputs);
+    return std::tie(one.program, one.out_bytes, one.wcet_us, one.wcet_us_on, one.batch_us, one.min_inputs,
+                    one.state_bytes);
   };
   // A program finds its inputs by their names.
   const auto is_same_input = [&](Message before, Message input) {
     const bool has_same_name = is_from_source(before) || is_from_source(input)
                                    ? before == input
                                    : old.stages[stage_of(before)].name == spec.stages[stage_of(input)].name;
-    return has_same_name && bytes_of(old, before) == bytes_of(spec, input);
+    return has_same_name && program_bytes_of(old, before) == program_bytes_of(spec, input);
   };
   return look(old.stages[was.index]) == look(spec.stages[check.index]) &&
-         std::ranges::equal(inputs_of(old, was.index), inputs_of(spec, check.index), is_same_input);
+         std::ranges::equal(frame_inputs_of(old, was.index), frame_inputs_of(spec, check.index), is_same_input);
 }
 
 // With no node, any node will do.

@@ -9,6 +9,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/orders.h"
 #include "ledger/roster.h"
+#include "ledger/state_rules.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -126,6 +127,7 @@ Draft::Held Draft::find_grant(GrantId grant) {
 }
 
 void settle(const Tables& tables, const Chain* before, Draft& chain) {
+  note_statefulness(tables, before, chain);
   align_timed_change(tables, chain);
   give_orders(tables, before, chain);
   if (chain.immediate) {

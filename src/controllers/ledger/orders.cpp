@@ -5,6 +5,7 @@
 #include "ledger/lifecycle.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/state.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -40,7 +41,7 @@ void ask_source(const Tables& tables, NodeIndex source, ChainRecord& chain) {
 }
 
 void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chain) {
-  for (const Source& source : sources_of(*holding.spec)) {
+  for (const Source& source : senders_of(*holding.spec)) {
     if (std::ranges::count(holding.grant->without, source.node) == 0)
       ask_source(tables, source_host(*tables.plant, *holding.grant, source.node), chain);
   }
@@ -123,7 +124,7 @@ bool has_confirmed(const Tables& tables, const ChainRecord& chain) {
 bool has_confirmed(const Tables& tables, const ChainRecord& chain, const Spec& spec) {
   return std::ranges::none_of(chain.unconfirmed, [&](NodeIndex source) {
     const auto may_run_there = [&](const Source& own) { return may_run_on(*tables.plant, own.node, source); };
-    return is_awaited(tables, source) && std::ranges::any_of(sources_of(spec), may_run_there);
+    return is_awaited(tables, source) && std::ranges::any_of(senders_of(spec), may_run_there);
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "analysis/proof.h"
 #include "model/frames.h"
+#include "model/state.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -82,7 +83,8 @@ class Decomposition {
   void spread_times(std::optional<NodeIndex> urgent) {
     std::vector<Slots> done(spec_.stages.size(), 0);
     for (Edge& edge : edges_) {
-      edge.arrival = (is_from_source(edge.message) ? 0 : done[stage_of(edge.message)]) + edge.time;
+      const Slots delay = ceil_div(delay_of(spec_, edge.message), plant_.timing().slot_us);
+      edge.arrival = (is_from_source(edge.message) ? delay : done[stage_of(edge.message)]) + edge.time;
       if (edge.stage) done[*edge.stage] = std::max(done[*edge.stage], edge.arrival + length_of(*edge.stage));
     }
     std::vector<Slots> due(spec_.stages.size(), kForever);
@@ -138,7 +140,9 @@ class Decomposition {
           is_from_source(other.message)
               ? 0
               : other.time + std::min(period, std::max<Slots>(own.slack(), 0) / 2 + length_of(stage_of(other.message)));
-      latest = std::max(latest, std::max<Slots>(other.arrival - own.arrival, 0) + detour + kLeeway);
+      // A state is sent back so late that the other inputs may have time for their detours before it.
+      const Slots head_start = delay_of(spec_, own.message) > 0 ? std::max<Slots>(own.arrival - other.arrival, 0) : 0;
+      latest = std::max(latest, std::max<Slots>(other.arrival - own.arrival, 0) + detour + kLeeway - head_start);
     }
     return queue + latest;
   }
@@ -170,13 +174,6 @@ class Decomposition {
   std::vector<Edge> edges_;
   std::vector<bool> is_placed_;  // by stage
 };
-
-// The limit on a graph's paths bounds the work.
-bool leads_to(const Spec& spec, Message from, Message to) {
-  return from == to || (!is_from_source(to) && std::ranges::any_of(inputs_of(spec, stage_of(to)), [&](Message input) {
-           return leads_to(spec, from, input);
-         }));
-}
 
 }  // namespace
 

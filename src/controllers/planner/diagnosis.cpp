@@ -8,6 +8,7 @@
 #include "analysis/survival.h"
 #include "model/frames.h"
 #include "model/remnant.h"
+#include "model/state.h"
 #include "model/walk.h"
 #include "planner/link_table.h"
 #include "planner/missing_programs.h"
@@ -357,6 +358,20 @@ std::string field_in_graph(const Spec& graph, const Spec& path, const std::strin
   return field;
 }
 
+// `refusal` is of the line on which a keeper's state passes its stage and comes back.
+Refusal on_way_of_state(const Plant& plant, const Spec& spec, const Line& line, Refusal refusal) {
+  const std::size_t stage = line.stages.front();
+  const bool is_bound_by_period = keeper_of(spec, stage).deadline_us >= spec.period_us;
+  refusal.message = fmt::format(
+      "the state of stages[{}] must go from {} to that stage and back within the {} of {} us, but on that way {}",
+      stage, plant.nodes()[line.spec.sink].id, is_bound_by_period ? "period" : "deadline", line.spec.deadline_us,
+      refusal.message);
+  if (refusal.best_deadline_us) refusal.message += fmt::format("; it needs about {} us", *refusal.best_deadline_us);
+  refusal.field = fmt::format("stages[{}].state_bytes", stage);
+  if (is_bound_by_period) refusal.best_deadline_us.reset();
+  return refusal;
+}
+
 // Mostly one of its paths has no place even by itself.
 Refusal diagnose_graph(GrantSearch& search, const Spec& spec, const SearchResult& failure) {
   const Plant& plant = search.plant();
@@ -366,6 +381,7 @@ Refusal diagnose_graph(GrantSearch& search, const Spec& spec, const SearchResult
     const SearchResult alone = search.find(line.spec, {.wants_offer = true});
     if (alone.grant) continue;
     Refusal refusal = Diagnosis(search, line.spec, alone, line.stages).run();
+    if (is_state_return(spec, sent_by(line.spec.source))) return on_way_of_state(plant, spec, line, std::move(refusal));
     refusal.message = fmt::format("on the path from {} to {}, {}", plant.nodes()[line.spec.source].id,
                                   plant.nodes()[line.spec.sink].id, refusal.message);
     refusal.field = field_in_graph(spec, line.spec, refusal.field);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "model/state.h"
 #include "planner/borrowing.h"
 
 namespace hollowmere::planner {
@@ -34,7 +35,23 @@ bool Grafter::graft(const Branch& branch, bool is_last) {
   if (branch.jobs.empty() && branch.join && is_there_in_time(branch)) return true;
   const std::optional<HopIndex> join = branch.join ? draft_.job_of(*branch.join) : std::nullopt;
   line_.sink = join ? draft_.node_after(*join) : branch.sink.node;
-  return std::ranges::any_of(forks_for(branch, line_.sink), [&](Fork fork) { return try_fork(branch, fork, is_last); });
+  return std::ranges::any_of(forks_for(branch, line_.sink), [&](Fork fork) {
+    return (!fork && join && try_late(branch, *join, is_last)) ||
+           try_fork(branch, fork, ceil_div(delay_of(spec_, branch.from), plant_.timing().slot_us), is_last);
+  });
+}
+
+// A stage with state runs near the deadline. A frame had better wait for that at its source than on the stage's node,
+// whose failure would lose it. A hosted camera cannot hold a frame back.
+bool Grafter::try_late(const Branch& branch, HopIndex join, bool is_last) {
+  if (!has_state(spec_) || is_state_return(spec_, branch.from) || plant_.is_hosted(source_of(branch.from)))
+    return false;
+  const Micros slot_us = plant_.timing().slot_us;
+  const Slots until_join = draft_.entries()[join].hop.runs.front().first - draft_.release_us.value_or(0) / slot_us;
+  for (Slots time = spec_.period_us / slot_us; time < until_join; time *= 2) {
+    if (try_fork(branch, std::nullopt, until_join - time, is_last)) return true;
+  }
+  return false;
 }
 
 Slots Grafter::ready_after(HopIndex hop) const {
@@ -97,6 +114,7 @@ void Grafter::describe(const Branch& branch, Fork fork) {
   for (const Branch::Job& job : branch.jobs) {
     Stage& stage = line_.stages.emplace_back(spec_.stages[job.stage]);
     stage.from.clear();
+    std::tie(stage.out_bytes, stage.state_bytes) = std::pair(bytes_of(spec_, made_by(job.stage)), 0);
     // Every input must know when the job starts, so it gets one chance.
     stage.min_inputs = stage.min_inputs > 0 || inputs_of(spec_, job.stage).size() > 1 ? 1 : 0;
     // Under the branch's id its own program counts as another, so it asks only for what it adds.
@@ -106,13 +124,13 @@ void Grafter::describe(const Branch& branch, Fork fork) {
   }
 }
 
-bool Grafter::try_fork(const Branch& branch, Fork fork, bool is_last) {
+bool Grafter::try_fork(const Branch& branch, Fork fork, Slots delay, bool is_last) {
   describe(branch, fork);
   const Micros slot_us = plant_.timing().slot_us;
   const Slots period = spec_.period_us / slot_us;
   const Micros release_us = draft_.release_us.value_or(0);
   // A job's own jitter is the line's first.
-  const Slots start = !fork                                        ? release_us / slot_us
+  const Slots start = !fork                                        ? release_us / slot_us + delay
                       : search_.topology().is_switch(line_.source) ? ready_after(*fork)
                                                                    : draft_.end_of(*fork);
   const std::optional<HopIndex> join = branch.join ? draft_.job_of(*branch.join) : std::nullopt;
@@ -139,7 +157,15 @@ bool Grafter::try_fork(const Branch& branch, Fork fork, bool is_last) {
     failure_ = std::move(result);
     return false;
   }
-  attach(branch, fork, *result.grant, start - start % period);
+  Slots shift = start - start % period;
+  if (!draft_.release_us) {
+    // The first branch has chosen the phase, in which it starts `delay` after the release.
+    const Slots first = result.grant->release_us / slot_us;
+    const Slots release = (first + period - delay % period) % period;
+    draft_.release_us = static_cast<std::int32_t>(release * slot_us);
+    shift = release + delay - first;
+  }
+  attach(branch, fork, *result.grant, shift);
   if (terms_.covers.empty()) {
     book(result.grant);
   } else {
@@ -185,7 +211,6 @@ SearchResult Grafter::find(const Branch& branch, std::span<const Slots> waits) {
 
 // The line counts its slots from the period in which it starts.
 void Grafter::attach(const Branch& branch, Fork fork, const Grant& line, Slots shift) {
-  if (!draft_.release_us) draft_.release_us = line.release_us;
   std::vector<Hop> hops = line.hops;
   for (Hop& hop : hops) {
     for (Run& run : hop.runs) run.first += static_cast<std::int32_t>(shift);

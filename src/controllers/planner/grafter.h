@@ -48,7 +48,9 @@ class Grafter {
   [[nodiscard]] Forks forks_for(const Branch& branch, NodeIndex target) const;
   [[nodiscard]] Slots ready_after(HopIndex hop) const;
   [[nodiscard]] bool is_there_in_time(const Branch& branch);
-  bool try_fork(const Branch& branch, Fork fork, bool is_last);
+  bool try_late(const Branch& branch, HopIndex join, bool is_last);
+  // Without a fork, the branch leaves its source `delay` after the release.
+  bool try_fork(const Branch& branch, Fork fork, Slots delay, bool is_last);
   void describe(const Branch& branch, Fork fork);
   [[nodiscard]] std::vector<Hop> own_budget(const Branch& branch) const;
   SearchResult find(const Branch& branch, std::span<const Slots> waits);

@@ -5,6 +5,7 @@
 
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/state.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -69,7 +70,7 @@ std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings
     }
     if (!ways.empty()) by_end.push_back(std::move(ways));
   };
-  for (const Source& source : sources_of(spec)) add(source.node, true);
+  for (const Source& source : senders_of(spec)) add(source.node, true);
   for (const Sink& sink : sinks_of(spec)) add(sink.node, false);
   std::vector<Stretches> choices(1);
   for (const Stretches& ways : by_end) choices.resize(std::max(choices.size(), ways.size()));

@@ -376,7 +376,7 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     with_headers.books_headers.value = true;
     return plan(with_headers, options);
   }
-  if (keeps_its_phase(spec) && !spec.release_us && !options.is_new_spec && !options.is_out) {
+  if (keeps_its_phase(spec) && !spec.release_us && (!options.is_new_spec || has_state(spec)) && !options.is_out) {
     Spec in_phase = spec;
     for (const GrantPtr& own : search().bookings().booked_for(chain_key(spec.id))) {
       if (own->period_us == spec.period_us && own->rate == spec.rate)

@@ -10,6 +10,7 @@
 #include "model/grant.h"
 #include "model/refusal.h"
 #include "model/spec.h"
+#include "model/state.h"
 #include "model/ways.h"
 
 namespace hollowmere::planner {
@@ -45,8 +46,11 @@ struct PlanOptions {
 using Plan = std::variant<std::vector<GrantPtr>, Refusal>;
 
 // Each real camera starts a second grant when it hears of it. With two phases, a join would get frames of different
-// times. So such a graph changes its phase only with its spec, or when it is out.
-inline bool keeps_its_phase(const Spec& spec) { return spec.attached && !spec.other_sources.empty(); }
+// times. So such a graph changes its phase only with its spec, or when it is out. A chain with state keeps it for a
+// new spec too, since an earlier phase would need the state before the last result has brought it.
+inline bool keeps_its_phase(const Spec& spec) {
+  return spec.attached && (!spec.other_sources.empty() || has_state(spec));
+}
 
 // Chooses nodes, routes and slots against its own picture of what is booked. Not thread-safe: each thread has one.
 // It reads no clock, and a plan depends on what is booked and closed but not on how that came about.

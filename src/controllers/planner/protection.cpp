@@ -11,6 +11,7 @@
 #include "base/sorted.h"
 #include "model/protection.h"
 #include "model/remnant.h"
+#include "model/state.h"
 #include "model/walk.h"
 #include "planner/detour.h"
 #include "planner/own_slots.h"
@@ -45,6 +46,7 @@ Exposure exposure_with(const Plant& plant, const Spec& spec, const Grants& grant
 }
 
 std::int32_t periods_to_spare(const Spec& spec) {
+  if (has_state(spec)) return 0;  // a stage with state runs within the last period before the deadline
   const std::int32_t deadline_us = std::ranges::min(sinks_of(spec), {}, &Sink::deadline_us).deadline_us;
   const auto periods =
       static_cast<std::int32_t>(std::min<Micros>(deadline_us * kMostSpared, kWantedLateness) / spec.period_us);
@@ -366,7 +368,7 @@ Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, 
   Plan plan = plan_sparing(search, spec, spared, filter, spared == 0 ? detail : Detail::none);
   if (std::holds_alternative<Refusal>(plan) && spared > 0)
     plan = plan_sparing(search, spec, spared = 0, filter, detail);
-  const std::int32_t periods = (spec.deadline_us - 1) / longest_period_us(spec);
+  const std::int32_t periods = has_state(spec) ? 0 : (spec.deadline_us - 1) / longest_period_us(spec);
   std::optional<Exposure> best;
   while (const Grants* grants = std::get_if<Grants>(&plan)) {
     Exposure exposure = spec.survival_us ? exposure_with(search.plant(), spec, *grants) : Exposure{};

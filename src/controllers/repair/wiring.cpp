@@ -7,6 +7,7 @@
 
 #include "analysis/proof.h"
 #include "base/sorted.h"
+#include "model/state.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -127,7 +128,7 @@ Remnant Wiring::most_of(const Spec& spec, std::span<const NodeIndex> without) co
   std::ranges::copy_if(ends_of(spec), std::back_inserter(lost),
                        [&](NodeIndex end) { return agents_of(end).empty() || std::ranges::count(without, end) > 0; });
   absl::flat_hash_map<Message, Spread> spreads;
-  for (const Source& source : sources_of(spec)) {
+  for (const Source& source : senders_of(spec)) {
     if (std::ranges::count(lost, source.node) > 0) continue;
     for (const NodeIndex sender : agents_of(source.node)) send_from(sender, spreads[sent_by(source.node)]);
   }

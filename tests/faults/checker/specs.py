@@ -44,8 +44,33 @@ def sinks(spec):
             for sink in spec.get("sinks") or [{"node": spec["sink"]}]}
 
 
+def _stages_behind(spec, message):
+    return set() if isinstance(message, str) else {message}.union(
+        *(_stages_behind(spec, one) for one in inputs(spec, message)))
+
+
+def keepers(spec):
+    """For each stage with state, the sink that keeps it and sends it back. That message is named by the sink."""
+    return {index: next(sink for sink, (message, _) in sinks(spec).items() if index in _stages_behind(spec, message))
+            for index, stage in enumerate(spec["stages"]) if stage.get("state_bytes")}
+
+
+def awaited(spec, index):
+    """A stage's inputs, and the return of its state."""
+    return inputs(spec, index) + [sink for stage, sink in keepers(spec).items() if stage == index]
+
+
+def senders(spec, period_us):
+    """How long after the release each has its message. A keeper waits for the deadline of the frame before."""
+    return {**dict.fromkeys(sources(spec), 0),
+            **{sink: max(0, sinks(spec)[sink][1] - period_us) for sink in keepers(spec).values()}}
+
+
 def size(spec, message):
-    return sources(spec)[message] if isinstance(message, str) else spec["stages"][message]["out_bytes"]
+    """Each state that it holds takes 64 bytes more than its own."""
+    own = sources(spec).get(message, 0) if isinstance(message, str) else spec["stages"][message]["out_bytes"]
+    return own + sum(spec["stages"][index]["state_bytes"] + 64 for index, sink in keepers(spec).items()
+                     if message == sink or index in _stages_behind(spec, message))
 
 
 def job_slots(stage, node, slot_us):

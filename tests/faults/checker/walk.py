@@ -17,17 +17,18 @@ class Stuck(Exception):
 
 class Walk:
     def __init__(self, plant):
+        self.plant = plant
         self.slot_us, self.clock_error_us = plant["slot_us"], plant.get("clock_error_us", 0)
         self.cabling, self.limits, self.trees = Cabling(plant), limits_of(plant), trees_by_link(plant)
         self.links, self.nodes = self.cabling.links, self.cabling.nodes
 
     def fault(self, spec, grant, wait_us):
-        arrivals = []
+        arrivals, senders = [], specs.senders(spec, specs.period_us(self.plant, spec))
         try:
             for hop, after, message in specs.hops(grant):
                 taken = [arrivals[index] for index in after]
-                if not taken and message in specs.sources(spec):
-                    taken = [Arrival(message, message, grant["release_us"], True)]
+                if not taken and message in senders:
+                    taken = [Arrival(message, message, grant["release_us"] + senders[message], True)]
                 take = self._compute if "node" in hop else self._cross if "link" in hop else self._pace
                 arrivals.append(take(spec, hop, message, taken))
         except Stuck as stuck:
@@ -85,7 +86,7 @@ class Walk:
         node = self.nodes[hop["node"]]
         if index >= len(spec["stages"]) or not may_run(spec["stages"][index], node):
             raise Stuck(f"has no stage that may run on {node['id']}")
-        stage, wanted = spec["stages"][index], specs.inputs(spec, index)
+        stage, wanted = spec["stages"][index], specs.awaited(spec, index)
         come = {one.message for one in taken if one.node == node["id"]}
         if not come <= set(wanted) or len(come) < max(len(taken), stage.get("min_inputs", len(wanted))):
             raise Stuck(f"does not bring stage {index} its inputs")

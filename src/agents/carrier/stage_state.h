@@ -1,0 +1,43 @@
+#pragma once
+
+// A stage's state as it travels in messages. model/state.h has the way that it takes.
+//
+// A message that holds states ends with them, behind the bytes that its program has made. So links, shared slots and
+// fallbacks carry them like any other bytes.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "carrier/message.h"
+
+namespace hollowmere::carrier {
+
+// What one turn of a stage has left.
+struct StageState {
+  std::uint64_t key = 0;      // of its stage (state_key)
+  std::uint64_t name = 0;     // of the turn that left it; two copies of a stage differ in this
+  std::uint64_t parent = 0;   // the name of the state that this turn began with, or 0 if it began with none
+  Micros instance_us = 0;     // of this turn
+  Micros since_us = 0;        // the instance of the turn with which its line began
+  std::uint32_t skipped = 0;  // periods since this turn in which there was no frame for it
+  std::string bytes;
+  PACKED_FIELDS;
+};
+
+using StageStates = std::vector<StageState>;
+
+// Stays the same through a new spec for as long as the stage keeps its program, wherever it stands among the stages.
+std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage);
+
+// Null if there is none with that key.
+const StageState* find_state(const StageStates& states, std::uint64_t key);
+
+// The payload of a message that holds states.
+attachment::Buffer with_states(const attachment::Buffer& made, const StageStates& states);
+
+// Takes the states off the end of a live message that is at the place which its frame names. If they make no sense, the
+// message is dropped.
+StageStates take_states(const Flow& flow, Message& message);
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,63 @@
+#include "carrier/turn_states.h"
+
+#include <algorithm>
+
+#include "model/state.h"
+#include "simulator/physics.h"
+
+namespace hollowmere::carrier {
+
+TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>& inputs) {
+  const Spec& spec = *flow.holding.spec;
+  holds_states_ = !states_in(spec, made_by(stage)).empty();
+  if (!holds_states_) return;
+  has_own_ = spec.stages[stage].state_bytes > 0;
+  const auto is_return = [&](const Message& input) { return is_state_return(flow, input.label.frame.hop); };
+  bool has_returned = false;
+  for (Message& input : inputs) {
+    StageStates states = take_states(flow, input);
+    if (is_return(input)) {
+      has_returned = input.is_alive();
+      const auto own = std::ranges::find(states, state_key(flow.holding, stage), &StageState::key);
+      if (own != states.end()) returned_ = std::move(*own);
+      continue;
+    }
+    for (StageState& state : states) {
+      const StageState* known = find_state(states_, state.key);
+      is_whole_ &= known == nullptr || known->name == state.name;
+      if (known == nullptr) states_.push_back(std::move(state));
+    }
+  }
+  is_whole_ &= has_returned || !has_own_;
+  std::erase_if(inputs, is_return);
+}
+
+void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& turn) {
+  if (!has_own_) return;
+  const std::size_t stage = stage_of(flow.places[place].message);
+  const Micros instance_us = micros(turn.instance.name);
+  const std::uint64_t maker = simulator::mix(flow.holding.generation) + flow.path[place];
+  StageState& next = states_.emplace_back(StageState{.key = state_key(flow.holding, stage),
+                                                     .name = simulator::mix(simulator::mix(maker) + instance_us) | 1,
+                                                     .instance_us = instance_us,
+                                                     .since_us = instance_us});
+  if (returned_) {
+    const Cycles cycles(flow);
+    const std::int64_t between = cycles.containing(instance_us) - cycles.containing(returned_->instance_us) - 1;
+    turn.missed = static_cast<std::uint32_t>(std::clamp<std::int64_t>(between - returned_->skipped, 0, UINT32_MAX));
+    next.parent = returned_->name;
+    next.since_us = returned_->since_us;
+    next.bytes = std::move(returned_->bytes);
+  }
+  turn.state = attachment::Buffer::copy_of(next.bytes);
+  turn.state_bytes = flow.holding.spec->stages[stage].state_bytes;
+  turn.state_since = plant_time(next.since_us);
+}
+
+attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept) {
+  if (!holds_states_) return made;
+  if (kept && has_own_) states_.back().bytes = kept->text();
+  return with_states(made, std::exchange(states_, {}));
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "carrier/stage_state.h"
+
+namespace hollowmere::carrier {
+
+// The states that pass one turn of a stage: its own, which its keeper has sent back, and those of the stages before it,
+// which it only hands on. In a chain without state this holds nothing and changes nothing.
+class TurnStates {
+ public:
+  TurnStates() = default;
+  // Takes the states off the stage's inputs, and the keeper's message out of them. Each input names its place.
+  TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>& inputs);
+
+  // False if the stage's own state has not come, or if its inputs stem from two different turns of an earlier stage.
+  [[nodiscard]] bool is_whole() const { return is_whole_; }
+
+  // Gives the turn its state. The flow's place is the one at which the stage leaves its output.
+  void begin(const Flow& flow, std::size_t place, attachment::Turn& turn);
+  // The payload that goes on, given what the program has made and kept. Without a turn, give it nothing.
+  [[nodiscard]] attachment::Buffer end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept);
+
+ private:
+  StageStates states_;                  // that go on; once a turn has begun, the stage's own is the last
+  std::optional<StageState> returned_;  // none if the keeper has none for this stage
+  bool holds_states_ = false;           // the stage's message ends with states
+  bool has_own_ = false;
+  bool is_whole_ = true;
+};
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,44 @@
+#pragma once
+
+// How a stage's state travels. No edge node keeps it. It goes with the stage's result to the sink, whose agent is its
+// keeper. For each frame the keeper sends it back to the stage, at the deadline of the frame before:
+//
+//   camera ──► detector ──► tracker ──result and state──► keeper ──result──► sink
+//                              ▲                            │
+//                              └───────────state────────────┘
+//
+// So whichever node runs the turn, it begins with the state of the last result that the sink has heard. To the planner,
+// the proof and the agents' control side, the keeper is one more source of a graph, and the stage is a join.
+
+#include <absl/container/inlined_vector.h>
+#include <cstdint>
+
+#include "model/graph.h"
+
+namespace hollowmere {
+
+inline constexpr std::int32_t kMaxStateBytes = 64 << 10;
+// What a state takes in a message beyond its own bytes (carrier/stage_state.h).
+inline constexpr std::int32_t kStateHeadBytes = 64;
+
+bool has_state(const Spec& spec);
+
+// The one sink that a stage with state leads to.
+Sink keeper_of(const Spec& spec, std::size_t stage);
+
+// The spec's sources, and then its keepers: all that send a message of their own in each period.
+Sources senders_of(const Spec& spec);
+
+// Whether the message is the one in which a keeper sends states back.
+bool is_state_return(const Spec& spec, Message message);
+
+// The stages whose states the message holds. A stage's message holds its own and those of the stages before it.
+absl::InlinedVector<std::size_t, 2> states_in(const Spec& spec, Message message);
+// The room that those states take in the message.
+std::int32_t state_bytes_in(const Spec& spec, Message message);
+
+// How long after a release its sender has the message. A keeper must wait for the deadline of the frame before. For a
+// source's frame it is 0.
+std::int32_t delay_of(const Spec& spec, Message message);
+
+}  // namespace hollowmere

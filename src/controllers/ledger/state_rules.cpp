@@ -1,0 +1,81 @@
+#include "ledger/state_rules.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "ledger/ledger.h"
+#include "model/state.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// The old spec's stage whose state this one goes on with: the second with a program follows the second, and so on.
+std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage) {
+  const auto is_alike = [&](const Stage& one) {
+    return one.state_bytes > 0 && one.program == spec.stages[stage].program;
+  };
+  auto earlier = std::ranges::count_if(std::span(spec.stages).first(stage), is_alike);
+  for (std::size_t index = 0; index < old.stages.size(); ++index) {
+    if (is_alike(old.stages[index]) && earlier-- == 0) return index;
+  }
+  return std::nullopt;
+}
+
+// How much sooner the new spec's first frame needs the state than the old one's last result is sure to have brought it.
+Micros overtaking_us(const Version& old, const Sink& old_keeper, const Spec& spec) {
+  const Grant& grant = *old.grants.front().grant;
+  const bool keeps_phase = grant.period_us == spec.period_us && grant.rate == spec.rate;
+  const Micros needed_us =
+      spec.release_us.value_or(keeps_phase ? grant.release_us : 0) + delay_of(spec, sent_by(old_keeper.node));
+  return Micros{grant.release_us} + old_keeper.deadline_us - grant.period_us - needed_us;
+}
+
+std::optional<std::string> harm_of(const Plant& plant, const Version& old, const Spec& spec, std::size_t stage) {
+  const std::optional<std::size_t> before = predecessor_of(*old.spec, spec, stage);
+  if (!before) return std::nullopt;
+  const Sink keeper = keeper_of(*old.spec, *before);
+  if (keeper_of(spec, stage).node != keeper.node)
+    return fmt::format("is kept by the agent of {}, so with another sink it would begin anew",
+                       plant.nodes()[keeper.node].id);
+  if (const std::int32_t bytes = old.spec->stages[*before].state_bytes; bytes > spec.stages[stage].state_bytes)
+    return fmt::format("may now have {} bytes, and would begin anew if it did not fit the new limit", bytes);
+  if (const Micros us = overtaking_us(old, keeper, spec); us > 0) {
+    return fmt::format(
+        "would be needed up to {} us before the last result of the old spec has brought it, so some frames "
+        "would be lost at the switch",
+        us);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RefusalPtr harm_to_state(const Ledger& ledger, const Step& step) {
+  const Put* put = std::get_if<Put>(&step);
+  if (put == nullptr || put->interrupt || !put->spec->attached || !has_state(*put->spec)) return nullptr;
+  const ChainPtr chain = ledger.find(put->spec->id);
+  if (!chain) return nullptr;
+  const Version& old = chain->committed();
+  if (old.over() || !old.has_run || !old.spec->attached || old.grants.empty()) return nullptr;
+  for (std::size_t stage = 0; stage < put->spec->stages.size(); ++stage) {
+    if (put->spec->stages[stage].state_bytes == 0) continue;
+    if (const auto harm = harm_of(*ledger.tables().plant, old, *put->spec, stage)) {
+      return std::make_shared<const Refusal>(
+          Refusal{.reason = Reason::impossible,
+                  .message = fmt::format("the state of stages[{}] {}; allow that with interrupt", stage, *harm),
+                  .field = fmt::format("stages[{}].state_bytes", stage)});
+    }
+  }
+  return nullptr;
+}
+
+void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) {
+  bool is_new = before == nullptr || (before->state == State::retired && !before->versions);
+  for (const Version* version : chain.all_versions()) {
+    if (version->state == State::retired) continue;
+    if (std::exchange(is_new, false)) chain.stateful_since_us = 0;
+    if (chain.stateful_since_us == 0 && has_state(*version->spec)) chain.stateful_since_us = tables.time_us;
+  }
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,19 @@
+#pragma once
+
+// What the ledger does for chains whose stages have state (model/state.h).
+
+#include "ledger/command.h"
+#include "ledger/draft.h"
+
+namespace hollowmere::ledger {
+
+class Ledger;
+
+// Why a step of a request would cost a running chain a state or some frames, if it would and has not allowed that with
+// `interrupt`.
+RefusalPtr harm_to_state(const Ledger& ledger, const Step& step);
+
+// Keeps ChainRecord::stateful_since_us.
+void note_statefulness(const Tables& tables, const Chain* before, Draft& chain);
+
+}  // namespace hollowmere::ledger

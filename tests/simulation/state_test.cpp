@@ -1,0 +1,239 @@
+// Stages with state, params and the time of a picture, each as a short story on a whole cluster.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using testing::HasSubstr;
+using Words = Script::Words;
+using Kind = Breakdowns::Kind;
+
+class Tracker : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  Tracker() {
+    for (const NodeIndex cell : {0, 1, 2}) {
+      for (const char* model : {"detect0", "track0", "other0"}) plant.start_model(model, edge_of(cell));
+    }
+  }
+  void TearDown() override { plant.agents.programs.states.require_one_line(plant.record); }
+
+  // Its deadline is four periods, so several frames are on their way at any time.
+  [[nodiscard]] Spec line(std::string tracker = "track0") const {
+    Spec spec = plant.line("strip", "detect0");
+    spec.deadline_us = 4 * spec.period_us;
+    spec.stages[0].wcet_us = 1'000;
+    spec.stages.push_back(spec.stages[0]);
+    spec.stages[1].program = std::move(tracker);
+    spec.stages[1].state_bytes = 500;
+    return spec;
+  }
+
+  void start(const Spec& spec) {
+    plant.admit(spec);
+    plant.run(kSecond);
+  }
+
+  [[nodiscard]] NodeIndex node_of_tracker() const {
+    return index_of_resource(jobs_of(*plant.status("strip")->grants.front().grant).back().resource);
+  }
+  [[nodiscard]] std::vector<States::Turn> heard() const { return plant.agents.programs.states.heard_of("strip"); }
+
+  // Whether the sink has heard the counts 1, 2, 3 and so on, and one of them just now.
+  [[nodiscard]] testing::AssertionResult counts_without_a_break() {
+    const std::size_t before = heard().size();
+    plant.run(200 * kMillisecond);
+    if (heard().size() == before) return testing::AssertionFailure() << "no result comes";
+    for (std::int64_t count = 0; const States::Turn& turn : heard()) {
+      if (turn.count != ++count) return testing::AssertionFailure() << turn.count << " stands for " << count;
+    }
+    return testing::AssertionSuccess();
+  }
+
+  // The frames between the results that the sink has heard, each of which the next turn must have been told of.
+  [[nodiscard]] std::int64_t frames_missed() const {
+    const std::vector<States::Turn> turns = heard();
+    std::int64_t all = 0;
+    for (std::size_t index = 1; index < turns.size(); ++index) {
+      const Cycles cycles(line());
+      EXPECT_EQ(turns[index].missed,
+                cycles.containing(turns[index].instance_us) - cycles.containing(turns[index - 1].instance_us) - 1);
+      all += turns[index].missed;
+    }
+    return all;
+  }
+
+  Script plant{GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Tracker, ::testing::Values(1, 2, 3));
+
+TEST_P(Tracker, ADrainLosesNoFrameAndNoState) {
+  start(line());
+  const NodeIndex first = node_of_tracker();
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(first)}, Mode::draining}}});
+  EXPECT_EQ(plant.hears("strip", 3 * kSecond), Words{"track0"});
+  EXPECT_NE(node_of_tracker(), first);
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_EQ(frames_missed(), 0);
+}
+
+TEST_P(Tracker, ANewSpecOnAnotherNodeLosesNoFrameAndNoState) {
+  start(line());
+  Spec moved = line();
+  moved.stages[1].on = {node_of_tracker() == edge_of(1) ? edge_of(2) : edge_of(1)};
+  moved.stages.erase(moved.stages.begin());
+  ASSERT_FALSE(plant.put(moved).refusal);
+  EXPECT_EQ(plant.hears("strip", 3 * kSecond), Words{"track0"});
+  EXPECT_EQ(node_of_tracker(), moved.stages[0].on.front());
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_EQ(frames_missed(), 0);
+}
+
+TEST_P(Tracker, ARepairGoesOnFromTheLastResultThatWasHeard) {
+  start(line());
+  plant.breakdowns.inflict(Kind::kill, node_of_tracker());
+  plant.run(3 * kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_GT(frames_missed(), 0);
+}
+
+TEST_P(Tracker, AFallbackGoesOnWithinItsGap) {
+  Spec spec = line();
+  spec.protection = Protection::edge;
+  spec.deadline_us = 10 * spec.period_us;
+  start(spec);
+  const Micros gap_us = plant.status("strip")->gap_us;
+  EXPECT_LE(gap_us, 4 * spec.period_us) << "a long deadline must not lengthen the gap";
+  plant.breakdowns.inflict(Kind::pause, node_of_tracker());
+  plant.run(3 * kSecond);
+  plant.breakdowns.heal();
+  plant.run(8 * kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_LE(frames_missed() * spec.period_us, gap_us);
+}
+
+TEST_P(Tracker, AStandbyLosesNoFrame) {
+  Spec spec = line();
+  spec.standby = true;
+  start(spec);
+  plant.breakdowns.inflict(Kind::kill, node_of_tracker());
+  plant.run(3 * kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_EQ(frames_missed(), 0);
+}
+
+TEST_P(Tracker, OutlastsTheSinksAgentAndARevocation) {
+  Spec spec = line();
+  spec.readmit = true;
+  start(spec);
+  plant.breakdowns.inflict(Kind::kill, switch_of(0));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("strip")->state, State::revoked);
+  plant.breakdowns.heal();
+  plant.run(10 * kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+}
+
+TEST_P(Tracker, HasMissedNothingWhileTheLineWasStopped) {
+  start(line());
+  plant.stop_line(camera_of(0));
+  plant.run(kSecond);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_THAT(heard(), testing::Each(testing::Field(&States::Turn::missed, 0)));
+}
+
+TEST_P(Tracker, BeginsEmptyWithEachNewProgramAndAsANewChain) {
+  const auto beginnings = [&] { return std::ranges::count(heard(), 1, &States::Turn::count); };
+  start(line());
+  for (const char* program : {"other0", "track0"}) {
+    ASSERT_FALSE(plant.put(line(program)).refusal);
+    plant.run(3 * kSecond);
+  }
+  EXPECT_EQ(beginnings(), 3);
+  ASSERT_FALSE(plant.retire("strip").refusal);
+  start(line());
+  EXPECT_EQ(beginnings(), 4);
+}
+
+TEST_P(Tracker, AChangeThatWouldCostItsStateOrFramesNeedsAnInterruption) {
+  start(line());
+  std::vector<std::pair<Spec, const char*>> changes(3, {line(), ""});
+  changes[0].first.sink = plc_of(1);
+  changes[0].second = "with another sink it would begin anew";
+  changes[1].first.stages[1].state_bytes = 100;
+  changes[1].second = "may now have 500 bytes";
+  changes[2].first.deadline_us -= 30'000;
+  changes[2].second = "up to 30000 us before the last result";
+  for (const auto& [spec, why] : changes) {
+    const RefusalPtr refusal = plant.put(spec).refusal;
+    ASSERT_TRUE(refusal) << why;
+    EXPECT_THAT(refusal->message, HasSubstr(why));
+  }
+  ledger::Put quicker = plant.step(changes[2].first);
+  quicker.interrupt = true;
+  ASSERT_FALSE(plant.ask(controller::Write{{ledger::Decide{{quicker}}}}).refusal);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("strip")->committed().spec->deadline_us, quicker.spec->deadline_us);
+  EXPECT_TRUE(counts_without_a_break());
+}
+
+TEST_P(Tracker, ARecipeChangesAtOneInstanceForAllItsPrograms) {
+  std::map<Micros, std::set<std::string>> params;  // by instance
+  plant.agents.programs.on_work = [&](const auto&, const attachment::Turn& turn, const auto&) {
+    params[micros(turn.instance.name)].emplace(turn.params.text().data());
+  };
+  Spec spec = line();
+  spec.params = R"({"threshold":0.4})";
+  start(spec);
+  spec.params = R"({"threshold":0.5})";
+  const ChangeId change = plant.put(spec).changes.at(0);
+  EXPECT_EQ(plant.hears("strip", 3 * kSecond), Words{"track0"});
+  EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+  std::vector<std::set<std::string>> series;
+  for (const auto& [instance, seen] : params) {
+    if (series.empty() || series.back() != seen) series.push_back(seen);
+  }
+  EXPECT_EQ(series, (decltype(series){{R"({"threshold":0.4})"}, {R"({"threshold":0.5})"}}));
+  EXPECT_TRUE(counts_without_a_break());
+}
+
+TEST_P(Tracker, ARecipeOnWhichAProgramFailsIsTakenBack) {
+  plant.agents.programs.on_work = [&](const auto& program, const attachment::Turn& turn, attachment::Done& done) {
+    if (program.name == "detect0" && turn.params.size() > 0) done.cause = attachment::Cause::failed;
+  };
+  start(line());
+  Spec spec = line();
+  spec.params = R"({"threshold":"high"})";
+  const ChangeId change = plant.put(spec).changes.at(0);
+  EXPECT_EQ(plant.hears("strip", 4 * kSecond), (Words{"track0", "failed", "track0"}));
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_TRUE(counts_without_a_break());
+}
+
+TEST_P(Tracker, TheSinkHearsWhenTheOldestPictureWasTaken) {
+  Programs& programs = plant.agents.programs;
+  programs.on_work = [&](const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done) {
+    if (program.role == attachment::Role::source)
+      done.taken = turn.instance.release - Duration(program.node == "cam0" ? 30'000 : 70'000);
+  };
+  std::vector<Micros> ages;
+  programs.on_result = [&](const attachment::Result& result) {
+    if (result.cause == attachment::Cause::none) ages.push_back(micros(result.instance.release - result.taken.value()));
+  };
+  Spec spec = line();
+  spec.other_sources = {{camera_of(1), spec.bytes}};
+  start(spec);
+  ASSERT_FALSE(ages.empty());
+  // Each host's clock is corrected now and then, by a fraction of a millisecond.
+  EXPECT_THAT(ages, testing::Each(testing::AllOf(testing::Gt(69'000), testing::Lt(71'000))));
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation

@@ -1,0 +1,151 @@
+#include "simulation/states.h"
+
+#include <cstring>
+#include <set>
+
+#include "base/sorted.h"
+#include "model/state.h"
+#include "simulation/record.h"
+#include "simulation/small_plant.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+// From a source's turn until its result, and for an agent to hear of a new spec.
+constexpr Micros kLongestWait = 500 * kMillisecond;
+
+class MemoryShelf final : public carrier::Shelf {
+ public:
+  explicit MemoryShelf(std::string& bytes) : bytes_(bytes) {}
+  [[nodiscard]] std::string read() const override { return bytes_; }
+  void write(std::string_view bytes) override { bytes_ = bytes; }
+
+ private:
+  std::string& bytes_;
+};
+
+// As a spec's reader requires.
+bool may_have_state(const Spec& spec, std::size_t stage) {
+  const auto is_fed = [&](const Sink& sink) { return leads_to(spec, made_by(stage), sink.from); };
+  for (std::size_t later = stage; later < spec.stages.size(); ++later) {
+    if (spec.stages[later].min_inputs > 0 && leads_to(spec, made_by(stage), made_by(later))) return false;
+  }
+  return std::ranges::count_if(sinks_of(spec), is_fed) == 1;
+}
+
+// Whether the spec has room for a state of that program and size, which that sink keeps.
+bool goes_on_with(const Plant& plant, const Spec& spec, const States::Turn& turn, const std::string& sink) {
+  for (std::size_t stage = 0; spec.attached && stage < spec.stages.size(); ++stage) {
+    const Stage& own = spec.stages[stage];
+    if (own.program == turn.program && std::cmp_greater_equal(own.state_bytes, turn.kept_bytes) &&
+        plant.nodes()[keeper_of(spec, stage).node].id == sink)
+      return true;
+  }
+  return false;
+}
+
+// Whether the chain was retired in that time, or had a spec that would not go on with the turn's state.
+bool had_reason_to_begin_anew(const Record& record, const States::Turn& turn, const std::string& sink, Micros from,
+                              Micros until) {
+  const std::vector<Record::Status>& history = record.history(turn.chain);
+  const auto ends_it = [&](const Holding& holding) {
+    return !holding.is_held && !goes_on_with(*record.tables().plant, *holding.spec, turn, sink);
+  };
+  for (auto status = history.begin(); status != history.end() && status->at <= until; ++status) {
+    const bool lasted = status + 1 == history.end() || (status + 1)->at >= from - kLongestWait;
+    if (lasted && (status->chain->state == State::retired || std::ranges::any_of(status->chain->grants, ends_it)))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Spec with_states(Spec spec, std::uint64_t seed) {
+  World dice(seed * 1'000'003 + serial_of(spec));
+  const bool had_state = has_state(spec);
+  std::set<std::string> programs;  // the checks tell states apart by their programs
+  for (std::size_t index = 0; index < spec.stages.size(); ++index) {
+    Stage& stage = spec.stages[index];
+    if (dice.percent(had_state ? 10 : 60)) stage.state_bytes = dice.any_of(std::array{0, 8, 8, 100, 100, 2'000});
+    if (!may_have_state(spec, index) || (stage.state_bytes > 0 && !programs.insert(stage.program).second))
+      stage.state_bytes = 0;
+  }
+  if (dice.percent(40)) spec.params = fmt::format(R"({{"recipe":{}}})", dice.below(1'000));
+  return spec;
+}
+
+States::Past States::work(const std::string& program, const attachment::Turn& turn, const std::vector<Past>& inputs,
+                          attachment::Done& done) {
+  std::vector<std::size_t> past;
+  for (const Past input : inputs) std::ranges::copy(pasts_.at(input), std::back_inserter(past));
+  if (turn.state_bytes > 0) {
+    Turn own{turn.instance.chain, program, micros(turn.instance.name), 0, 1, turn.missed};
+    if (turn.state.size() > 0) std::memcpy(&own.parent, turn.state.data(), sizeof own.parent);
+    const Turn& parent = turns_.at(own.parent);
+    world_.require((own.parent == 0) == (turn.state_since == turn.instance.name),
+                   "a turn of {} is not told truly whether its state begins anew", own.chain);
+    if (own.parent != 0) {
+      world_.require(parent.chain == own.chain && parent.program == program && turn.state.size() == parent.kept_bytes,
+                     "{} of {} got another state than one that it has left", program, own.chain);
+      own.count = parent.count + 1;
+    }
+    const std::size_t number = past.emplace_back(turns_.size());
+    own.kept_bytes = number % 2 == 0 ? turn.state_bytes : sizeof number;
+    std::ranges::fill(done.kept.emplace(own.kept_bytes).bytes(), std::byte());
+    std::memcpy(done.kept->data(), &number, sizeof number);
+    turns_.push_back(std::move(own));
+  }
+  if (past.empty()) return 0;
+  sort_and_drop_repeats(past);
+  pasts_.push_back(std::move(past));
+  return pasts_.size() - 1;
+}
+
+void States::hear(const attachment::Program& sink, const attachment::Result& result, Past past) {
+  for (const std::size_t turn : pasts_.at(past))
+    heard_.push_back({sink.node, turn, world_.now(), micros(result.state_since.value_or(PlantTime()))});
+}
+
+std::unique_ptr<carrier::Shelf> States::shelf_for(NodeIndex agent, const attachment::Program& sink) {
+  return std::make_unique<MemoryShelf>(shelves_[{agent, sink}]);
+}
+
+bool States::descends_from(std::size_t turn, std::size_t ancestor) const {
+  while (turn > ancestor) turn = turns_[turn].parent;
+  return turn == ancestor;
+}
+
+void States::require_one_line(const Record& record) const {
+  std::map<std::tuple<std::string, std::string, std::string>, Heard> last;  // by chain, program and sink
+  for (const Heard& heard : heard_) {
+    const Turn& turn = turns_[heard.turn];
+    const auto [entry, is_first] = last.try_emplace({turn.chain, turn.program, heard.sink}, heard);
+    const Heard before = std::exchange(entry->second, heard);
+    if (is_first) continue;
+    const Turn& earlier = turns_[before.turn];
+    if (heard.turn != before.turn && descends_from(heard.turn, before.turn)) {
+      world_.count("results that went on with the state of the last");
+      if (turn.missed > 0) world_.count("turns that were told of missed frames");
+      continue;
+    }
+    std::size_t first = heard.turn;
+    while (turns_[first].parent != 0) first = turns_[first].parent;
+    world_.require(first > before.turn && heard.since_us >= turns_[first].instance_us,
+                   "the sink of {} heard the count {} of {} at {}, after {}, and was not told of a new state",
+                   turn.chain, turn.count, turn.program, heard.at, earlier.count);
+    world_.require(had_reason_to_begin_anew(record, earlier, heard.sink, before.at, heard.at),
+                   "{} of {} has lost its state without a reason, before {}", turn.program, turn.chain, heard.at);
+    world_.count("states that began anew for a reason");
+  }
+}
+
+std::vector<States::Turn> States::heard_of(const std::string& chain) const {
+  std::vector<Turn> turns;
+  for (const Heard& heard : heard_) {
+    if (turns_[heard.turn].chain == chain) turns.push_back(turns_[heard.turn]);
+  }
+  return turns;
+}
+
+}  // namespace hollowmere::simulation
