@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import passive_switches
 import plants
 from upper_bound import upper_bound
 
@@ -77,6 +78,9 @@ def measure(args: argparse.Namespace, family: str, seed: int) -> str:
             "--chains", round(15 * GENERATED_NODES * args.load), "--seed", seed)
     else:
         plants.FAMILIES[family](seed, args.load).save(folder)
+    if args.passive:
+        passive_switches.make_passive(passive_switches.Case(family), folder)
+        plant = folder / "passive.json"
     events = map(json.loads, (folder / "scenario.jsonl").read_text(encoding="utf-8").splitlines())
     chains = [event["chain"] for event in events if event["at_ms"] == 0]
     held, refusals = schedule([put(chain) for chain in chains])
@@ -101,6 +105,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--families", nargs="+", choices=families, default=families)
     parser.add_argument("--load", type=float, default=1, help="1.5 offers half as much again as the plant is built for")
+    parser.add_argument("--passive", action="store_true", help="make all switches passive, as passive_switches.py does")
     parser.add_argument("--checker", type=Path, help="another program that gets each plant and ledger, and must exit 0")
     parser.add_argument("--jobs", type=int, default=4)
     args = parser.parse_args()

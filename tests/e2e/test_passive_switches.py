@@ -24,6 +24,38 @@ def funnel(cameras=8, **switch):
             "links": [{"id": end["id"], "a": end["id"], "b": "sw", "mbps": 1000} for end in ends]}
 
 
+def branches(cameras):
+    """Three lines of two switches meet in a root, whose two trunks lead to a server. Each port has 1 MB."""
+    plant = funnel(cameras)
+    plant["nodes"][-2]["lanes"] = 64
+    trunks = [("root", "sw", 10_000), ("root", "sw", 10_000)]
+    for line in "abc":
+        trunks += [(f"{line}0", "root", 10_000), (f"{line}1", f"{line}0", 5_000)]
+    places = ["a1", "b1", "c1", "a0", "b0", "c0"]
+    memory = {"kind": "switch", "passive": True, "buffer_bytes": 32_000_000, "port_buffer_bytes": 1_000_000}
+    plant["nodes"] += [{"id": name, **memory} for name in ("root", *places)]
+    plant["nodes"][0] |= memory
+    for index, link in enumerate(plant["links"][:cameras]):
+        link["b"] = places[index % len(places)]
+    plant["links"][-2]["mbps"] = 100_000
+    plant["links"] += [{"id": f"t{index}", "a": a, "b": b, "mbps": mbps} for index, (a, b, mbps) in enumerate(trunks)]
+    return plant
+
+
+def racks(buffer_bytes):
+    """16 cells of 4 cameras reach 4 racks through one switch, whose ports share that memory."""
+    plant = funnel(64, buffer_bytes=buffer_bytes)
+    plant["nodes"][-2:-1] = [{"id": f"server{index}", "kind": "edge", "lanes": 4} for index in range(4)]
+    plant["nodes"] += [{"id": f"{kind}{index}", "kind": "switch", "passive": True, "buffer_bytes": 32_000_000}
+                       for kind, count in (("cell", 16), ("rack", 4)) for index in range(count)]
+    for index, link in enumerate(plant["links"][:64]):
+        link["b"] = f"cell{index % 16}"
+    cables = [(f"cell{index}", "sw", 1_000) for index in range(16)]
+    cables += [(f"rack{index}", end, 5_000) for index in range(4) for end in ("sw", f"server{index}")]
+    plant["links"][-2:-1] = [{"id": a + b, "a": a, "b": b, "mbps": mbps} for a, b, mbps in cables]
+    return plant
+
+
 def camera(index, size=100_000, **fields):
     return {"id": f"c{index}", "source": f"cam{index}", "sink": "plc", "bytes": size, "deadline_us": 30_000,
             "release_us": 0, "stages": [{"wcet_us": 500, "out_bytes": 64}], **fields}
@@ -105,6 +137,17 @@ class Queues(Planned):
         self.assertEqual((self.simulate()["packets"]["dropped"], self.late_chains()), (0, []))
         self.write("plant.json", funnel(cameras=40, port_buffer_bytes=56_000))
         self.assertGreater(self.simulate()["packets"]["dropped"], 0)
+
+    def test_a_root_where_branches_meet_is_filled_to_most_of_its_rate(self):
+        # These take three quarters of the root's two trunks.
+        chains = [camera(index, 180_000, release_us=125 * (index % 80)) for index in range(96)]
+        self.assertEqual(self.plan(branches(96), chains)["refusals"], [])
+        self.assertEqual(self.simulate()["packets"]["dropped"], 0)
+
+    def test_routes_spare_a_memory_that_ports_share(self):
+        chains = [camera(index, 200_000, release_us=125 * index) for index in range(64)]
+        self.assertEqual(self.plan(racks(110_000), chains)["refusals"], [])
+        self.assertEqual(self.simulate()["packets"]["dropped"], 0)
 
     def test_slow_inputs_need_little_memory_in_a_fast_port(self):
         plant = funnel(port_buffer_bytes=16_000)

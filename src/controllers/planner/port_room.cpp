@@ -17,12 +17,17 @@ namespace {
 struct Forecast {
   double load;
   double frames;
+  // A port that is used by large chains has room for few, and beside each of those only a few small ones are expected.
+  double frames_for_a_like_chain;
+  double frames_of_headroom;  // however small the memory is
 };
-constexpr Forecast kBusyCard{0.5, 40};
-constexpr Forecast kBusyPort{0.8, 100};
-// A port that is used by large chains has room for few, and beside each of those only a few small ones are expected.
+constexpr Forecast kBusyCard{0.5, 40, 3, 12};
+constexpr Forecast kBusyPort{0.8, 100, 3, 12};
+// For a device whose way is short of memory, since the wait in its card adds to its bursts in every later port.
+constexpr Forecast kQuietCard{0.2, 40, 0.75, 8};
 constexpr double kFewestFrames = 4;
-constexpr double kFramesForALikeChain = 3;
+// A chain lowers a trunk's limit to the forecast only as far as this many times what its queue needs now.
+constexpr double kLeastHeadroom = 2.5;
 // An allowance becomes memory in the next switch, so it is bounded by the time that this can buffer. But a port
 // that was too short for bursts which have grown already would be closed at less than this load.
 constexpr double kMostDrainTimes = 1.3;
@@ -31,16 +36,21 @@ constexpr double kLeastLoad = 0.6;
 constexpr double kLastPortUs = 3'000;
 // Of the memory of a port at the first switch, which must take the bursts of several cards.
 constexpr double kCardShareOfPort = 0.45;
-constexpr double kFramesOfHeadroom = 12;  // however small the memory is
 constexpr double kRecovery = 1.125;
 // Bursts that come over one cable come one after another, so a port with few inputs needs less memory. A sender
 // therefore keeps to the trunks of its switch that it uses already, unless others are cheaper by this price.
 constexpr float kNewInputPrice = 0.2F;
+// Below this share in use, a switch's shared memory has next to no price.
+constexpr float kIdleMemory = 0.2F;
 
 }  // namespace
 
 PortRoom::PortRoom(const Topology& topology, const Bookings& bookings)
-    : topology_(topology), plant_(topology.plant()), bookings_(bookings), empty_(plant_) {
+    : topology_(topology),
+      plant_(topology.plant()),
+      bookings_(bookings),
+      empty_(plant_),
+      forecast_(forecast_queues(topology)) {
   drain_us_.resize(plant_.has_segments() ? plant_.nodes().size() : 0);
   for (NodeIndex node = 0; node < drain_us_.size(); ++node) {
     double rate = 1;
@@ -52,6 +62,7 @@ PortRoom::PortRoom(const Topology& topology, const Bookings& bookings)
 void PortRoom::open(const Spec& spec, SearchFilter filter) {
   spec_ = &spec;
   is_branch_ = filter.is_branch;
+  sends_twice_ = spec.standby || spec.protection != Protection::none || filter.twin != nullptr;
   takes_full_ports_ = filter.takes_full_ports || filter.empty;
   queues_ = filter.empty ? &empty_ : &bookings_.occupancy().queues();
   shared_.clear();
@@ -127,27 +138,35 @@ bool PortRoom::leads_to_edges(ResourceIndex link) const {
 }
 
 // A long allowance leaves a port room for later chains, but makes larger bursts at the ports after it. The shortest one
-// limits a port, so a chain goes neither below that nor far above. The little that it does go above lets a port recover
-// once the tight chain that set its limit has left.
+// limits a port, so a chain goes below that only to the plant's forecast, and never far above. The little that it does
+// go above lets a port recover once the tight chain that set its limit has left.
 Micros PortRoom::wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill) const {
   const Node& from = plant_.nodes()[plant_.from(draw.port)];
   const Node& to = plant_.nodes()[plant_.to(draw.port)];
   const double byte_us = static_cast<double>(plant_.timing().slot_us) / plant_.capacity(draw.port);
   const auto to_drain = [&](const Node& node) { return static_cast<double>(port_buffer_bytes(node)) * byte_us; };
-  const Forecast& busy = from.passive ? kBusyPort : kBusyCard;
+  const bool is_quiet = from.kind == NodeKind::device && forecast_.is_tight[plant_.to(draw.port)];
+  const Forecast& busy = from.passive ? kBusyPort : is_quiet ? kQuietCard : kBusyCard;
   const double share = static_cast<double>(draw.rate) / plant_.capacity(draw.port);
-  const double frames = std::min(busy.frames, kFewestFrames + kFramesForALikeChain / share);
+  const double frames = std::min(busy.frames, kFewestFrames + busy.frames_for_a_like_chain / share);
   const auto lag_us = static_cast<double>(draw.lag_us);
   const double frame_us = static_cast<double>(full_frame(plant_)) * byte_us;
   const double busy_us = busy.load * lag_us + frames * frame_us;
   double us = std::max(busy_us, kLastPortUs);
   if (to.passive) us = std::clamp(kMostDrainTimes * drain_us_[plant_.to(draw.port)], frames * frame_us, busy_us);
   if (to.passive && from.passive) us = std::max(us, kLeastLoad * lag_us);
+  const bool is_forecast = to.passive && forecast_.stay_us[draw.port] > 0;
+  const bool is_tight = is_forecast && forecast_.is_tight[plant_.from(draw.port)];
+  // Where memory is plentiful, the longer guess does no harm.
+  if (is_forecast) us = std::max(is_tight ? 0 : us, forecast_.stay_us[draw.port] + frames * frame_us);
   if (to.passive && !from.passive) us = std::min(us, kCardShareOfPort * to_drain(to));
   // A move, a standby and a fork send the message again.
-  us = std::max(us, std::min(2 * share, 1.0) * lag_us + kFramesOfHeadroom * frame_us);
-  if (const auto limit_us = static_cast<double>(fill.allowed_us); fill.allowed_us < kMaxQueueUs)
-    us = std::clamp(us, limit_us, kRecovery * limit_us);
+  const double copies = is_quiet && sends_twice_ ? 4 : 2;
+  us = std::max(us, std::min(copies * share, 1.0) * lag_us + busy.frames_of_headroom * frame_us);
+  if (const auto limit_us = static_cast<double>(fill.allowed_us); fill.allowed_us < kMaxQueueUs) {
+    const double least_us = is_tight ? kLeastHeadroom * static_cast<double>(fill.stay_us) : limit_us;
+    us = std::clamp(us, std::min(least_us, limit_us), kRecovery * limit_us);
+  }
   if (from.passive) us = std::min(us, to_drain(from));
   return static_cast<Micros>(std::min<double>(us, kMaxQueueUs));
 }
@@ -205,8 +224,18 @@ float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t
   const bool is_first_trunk =
       draw.input != kOwnFrames && plant_.from(draw.input) == draw.sender && plant_.is_passive(plant_.to(link));
   const float price = used * used * used / (1.05F - used) +
+                      shared_memory_price(draw, share(fill.switch_memory_bytes, node.buffer_bytes)) +
                       (is_first_trunk && !queues_->has_input(link, draw.input) ? kNewInputPrice : 0);
   return price * static_cast<float>(bytes) / bookings_.typical_bytes(bytes);
+}
+
+// A burst takes little of a switch's memory in a port that is as fast as all its inputs together. So as the memory
+// fills, each trunk's segments keep to the ports that they use already.
+float PortRoom::shared_memory_price(const PortDraw& draw, float used) const {
+  if (used < kIdleMemory) return 0;
+  const std::int64_t more_bytes = fill_with(draw).memory_bytes - queues_->fill(draw.port).memory_bytes;
+  return used * used / (1.05F - used) * static_cast<float>(more_bytes) /
+         static_cast<float>(draw.burst_bytes(plant_.timing().slot_us));
 }
 
 // The last frame's own time is part of its stay in the queues.

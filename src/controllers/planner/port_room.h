@@ -8,6 +8,7 @@
 #include "model/queues.h"
 #include "planner/bookings.h"
 #include "planner/marks.h"
+#include "planner/queue_forecast.h"
 
 namespace hollowmere::planner {
 
@@ -64,16 +65,19 @@ class PortRoom {
   // The booked draw that this one shares its pacer with, or an empty one.
   [[nodiscard]] PortDraw shared_with(const PortDraw& draw) const;
   [[nodiscard]] Queues::Fill rough_fill_with(const PortDraw& draw) const;
+  [[nodiscard]] float shared_memory_price(const PortDraw& draw, float used) const;
   [[nodiscard]] float slots_on(ResourceIndex link, std::int64_t bytes) const;
 
   const Topology& topology_;
   const Plant& plant_;
   const Bookings& bookings_;
   const Queues empty_;
+  const QueueForecast forecast_;
   std::vector<double> drain_us_;  // by switch: the time in which all its ports together send what its memory holds
   const Queues* queues_ = &empty_;
   const Spec* spec_ = nullptr;
   bool is_branch_ = false;
+  bool sends_twice_ = false;  // the chain has a standby or fallbacks
   bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share
   absl::flat_hash_map<std::pair<ResourceIndex, bool>, Queues::Fill> causes_;
