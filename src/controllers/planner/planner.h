@@ -61,7 +61,7 @@ class Planner {
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
 
-  // Books even past the capacity, as happens while two plans race, and says whether the grant fitted.
+  // Books even past the capacity, as happens while two plans race, and says whether the ledger could book it.
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);
   [[nodiscard]] bool is_booked(const Grant& grant) const;
