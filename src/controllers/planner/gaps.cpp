@@ -1,9 +1,32 @@
 #include "planner/gaps.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace hollowmere::planner {
+namespace {
+
+// A long period has few changes of level. The compiler compares each block of slots with a few vector instructions.
+constexpr std::int32_t kBlock = 16;
+
+bool is_block_at(std::int32_t level, const std::int32_t* block) {
+  std::int32_t differences = 0;
+  for (std::int32_t slot = 0; slot < kBlock; ++slot) differences |= block[slot] ^ level;
+  return differences == 0;
+}
+
+std::int32_t least_of(std::span<const std::int32_t> free) {
+  std::array<std::int32_t, kBlock> least;
+  least.fill(INT32_MAX);
+  for (; free.size() >= kBlock; free = free.subspan(kBlock)) {
+    for (std::int32_t slot = 0; slot < kBlock; ++slot) least[slot] = std::min(least[slot], free[slot]);
+  }
+  for (const std::int32_t lanes : free) least[0] = std::min(least[0], lanes);
+  return std::ranges::min(least);
+}
+
+}  // namespace
 
 void find_gaps(std::span<const std::int32_t> free, Gaps& gaps) {
   struct Rise {
@@ -12,14 +35,17 @@ void find_gaps(std::span<const std::int32_t> free, Gaps& gaps) {
   };
   gaps.resize(0);
   const auto period = static_cast<std::int32_t>(free.size());
-  std::int32_t whole_lanes = INT32_MAX;  // min_element takes several times as long
-  for (const std::int32_t lanes : free) whole_lanes = std::min(whole_lanes, lanes);
+  const std::int32_t whole_lanes = least_of(free);
   const auto lowest = static_cast<std::int32_t>(std::ranges::find(free, whole_lanes) - free.begin());
   absl::InlinedVector<Rise, 16> open;
   std::int32_t level = whole_lanes;
   for (std::int32_t slot = lowest + 1; slot <= lowest + period; ++slot) {
-    const std::int32_t here = free[slot < period ? slot : slot - period];
-    if (here == level) continue;
+    const std::int32_t index = slot < period ? slot : slot - period;
+    const std::int32_t here = free[index];
+    if (here == level) {
+      if (index % kBlock == 0 && index + kBlock <= period && is_block_at(level, &free[index])) slot += kBlock - 1;
+      continue;
+    }
     std::int32_t start = slot;
     for (; !open.empty() && open.back().level > here; open.pop_back()) {
       start = open.back().start;

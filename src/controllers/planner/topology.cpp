@@ -6,6 +6,7 @@
 #include <optional>
 #include <queue>
 #include <tuple>
+#include <utility>
 
 #include "model/spec.h"
 
@@ -14,7 +15,6 @@ namespace {
 
 constexpr std::size_t kSmallestDistrict = 24;
 constexpr std::size_t kLargestDistrict = 64;
-constexpr std::size_t kMostCachedEntries = 12'000'000;
 constexpr std::uint32_t kFarthest = Topology::kNoWay - 1;
 
 // The nodes in an order that keeps neighbours together: depth first over the switches, each followed by its edge nodes.
@@ -313,7 +313,6 @@ void Topology::find_approaches() {
       beside_edges.insert(beside_edges.end(), approach.begin(), approach.end());
     approach_of_[node] = known.try_emplace(std::move(approach), known.size()).first->second;
   }
-  to_approach_.resize(known.size());
   to_edges_ = spread(beside_edges);
 }
 
@@ -348,16 +347,9 @@ std::vector<std::uint16_t> Topology::spread(const std::vector<Reach>& starts) co
 }
 
 Topology::Distances Topology::distances_to(NodeIndex device) {
-  std::vector<std::uint16_t>& table = to_approach_[approach_of_[device]];
-  if (table.empty()) {
-    if (cached_entries_ > kMostCachedEntries) {
-      for (std::vector<std::uint16_t>& cached : to_approach_) cached = std::vector<std::uint16_t>();
-      cached_entries_ = 0;
-    }
-    table = spread(approach_to(device));
-    cached_entries_ += table.size();
-  }
-  return table;
+  if (std::exchange(last_approach_, approach_of_[device]) != approach_of_[device] || !last_table_)
+    last_table_ = to_approach_->find(last_approach_, [&] { return spread(approach_to(device)); });
+  return *last_table_;
 }
 
 }  // namespace hollowmere::planner

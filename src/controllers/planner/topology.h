@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "planner/distance_tables.h"
 #include "planner/effort.h"
 #include "planner/transit.h"
 
@@ -137,8 +138,9 @@ class Topology {
   std::vector<std::vector<Reach>> neighbours_;  // by switch number
   std::vector<std::uint16_t> to_edges_;
   std::vector<std::uint32_t> approach_of_;  // by device
-  std::vector<std::vector<std::uint16_t>> to_approach_;
-  std::size_t cached_entries_ = 0;
+  std::shared_ptr<DistanceTables> to_approach_ = DistanceTables::of(*plant_);
+  std::uint32_t last_approach_ = 0;  // of the table that was last asked for
+  DistanceTables::Table last_table_;
 };
 
 }  // namespace hollowmere::planner

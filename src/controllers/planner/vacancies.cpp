@@ -166,7 +166,13 @@ const Bookings::Vacancy& Bookings::borrowed_vacancy(NodeIndex edge) {
   Vacancy& vacancy = entry->second;
   if (!is_new) return vacancy;
   const bool borrows = borrowing_->has_any(node_resource(edge));
-  if (borrows || borrowing_->adds_compute()) survey(edge, vacancy);
+  if (borrows) {
+    survey(edge, vacancy);
+  } else if (borrowing_->adds_compute()) {
+    const std::uint32_t number = topology_.number_of(node_resource(edge));
+    if (lanes_->nodes[number].version != versions_[number]) survey(edge, lanes_->nodes[number]);
+    vacancy = lanes_->nodes[number];
+  }
   vacancy.is_last_choice = !borrows;
   if (borrows) vacancy.home_period = period_;
   return vacancy;
