@@ -16,7 +16,8 @@ using namespace hollowmere::ledger;
 // A leader's repairs on a ledger, with planner threads and a log that move only when they are told to.
 class Leader final : public CommandLog {
  public:
-  Leader(Ledger& ledger, std::uint32_t threads) : ledger_(ledger), pool_(threads) {
+  Leader(Ledger& ledger, std::uint32_t threads, Sizes sizes = {})
+      : ledger_(ledger), pool_(threads), service_(*this, pool_, sizes) {
     pool_.on_new_ledger(ledger);
     service_.reset(ledger);
     for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
@@ -46,12 +47,14 @@ class Leader final : public CommandLog {
     follow();
   }
 
-  // Works until a command is proposed, and says whether one is.
-  bool plan() {
-    while (proposed_.empty()) {
+  // Works until a command is proposed, or with `goes_on` until nothing is left to do before its commit. Says whether
+  // one is proposed.
+  bool plan(bool goes_on = false) {
+    while (goes_on || proposed_.empty()) {
       service_.set_homecoming(groomer_.is_homecoming(micros(now)));
       service_.work(ledger_, now, true);
       if (grooms) groomer_.tend(ledger_, micros(now), true, service_.is_idle());
+      if (workers_rest) break;
       std::vector<job_pool::Finished> finished = workers_.run(pool_.take_tasks(micros(now)));
       jobs += finished.size();
       now += job_time * static_cast<int>(finished.size());
@@ -60,6 +63,8 @@ class Leader final : public CommandLog {
     }
     return !proposed_.empty();
   }
+
+  [[nodiscard]] const Repair& proposed() const { return std::get<Repair>(proposed_.front().first.action); }
 
   void commit() {
     const auto [command, done] = std::move(proposed_.front());
@@ -75,6 +80,7 @@ class Leader final : public CommandLog {
 
   HostTime now;
   bool grooms = false;  // as well as it repairs
+  bool workers_rest = false;
   Duration job_time{};
   std::size_t jobs = 0;
 
@@ -93,7 +99,7 @@ class Leader final : public CommandLog {
 
   Ledger& ledger_;
   job_pool::Pool pool_;
-  Service service_{*this, pool_};
+  Service service_;
   admission::Groomer groomer_{*this, pool_};
   InlineWorkers workers_;
   std::deque<std::pair<Command, Done>> proposed_;

@@ -30,6 +30,9 @@ class Controllers final : public Tenant {
   // Seeds member 0.
   Controllers(World& world, const Mix& mix, std::uint32_t members, const PlantPtr& plant, Record& record);
 
+  // Before any of them boots.
+  void set_repair_sizes(const repair::Sizes& sizes) { settings_.repair_sizes = sizes; }
+
   void call(Member member, controller::Request request, OnReply on_reply);
   Session connect(Member member, std::uint8_t rank, OnFrame on_frame);
   void send(const Session& session, std::string frame);

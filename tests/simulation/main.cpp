@@ -52,6 +52,7 @@ struct Plan {
   bool all_pairs = false;
   bool passive = false;
   bool states = false;
+  bool large_failures = false;
   bool trace = false;
   bool frames = false;
   bool twice = false;
@@ -155,6 +156,9 @@ class Campaign {
       const std::uint64_t seed = plan_.first + run;
       if (plan_.passive) choice->passive_seed = seed;
       if (plan_.states) choice->state_seed = seed;
+      if (plan_.large_failures)
+        choice->repair_sizes = {
+            .large_above = 0, .large_round = 2 + seed % 4, .huge_above = seed % 3 == 0 ? 1 : SIZE_MAX};
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
       world.traces_frames = plan_.frames;
@@ -170,10 +174,10 @@ class Campaign {
       }
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {} {}{}{}{}{}: {}\n", seed, members,
+      fmt::print("--seed {} --controllers {} {}{}{}{}{}{}: {}\n", seed, members,
                  kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
-                 plan_.states ? " --states" : "", as_option("--with", choice->with),
-                 as_option("--without", choice->without), violation);
+                 plan_.states ? " --states" : "", plan_.large_failures ? " --large-failures" : "",
+                 as_option("--with", choice->with), as_option("--without", choice->without), violation);
       std::fflush(stdout);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
@@ -229,6 +233,7 @@ int main(int count, char** arguments) {
   for (std::uint8_t kind = 0; const auto& [name, help] : hollowmere::simulation::kFlags)
     app.add_flag_callback(
         name, [&, kind = hollowmere::simulation::Kind{kind++}] { plan.kind = kind; }, help);
+  app.add_flag("--large-failures", plan.large_failures, "Repair every failure as if it had hit thousands of chains");
   app.add_flag("--passive", plan.passive, "Give the plant passive switches and hosted devices");
   app.add_flag("--states", plan.states, "Give stages state, and specs params");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");

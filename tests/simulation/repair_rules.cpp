@@ -1,6 +1,7 @@
 #include "simulation/repair_rules.h"
 
 #include "job_pool/mirror.h"
+#include "ledger/hit.h"
 #include "model/graph.h"
 #include "model/timers.h"
 
@@ -74,6 +75,8 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
     return !std::holds_alternative<Refusal>(planner.plan(spec, {.alone = true, .explain = false}));
   };
   if (has_place()) {
+    if (action_of<ledger::Repair>(record_.cause())->basis == ledger::kAnyBasis)
+      return world_.count("excused: a revocation beside free room in a huge failure");
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
         tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))

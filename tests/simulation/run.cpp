@@ -43,7 +43,8 @@ class Run {
   Run(World& world, Mix& mix, std::uint32_t members, Layout layout)
       : world_(world), mix_(mix), members_(members), plant_(std::make_shared<const Plant>(std::move(layout))) {}
 
-  void start() {
+  void start(const repair::Sizes& repair_sizes) {
+    controllers_.set_repair_sizes(repair_sizes);
     controllers_.group.start_all();
     await(6 * kSecond, "the first start");
     world_.run_for(100 * kMillisecond);  // agents give a new neighbour time, until they have heard it
@@ -305,7 +306,7 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
   mix.state_seed = choice.state_seed;
   const Layout layout = plant_for(world, mix, kind);
   Run run(world, mix, members, choice.passive_seed ? with_passive_switches(layout, *choice.passive_seed) : layout);
-  run.start();
+  run.start(choice.repair_sizes);
   kind == Kind::mix ? run.storm() : run.drill(kind);
   run.heal();
   run.make_progress();

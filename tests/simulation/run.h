@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "repair/sizes.h"
 #include "simulation/mix.h"
 
 namespace hollowmere::simulation {
@@ -31,6 +32,7 @@ struct Choice {
   Features without = 0;
   std::optional<std::uint64_t> passive_seed;  // the plant gets passive switches and hosted devices, drawn from this
   std::optional<std::uint64_t> state_seed;    // as in Mix
+  repair::Sizes repair_sizes;
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.

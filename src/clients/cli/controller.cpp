@@ -65,7 +65,7 @@ Setup read_setup(const Arguments& arguments) {
   if (arguments.has("--listen")) setup.listen = net::parse_address(arguments.text("--listen"), setup.listen.port);
   setup.membership.credentials.require_safe(setup.listen);
   const auto cores = static_cast<std::uint32_t>(usable_cores());
-  setup.threads = {.planners = std::min(cores / 3, 4U),
+  setup.threads = {.planners = std::min(cores / 3, 8U),
                    .agents = std::clamp(cores * 3 / 4, std::min(cores, 2U), 8U),
                    .handshakes = std::min(cores, 16U)};
   if (arguments.has("--planners")) setup.threads.planners = arguments.integer("--planners", 0, 64);
@@ -137,7 +137,7 @@ const Registration kController({
                 {"--index", "Which of --controllers this one is, from 0"},
                 {"--api", "Where it serves clients", Option::optional, "127.0.0.1:7401"},
                 {"--listen", "Where it listens for peers and agents, if not at its address in --controllers"},
-                {"--planners", "Planner threads for repairs; requests get half as many (default: fitted to the cores)"},
+                {"--planners", "Planner threads for repairs; requests get one or two (default: fitted to the cores)"},
                 {"--fault-socket", "For drills: a Unix socket on which its owner can cut it off"}},
     .run = run_controller,
 });

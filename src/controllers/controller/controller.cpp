@@ -231,7 +231,7 @@ class Controller::Parts final : private admission::Context {
        }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
-  repair::Service repairs{proposer, pool};
+  repair::Service repairs{proposer, pool, settings.repair_sizes};
   admission::Groomer groomer{proposer, pool};
 
  private:

@@ -7,6 +7,7 @@
 #include "controller/log_entry.h"
 #include "controller/outbox.h"
 #include "ledger/ledger.h"
+#include "repair/sizes.h"
 
 namespace hollowmere::controller {
 
@@ -20,6 +21,7 @@ struct Settings {
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
   std::size_t snapshot_entries = 100'000;
   std::int64_t plans_for_advice = admission::kPlansForAdvice;
+  repair::Sizes repair_sizes;
   replica::Index stored = 0;  // the last entry that it had when it started
 };
 

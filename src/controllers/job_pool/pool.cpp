@@ -29,7 +29,7 @@ std::vector<Lane> lanes_of_workers(std::uint32_t planners) {
   std::vector<Lane> lanes;
   lanes.insert(lanes.end(), std::max(planners, 1U), Lane::repair);
   // More would gain less than they cost: each books every change, and they race each other.
-  lanes.insert(lanes.end(), std::max((planners + 1) / 2, 1U), Lane::admission);
+  lanes.insert(lanes.end(), std::clamp((planners + 1) / 2, 1U, 2U), Lane::admission);
   lanes.insert(lanes.end(), kBackgroundThreads, Lane::background);
   return lanes;
 }

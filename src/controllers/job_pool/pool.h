@@ -32,7 +32,8 @@ struct Job {
   ProgressPtr progress;  // the pool makes one if this is null
 };
 
-// The lane of each worker. Repairs get `planners` threads and admissions half as many; each at least one.
+// The lane of each worker. Repairs get `planners` threads and admissions half as many, up to two; each at
+// least one.
 std::vector<Lane> lanes_of_workers(std::uint32_t planners);
 
 // The controller's side of its planner threads. It searches nothing and does no I/O: it turns jobs and the ledger's

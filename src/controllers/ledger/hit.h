@@ -10,6 +10,9 @@
 
 namespace hollowmere::ledger {
 
+// The Repair::basis of a round whose revocations stand whatever room has opened, since there is no time to plan again.
+inline constexpr std::uint64_t kAnyBasis = UINT64_MAX;
+
 // A flag lapses with the two seconds in which its chain must run again.
 bool is_flagged(const Tables& tables, const Holding& holding);
 

@@ -101,7 +101,8 @@ Outcome Ledger::run(const Repair& repair) {
   if (repair.plant_version != tables_.plant_version) return {.again = true};
   // A revocation stands only if the room is as its planner has seen it. That planner has known what the round's
   // placements free, but has taken all of them to succeed, and has not known what the end of a change frees.
-  const bool was_current = repair.basis == tables_.reliefs;
+  const auto has_seen_all = [&] { return repair.basis == tables_.reliefs || repair.basis == kAnyBasis; };
+  const bool was_current = has_seen_all();
   std::vector<const Repair::Item*> rest;
   for (const Repair::Item& item : repair.items) {
     const ChainPtr before = item.revocation ? find(item.id) : nullptr;
@@ -112,7 +113,7 @@ Outcome Ledger::run(const Repair& repair) {
     revoke(before, item, was_current);
     advance_changes();
   }
-  bool is_current = repair.basis == tables_.reliefs;
+  bool is_current = has_seen_all();
   Outcome outcome;
   for (const Repair::Item* next : rest) {
     const Repair::Item& item = *next;

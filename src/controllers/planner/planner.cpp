@@ -98,7 +98,7 @@ class Planner::Impl {
 
   // The options are dropped one by one, the phase first.
   Plan plan_with_hosts(const Spec& spec, const PlanOptions& options) {
-    search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
+    search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share, options.keeps_to_share});
     if (!options.protects.empty()) return plan_protection(search_, spec, options.protects);
     if (!options.alone && !options.twin) return plan_whole(spec, options);
     Spec plain = spec;
@@ -183,8 +183,7 @@ class Planner::Impl {
   }
 
   std::optional<Grants> try_as(const Spec& spec, const PlanOptions& options, std::int64_t effort_divisor = 1) {
-    allow_effort(spec, options);
-    search_.effort().allow(search_.effort().left() / effort_divisor);
+    allow_effort(spec, options, effort_divisor);
     Plan plan = plan_as(spec, options, Detail::none);
     return plan.index() == 0 ? std::optional(std::get<Grants>(std::move(plan))) : std::nullopt;
   }
@@ -254,8 +253,9 @@ class Planner::Impl {
     return release_us >= 0 && release_us < spec.period_us && release_us % search_.plant().timing().slot_us == 0;
   }
 
-  void allow_effort(const Spec& spec, const PlanOptions& options) {
+  void allow_effort(const Spec& spec, const PlanOptions& options, std::int64_t divisor = 1) {
     search_.allow_effort(spec, options.twin || spec.standby ? 2 : 1);
+    search_.effort().allow(search_.effort().left() / std::max(divisor, options.effort_divisor));
   }
 
   // A deadline near the guess with which the same request would be admitted now. It is found by planning.

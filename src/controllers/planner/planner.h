@@ -30,15 +30,17 @@ struct PlanOptions {
   std::vector<NodeIndex> may_lack;
   GrantPtr mends;
   bool must_gain = false;
-  bool is_new_spec = false;   // its sources switch to it at one instance, so it may have any phase
-  bool is_out = false;        // no grant of its spec delivers, so it may have any phase too
-  bool may_be_close = false;  // a standby that is too close to its twin is marked so, and not refused
-  bool explain = true;        // false: every refusal is a plain no_room, which is much quicker
+  bool is_new_spec = false;         // its sources switch to it at one instance, so it may have any phase
+  bool is_out = false;              // no grant of its spec delivers, so it may have any phase too
+  bool may_be_close = false;        // a standby that is too close to its twin is marked so, and not refused
+  bool explain = true;              // false: every refusal is a plain no_room, which is much quicker
+  std::int64_t effort_divisor = 1;  // the search for a line gives up so many times sooner
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search
   std::uint32_t shares = 1;  // in each district, prefer the edge nodes of one of so many shares
   std::uint32_t share = 0;
+  bool keeps_to_share = false;  // in every try, and not only in a first one
 };
 
 // Proven grants that fit together, to be booked in this order: a grant, its standby or second copy if the spec asks for

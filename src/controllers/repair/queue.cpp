@@ -22,6 +22,10 @@ constexpr std::size_t kQuickStages = 256;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
+// A search that uses all its effort takes some 5 ms, and an eighth of a huge failure's chains may need one. So the
+// effort is divided by one more for each so many chains. Down to a quarter, no more were revoked for that.
+constexpr std::int64_t kOutagesPerHaste = 1'500;
+constexpr std::int64_t kMostHaste = 4;
 // Retries in vain rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
 // Rest that they have had in advance counts, so a few in a row are not held up.
 constexpr int kRestFactor = 20;
@@ -66,6 +70,18 @@ bool can_wait_for_verdict(const Need& need) {
   return need.verdict == Condition::suspect && (need.kind == Need::carried || !need.version->has_frames);
 }
 
+// About how many plain chains take as long to plan. Each branch of a graph is a search, and may be tried many times.
+std::size_t weight_of(const Spec& spec) { return is_line(spec) ? 1 : 1 + 2 * spec.stages.size(); }
+
+// Whether the chain has got the task's grants, or has been revoked if it found none on its last chance.
+bool is_carried_out(const Task& task, const Chain* chain) {
+  if (chain == nullptr) return false;
+  if (task.result != Result::placed) return !task.need.is_last_chance() || chain != task.chain.get();
+  return std::ranges::all_of(task.grants, [&](const GrantPtr& grant) {
+    return std::ranges::any_of(chain->grants, [&](const Holding& holding) { return *holding.grant == *grant; });
+  });
+}
+
 auto key_of(const Need& need, std::size_t later_needs) {
   return std::tuple(need.version->spec_revision, need.version->has_frames, need.kind, need.verdict, later_needs);
 }
@@ -77,7 +93,7 @@ Queue::Urgency Queue::urgency_of(Class rank, const Chain& chain, ledger::Turn tu
 }
 
 void Queue::reset(const ledger::Ledger& ledger) {
-  *this = Queue(explanations_left_, time_passes_);
+  *this = Queue(explanations_left_, time_passes_, sizes_);
   for (const PartIndex part : parts_where(ledger.tables(), std::not_fn(&Health::takes_grants))) closed_.insert(part);
   ledger.tables().chains.for_each([&](const ChainPtr& chain) {
     if (chain) on_change(ledger.tables(), *chain);
@@ -165,7 +181,7 @@ void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
     parked_[1].rest_until = kLongAgo;
     if (!unexplained_.empty()) opened_.parts.push_back(part);
   }
-  if (round_) round_->parts_changed = true;
+  for (Started& round : rounds_) round.parts_changed = true;
   wake_doubtful();
   std::vector<std::string> ids;
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
@@ -187,7 +203,7 @@ void Queue::set_homecoming(bool is_on) {
 }
 
 std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
-  if (round_) return std::nullopt;
+  if (!rounds_.empty()) return std::nullopt;
   if (is_alarmed_ && !has_due()) return doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
   if (!due_.empty() || (!cut_off_.empty() && plant_version_ != tables.plant_version)) return kLongAgo;
   std::optional<HostTime> due = doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
@@ -204,8 +220,22 @@ bool Queue::has_due() const {
 }
 
 bool Queue::should_yield() const {
-  return round_ && round_->rank > Class::second_try &&
+  return !rounds_.empty() && rounds_.back().rank > Class::second_try &&
          (is_alarmed_ || (!due_.empty() && std::get<Class>(*due_.begin()) <= Class::second_try));
+}
+
+// A round that is being committed is followed only by chains that come after all of its own.
+bool Queue::may_begin_round() const {
+  if (rounds_.empty()) return true;
+  const std::optional<Urgency>& last = rounds_.back().may_be_followed_after;
+  return rounds_.size() == 1 && last && !due_.empty() && std::get<Class>(*due_.begin()) == rounds_.back().rank &&
+         *last < *due_.begin();
+}
+
+void Queue::weigh_failure() {
+  const auto outages = static_cast<std::size_t>(
+      std::ranges::distance(due_.begin(), due_.lower_bound({Class::carried, INT32_MIN, 0, ""})));
+  most_outages_ = outages == 0 ? 0 : std::max(most_outages_, outages);
 }
 
 void Queue::rest(const std::string& id, HostTime until) {
@@ -314,7 +344,12 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     options.doubted = parts_where(tables, is_in_doubt);
   if (time_passes_) options.next_drained_us = ledger.next_drained();
 
-  options.sifts = entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_);
+  options.is_huge = time_passes_ && most_outages_ > sizes_.huge_above;
+  if (options.is_huge)
+    options.effort_divisor =
+        std::clamp<std::int64_t>(static_cast<std::int64_t>(most_outages_) / kOutagesPerHaste, 1, kMostHaste);
+  options.sifts = !options.is_huge && (entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_));
+  options.is_large = most_outages_ > sizes_.large_above && !options.sifts;
   // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
   // Retries see the same room only if they are in one round.
   std::size_t left = rank == Class::retry    ? kLargestRound
@@ -324,6 +359,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   std::vector<Task> tasks;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
   std::size_t stages = 0;
+  std::size_t weight = 0;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     const std::optional<Need> need = need_in_turn(*chain);
@@ -333,6 +369,10 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
       break;
     stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
     const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
+    // The merge of a huge round does not keep to its order.
+    if (options.is_huge && !tasks.empty() && tasks.front().turn().first != ledger::turn_of(*chain).first) break;
+    weight += weight_of(*chain->spec);
+    if (options.is_large && !tasks.empty() && weight > sizes_.large_round) break;
     if (!options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages) break;
     if (rank == Class::explanation ? !chain->over() : !need) {
       ++next;
@@ -352,11 +392,14 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
 }
 
 std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime now) {
-  if (round_) return nullptr;
-  if (now >= doubts_end_) wake_doubtful();
-  if (plant_version_ != ledger.tables().plant_version) wake_cut_off();
-  plant_version_ = ledger.tables().plant_version;
-  wake_parked(ledger.tables(), now);
+  if (!may_begin_round()) return nullptr;
+  if (rounds_.empty()) {
+    if (now >= doubts_end_) wake_doubtful();
+    if (plant_version_ != ledger.tables().plant_version) wake_cut_off();
+    plant_version_ = ledger.tables().plant_version;
+    wake_parked(ledger.tables(), now);
+  }
+  weigh_failure();
   if (!has_due()) {
     mostly_refused_ = false;
     useful_size_ = 0;
@@ -370,38 +413,49 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   options.is_homecoming = is_homecoming_ && rank == Class::retry;
   if (rank == Class::explanation) options.opened = opened_;
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
-  round_ = {rank, now, counts_of(ledger.tables()), ledger.tables().revision};
-  round_->was_homecoming = options.is_homecoming;
+  rounds_.push_back({rank, now, counts_of(ledger.tables()), ledger.tables().revision});
+  rounds_.back().was_homecoming = options.is_homecoming;
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
 }
 
-void Queue::park(const Task& task) {
+// The next round must know what this one leaves, and who is still to have a turn.
+void Queue::on_proposed(const Round& round) {
+  const auto is_settled = [](const Task& task) { return task.result != Result::untried && !task.promotes; };
+  const auto preempts = [](const ledger::Repair::Item& item) { return !item.preempts.empty() || item.is_loser; };
+  if (round.is_large() && std::ranges::all_of(round.tasks(), is_settled) &&
+      std::ranges::none_of(round.command().items, preempts))
+    rounds_.back().may_be_followed_after = entries_.at(round.tasks().back().chain->id()).urgency;
+}
+
+void Queue::park(const Task& task, const Started& round) {
   const std::size_t line = task.need.is_waiting() ? 0 : 1;
   Entry& entry = entries_.at(task.chain->id());
   entry.stage = Entry::Stage::parked;
   entry.refused = true;
-  if (line == 1 && task.result == Result::cut_off && !round_->parts_changed)
+  if (line == 1 && task.result == Result::cut_off && !round.parts_changed)
     return void(cut_off_.insert(task.chain->id()));
-  if (parked_[line].ids.empty()) parked_[line].seen = round_->counts[line];
-  if (round_->was_homecoming && !is_homecoming_) parked_[line].seen = UINT64_MAX;
+  if (parked_[line].ids.empty()) parked_[line].seen = round.counts[line];
+  if (round.was_homecoming && !is_homecoming_) parked_[line].seen = UINT64_MAX;
   parked_[line].ids.insert(task.chain->id());
 }
 
-void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
-  CHECK(round_.has_value());
+bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
+  CHECK(!rounds_.empty());
+  const Started& started = rounds_.front();
   const auto count = [&](Result result) { return std::ranges::count(round.tasks(), result, &Task::result); };
   mostly_refused_ = count(Result::no_room) > count(Result::placed);
   const std::size_t settled = round.tasks().size() - count(Result::untried);
   useful_size_ =
       std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, useful_size_)), kLargestRound);
-  if (round_->rank == Class::waiting_retry || round_->rank == Class::retry) {
-    HostTime& until = parked_[round_->rank == Class::retry ? 1 : 0].rest_until;
+  if (started.rank == Class::waiting_retry || started.rank == Class::retry) {
+    HostTime& until = parked_[started.rank == Class::retry ? 1 : 0].rest_until;
     const auto tasks = std::max<std::int64_t>(std::ssize(round.tasks()), 1);
-    const Duration in_vain = (now - round_->at) * (tasks - (waits ? 0 : count(Result::placed))) / tasks;
+    const Duration in_vain = (now - started.at) * (tasks - (waits ? 0 : count(Result::placed))) / tasks;
     until = std::min(std::max(until, now - kLongestRest) + kRestFactor * in_vain, now + kLongestRest);
   }
   // If nothing has changed, a place that the ledger did not take has lost no race, and would only be found again.
-  const bool was_in_vain = ledger.tables().revision == round_->revision && !round_->parts_changed;
+  const bool was_in_vain = ledger.tables().revision == started.revision && !started.parts_changed;
+  bool is_as_planned = true;
   for (const Task& task : round.tasks()) {
     const std::string& id = task.chain->id();
     const ChainPtr chain = ledger.find(id);
@@ -411,12 +465,13 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     // It ends the need one way or the other.
     const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final()) ||
                              (was_held && task.need.has_last_resort());
+    is_as_planned &= is_carried_out(task, chain.get());
     if (task.result == Result::placed && chain != task.chain) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
-    } else if (task.result == Result::in_doubt && !round_->parts_changed) {
+    } else if (task.result == Result::in_doubt && !started.parts_changed) {
       rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
     } else if (!task.only_explains() && !is_decisive && (refused || was_held)) {
-      park(task);
+      park(task, started);
     } else if (was_held || (refused && was_in_vain)) {
       rest(id, now + kRestInVain);
     } else {
@@ -427,7 +482,8 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     }
     chain ? on_change(ledger.tables(), *chain) : remove(id);
   }
-  round_.reset();
+  rounds_.pop_front();
+  return is_as_planned;
 }
 
 }  // namespace hollowmere::repair

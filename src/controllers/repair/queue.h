@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,21 +15,23 @@
 #include "base/clocks.h"
 #include "ledger/ledger.h"
 #include "repair/round.h"
+#include "repair/sizes.h"
 
 namespace hollowmere::repair {
 
 // The repair policy: which chains are planned next, and with what means. The leader, what-if and schedule all use it.
 //
 // A chain is tried once at each step of its verdict. One that finds no place is then parked until room has opened, or
-// until a part is back if no room can help. It has one round under way at a time, and searches nothing itself.
+// until a part is back if no room can help. It searches nothing itself. One round is planned at a time, and only in a
+// large failure while another is being committed.
 class Queue {
  public:
   // Revocations that are too many to explain at once get their numbers afterwards, up to so many in all.
   // Where no time passes, no doubt is ever settled, and so none is waited for.
-  explicit Queue(std::size_t explanations = SIZE_MAX, bool time_passes = true)
-      : explanations_left_(explanations), time_passes_(time_passes) {}
+  explicit Queue(std::size_t explanations = SIZE_MAX, bool time_passes = true, Sizes sizes = {})
+      : explanations_left_(explanations), time_passes_(time_passes), sizes_(sizes) {}
 
-  // Forgets the round under way, and takes in every chain.
+  // Forgets the rounds under way, and takes in every chain.
   void reset(const ledger::Ledger& ledger);
   void on_change(const ledger::Tables& tables, const Chain& chain);
   // The room that it frees was not there for the chains that were revoked before.
@@ -49,8 +52,12 @@ class Queue {
 
   // Null if nothing is due.
   [[nodiscard]] std::shared_ptr<Round> next_round(const ledger::Ledger& ledger, HostTime now);
-  // Its command has been applied, or never will be. `waits` is from the command's outcome.
-  void on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
+  // The newest round's command is on its way into the log. A round that next_round() gives before this one's on_round()
+  // must be planned with Round::anticipate, and proposed only afterwards.
+  void on_proposed(const Round& round);
+  // The oldest round's command has been applied, or never will be. `waits` is from the command's outcome. False if the
+  // ledger has not taken all of it, so that a round which has counted on that should be planned again.
+  bool on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
 
  private:
   // Lower goes first. A round has chains of one class.
@@ -95,10 +102,14 @@ class Queue {
   // The search for several stages is not complete, and any change may steer it to a place that it has missed.
   static Counts counts_of(const ledger::Tables& tables) { return {tables.reliefs, tables.openings + tables.revision}; }
   static Urgency urgency_of(Class rank, const Chain& chain, ledger::Turn turn);
+  struct Started;
+
   void remove(const std::string& id);
-  void park(const Task& task);
+  void park(const Task& task, const Started& round);
   void rest(const std::string& id, HostTime until);
   [[nodiscard]] bool has_due() const;
+  [[nodiscard]] bool may_begin_round() const;
+  void weigh_failure();
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
@@ -130,13 +141,16 @@ class Queue {
     Revision revision = 0;
     bool parts_changed = false;
     bool was_homecoming = false;
+    std::optional<Urgency> may_be_followed_after;  // by a round that is planned while this one is committed
   };
-  std::optional<Started> round_;
+  std::deque<Started> rounds_;    // the oldest first
+  std::size_t most_outages_ = 0;  // that have been due at once, since none was
   bool is_homecoming_ = false;
   bool is_alarmed_ = false;
   bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again
   std::size_t explanations_left_;
   bool time_passes_;
+  Sizes sizes_;
   // How the last round went, which is the best guess at the next.
   bool mostly_refused_ = false;
   std::size_t useful_size_ = 0;

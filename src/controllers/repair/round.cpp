@@ -8,6 +8,7 @@
 
 #include "analysis/service.h"
 #include "ledger/drained_hosts.h"
+#include "ledger/hit.h"
 #include "model/protection.h"
 #include "model/timers.h"
 #include "repair/protect_again.h"
@@ -21,6 +22,8 @@ using Result = Task::Result;
 
 // With more, a group's share of the nodes is soon full, and it takes the others' gaps after all.
 constexpr std::size_t kMostShares = 6;
+// A large round has so many groups at most. It is a constant, so that the result does not depend on the threads.
+constexpr std::size_t kMostLargeGroups = 8;
 constexpr std::string_view kNoOtherPlace = ", and there is no other place";
 // Afterwards the plant says little of what a chain lacked when it was revoked.
 constexpr Micros kExplainWithin = 60 * kSecond;
@@ -43,6 +46,14 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
 
 bool may_go_home(const Need& need) {
   return !need.version->home.empty() && (need.kind == Need::protection || need.kind == Need::regrowth);
+}
+
+// A path can come back after its chains' grants have been freed. Those fit beside each other again, which a search
+// would not find on a full plant.
+GrantPtr way_home(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
+  if (need.kind != Need::path || need.best != nullptr || chain.immediate() != nullptr) return nullptr;
+  const job_pool::Grants home = proven_home(tables, *need.version);
+  return !home.empty() && Trial(planner).book(home.front()) ? home.front() : nullptr;
 }
 
 // An open edit may be aborted, so the chain's new place has to prove the old spec too. Only a chain that is out takes
@@ -70,7 +81,7 @@ planner::Plan plan_with_way_back(const ledger::Tables& tables, planner::Planner&
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin, Round::Share share = {}) {
+                       bool explain, GrantId& twin, Round::Share share = {}, std::int64_t effort_divisor = 1) {
   twin = 0;
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
@@ -78,10 +89,16 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   if (may_go_home(need)) {
     if (job_pool::Grants home = free_home(tables, planner, *need.version); !home.empty()) return home;
   }
+  if (GrantPtr home = way_home(tables, planner, chain, need)) return job_pool::Grants{std::move(home)};
   const Spec& spec = need.spec();
   planner::PlanOptions options = options_for(tables, chain, need, explain);
+  options.effort_divisor = effort_divisor;
   // Groups that open a batch in the same gap would lose every draft that sits in it.
-  if (std::ranges::any_of(spec.stages, &Stage::can_be_batched)) std::tie(options.shares, options.share) = share;
+  if (share.keeps_to_share || std::ranges::any_of(spec.stages, &Stage::can_be_batched)) {
+    options.shares = share.shares;
+    options.share = share.share;
+    options.keeps_to_share = share.keeps_to_share;
+  }
   if (need.mends_a_graph()) {
     planner::Plan plan = regrow(tables, planner, *need.version, need, options);
     if (std::holds_alternative<job_pool::Grants>(plan) || need.kind == Need::branch || need.kind == Need::regrowth)
@@ -143,9 +160,34 @@ RefusalPtr revocation_of(const Task& task) {
 }
 
 // The same for chains that would reach for the same seats, or else for the same gaps.
-std::size_t rivals_of(const Plant& plant, const Spec& spec) {
+// A plant without zones is one zone, which a large failure cannot afford.
+std::size_t rivals_of(const Plant& plant, const Spec& spec, bool is_large) {
   const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
-  return stage != spec.stages.end() ? key_of_name(stage->program) : plant.zone_of(spec.source);
+  if (stage != spec.stages.end()) return key_of_name(stage->program);
+  if (is_large && plant.nodes()[spec.source].zone.empty()) return plant.nodes().size() + plant.home(spec.source);
+  return plant.zone_of(spec.source);
+}
+
+void give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, bool last_resort) {
+  task.replaces.clear();
+  for (const Holding& holding : task.need.version->grants) {
+    if (!gives_up(tables, task.need, holding, last_resort)) continue;
+    trial.release(holding.grant);
+    task.replaces.push_back(holding.id);
+  }
+}
+
+// Joins groups into so many of about the same size. They are given and returned with the largest first.
+void fold(std::vector<std::vector<std::size_t>>& groups, std::size_t count) {
+  if (groups.size() <= count) return;
+  const auto kept = std::span(groups).first(count);
+  for (const std::vector<std::size_t>& group : std::span(groups).subspan(count)) {
+    std::vector<std::size_t>& smallest = *std::ranges::min_element(kept, {}, &std::vector<std::size_t>::size);
+    smallest.insert(smallest.end(), group.begin(), group.end());
+  }
+  groups.resize(count);
+  for (std::vector<std::size_t>& group : groups) std::ranges::sort(group);
+  std::ranges::stable_sort(groups, std::greater(), &std::vector<std::size_t>::size);
 }
 
 // Its new grant would be stranded from the start.
@@ -181,7 +223,7 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
       group_of_(tasks_.size()),
       stale_(tasks_.size()),
       time_us_(tables.time_us),
-      command_{.plant_version = tables.plant_version, .basis = tables.reliefs} {
+      command_{.plant_version = tables.plant_version, .basis = options_.is_huge ? ledger::kAnyBasis : tables.reliefs} {
   absl::flat_hash_map<std::size_t, std::size_t> numbers;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
     const Chain& chain = *tasks_[index].chain;
@@ -189,12 +231,13 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
       tasks_[index].result = Result::no_room;
       continue;
     }
-    const std::size_t key = options_.sifts ? index : rivals_of(*tables.plant, *chain.spec);
+    const std::size_t key = options_.sifts ? index : rivals_of(*tables.plant, *chain.spec, options_.is_large);
     const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
     if (is_new) groups_.emplace_back();
     groups_[number->second].push_back(index);
   }
   std::ranges::stable_sort(groups_, std::greater(), &std::vector<std::size_t>::size);
+  if (options_.is_large) fold(groups_, kMostLargeGroups);
   // Beside a zone with most of the work, drafting the others apart would gain little and have them planned twice.
   if (groups_.size() > 1 && width() == 1) {
     groups_.assign(1, std::vector<std::size_t>(tasks_.size()));
@@ -202,6 +245,25 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
   }
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (const std::size_t index : groups_[group]) group_of_[index] = group;
+  }
+}
+
+std::size_t Round::width() const {
+  if (groups_.empty()) return 0;
+  const std::size_t at_once = tasks_.size() / groups_.front().size();
+  return options_.is_large && at_once > 1 ? groups_.size() : at_once;
+}
+
+void Round::anticipate(const ledger::Tables& tables, Trial& trial) const {
+  if (tables.plant_version != command_.plant_version) return;
+  for (const Task& task : tasks_) {
+    if (task.result != Result::placed) continue;
+    for (const Holding& holding : task.need.version->grants) {
+      // A verdict or a retire may have freed it since.
+      if (std::ranges::count(task.replaces, holding.id) > 0 && trial.planner().is_booked(*holding.grant))
+        trial.release(holding.grant);
+    }
+    for (const GrantPtr& grant : task.grants) trial.book(grant);
   }
 }
 
@@ -221,28 +283,32 @@ void Round::set_open(job_pool::Workspace& workspace, std::span<const PartIndex> 
     workspace.planner.set_open(part, open || workspace.view->health[part].takes_grants());
 }
 
-// Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
-bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share) {
+// Releases what the chain gives up, and books its draft. If that is missing or does not fit, the trial is as before.
+bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+  if (task.grants.empty()) return false;
   const std::size_t before = trial.mark();
-  task.replaces.clear();
-  for (const Holding& holding : task.need.version->grants) {
-    if (!gives_up(tables, task.need, holding, means == Means::last_resort)) continue;
-    trial.release(holding.grant);
-    task.replaces.push_back(holding.id);
-  }
-  const std::size_t freed = trial.mark();
+  give_up_own(tables, trial, task, means == Means::last_resort);
   const auto is_closed = [&](PartIndex part) {
     return !is_open_to(tables, task.need, part, means == Means::last_resort);
   };
   const auto fits = [&](const GrantPtr& grant) {
     return !any_part(*tables.plant, *grant, is_closed) && tables.programs->can_run(*grant) && trial.book(grant);
   };
-  if (!task.grants.empty() && std::ranges::all_of(task.grants, fits)) return true;
-  trial.undo_to(freed);
+  if (std::ranges::all_of(task.grants, fits)) return true;
+  trial.undo_to(before);
+  return false;
+}
+
+// Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
+bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share) {
+  if (keep_draft(tables, trial, task, means)) return true;
+  const std::size_t before = trial.mark();
+  give_up_own(tables, trial, task, means == Means::last_resort);
   const std::vector<PartIndex> kept =
       means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
   for (const PartIndex part : kept) trial.planner().set_open(part, true);
-  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share);
+  planner::Plan plan =
+      plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share, options_.effort_divisor);
   if (!is_line(task.need.spec()))
     split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false), plan);
   for (const PartIndex part : kept) trial.planner().set_open(part, false);
@@ -263,32 +329,43 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   return true;
 }
 
+// False if that leaves nothing to search for.
+bool Round::leave_out_cut_off(const ledger::Tables& tables, const std::vector<std::size_t>& group) {
+  bool searches = false;
+  for (const std::size_t index : group) {
+    Task& task = tasks_[index];
+    const bool may_gain =
+        task.need.mends_a_graph() || !later_needs_of(tables, *task.chain).empty() ||
+        (task.need.has_last_resort() && !ledger::parts_to_stay_on(tables, *task.need.version).empty());
+    std::optional<std::string> why = may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
+    searches |= !why;
+    if (!why) continue;
+    task.result = Result::cut_off;
+    task.why = make_refusal(Reason::path_unhealthy, std::move(*why));
+  }
+  return searches;
+}
+
 // A chain on its last chance is drafted with all that it may use or wait for, so that one search settles a "no".
-void Round::draft(job_pool::Workspace& workspace) {
-  if (next_group_ >= groups_.size()) return;
+bool Round::draft(job_pool::Workspace& workspace) {
+  if (next_group_ >= groups_.size()) return false;
   std::vector<PartIndex> opened = options_.held;
   opened.insert(opened.end(), options_.doubted.begin(), options_.doubted.end());
   std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, opened); });
-  set_open(workspace, opened, true);
+  if (!options_.is_huge) set_open(workspace, opened, true);
   // The repairs are released from the last, so that those which an earlier task may take are the only ones to come
   // back.
   Trial without_repairs(workspace.planner);
   std::vector<std::size_t> marks{0};  // of that trial, by the number of hit chains that it lacks
   std::vector<std::size_t> with_more_room;
+  std::size_t taken = 0;
   for (std::size_t group = next_group_++; group < groups_.size(); group = next_group_++) {
-    bool searches = false;
-    for (const std::size_t index : groups_[group]) {
-      Task& task = tasks_[index];
-      const bool may_gain =
-          task.need.mends_a_graph() || !later_needs_of(*workspace.view, *task.chain).empty() ||
-          (task.need.has_last_resort() && !ledger::parts_to_stay_on(*workspace.view, *task.need.version).empty());
-      std::optional<std::string> why = may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
-      searches |= !why;
-      if (!why) continue;
-      task.result = Result::cut_off;
-      task.why = make_refusal(Reason::path_unhealthy, std::move(*why));
+    ++taken;
+    if (!leave_out_cut_off(*workspace.view, groups_[group])) continue;
+    if (options_.is_huge) {
+      draft_huge_group(workspace, groups_[group], opened);
+      continue;
     }
-    if (!searches) continue;
     const std::span<const HitChain> behind = hit_behind(tasks_[groups_[group].front()]);
     marks.resize(std::min(marks.size(), behind.size() + 1));
     for (without_repairs.undo_to(marks.back()); marks.size() <= behind.size();) {
@@ -302,6 +379,26 @@ void Round::draft(job_pool::Workspace& workspace) {
   without_repairs.undo_to(0);
   for (const std::size_t index : with_more_room) draft_in_free_room(workspace, tasks_[index]);
   set_open(workspace, opened, false);
+  return taken > 0 && (drafted_groups_ += taken) == groups_.size();
+}
+
+// A draft in the room of others' repairs is planned again by the merge if free room would do, which one thread cannot
+// do for thousands. So here free room comes first, and the other means are for those that find none.
+void Round::draft_huge_group(job_pool::Workspace& workspace, std::vector<std::size_t> group,
+                             std::span<const PartIndex> opened) {
+  draft_group(workspace, group);
+  std::erase_if(group, [&](std::size_t index) {
+    return tasks_[index].result != Result::no_room || (opened.empty() && hit_behind(tasks_[index]).empty());
+  });
+  if (group.empty()) return;
+  Trial without_repairs(workspace.planner);
+  for (const HitChain& hit : hit_behind(tasks_[group.front()])) {
+    for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
+  }
+  for (const std::size_t index : group) tasks_[index].lacks_free_room = true;
+  set_open(workspace, opened, true);
+  draft_group(workspace, group);
+  set_open(workspace, opened, false);
 }
 
 // The search is a heuristic. It can fail with the room of others' repairs, and succeed without.
@@ -313,18 +410,24 @@ void Round::draft_in_free_room(job_pool::Workspace& workspace, Task& task) {
 
 void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group) {
   Trial trial(workspace.planner);
-  const Share share(options_.sifts ? 1 : std::min(groups_.size(), kMostShares), group_of_[group.front()]);
+  const std::size_t shares = options_.sifts      ? 1
+                             : options_.is_large ? groups_.size()
+                                                 : std::min(groups_.size(), kMostShares);
+  const Share share{static_cast<std::uint32_t>(shares), static_cast<std::uint32_t>(group_of_[group.front()]),
+                    options_.is_large && shares > 1};
   std::size_t refusals = 0;
   for (const std::size_t index : group) {
     Task& task = tasks_[index];
-    if (refusals == kMostRefusals || workspace.progress.abandoned) return;
+    if (has_refused_enough(refusals) || workspace.progress.abandoned) return;
     if (task.result == Result::cut_off) continue;
     if (waits_for_home(workspace, task)) {
       task.result = Result::no_room;
       continue;
     }
-    const bool placed =
-        place(*workspace.view, trial, task, task.need.has_last_resort() ? Means::last_resort : Means::usual, share);
+    const Means means = task.need.has_last_resort() ? Means::last_resort : Means::usual;
+    // The search is a heuristic, and one that keeps to a share can miss what a plain one finds.
+    const bool placed = place(*workspace.view, trial, task, means, share) ||
+                        (share.keeps_to_share && !options_.is_huge && place(*workspace.view, trial, task, means));
     task.result = placed                                                    ? Result::placed
                   : awaits_a_part(*workspace.view, workspace.planner, task) ? Result::cut_off
                                                                             : Result::no_room;

@@ -37,9 +37,10 @@ struct Task {
   GrantId twin = 0;
   std::vector<GrantId> replaces;
   std::vector<ledger::Repair::Loser> preempts;
-  bool awaits_drains = false;  // it is `in_doubt` for grants that are about to be freed
-  bool promotes = false;       // failing the grants, its fallback becomes its grant
-  RefusalPtr why;              // it has no place, if that is known
+  bool awaits_drains = false;    // it is `in_doubt` for grants that are about to be freed
+  bool lacks_free_room = false;  // its draft has shown that, so the merge goes straight to its last resort
+  bool promotes = false;         // failing the grants, its fallback becomes its grant
+  RefusalPtr why;                // it has no place, if that is known
 
   [[nodiscard]] bool only_explains() const { return need.version->over() && need.kind != ledger::Need::readmission; }
   [[nodiscard]] ledger::Turn turn() const { return ledger::turn_of(*chain); }
@@ -59,8 +60,8 @@ struct HitChain {
 // The planning of one Repair command, in two steps.
 //
 // First any number of threads draft plans for groups of chains, each group as if it were alone. Then one thread merges
-// the drafts in the order of the tasks, and plans again those that collide. So an earlier task never loses room to a
-// later one, and the result does not depend on the number of threads. At a final verdict, the chains that the failure
+// the drafts in the order of the tasks, and plans again those that collide. So no task loses room to a lower priority,
+// and the result does not depend on the number of threads. At a final verdict, the chains that the failure
 // has hit and that have a repair take part in the merge too.
 //
 // Each step leaves its planner as it found it. That planner must have booked just what the ledger held when the round
@@ -77,8 +78,12 @@ class Round {
     // Most are expected to find no place. Each is then a group by itself, since a "no" collides with nothing.
     // Otherwise a group is the chains of one zone or of one batched program, which would all reach for the same room.
     bool sifts = false;
-    bool explains = false;       // a chain without room gets the numbers, at the cost of several more searches
-    bool is_homecoming = false;  // see Queue::set_homecoming
+    // See Sizes. The groups of a large round are few, and each keeps to its own share of the nodes. It does not sift.
+    bool is_large = false;
+    bool is_huge = false;
+    std::int64_t effort_divisor = 1;  // as in planner::PlanOptions
+    bool explains = false;            // a chain without room gets the numbers, at the cost of several more searches
+    bool is_homecoming = false;       // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<HitChain> hit;  // by their turns
     std::vector<PartIndex> held;
@@ -88,21 +93,30 @@ class Round {
     std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
   };
 
-  using Share = std::pair<std::uint32_t, std::uint32_t>;  // `shares` and `share` of planner::PlanOptions
+  // As in planner::PlanOptions.
+  struct Share {
+    std::uint32_t shares;
+    std::uint32_t share;
+    bool keeps_to_share;
+  };
 
   Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
 
   // How many threads its drafting can keep busy.
-  [[nodiscard]] std::size_t width() const { return groups_.empty() ? 0 : tasks_.size() / groups_.front().size(); }
-  // Drafts groups until none is left. Several threads may call it at once.
-  void draft(job_pool::Workspace& workspace);
+  [[nodiscard]] std::size_t width() const;
+  // Drafts groups until none is left. Several threads may call it at once. True for the call that finishes the last.
+  bool draft(job_pool::Workspace& workspace);
   // Leaves out the chains that have changed since the round was made.
   void refresh(const ledger::Ledger& ledger);
   void merge(job_pool::Workspace& workspace);
+  // Books and releases what its command will, for a round that is planned before the ledger has that command.
+  void anticipate(const ledger::Tables& tables, Trial& trial) const;
   // Instead of the steps that are left: nothing has been tried.
   void discard();
 
   [[nodiscard]] const std::vector<Task>& tasks() const { return tasks_; }
+  [[nodiscard]] bool is_large() const { return options_.is_large; }
+  [[nodiscard]] bool is_huge() const { return options_.is_huge; }
   [[nodiscard]] bool keeps_room() const { return !options_.untried.empty(); }
   [[nodiscard]] const ledger::Repair& command() const { return command_; }
 
@@ -113,12 +127,20 @@ class Round {
   // parallel.
   static constexpr std::size_t kMostRefusals = 16;
 
+  [[nodiscard]] bool has_refused_enough(std::size_t refusals) const {
+    return refusals >= kMostRefusals && !options_.is_huge;
+  }
+
   class Solve;  // the merge itself
 
   // Those of Options::hit that come after the task.
   [[nodiscard]] std::span<const HitChain> hit_behind(const Task& task) const;
+  [[nodiscard]] bool leave_out_cut_off(const ledger::Tables& tables, const std::vector<std::size_t>& group);
+  void draft_huge_group(job_pool::Workspace& workspace, std::vector<std::size_t> group,
+                        std::span<const PartIndex> opened);
   void draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group);
   void draft_in_free_room(job_pool::Workspace& workspace, Task& task);
+  static bool keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
   bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
   [[nodiscard]] bool waits_for_home(job_pool::Workspace& workspace, const Task& task) const;
   static void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open);
@@ -133,6 +155,7 @@ class Round {
   std::vector<std::size_t> group_of_;
   std::vector<bool> stale_;  // beside the tasks
   std::atomic<std::size_t> next_group_ = 0;
+  std::atomic<std::size_t> drafted_groups_ = 0;
   std::once_flag surveyed_;
   std::optional<Connectivity> connectivity_;
   SplitPlant split_plant_;

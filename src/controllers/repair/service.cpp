@@ -9,6 +9,7 @@ namespace hollowmere::repair {
 
 void Service::reset(const ledger::Ledger& ledger) {
   if (run_) std::exchange(run_, nullptr)->progress->abandoned = true;
+  committing_ = nullptr;
   reported_.clear();
   queue_.reset(ledger);
 }
@@ -55,6 +56,11 @@ void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
     reported_.clear();
     if (run_) run_->is_early = false;
   }
+  if (committing_ && committing_->pending == 0) {
+    const std::shared_ptr<Run> done = std::exchange(committing_, nullptr);
+    const bool is_as_planned = queue_.on_round(ledger, *done->round, done->waits, now);
+    if (run_ && !is_as_planned && !run_->round->is_huge()) run_->progress->abandoned = true;
+  }
   if (run_ && (!leading || queue_.should_yield())) run_->progress->abandoned = true;
   if (run_ && run_->pending == 0) advance(ledger, now);
   if (!run_ && leading) {
@@ -69,22 +75,30 @@ void Service::start(const std::shared_ptr<Round>& round) {
   run_ = std::make_shared<Run>(Run{.round = round, .is_early = !reported_.empty()});
   const std::size_t threads = std::min(round->width(), pool_.width(job_pool::Lane::repair));
   const bool alone = threads <= 1;
-  if (alone) run_->phase = Run::Phase::merging;
+  // In a large failure the controller's thread is busy, so the merge does not wait for it to hand out another job.
+  if (alone || round->is_large()) run_->phase = Run::Phase::merging;
   for (std::size_t thread = 0; thread < std::max<std::size_t>(threads, 1); ++thread) {
     submit(
         [round, alone](job_pool::Workspace& workspace) {
-          round->draft(workspace);
-          if (alone) round->merge(workspace);
-          return job_pool::Grants();
+          const bool is_last = round->draft(workspace);
+          if (alone || (is_last && round->is_large())) round->merge(workspace);
         },
         thread);
   }
 }
 
-void Service::submit(job_pool::Work work, std::size_t thread) {
+// The job sees the ledger as it is now, which lacks the round that is being committed.
+void Service::submit(std::function<void(job_pool::Workspace&)> step, std::size_t thread) {
+  const std::shared_ptr<const Round> ahead = committing_ ? committing_->round : nullptr;
+  const auto work = [ahead, step = std::move(step)](job_pool::Workspace& workspace) {
+    Trial trial(workspace.planner);
+    if (ahead) ahead->anticipate(*workspace.view, trial);
+    step(workspace);
+    return job_pool::Grants();
+  };
   ++run_->pending;
   pool_.submit({.lane = job_pool::Lane::repair,
-                .work = std::move(work),
+                .work = work,
                 .done = [run = run_](const job_pool::Hold& /*hold*/) { --run->pending; },
                 .size = run_->round->tasks().size(),
                 .wants_view = true,
@@ -94,33 +108,33 @@ void Service::submit(job_pool::Work work, std::size_t thread) {
 
 void Service::advance(const ledger::Ledger& ledger, HostTime now) {
   const std::shared_ptr<Round> round = run_->round;
-  if (run_->phase != Run::Phase::committing && run_->progress->abandoned) {
-    round->discard();
-  } else if (run_->phase == Run::Phase::drafting) {
+  const bool is_abandoned = run_->progress->abandoned;
+  if (!is_abandoned && run_->phase == Run::Phase::drafting) {
     run_->phase = Run::Phase::merging;
     round->refresh(ledger);
-    return submit(
-        [round](job_pool::Workspace& workspace) {
-          round->merge(workspace);
-          return job_pool::Grants();
-        },
-        0);
-  } else if (run_->is_early) {
-    return;
-  } else if (run_->phase == Run::Phase::merging && !round->command().items.empty()) {
-    run_->phase = Run::Phase::committing;
-    run_->pending = 1;
-    job_pool::Grants grants;
-    for (const ledger::Repair::Item& item : round->command().items)
-      grants.insert(grants.end(), item.grants.begin(), item.grants.end());
-    // The hold keeps new requests off the room until the ledger has the command.
-    return log_.propose({round->command()},
-                        [run = run_, hold = pool_.hold(std::move(grants))](const ledger::CommitResult& result) {
-                          run->pending = 0;
-                          run->waits = result.outcome.waits;
-                        });
+    return submit([round](job_pool::Workspace& workspace) { round->merge(workspace); }, 0);
   }
-  queue_.on_round(ledger, *round, std::exchange(run_, nullptr)->waits, now);
+  if (committing_ || (!is_abandoned && run_->is_early)) return;
+  if (!is_abandoned && !round->command().items.empty()) return propose();
+  if (is_abandoned) round->discard();
+  run_ = nullptr;
+  queue_.on_round(ledger, *round, false, now);
+}
+
+void Service::propose() {
+  committing_ = std::exchange(run_, nullptr);
+  committing_->pending = 1;
+  const Round& round = *committing_->round;
+  queue_.on_proposed(round);
+  job_pool::Grants grants;
+  for (const ledger::Repair::Item& item : round.command().items)
+    grants.insert(grants.end(), item.grants.begin(), item.grants.end());
+  // The hold keeps new requests off the room until the ledger has the command.
+  log_.propose({round.command()},
+               [run = committing_, hold = pool_.hold(std::move(grants))](const ledger::CommitResult& result) {
+                 run->pending = 0;
+                 run->waits = result.outcome.waits;
+               });
 }
 
 }  // namespace hollowmere::repair

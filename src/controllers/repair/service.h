@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -15,7 +16,8 @@ namespace hollowmere::repair {
 // controller keeps the queue, so that a new leader can go on at once; only the leader works on it.
 class Service {
  public:
-  Service(ledger::CommandLog& log, job_pool::Pool& pool) : log_(log), pool_(pool) {}
+  Service(ledger::CommandLog& log, job_pool::Pool& pool, Sizes sizes = {})
+      : log_(log), pool_(pool), queue_(SIZE_MAX, true, sizes) {}
 
   void reset(const ledger::Ledger& ledger);
   void on_change(const ledger::Ledger& ledger, const ledger::StatusChange& change);
@@ -30,12 +32,12 @@ class Service {
   void work(const ledger::Ledger& ledger, HostTime now, bool leading);
   // When work() has something to do though nothing else happens.
   [[nodiscard]] std::optional<HostTime> next_due() const { return next_due_; }
-  [[nodiscard]] bool is_idle() const { return !run_; }
+  [[nodiscard]] bool is_idle() const { return !run_ && !committing_; }
 
  private:
   // A round on its way. Callbacks note what has happened, and work() acts on it.
   struct Run {
-    enum class Phase : std::uint8_t { drafting, merging, committing };
+    enum class Phase : std::uint8_t { drafting, merging };
 
     std::shared_ptr<Round> round;
     job_pool::ProgressPtr progress = std::make_shared<job_pool::Progress>();
@@ -48,13 +50,15 @@ class Service {
 
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
   void start(const std::shared_ptr<Round>& round);
-  void submit(job_pool::Work work, std::size_t thread);
+  void submit(std::function<void(job_pool::Workspace&)> step, std::size_t thread);
+  void propose();
   void advance(const ledger::Ledger& ledger, HostTime now);
 
   ledger::CommandLog& log_;
   job_pool::Pool& pool_;
   Queue queue_;
-  std::shared_ptr<Run> run_;
+  std::shared_ptr<Run> run_;         // that is being planned
+  std::shared_ptr<Run> committing_;  // the one before it
   std::optional<HostTime> next_due_;
 
   // The links whose reports are gathering, and when the first and the last were reported.

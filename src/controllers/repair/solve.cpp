@@ -22,6 +22,7 @@ class Round::Solve {
   }
 
   std::vector<Task*> run() {
+    if (round_.options_.is_huge) keep_drafts_first();
     while (next_ < order_.size()) {
       if (const std::optional<std::size_t> first = use_free_room()) use_last_resort(*first);
     }
@@ -36,9 +37,9 @@ class Round::Solve {
   // A drafted "no" stands as long as the drafts before it in its group do, and the repairs that come before it.
   [[nodiscard]] bool stands(const Task& task) const {
     if (task.is_loser || is_stale(task)) return false;
-    return task.only_explains() || task.result == Result::cut_off ||
-           (task.result == Result::no_room && task.grants.empty() && !upset_[round_.group_of_[index_of(task)]] &&
-            (!first_loser_ || task.turn() < *first_loser_));
+    if (task.only_explains() || task.result == Result::cut_off) return true;
+    const bool is_upset = upset_[round_.group_of_[index_of(task)]] || (first_loser_ && task.turn() >= *first_loser_);
+    return task.result == Result::no_room && task.grants.empty() && (!is_upset || round_.options_.is_huge);
   }
 
   [[nodiscard]] bool has_last_resort(const Task& task) const {
@@ -47,6 +48,18 @@ class Round::Solve {
     return task.need.has_last_resort() &&
            (!round_.hit_behind(task).empty() || !round_.options_.held.empty() ||
             !ledger::parts_to_stay_on(tables_, version).empty() || std::ranges::any_of(version.grants, is_kept));
+  }
+
+  // A chain that is planned again in its turn takes the best room, which a later draft has too, and so on. The tasks of
+  // a huge round have one priority, so there the drafts that fit may come first.
+  void keep_drafts_first() {
+    std::vector<Task*> rest;
+    for (Task* task : std::exchange(order_, {})) {
+      const bool is_kept = task->result == Result::placed && keep_draft(tables_, trial_, *task, Means::usual);
+      (is_kept ? order_ : rest).push_back(task);
+    }
+    next_ = order_.size();
+    order_.insert(order_.end(), rest.begin(), rest.end());
   }
 
   // Releasing the hit chains' repairs is slow, so it is done once for each series of tasks that find no free room. This
@@ -81,13 +94,14 @@ class Round::Solve {
 
   void try_free_room(Task& task) {
     // No chain is placed before an earlier one has been tried.
-    has_stopped_ |= task.result == Result::untried || refusals_ == kMostRefusals || workspace_.progress.abandoned;
+    has_stopped_ |=
+        task.result == Result::untried || round_.has_refused_enough(refusals_) || workspace_.progress.abandoned;
     const job_pool::Grants drafted = task.grants;
     if (has_stopped_ || is_stale(task)) {
       task.result = Result::untried;
     } else if (round_.waits_for_home(workspace_, task)) {
       task.result = Result::no_room;
-    } else if (round_.place(tables_, trial_, task, Means::usual)) {
+    } else if (!task.lacks_free_room && round_.place(tables_, trial_, task, Means::usual)) {
       task.result = Result::placed;
     } else {
       const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(round_.options_.doubted, part); };
