@@ -31,6 +31,7 @@ Addresses are stated in the plant. Deriving them from a link's index was the fir
 - **A swapped cable** is found by playing each single mistake against the pattern of silent ways. We expected one answer. With swaps between different switches allowed, a plain cut
   had three, and a swap had two, since swapping the far ends gives the same network. Those are now tried only when nothing simpler fits.
 - **Arriving does not show the path.** A wrong entry can lead round the other side of a ring. Only a flood shows that, since the way does not feel it.
+- **A speed needs the round's real length.** Busy hosts begin a round at different times, and dividing by its planned length once made a port of 100 Mbit/s a faulty one of 127. The leader now times the round.
 - A swapped host's cable also made two innocent switches look as if they cleared the mark. So nothing else is judged while any way is silent.
 
 ## The bed

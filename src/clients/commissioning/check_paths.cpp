@@ -167,6 +167,7 @@ class PathCheck {
     Finding& fault = report_.faults.emplace_back(any_of(mistakes));
     fault.message = fmt::format("{} of {} ways are silent, exactly as if {}.", silent.size(),
                                 silent.size() + working.size(), fault.message);
+    if (working.empty()) fault.message += " Since no way works, see first whether every switch and host is set up.";
   }
 
   // Names few links that only bad paths take, and that together lie on as many of them as can be. Returns the rest.

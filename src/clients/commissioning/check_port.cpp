@@ -46,9 +46,10 @@ struct Total {
   double sent = 0;
   double heard = 0;
   double queued_us = 0;  // that of the flow which lost most, since it has met the full queue most often
+  double flood_us = 0;   // the longest that the flood can have lasted
   bool receiver_overflowed = false;
 
-  explicit Total(std::span<const Count> counts) {
+  explicit Total(std::span<const Count> counts) : flood_us(static_cast<double>(counts.front().round_us - kCalmStart)) {
     for (const Count& count : counts) {
       sent += static_cast<double>(count.sent);
       heard += static_cast<double>(count.heard);
@@ -118,9 +119,10 @@ class PortCheck {
   // A host that stalls can spoil a round, so a fault counts only if it shows twice and the port never does well.
   bool holds(absl::FunctionRef<Verdict()> test) {
     constexpr int kAttempts = 3;
+    constexpr int kAttemptsWhileUnclear = 6;
     std::vector<Finding> faults;
     Finding doubt;
-    for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    for (int attempt = 0; attempt < (faults.size() < 2 ? kAttemptsWhileUnclear : kAttempts); ++attempt) {
       const Verdict verdict = test();
       if (verdict.kind == Verdict::sound) return true;
       (verdict.kind == Verdict::faulty ? faults.emplace_back() : doubt) = verdict.finding;
@@ -151,9 +153,9 @@ class PortCheck {
   }
 
   // Whether the round overloaded a port of the declared speed at all.
-  Verdict judge_speed(const Total& total, Micros duration) {
-    const double offered = total.sent * frame_bits() / static_cast<double>(duration);
-    reading_.mbps = total.heard * frame_bits() / (static_cast<double>(duration) + total.queued_us);
+  Verdict judge_speed(const Total& total) {
+    const double offered = total.sent * frame_bits() / total.flood_us;
+    reading_.mbps = total.heard * frame_bits() / (total.flood_us + total.queued_us);
     if (total.receiver_overflowed) return {Verdict::unclear, finding("speed", "is faster than the hosts can receive")};
     if (offered < 1.25 * speed()) {
       return {Verdict::unclear,
@@ -173,7 +175,7 @@ class PortCheck {
     std::vector<Hosts::Sending> sendings;
     add_flows(sendings, Flow::Kind::even, plant_.layout().packets.dscp, flood_mbps());
     const Total total(hosts_.play(sendings, kCalmStart + duration));
-    if (Verdict verdict = judge_speed(total, duration); verdict.kind != Verdict::sound) return verdict;
+    if (Verdict verdict = judge_speed(total); verdict.kind != Verdict::sound) return verdict;
 
     // The packet that waited took room too, and so did the one that was leaving.
     const auto held = static_cast<std::int64_t>((total.queued_us * speed() + 2 * frame_bits()) / 8);
@@ -191,7 +193,7 @@ class PortCheck {
     add_flows(sendings, Flow::Kind::random, lower.dscp, flood_mbps() - higher.share * speed());
     const std::vector<Count> played = hosts_.play(sendings, kCalmStart + duration);
     const std::span counts = played;
-    if (Verdict verdict = judge_speed(Total(counts), duration); verdict.kind != Verdict::sound) return verdict;
+    if (Verdict verdict = judge_speed(Total(counts)); verdict.kind != Verdict::sound) return verdict;
 
     const Total favoured(counts.first(flows_.size()));
     if (higher.dscp == plant_.layout().packets.dscp) reading_.reserved_loss = favoured.loss();

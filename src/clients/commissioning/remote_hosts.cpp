@@ -120,7 +120,9 @@ class RemoteHosts : public Hosts {
       Order& order = orders.try_emplace(line_of_.at(sending.sender), Send{.limit = limit}).first->second;
       std::get<Send>(order).flows.emplace_back(sending.flow).id = next_flow_++;
     }
+    const Micros began = monotonic_now();
     const std::vector<Answer> senders = tell(orders);
+    const Micros round_us = monotonic_now() - began;
     std::vector<Count> counts(sendings.size());
     for (const Answer& answer : tell_all(Collect{})) {
       for (const Count& count : answer.counts) {
@@ -130,6 +132,7 @@ class RemoteHosts : public Hosts {
     for (const Answer& answer : senders) {
       for (const Count& count : answer.counts) {
         counts.at(count.flow - first).sent = count.sent;
+        counts.at(count.flow - first).round_us = round_us;
         counts.at(count.flow - first).heard += count.heard;  // the answer to a ping
       }
     }

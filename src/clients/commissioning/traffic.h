@@ -47,8 +47,10 @@ struct Count {
   // queue full. With no loss it is that of the last packet. Being a difference of delays, it needs no common clock.
   std::int64_t queued_ns = 0;
   bool receiver_overflowed = false;  // so the network may not be to blame for losses
+  // From the leader's order until the last of the round's senders was done. A busy host may have begun late.
+  Micros round_us = 0;
 
-  TAGS(flow = 1, sent = 2, heard = 3, heard_with_mark = 4, queued_ns = 5, receiver_overflowed = 6);
+  TAGS(flow = 1, sent = 2, heard = 3, heard_with_mark = 4, queued_ns = 5, receiver_overflowed = 6, round_us = 7);
 };
 
 struct TrafficSettings {
