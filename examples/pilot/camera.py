@@ -1,18 +1,23 @@
 #!/usr/bin/env python3
 """Stands in for a camera that knows nothing of Hollowmere. Each trigger gets one picture, as paced UDP packets.
 
-usage: camera.py CHAIN ADDRESS MBIT/S
+The trigger also sets the pace, as a write to a GigE Vision camera's packet delay would.
+
+usage: camera.py CHAIN ADDRESS
 """
 from __future__ import annotations
 
+import os
 import socket
 import struct
 import sys
 import time
 
 PORT = 3956
-SIZES = {"top": (192, 1080), "line": (410, 512)}  # pixels across and along the strip
-HEAD = struct.Struct("<II")  # the strip's position, and where in the picture the packet belongs
+SHRINK = int(os.environ.get("PILOT_SHRINK", 1))  # pictures are narrower, and links slower, by this factor
+SIZES = {"top": (1920 // SHRINK, 1080), "line": (4096 // SHRINK, 512)}  # pixels across and along the strip
+TRIGGER = struct.Struct("<QI")  # the strip's position, and the pace in kbit/s
+HEAD = struct.Struct("<QI")  # the strip's position, and where in the picture the packet belongs
 PIXELS_IN_A_PACKET = 9000 - 28 - HEAD.size
 WIRE_BYTES = 9042
 SEND_WINDOW_S = 2000e-6  # as in plant.yaml; a script cannot pace as exactly as hardware
@@ -33,14 +38,14 @@ def picture(chain: str, position: int) -> bytearray:
     return pixels
 
 
-def serve(chain: str, address: str, mbps: float) -> None:
-    gap_s = WIRE_BYTES * 8e-6 / mbps
+def serve(chain: str, address: str) -> None:
     with socket.socket(type=socket.SOCK_DGRAM) as line:
         line.bind((address, PORT))
         due = 0.0
         while True:
-            trigger, host = line.recvfrom(HEAD.size)
-            position = HEAD.unpack(trigger)[0]
+            trigger, host = line.recvfrom(TRIGGER.size)
+            position, pace_kbps = TRIGGER.unpack(trigger)
+            gap_s = WIRE_BYTES * 8e-3 / pace_kbps
             pixels = memoryview(picture(chain, position))
             for offset in range(0, len(pixels), PIXELS_IN_A_PACKET):
                 if (early_s := due - SEND_WINDOW_S - time.monotonic()) > 0:
@@ -50,4 +55,4 @@ def serve(chain: str, address: str, mbps: float) -> None:
 
 
 if __name__ == "__main__":
-    serve(sys.argv[1], sys.argv[2], float(sys.argv[3]))
+    serve(*sys.argv[1:])

@@ -3,6 +3,8 @@
 
 `hollowmere`, its Python module and the package `bed` must be found. Building the ring takes root. Other users get the
 same plant from `hollowmere up`, with no switches and no file copy. Exits 1 if a promise was not kept.
+
+At its full size it keeps about two cores busy. PILOT_SHRINK=10 gives links and pictures a tenth of that size.
 """
 from __future__ import annotations
 
@@ -20,7 +22,7 @@ from typing import Any, Callable
 
 import camera
 from hollowmere import now_us
-from sites import CAMERAS, HERE, Desk, Ring
+from sites import CAMERAS, Desk, Ring
 
 Json = dict[str, Any]
 TWO_SECONDS_US = 2_000_000
@@ -49,10 +51,8 @@ class Pilot:
         plc = cleanup.enter_context(site.plc_socket())
         threading.Thread(target=self.listen, args=[plc], daemon=True).start()
         site.start_programs(*plc.getsockname())
-        site.cli("apply", "-f", HERE / "top.yaml", "-f", HERE / "line.yaml", "--no-wait")
-        # As with a real camera, the pace is set once.
+        site.cli("apply", "-f", site.file("top.yaml"), "-f", site.file("line.yaml"), "--no-wait")
         self.paces = self.booked_paces()
-        site.start_cameras(self.paces)
         self.await_results()
 
     def listen(self, plc: socket.socket) -> None:
@@ -81,13 +81,14 @@ class Pilot:
 
     def copy_file(self, ring: Ring) -> None:
         server = self.camera_host()
-        print(f"Copying 80 MB to {server} from a PC on the ring.")
+        megabytes = 800 // camera.SHRINK
+        print(f"Copying {megabytes} MB to {server} from a PC on the ring.")
         first, began = len(self.heard), time.monotonic()
-        arrived = ring.bed.copy_file("sw-1", server, 80).wait() == 0
+        arrived = ring.bed.copy_file("sw-1", server, megabytes).wait() == 0
         took_s, periods = time.monotonic() - began, self.heard[first:]
         print(f"  The PLC heard: {dict(Counter(period['cause'] or 'ok' for period in periods))}")
         on_time = sum(map(is_on_time, periods))
-        self.facts.append((arrived, f"The file arrived, at {640 / took_s:.0f} Mbit/s"))
+        self.facts.append((arrived, f"The file arrived, at {8 * megabytes / took_s:.0f} Mbit/s"))
         self.timings.append((on_time >= 0.99 * len(periods) > 0,
                              f"On time by the PLC's clock during the copy: {on_time} of {len(periods)}"))
 
@@ -108,8 +109,6 @@ class Pilot:
             way = " ".join(hop.get("node") or ",".join(hop["links"]) for hop in self.hops(chain))
             print(f"  {chain}: {dict(Counter(period['cause'] or 'ok' for period in own))}, and now takes {way}")
             self.timings.append((gap_us <= TWO_SECONDS_US, f"{words} left {chain} a gap of {gap_us // 1000} ms"))
-        if (paces := self.booked_paces()) != self.paces:
-            print(f"  Known issue: the cameras still send {self.paces} Mbit/s, but {paces} are booked.")
 
     def play(self) -> None:
         if isinstance(self.site, Ring):
@@ -119,13 +118,22 @@ class Pilot:
         self.site.mend(trunk)
         host = self.camera_host()
         self.survive(f"Switching {host} off", lambda: self.site.switch_off(host))
-        results = [period for period in self.heard if not period["cause"]]
+        heard = list(self.heard)
+        results = [period for period in heard if not period["cause"]]
         crops = [line.split()[1] for line in (self.site.folder / "archive.txt").read_text().split("\n")[:-1]]
+        tracked = [result for result in results if result["chain"] == "top"]
+        rejected = Counter(place for result in tracked for place in result["reject"])
+        seen = {result["position"] + row for result in tracked for row in result["rows"]}
+        # A result that the PLC's program took too late may have had a reject.
+        too_late = sum(period["skipped"] + (period["cause"] == "late") for period in heard)
         self.facts += [
             (all(result["rows"] == camera.defects(result["chain"], result["position"]) for result in results),
              f"All {len(results)} results match their pictures"),
-            (len({(result["chain"], result["instance"]) for result in results}) == len(results),
-             "The PLC heard no result twice"),
+            (len({(period["chain"], period["instance"]) for period in heard}) == len(heard),
+             "The PLC heard of no period twice"),
+            (set(rejected.values()) == {1} and len(seen - rejected.keys()) <= too_late,
+             f"Of {len(seen)} defects, {len(rejected)} were rejected, and none twice"),
+            (self.booked_paces() == self.paces, f"The cameras have kept their paces of {self.paces} Mbit/s"),
             (set(crops) == {"1"}, f"Each of the archive's {len(crops)} pictures shows a defect")]
         if isinstance(self.site, Ring):
             self.facts.append((not self.site.bed.drops(), "No queue dropped a reserved packet"))

@@ -1,4 +1,4 @@
-# A line-scan camera: 512 lines of 410 pixels, 20 times a second.
+# A line-scan camera: 512 lines of 4,096 pixels, 20 times a second.
 id: line
 attached: true
 readmit: true
@@ -7,5 +7,5 @@ release_us: 0
 deadline_us: 100000
 source: cam-line
 sink: plc
-bytes: 210900
+bytes: 2107000
 stages: [{program: detect, wcet_us: 8000, out_bytes: 1024}]

@@ -5,6 +5,7 @@ import abc
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -14,11 +15,12 @@ from pathlib import Path
 from typing import Any
 
 from bed import Bed, Cluster
+from camera import SHRINK, WIRE_BYTES
 
 HERE = Path(__file__).parent
 SERVERS = ["edge-1", "edge-2", "edge-3"]
 CAMERAS = {"top": "cam-top", "line": "cam-line"}  # by chain
-HOSTS = {"cam-top": ["edge-1", "edge-2"], "cam-line": ["edge-1", "edge-3"], "plc": ["edge-2", "edge-3"]}
+HOSTS = {"cam-top": ["edge-1", "edge-2"], "cam-line": ["edge-1", "edge-3"], "plc": ["edge-2"]}
 
 
 def hasten(child: subprocess.Popen[bytes], priority: int) -> None:
@@ -29,6 +31,14 @@ def hasten(child: subprocess.Popen[bytes], priority: int) -> None:
 
 class Site(abc.ABC):
     folder: Path
+
+    def file(self, name: str) -> Path:
+        """A copy of the plant or of a chain, in which speeds and pictures have shrunk."""
+        def shrunk(field: re.Match[str]) -> str:
+            least = 2 * WIRE_BYTES if field[1] == "other_bytes" else 1
+            return f"{field[1]}: {max(least, int(field[2]) // SHRINK)}"
+        (self.folder / name).write_text(re.sub(r"\b(mbps|bytes|other_bytes): (\d+)", shrunk, (HERE / name).read_text()))
+        return self.folder / name
 
     @abc.abstractmethod
     def cli(self, *arguments: object, check: bool = True) -> str:
@@ -44,7 +54,7 @@ class Site(abc.ABC):
 
     def start_programs(self, plc_address: str, plc_port: int) -> None:
         """Returns when all have attached."""
-        places = [(server, [stage, server]) for server in SERVERS for stage in ("detect", "crop")]
+        places = [(server, [stage, server]) for server in SERVERS for stage in ("detect", "track", "crop")]
         for chain, device in CAMERAS.items():
             places += [(host, self.source_of(chain)) for host in HOSTS[device]]
             places += [(host, ["plc", chain, plc_address, str(plc_port)]) for host in HOSTS["plc"]]
@@ -68,8 +78,12 @@ class Site(abc.ABC):
 class Ring(Site):
     def __init__(self, folder: Path, cleanup: contextlib.ExitStack, binary: str = "hollowmere"):
         self.folder = folder
-        self.bed = cleanup.enter_context(Bed(HERE / "plant.yaml", binary))
+        self.bed = cleanup.enter_context(Bed(self.file("plant.yaml"), binary))
+        if SHRINK == 1:
+            self.bed.give_switches_a_core()
         self.cluster = Cluster(self.bed, folder).up()
+        for chain, device in CAMERAS.items():
+            hasten(self.start(device, sys.executable, "-B", HERE / "camera.py", chain, self.bed.address(device)), 30)
 
     def cli(self, *arguments: object, check: bool = True) -> str:
         return self.cluster.cli(*arguments, check=check).stdout
@@ -86,11 +100,6 @@ class Ring(Site):
         plc.bind((self.bed.address("plc"), 0))
         return plc
 
-    def start_cameras(self, mbps: dict[str, float]) -> None:
-        for chain, device in CAMERAS.items():
-            hasten(self.start(device, sys.executable, "-B", HERE / "camera.py", chain, self.bed.address(device),
-                              mbps[chain]), 30)
-
     def cut(self, link: str) -> None:
         self.bed.cut(link)
 
@@ -106,7 +115,7 @@ class Ring(Site):
 class Desk(Site):
     def __init__(self, folder: Path, cleanup: contextlib.ExitStack, binary: str = "hollowmere"):
         self.folder, self.cleanup, self.binary = folder, cleanup, binary
-        self.cli("up", HERE / "plant.yaml")
+        self.cli("up", self.file("plant.yaml"))
         cleanup.callback(self.cli, "down")
 
     def cli(self, *arguments: object, check: bool = True) -> str:
@@ -126,9 +135,6 @@ class Desk(Site):
         plc = socket.socket(type=socket.SOCK_DGRAM)
         plc.bind(("127.0.0.1", 0))
         return plc
-
-    def start_cameras(self, mbps: dict[str, float]) -> None:
-        """The sources draw the pictures themselves."""
 
     def replay(self, **event: object) -> None:
         (self.folder / "event.jsonl").write_text(json.dumps({"at_ms": 0, **event}))
