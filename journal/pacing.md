@@ -19,7 +19,7 @@ In the first two rows up to 1.3% of the frames also overran in their Python prog
 It needs the pacer in two steps, since the clock must be read after the write. Much of what is left is waking 8,000 times a second, which a longer `send_window_us` should cut.
 A second run beside a build was far worse: 42% of the first row's frames were late, and 35% of the last row's. Reading for a cause, we found that streams which are due together always look a little overloaded, so
 the losses of a stall could have chains [shed](carry-limit.md#an-agent-that-falls-behind-anyway). A timer must now be over 400 µs late for that.
-That was not the whole cause. In two more runs, at a load average of 90, 14 and 16% of the first row's frames were late, and 1 and 5% of the last row's. No run had a quiet machine. This is [N740](bugs/n740-many-paced-streams.md).
+That was not the whole cause. In two more runs, at a load average of 90, 14 and 16% of the first row's frames were late, and 1 and 5% of the last row's. No run had a quiet machine. [Paced wake-ups](paced-wake-ups.md) has the cause.
 
 **Not measured:** real cards, and a server whose slow streams each go to another host, where no write can be shared.
 

@@ -1,6 +1,11 @@
-# N740: many paced streams are late on a busy machine
+# N740: many paced streams were late on a busy machine
 
-**Found by** `bench/paced_streams.py 50x20`, which is within the default `carry_mbps`. In four runs on six shared cores, 0, 14, 16 and 42% of the frames were late. [Pacing](../pacing.md#what-pacing-costs) has the runs.
+**Found by** `bench/paced_streams.py 50x20`, which was within the default `carry_mbps`. In four runs on six shared cores, 0, 14, 16 and 42% of the frames were late.
 
-**The cause is not known.** The server's carrier took about two thirds of a core, and no run had a quiet machine. A paced sender never makes up for a stall, so all stalls during one message add up, and they may simply have exceeded the declared `stall`.
-But `carry_mbps` also books a paced byte like any other, though it costs more, and `measure-host` does not pace. It is open, and has no marked test.
+**Causes.** The carrier slept between packets, and its core came back late. And admission booked a paced message by its mean, so it also took rates that no agent can send.
+[Paced wake-ups](../paced-wake-ups.md) has the search and the figures.
+
+**Fix.** An agent keeps its core awake while it paces (`agent_host/keep_awake.h`), and a paced message counts against `carry_mbps` at the speed of its run, with a cost for each parcel (`model/carry.h`).
+A host that is held up for longer than its declared `stall` still loses that frame, as it does on a cable.
+
+**Tests.** `tests/agent_host/keep_awake_test.cpp` and `tests/planner/carry_test.cpp`. Lateness itself is measured by the benchmark.
