@@ -23,6 +23,15 @@ constexpr std::size_t kFlood = 10'000;
 // With no job for it, a worker is woken only for this many updates.
 constexpr std::size_t kWorthWaking = 256;
 
+// About the most that one planner's slots take. Switches and devices have none, and a device mostly only sends or only
+// receives.
+std::size_t bytes_of_slots(const Plant& plant) {
+  const auto count = [&](NodeKind kind) { return std::ranges::count(plant.nodes(), kind, &Node::kind); };
+  const auto links = std::ssize(plant.links());
+  const auto rows = count(NodeKind::edge) + 2 * links - std::min(count(NodeKind::device), links);
+  return sizeof(std::int32_t) * rows * plant.timing().slots();
+}
+
 }  // namespace
 
 std::vector<Lane> lanes_of_workers(std::uint32_t planners) {
@@ -157,8 +166,7 @@ void Pool::on_new_plant() {
   updates_.clear();
   for (const auto& [id, running] : running_) running.job.progress->abandoned = true;
   for (const Waiting& waiting : waiting_) waiting.job.progress->abandoned = true;
-  const Plant& plant = ledger_->plant();
-  const std::size_t planner_bytes = sizeof(std::int32_t) * plant.resource_bound() * plant.timing().slots();
+  const std::size_t planner_bytes = bytes_of_slots(ledger_->plant());
   for (const Lane lane : {Lane::repair, Lane::admission, Lane::background}) {
     const std::size_t threads = std::ranges::count(threads_, lane, &Thread::lane);
     const std::size_t least = lane == Lane::background ? 2 : 1;
