@@ -69,6 +69,23 @@ class Order : public RepairTest {
   }
 };
 
+// The two seconds from the failure are nearly over when the controllers come back, and are over before its verdict.
+TEST_F(Order, ARepairThatIsMadeAfterAnAbsenceOfTheControllersStillGivesWay) {
+  run(spec_of("high", {kEdgeA, kEdgeC}, 9));
+  run(spec_of("low", {kEdgeB, kEdgeC}, 0));
+  const Micros since_us = ledger.tables().time_us;
+  judge(kEdgeB, Condition::suspect, since_us);
+  leader.pass(1'900 * kMillisecond);
+  leader.mend();
+  start("low");
+  ASSERT_EQ(state("low"), State::running);
+  leader.pass(150 * kMillisecond);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge(edge, Condition::failed, since_us);
+  leader.mend();
+  EXPECT_NE(state("high"), State::revoked);
+  EXPECT_EQ(state("low"), State::revoked);
+}
+
 TEST_F(Order, AChainThatItsFallbackCarriesLeavesTheSpareToOneThatIsOut) {
   run_protected(spec_of("low", {kEdgeA, kEdgeB, kEdgeD}, 0));
   Spec reserved = spec_of("other", {kWide, kEdgeB}, 5);

@@ -37,6 +37,13 @@ bool awaits_its_successor(const Draft& chain) {
   return own && own->is_alone && own->version && own->version->state != State::displaced && !is_idle(*own->version);
 }
 
+// A verdict that is so late shows that no controller was working. The flag of a repair that is made now must last until
+// that verdict has come, or a higher priority could be revoked for its room.
+void excuse_absence(const Tables& tables, Displacement& failure) {
+  if (tables.time_us > failure.began_us() + micros(timers::kLastRepair))
+    failure.delay_us = tables.time_us - micros(timers::kFailAfter) - failure.since_us;
+}
+
 // Null if the chain has moved or ended since the round was planned.
 const Version* planned_version(const ChainPtr& chain, const Repair::Item& item) {
   if (!chain) return nullptr;
@@ -226,6 +233,7 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
       need.best != nullptr && (is_flagged(tables_, *need.best) || need.best->phase == Phase::installing);
   for (Holding& added : std::span(version.grants).last(item.grants.size())) {
     added.repairs = ends_outage ? need.version->displacement : inherits ? need.best->repairs : std::nullopt;
+    if (ends_outage && added.repairs && !need.is_final()) excuse_absence(tables_, *added.repairs);
     added.is_flagged =
         added.repairs && !added.grant->is_fallback() && (ends_outage ? can_give_way : need.best->is_flagged);
   }
