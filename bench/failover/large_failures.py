@@ -18,6 +18,7 @@ import json
 import resource
 import sys
 import tempfile
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from operator import itemgetter
@@ -29,8 +30,9 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "planner"))
 import batched_outages  # noqa: E402
 import plants  # noqa: E402
 
-FAILS_AT_MS = 2_000
+FAILS_AT_MS = 4_000
 ENDS_AT_MS = 7_000
+REST_S = 8  # a load stalls the agents, and for some seconds after a stall they are slower to report a silence
 
 
 @dataclass
@@ -90,6 +92,7 @@ def measure(case: Case, folder: Path, options: argparse.Namespace) -> Json:
     offline = revoked_offline(folder, events) if options.offline else None
     with harness.Cluster(folder / "run", folder / "plant.json", 3, case.agents, case.traffic) as cluster:
         load = cluster.replay([event for event in events if event["at_ms"] == 0])["load"]
+        time.sleep(REST_S)
         report = cluster.replay([event for event in events if event["at_ms"] > 0])
     fault = report["faults"][0]
     return {"chains": load["admitted"], **{key: fault[key] for key in ("displaced", "revoked", "unresolved")},
