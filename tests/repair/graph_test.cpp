@@ -366,6 +366,30 @@ class TornGraph : public RepairTest {
   }
 };
 
+// Beside the graph's two copies, neither of the other nodes would have room for the line.
+TEST_F(TornGraph, TakesNoStandbyBeforeAChainThatIsOutHasAPath) {
+  Spec spec = chain_spec("strip", 6'000);
+  spec.priority = 9;
+  spec.standby = true;
+  spec.other_sinks = {{kDisplay, sent_by(kCamera)}};
+  Spec placed = spec;
+  placed.stages[0].on = {kEdgeA, kEdgeB};
+  run(spec, placed);
+  Spec line = chain_spec("line");
+  line.priority = 0;
+  line.deadline_us = 80'000;
+  line.stages = {{.wcet_us = 3'000}, {.wcet_us = 3'000}, {.wcet_us = 3'000}};
+  placed = line;
+  placed.stages[0].on = {kEdgeA};
+  placed.stages[1].on = {kEdgeB};
+  placed.stages[2].on = {kEdgeC};
+  run(line, placed);
+  leader.apply({SetMode{{node_part(kEdgeD)}, Mode::open}});
+  judge_all({kEdgeA, kEdgeB}, Condition::failed);
+  EXPECT_THAT(without(), IsEmpty());
+  EXPECT_EQ(state("line"), State::running);
+}
+
 TEST_F(TornGraph, LeavesAStageThatItCanSpareAndNamesItsSource) {
   run_diamond(kEdgeB);
   judge_all({kEdgeA}, Condition::failed);

@@ -156,6 +156,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, ledger::turn_of(need->spec())),
                                          .need = key_of(*need, later_needs),
                                          .distant_cause = cause,
+                                         .is_out = need->kind == Need::path && need->is_outage(),
                                          .refused = refused};
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
@@ -230,6 +231,12 @@ bool Queue::may_begin_round() const {
   const std::optional<Urgency>& last = rounds_.back().may_be_followed_after;
   return rounds_.size() == 1 && last && !due_.empty() && std::get<Class>(*due_.begin()) == rounds_.back().rank &&
          *last < *due_.begin();
+}
+
+// Only the turn of a graph that has lost a sink depends on it.
+bool Queue::are_chains_out(std::span<const Task> tasks) const {
+  const auto is_out = [](const auto& entry) { return entry.second.is_out; };
+  return std::ranges::any_of(tasks, &Need::has_lost_a_sink, &Task::need) && std::ranges::any_of(entries_, is_out);
 }
 
 void Queue::weigh_failure() {
@@ -413,6 +420,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   options.is_homecoming = is_homecoming_ && rank == Class::retry;
   if (rank == Class::explanation) options.opened = opened_;
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
+  options.are_chains_out = are_chains_out(tasks);
   rounds_.push_back({rank, now, counts_of(ledger.tables()), ledger.tables().revision});
   rounds_.back().was_homecoming = options.is_homecoming;
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));

@@ -85,6 +85,7 @@ class Queue {
     // A chain is due again when any of these changes.
     std::tuple<Revision, bool, ledger::Need::Kind, Condition, std::size_t> need;
     std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
+    bool is_out = false;                     // it has frames and no path
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
@@ -109,6 +110,7 @@ class Queue {
   void rest(const std::string& id, HostTime until);
   [[nodiscard]] bool has_due() const;
   [[nodiscard]] bool may_begin_round() const;
+  [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
   void weigh_failure();
   void wake_doubtful();
   void wake_cut_off();

@@ -76,12 +76,13 @@ planner::Plan search(const ledger::Tables& tables, planner::Planner& planner, co
     std::tie(options.must_gain, options.alone) = std::pair(must_gain, alone);
     return planner.plan(spec, options);
   };
-  const bool has_twins = asks_for_protection(spec);
-  planner::Plan plan = plan_as(true, false);
+  const bool has_twins = asks_for_protection(spec) && !options.alone;
+  const bool is_alone = options.alone;
+  planner::Plan plan = plan_as(true, is_alone);
   if (std::holds_alternative<Refusal>(plan) && has_twins) plan = plan_as(true, true);
   if (std::holds_alternative<Grants>(plan) || need.kind != ledger::Need::branch) return plan;
   if (Grants family = pruned_family(tables, version, need); !family.empty()) return family;
-  plan = plan_as(false, false);
+  plan = plan_as(false, is_alone);
   return std::holds_alternative<Refusal>(plan) && has_twins ? plan_as(false, true) : plan;
 }
 

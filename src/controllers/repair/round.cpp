@@ -81,7 +81,7 @@ planner::Plan plan_with_way_back(const ledger::Tables& tables, planner::Planner&
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin, Round::Share share = {}, std::int64_t effort_divisor = 1) {
+                       bool explain, GrantId& twin, const Round::Options& round = {}, Round::Share share = {}) {
   twin = 0;
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
@@ -92,7 +92,9 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   if (GrantPtr home = way_home(tables, planner, chain, need)) return job_pool::Grants{std::move(home)};
   const Spec& spec = need.spec();
   planner::PlanOptions options = options_for(tables, chain, need, explain);
-  options.effort_divisor = effort_divisor;
+  options.effort_divisor = round.effort_divisor;
+  // A graph has an outage's rights for its sink, but not for its protection.
+  options.alone |= need.has_lost_a_sink && round.are_chains_out;
   // Groups that open a batch in the same gap would lose every draft that sits in it.
   if (share.keeps_to_share || std::ranges::any_of(spec.stages, &Stage::can_be_batched)) {
     options.shares = share.shares;
@@ -307,8 +309,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   const std::vector<PartIndex> kept =
       means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
   for (const PartIndex part : kept) trial.planner().set_open(part, true);
-  planner::Plan plan =
-      plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, share, options_.effort_divisor);
+  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, share);
   if (!is_line(task.need.spec()))
     split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false), plan);
   for (const PartIndex part : kept) trial.planner().set_open(part, false);

@@ -83,6 +83,7 @@ class Round {
     bool is_huge = false;
     std::int64_t effort_divisor = 1;  // as in planner::PlanOptions
     bool explains = false;            // a chain without room gets the numbers, at the cost of several more searches
+    bool are_chains_out = false;      // some have no path at all, in this round or not
     bool is_homecoming = false;       // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<HitChain> hit;  // by their turns
