@@ -149,7 +149,7 @@ void FaultInjector::note(const Event& event, std::size_t agent, const Named& nam
     if (event.op != Event::Op::restore) continue;
     faults.silent_nodes.erase(node);
     faults.skews.erase(node);
-    faults.cut = false;
+    if (!plant_->is_passive(node) && !plant_->is_hosted(node)) faults.cut = false;
     faults.to_restore.nodes.push_back(node);
   }
   for (const LinkIndex link : named.links) {

@@ -39,6 +39,7 @@ void Bookings::include(Amounts& most, const Plant& plant, const Holding& holding
   Amounts own;
   for (const Grant& grant : instances_of(*holding.grant)) {
     for (const WalkedHop& hop : walk(*holding.spec, grant)) {
+      if (hop.hop->is_paced()) continue;  // PortRules has those
       Use use{hop.resource, grant.period_us / plant.timing().slot_us, grant.release_us, 0, hop.message};
       if (hop.hop->seats > 1) use.batching = batching_of(plant, *holding.spec, hop);
       for (const Run& run : hop.runs()) {

@@ -7,7 +7,6 @@
 #include "model/hosted.h"
 #include "model/protection.h"
 #include "model/timers.h"
-#include "simulation/port_rules.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -95,7 +94,6 @@ Breakdowns::Breakdowns(World& world, Mix& mix, Record& record, Controllers& cont
     if (change.before && change.after->grants.size() < change.before->grants.size() + new_holdings(change).size())
       freed_at_ = world_.now();
   });
-  record.on_applied.emplace_back([this](const auto&...) { require_ports_hold(world_, record_.tables()); });
   watch();
 }
 

@@ -66,7 +66,7 @@ void MarkedFrames::require_pace(const Machine::Sent& parcel, const Grant& grant,
 void MarkedFrames::require_room(GrantId sending) {
   const auto is_freed = [this](const auto& use) { return grants_.at(use.first.first).is_freed; };
   std::erase_if(in_use_, [&](const auto& use) { return is_freed(use) && use.second.until < world_.now(); });
-  if (std::ranges::none_of(in_use_, is_freed)) return;  // Bookings checks that
+  if (std::ranges::none_of(in_use_, is_freed)) return;  // PortRules checks that
   std::map<ChainKey, std::vector<PortDraw>> by_chain;
   for (const auto& [segment, use] : in_use_) {
     std::vector<PortDraw>& draws = by_chain[grants_.at(segment.first).holding.grant->chain];

@@ -1,12 +1,29 @@
 #pragma once
 
-#include "ledger/tables.h"
+#include <map>
+#include <string>
+#include <vector>
+
+#include "model/chain.h"
 #include "replica/world.h"
 
 namespace hollowmere::simulation {
 
-// Requires that the segments of all grants together fit the ports of the present plant. It sums them from scratch, the
-// rates with none of the ledger's code.
-void require_ports_hold(const World& world, const ledger::Tables& tables);
+// The rules for the ports of segments in docs/switches.md, written out again with none of the ledger's sums. A rate
+// counts at all times, so segments have no slots to add up.
+class PortRules {
+ public:
+  explicit PortRules(World& world) : world_(world) {}
+
+  // Takes the place of the chain's earlier status, and requires that all ports hold.
+  void book(const Plant& plant, const Chain& chain);
+  // A new plant may have slower links or smaller switches, so call this for each.
+  void require_room(const Plant& plant, Revision revision) const;
+  void clear() { grants_.clear(); }
+
+ private:
+  World& world_;
+  std::map<std::string, std::vector<Holding>> grants_;  // by chain
+};
 
 }  // namespace hollowmere::simulation

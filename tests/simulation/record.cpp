@@ -117,10 +117,12 @@ void Record::restore(const ledger::Tables& tables) {
   boundaries_ = {last_};
   statuses_.clear();
   bookings_.clear();
+  ports_.clear();
   const auto keep = [this](const ChainPtr& status) {
     if (!status) return;
     note(status);
     bookings_.book(ledger_.plant(), *status);
+    ports_.book(ledger_.plant(), *status);
   };
   std::ranges::for_each(ledger_.tables().retired_chains(), keep);
   ledger_.tables().chains.for_each(keep);
@@ -218,11 +220,14 @@ void Record::take_changes(const ledger::Command* cause, const ledger::Outcome& o
       throw Violation(fmt::format("{} never comes to rest", after.id()));
     if (change.before) bookings_.release(ledger_.plant(), *change.before);
     bookings_.book(ledger_.plant(), after);
+    ports_.book(ledger_.plant(), after);
     check_transition(change, cause);
     note(change.after);
     note_features(change, cause);
     for (const auto& observer : on_revision) observer(change);
   }
+  if (std::exchange(plant_version_, tables().plant_version) != plant_version_)
+    ports_.require_room(ledger_.plant(), revision());
   world_.count("revisions checked", revision() - first);
   boundaries_.insert(revision());
   for (const auto& observer : on_applied) observer(cause, outcome);

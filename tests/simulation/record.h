@@ -10,6 +10,7 @@
 #include "ledger/ledger.h"
 #include "replica/types.h"
 #include "simulation/bookings.h"
+#include "simulation/port_rules.h"
 #include "simulation/mix.h"
 
 namespace hollowmere::simulation {
@@ -108,6 +109,8 @@ class Record {
   const ledger::Command* cause_ = nullptr;
   std::set<std::uint32_t> admitted_;
   Bookings bookings_{world_};
+  PortRules ports_{world_};
+  std::uint64_t plant_version_ = 0;  // that the ports were last held against
 };
 
 }  // namespace hollowmere::simulation

@@ -93,7 +93,13 @@ class Agent::Parts final : private dataplane::Listener {
     if (fault.kind == Fault::Kind::cut) return session.set_cut(true);
     monitor.watch_inner_links(now_);
     dataplane.inject(fault);
-    if (fault.kind == Fault::Kind::restore && (!fault.nodes.empty() || fault.links.empty())) session.set_cut(false);
+    if (fault.kind != Fault::Kind::restore) return;
+    const auto is_own = [&](const std::string& id) {
+      return !slice_ || std::ranges::any_of(slice_->nodes, [&](const auto& one) {
+        return one.node.id == id && one.node.hosts.empty();
+      });
+    };
+    if ((fault.nodes.empty() && fault.links.empty()) || std::ranges::any_of(fault.nodes, is_own)) session.set_cut(false);
   }
 
   void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes) {

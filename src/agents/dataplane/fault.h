@@ -14,7 +14,7 @@ struct Fault {
     silence,  // the nodes and links stop, and lose the frames that they hold
     skew,     // the nodes' clocks run `offset_us` ahead of plant time
     cut,      // the process loses the management network, and no socket closes
-    restore,  // undoes the others for what it names, and a cut if it names a node or nothing
+    restore,  // undoes the others for what it names, and a cut if it names one of the agent's own nodes or nothing
     impair,   // the links lose and delay what they carry, in both directions
   };
 

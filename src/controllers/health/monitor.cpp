@@ -8,6 +8,7 @@
 #include "health/judge.h"
 #include "health/judge_deaths.h"
 #include "health/judge_programs.h"
+#include "model/hosted.h"
 #include "model/timers.h"
 
 namespace hollowmere::health {
@@ -305,7 +306,7 @@ std::vector<AgentStatus> Monitor::agents(const Situation& at) const {
   absl::flat_hash_map<std::uint64_t, std::size_t> by_boot;
   for (NodeIndex node = 0; node < nodes.size(); ++node) {
     const Testimony& last = evidence_.of(node);
-    if (nodes[node].kind == NodeKind::device || now - last.sent() >= timers::kLease) continue;
+    if (!has_own_agent(*at.tables->plant, node) || now - last.sent() >= timers::kLease) continue;
     const auto [found, is_new] = by_boot.try_emplace(last.boot, agents.size());
     if (is_new) agents.push_back({node, 0, last.controller});
     ++agents[found->second].nodes;
