@@ -29,6 +29,10 @@ class PassiveRig {
       for (const Way& out : {way, reversed(way)})
         agents_[plant->from(out.first)].sessions[out] = {all_parts_of(*plant, way), now};
     }
+    for (const Way& way : probes_of(*plant).stretches()) {
+      const Way out = plant->is_hosted(plant->from(way.first)) ? reversed(way) : way;
+      agents_[plant->from(out.first)].stretches[out] = {all_parts_of(*plant, way), plant_time(-kNever)};
+    }
     pass(timers::kLease + timers::kHeartbeatEvery);
   }
 
@@ -92,6 +96,8 @@ class PassiveRig {
   std::set<Way> ever_bad;
   std::string story;  // the verdicts since the first fault
 
+  bool devices_answer_pings = false;
+
   // The faults.
   std::set<PartIndex> broken;
   std::set<Way> blocked;  // only in that direction
@@ -112,6 +118,7 @@ class PassiveRig {
   struct Agent {
     Duration phase{};
     std::map<Way, Session> sessions;
+    std::map<Way, Session> stretches;
   };
 
   void add_chain(const Way& way) {
@@ -156,6 +163,18 @@ class PassiveRig {
                                  .witness = node,
                                  .state = state,
                                  .since_us = micros(session.confirmed),
+                                 .way = way});
+    }
+    for (auto& [way, stretch] : agent.stretches) {
+      if (devices_answer_pings && own_time % kPingEvery == Duration::zero() &&
+          std::ranges::find_first_of(stretch.parts, broken) == stretch.parts.end())
+        stretch.received = now;
+      const bool is_silent = stretch.received != plant_time(-kNever) && now - stretch.received >= 6 * kPingEvery;
+      if (now - stretch.received >= kEchoCountsFor)
+        links.reports.push_back({.link = index_of_resource(way.first),
+                                 .witness = node,
+                                 .state = is_silent ? protocol::LinkState::silent : protocol::LinkState::starting,
+                                 .since_us = is_silent ? micros(stretch.received) : 0,
                                  .way = way});
     }
     if (beats && !out_of_touch.contains(node) &&

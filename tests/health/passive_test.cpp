@@ -40,14 +40,16 @@ void check_failure(PassiveRig& rig, const std::vector<Way>& used, const std::vec
     ASSERT_EQ(rig.ever_closed, rig.broken) << rig.story;
   } else if (parts.size() == 1 && probes_of(plant).pass(first)) {
     ASSERT_GE(rig.health[first].condition, Condition::doubted) << rig.story;
+  }
+  // Two failures at once may look just like one of a third part.
+  if (parts.size() == 1 || apart > timers::kHeartbeatEvery) {
     // Nothing else is called dead but the links of a dead switch, and a host that has no other cable.
     for (const PartIndex part : rig.ever_silent) {
       const std::uint32_t index = index_of_part(part);
       const auto is_cut = [&](const Plant::Port& port) { return rig.ever_silent.contains(link_part(port.link)); };
-      ASSERT_TRUE(part == first ||
-                  (is_link_part(part)
-                       ? node_part(plant.links()[index].a) == first || node_part(plant.links()[index].b) == first
-                       : runs_agent(plant, index) && std::ranges::all_of(plant.ports(index), is_cut)))
+      ASSERT_TRUE(rig.broken.contains(part) ||
+                  (is_link_part(part) ? !survives(plant.links()[index].a) || !survives(plant.links()[index].b)
+                                      : runs_agent(plant, index) && std::ranges::all_of(plant.ports(index), is_cut)))
           << plant.part_id(part) << rig.story;
     }
   }
@@ -186,6 +188,32 @@ TEST_F(PassiveRing, AHostedDeviceLivesAsLongAsOneOfItsHosts) {
   rig.broken.insert(node_part(server(2)));
   rig.pass(1s);
   EXPECT_EQ(rig.node(kCamera), Condition::failed);
+}
+
+TEST_F(PassiveRing, ADeviceThatStopsAnsweringFailsAloneButOneThatNeverAnsweredDoesNot) {
+  for (const bool has_answered : {false, true}) {
+    PassiveRig& rig = start();
+    rig.devices_answer_pings = has_answered;
+    rig.pass(200ms);
+    rig.broken = {link_part(cable(kCamera))};
+    rig.pass(1'100ms);
+    EXPECT_EQ(rig.ever_closed, has_answered ? Parts{node_part(kCamera)} : Parts{});
+    EXPECT_EQ(rig.node(kCamera), has_answered ? Condition::failed : Condition::healthy);
+    rig.broken.clear();
+    rig.pass(200ms);
+    EXPECT_TRUE(rig.all_is_healthy()) << rig.story;
+  }
+}
+
+TEST_F(PassiveRing, PingsThatWereAnsweredBeforeACutDoNotDelayItsVerdict) {
+  PassiveRig& rig = start();
+  rig.devices_answer_pings = true;
+  rig.pass(200ms);
+  rig.broken = {link_part(0)};
+  rig.pass(60ms);
+  EXPECT_EQ(rig.link(0), Condition::suspect);
+  rig.pass(2s);
+  EXPECT_EQ(rig.ever_closed, rig.broken) << rig.story;
 }
 
 TEST_F(PassiveRing, AHostThatIsBehindMayStallUntilItIsDown) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "model/graph.h"
+#include "model/hosted.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -11,6 +12,8 @@ using Frame = Programs::Frame;
 
 // From a source's turn until the sink must have heard of it.
 constexpr Micros kLongestWait = 500 * kMillisecond;
+// No deadline is longer.
+constexpr Micros kLongestFlight = 160 * kMillisecond;
 
 using Heard = std::map<Micros, const Frame*>;  // by instance
 
@@ -19,11 +22,10 @@ bool are_of_one_cycle(const Spec& spec, const Frame& a, const Frame& b) {
 }
 
 // An instance is named by its agent's clock, so a step of that, or of plant time, ends what can be said of the chain.
-Programs::Log before_step(Programs::Log log, const Plant& plant, const Breakdowns& breakdowns) {
+Programs::Log before_step(Programs::Log log, const Breakdowns& breakdowns) {
   Micros stepped_at = breakdowns.straight_until();
   for (const std::vector<Frame>* frames : {&log.sent, &log.heard}) {
-    for (const Frame& frame : *frames)
-      stepped_at = std::min(stepped_at, breakdowns.stepped_at(*plant.find_node(frame.node)));
+    for (const Frame& frame : *frames) stepped_at = std::min(stepped_at, breakdowns.stepped_at(frame.agent));
   }
   std::erase_if(log.sent, [&](const Frame& frame) { return frame.at + kLongestWait >= stepped_at; });
   std::erase_if(log.heard, [&](const Frame& frame) { return frame.at >= stepped_at; });
@@ -62,6 +64,27 @@ class Accounting {
     }
   }
 
+  // A hosted device has a program on each host, and promise 8 is about the device.
+  void require_one_host_for_each_period(std::vector<Frame> frames, std::string_view whose) const {
+    std::ranges::stable_sort(frames, {}, [](const Frame& frame) { return std::tie(frame.node, frame.instance_us); });
+    for (std::size_t index = 1; index < frames.size(); ++index) {
+      const Frame& earlier = frames[index - 1];
+      const Frame& later = frames[index];
+      const auto [from, until] = std::minmax(earlier.at, later.at);
+      if (earlier.node != later.node || earlier.agent == later.agent || was_over(from, until)) continue;
+      world_.count("frames that followed one of another host");
+      const bool is_twice = earlier.instance_us == later.instance_us || are_of_one_period(earlier, later);
+      world_.require(!is_twice || may_have_two_hosts(earlier, later),
+                     "the {} of {} had instances {} and {} on two hosts", whose, id_, earlier.instance_us,
+                     later.instance_us);
+      // The last result through the old host may take longer than the first through the new one, which is N890.
+      world_.require(earlier.at <= later.at || is_twice || may_have_two_hosts(earlier, later) ||
+                         excuses(whose == "sink" && until - from < kLongestFlight, "results of two hosts out of order"),
+                     "the {} of {} had instance {} after {}, on another host", whose, id_, earlier.instance_us,
+                     later.instance_us);
+    }
+  }
+
   void require_specs_in_order(const std::vector<Frame>& heard) const {
     std::map<std::pair<std::string, NodeIndex>, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
@@ -78,14 +101,14 @@ class Accounting {
     for (const Frame& frame : log.heard) heard[*plant_.find_node(frame.node)][frame.instance_us] = &frame;
     for (const Frame& sent : log.sent) {
       // The source's agent may have missed the latest news.
-      const Micros from = breakdowns_.last_in_touch(*plant_.find_node(sent.node), sent.at) - kLongestWait;
+      const Micros from = breakdowns_.last_in_touch(sent.agent, sent.at) - kLongestWait;
       const Micros until = sent.at + kLongestWait;
       const auto is_served = [&](const Sink& sink) {
         return has_word_of(heard[sink.node], sent) ||
                excuses(has_stand_in(log, heard[sink.node], sent), "a frame of a former camera that heard late") ||
                excuses(may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent),
                        "a frame of a camera that was out of phase") ||
-               breakdowns_.was_broken(sink.node, sent.at - kLongestWait, until);
+               was_sink_broken(sink.node, sent.at - kLongestWait, until);
       };
       const auto is_due_to_retire = [&](const Chain& chain) {
         return chain.timed && !chain.next().spec && chain.next().at.plant_us <= sent.instance_us;
@@ -116,6 +139,33 @@ class Accounting {
   [[nodiscard]] bool excuses(bool applies, std::string_view what) const {
     if (applies) world_.count(fmt::format("excused: {}", what));
     return applies;
+  }
+
+  // The device itself, or a host that the chain had for it meanwhile.
+  [[nodiscard]] bool was_sink_broken(NodeIndex sink, Micros from, Micros until) const {
+    const auto is_broken = [&](NodeIndex node) { return breakdowns_.was_broken(node, from, until); };
+    const auto has_broken_host = [&](const Chain& chain) {
+      const auto is_broken_for = [&](const Duty& duty) { return duty.sink == sink && is_broken(sink_host(duty)); };
+      return (chain.duty && std::ranges::any_of(duties_of(*chain.duty), is_broken_for)) ||
+             std::ranges::any_of(chain.grants,
+                                 [&](const Holding& one) { return is_broken(sink_host(plant_, *one.grant, sink)); });
+    };
+    return is_broken(sink) || (plant_.is_hosted(sink) && had_status(from, until, has_broken_host));
+  }
+
+  // A host that is out of touch keeps to its table. And a repair does not wait for the old host to stop, which is N891.
+  [[nodiscard]] bool may_have_two_hosts(const Frame& one, const Frame& other) const {
+    const auto is_out_of_touch = [&](const Frame& frame) {
+      return breakdowns_.last_in_touch(frame.agent, frame.at) < frame.at;
+    };
+    const auto is_out = [](const Chain& chain) {
+      return chain.leading().state == State::displaced || std::ranges::any_of(chain.grants, [](const Holding& holding) {
+               return holding.repairs && holding.phase == Phase::installing && !holding.is_held;
+             });
+    };
+    const auto [from, until] = std::minmax(one.at, other.at);
+    return excuses(is_out_of_touch(one) || is_out_of_touch(other), "a device's former host that was out of touch") ||
+           excuses(had_status(from - kLongestWait, until, is_out), "a device on two hosts during a repair");
   }
 
   template <class Test>
@@ -160,7 +210,7 @@ class Accounting {
           is_source_of(*latest->spec, sent) == is_source_of(*latest->spec, other))
         return false;
       const Frame& former = is_source_of(*latest->spec, sent) ? other : sent;
-      return breakdowns_.last_in_touch(*plant_.find_node(former.node), former.at) < former.at;
+      return breakdowns_.last_in_touch(former.agent, former.at) < former.at;
     });
   }
 
@@ -175,7 +225,7 @@ class Accounting {
       return chain.state != State::running || std::ranges::count(chain.without, camera) > 0 ||
              std::ranges::any_of(chain.grants, lacks_it);
     };
-    const Micros from = breakdowns_.last_in_touch(camera, sent.at);
+    const Micros from = breakdowns_.last_in_touch(sent.agent, sent.at);
     return from < sent.at || had_status(sent.at - kLongestWait, sent.at, is_out);
   }
 
@@ -233,10 +283,12 @@ void require_frames_accounted_for(World& world, const Record& record, const Prog
                                   const Breakdowns& breakdowns) {
   if (breakdowns.time_was_bent()) world.count("excused: runs whose frames were judged only until plant time was bent");
   for (const auto& [id, whole] : programs.logs()) {
-    const Programs::Log log = before_step(whole, *record.tables().plant, breakdowns);
+    const Programs::Log log = before_step(whole, breakdowns);
     const Accounting accounting(world, record, breakdowns, id);
     accounting.require_one_for_each_period(log.sent, "source");
     accounting.require_one_for_each_period(log.heard, "sink");
+    accounting.require_one_host_for_each_period(log.sent, "source");
+    accounting.require_one_host_for_each_period(log.heard, "sink");
     accounting.require_specs_in_order(log.heard);
     accounting.require_heard(log);
   }

@@ -33,7 +33,7 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
       plant_(std::move(plant)),
       controllers_(controllers) {
   for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
-    if (plant_->is_passive(node)) without_agents_.emplace_back(world, node, [] {});
+    if (plant_->is_passive(node) || plant_->is_hosted(node)) without_agents_.emplace_back(world, node, [] {});
     if (has_own_agent(*plant_, node))
       start(hosts_.emplace_back(world, node, [this, number = hosts_.size()] { turn(number); }));
   }
@@ -46,8 +46,10 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
   if (mix.has(Feature::attached) && mix.has(Feature::broken_model)) programs.start_broken_models(*plant_);
 }
 
+Agents::Host& Agents::stand_in_for(NodeIndex node) { return *std::ranges::find(without_agents_, node, &Host::node); }
+
 Agents::Host& Agents::host_of(NodeIndex node) {
-  if (plant_->is_passive(node)) return *std::ranges::find(without_agents_, node, &Host::node);
+  if (plant_->is_passive(node)) return stand_in_for(node);
   return *std::ranges::find(hosts_, possible_hosts(*plant_, plant_->home(node)).front(), &Host::node);
 }
 

@@ -41,6 +41,8 @@ class Agents {
 
   // For a passive switch, it is one whose process never starts.
   [[nodiscard]] Host& host_of(NodeIndex node);
+  // The place of the breakdowns of a passive switch or a hosted device. It runs nothing.
+  [[nodiscard]] Host& stand_in_for(NodeIndex node);
   [[nodiscard]] std::deque<Host>& hosts() { return hosts_; }
 
   void start(Host& host);

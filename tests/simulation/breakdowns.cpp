@@ -312,7 +312,7 @@ Breakdowns::Breakdown& Breakdowns::begin(Breakdown breakdown) {
   for (const ChainPtr& chain : record_.tables().sorted_chains()) {
     if (std::ranges::any_of(chain->grants, [&](const Holding& holding) { return touches(kept, holding); }))
       mix_.note(feature, chain->id());
-    if (chain->state == State::running && harms(kept, chain->grants.front())) hit.push_back(chain);
+    if (chain->state == State::running && stops(kept, chain->grants.front())) hit.push_back(chain);
   }
   const bool is_of_an_end = kept.program && kept.program->role != Role::stage;
   if (kept.kind < Kind::process_dies && !is_of_an_end) check_two_seconds(kept, std::move(hit));
@@ -450,9 +450,7 @@ bool Breakdowns::explains(PartIndex part) const {
   });
 }
 
-bool Breakdowns::is_in(NodeIndex node, const Agents::Host& host) const {
-  return may_run_on(*plant_, plant_->home(node), host.node);
-}
+bool Breakdowns::is_in(NodeIndex node, const Agents::Host& host) const { return plant_->home(node) == host.node; }
 
 bool Breakdowns::has_lost_controllers(NodeIndex node) const {
   return std::ranges::any_of(
@@ -495,13 +493,10 @@ bool Breakdowns::has_stepped_a_clock(Micros since) const {
 }
 
 Micros Breakdowns::last_in_touch(NodeIndex node, Micros at) const {
-  Micros last = at;
-  for (const NodeIndex host : possible_hosts(*plant_, plant_->home(node))) {
-    for (const Span& span : out_of_touch_.at(host)) {
-      if (span.from <= at && at <= span.until) last = std::min(last, span.from);
-    }
+  for (const Span& span : out_of_touch_.at(plant_->home(node))) {
+    if (span.from <= at && at <= span.until) return span.from;
   }
-  return last;
+  return at;
 }
 
 // Its devices' links say nothing, so a dead switch must be in doubt as soon as its links to other agents are.
@@ -550,7 +545,7 @@ bool Breakdowns::is_dealt_with(const Chain& before, const Breakdown& breakdown) 
     const bool may_begin_late = startup_of(*chain->spec) > 0 ||
                                 (answers_badly(breakdown.kind) && chain->changed_us + kAftermath > record_.plant_now());
     const bool loads = holding.phase == Phase::installing && !holding.grant->is_fallback() && may_begin_late;
-    return (runs || loads) && !chain->is_upcoming(holding) && !harms(breakdown, holding);
+    return (runs || loads) && !chain->is_upcoming(holding) && !stops(breakdown, holding);
   });
 }
 
@@ -598,7 +593,7 @@ void Breakdowns::require_frames_off_the_path(const Breakdown& breakdown) const {
              std::max(holding.start_us, holding.from_us) < record_.plant_now() - kPromise;
     };
     const bool is_stuck = std::ranges::any_of(own, ran_then) &&
-                          std::ranges::all_of(own, [&](const Holding& holding) { return harms(breakdown, holding); });
+                          std::ranges::all_of(own, [&](const Holding& holding) { return stops(breakdown, holding); });
     world_.require(!is_stuck || may_stay(*own.front().spec, breakdown),
                    "the spec that has the frames of {} is on a failed path after two seconds", chain->id());
     if (chain->duty->generation == chain->generation) continue;

@@ -131,7 +131,9 @@ class Breakdowns {
   // For a part that runs no agent, or a link of one.
   Breakdown* break_network(Kind kind, PartIndex part, const Agents::Impairment& impairment = {});
   [[nodiscard]] bool hides(PartIndex part) const;
-  // Whether the node lives in that agent, or is a hosted device that may.
+  // As `harms`, but a wrong clock does nothing to a grant that has no other clock on its path.
+  [[nodiscard]] bool stops(const Breakdown& breakdown, const Holding& holding) const;
+  // Whether the node lives in that agent. A hosted device lives in none, so ask about the host that serves it.
   [[nodiscard]] bool is_in(NodeIndex node, const Agents::Host& host) const;
   Breakdown& begin(Breakdown breakdown);
   [[nodiscard]] bool is_broken(const Agents::Host& host) const;

@@ -19,32 +19,36 @@ NodeIndex Breakdowns::victim_near(NodeIndex node, Kind kind) {
   return world_.any_of(neighbours);
 }
 
-// No keep-alive passes a hosted device or its cable, so the two seconds say nothing of their failure.
 Breakdowns::Breakdown* Breakdowns::break_network(Kind kind, PartIndex part, const Agents::Impairment& impairment) {
   const std::uint32_t index = index_of_part(part);
   NodeIndex node = index;
   NodeIndex other = index;
   if (is_link_part(part)) {
     std::tie(node, other) = std::tie(plant_->links()[index].a, plant_->links()[index].b);
-    if (!plant_->is_passive(node)) std::swap(node, other);
+    if (plant_->is_hosted(other) || has_own_agent(*plant_, node)) std::swap(node, other);
   }
-  Agents::Host& place = agents_.host_of(node);
+  Agents::Host& place = agents_.stand_in_for(node);
   if (is_broken(place)) return nullptr;
   Fault fault{.kind = kind <= Kind::silence_link ? Fault::Kind::silence : Fault::Kind::impair,
               .loss = impairment.loss,
               .delay_us = impairment.delay_us,
               .if_crossed = true};
   (is_link_part(part) ? fault.links : fault.nodes).push_back(plant_->part_id(part));
-  // An impairment acts where a datagram leaves, so it is one-way if only the agents on one side have it.
-  const bool is_outward = kind == Kind::one_way && world_.percent(50);
-  for (Agents::Host& host : agents_.hosts()) {
-    const bool is_beyond =
-        plant_->is_passive(other) ? host.node / kNodesInCell == other / kNodesInCell : host.node == other;
-    if (kind != Kind::one_way || is_beyond == is_outward) agents_.tell_of_network(host, fault);
-  }
-  world_.count(is_link_part(part) ? "fault: a link of a segment" : "fault: a node without an agent");
-  const bool has_witness = !plant_->is_hosted(node) && !plant_->is_hosted(other);
-  return &begin({has_witness ? kind : Kind::bad_link, &place, fault, {part}});
+  if (kind == Kind::one_way) fault.only_from = world_.percent(50) ? node : other;
+  for (Agents::Host& host : agents_.hosts()) agents_.tell_of_network(host, fault);
+  world_.count(plant_->is_hosted(node) ? "fault: a hosted device or its cable"
+               : is_link_part(part)    ? "fault: a link of a segment"
+                                       : "fault: a passive switch");
+  return &begin({kind, &place, fault, {part}});
+}
+
+bool Breakdowns::stops(const Breakdown& breakdown, const Holding& holding) const {
+  const auto has_other_clock = [&](PartIndex part) {
+    const NodeIndex node = index_of_part(part);
+    return !is_link_part(part) && node != breakdown.host->node && !plant_->is_passive(node) && !plant_->is_hosted(node);
+  };
+  return harms(breakdown, holding) &&
+         (breakdown.kind != Kind::skew || any_part(*plant_, *holding.grant, has_other_clock));
 }
 
 // Nothing shows that a part works once every probe over it has lost an end, or crosses something that is broken.

@@ -1,6 +1,7 @@
 #include "simulation/dues.h"
 
 #include "model/graph.h"
+#include "model/hosted.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -49,7 +50,7 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
                 after.id(), after.duty_ended_us);
   for (const Duty& duty : duties_of(*before.duty)) {
     Due& due = account.rows[row_of(after, duty.index, duty.sink)];
-    due.sinks.insert(duty.sink);
+    due.sinks.insert(sink_host(duty));
     due.shortest_period_us = std::min<Micros>(due.shortest_period_us, duty.period_us);
     // An end that lies ahead may yet come sooner.
     due.least += cycles_ended_by(duty, std::min(after.duty_ended_us, after.changed_us));
@@ -61,15 +62,23 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
   }
 }
 
+// A host may serve one line's sinks one after another, and then names the later ones like a graph's first. Readers add
+// those rows up too.
+std::string Dues::merged(const std::string& row) const {
+  return plant_->has_segments() && row.ends_with(":0") ? row.substr(0, row.find(' ')) : row;
+}
+
 void Dues::keep_counts(const std::vector<Delivery>& deliveries) {
-  for (const Delivery& delivery : deliveries) kept_[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
+  for (const Delivery& delivery : deliveries)
+    kept_[merged(delivery.id)] += static_cast<std::int64_t>(delivery.cycles());
 }
 
 void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries,
                            const std::map<NodeIndex, Micros>& unwatched, const std::vector<Lapse>& lapses,
                            absl::FunctionRef<Micros(NodeIndex)> until) const {
   std::map<std::string, std::int64_t> counted;
-  for (const Delivery& delivery : deliveries) counted[delivery.id] += static_cast<std::int64_t>(delivery.cycles());
+  for (const Delivery& delivery : deliveries)
+    counted[merged(delivery.id)] += static_cast<std::int64_t>(delivery.cycles());
   for (const auto& [chain, account] : accounts_) {
     for (const auto& [id, due] : account.rows) {
       const auto is_open_at = [&, over_at = account.over_at](NodeIndex sink) { return over_at >= until(sink); };

@@ -37,7 +37,7 @@ class Dues {
   struct Due {
     std::int64_t least = 0;
     std::int64_t most = 0;
-    std::set<NodeIndex> sinks;
+    std::set<NodeIndex> sinks;  // or their hosts
     Micros shortest_period_us = kNever;
   };
   // Cycles that were due before the sinks were told of their duty.
@@ -53,8 +53,9 @@ class Dues {
   };
 
   [[nodiscard]] std::string row_of(const Chain& chain, std::optional<std::uint8_t> index, NodeIndex sink) const {
-    return row_id(chain.id(), index, sink, sink_key_of(plant_->nodes()[sink]));
+    return merged(row_id(chain.id(), index, sink, sink_key_of(plant_->nodes()[sink])));
   }
+  [[nodiscard]] std::string merged(const std::string& row) const;
 
   PlantPtr plant_;
   std::map<std::string, Account> accounts_;

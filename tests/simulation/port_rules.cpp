@@ -1,6 +1,8 @@
 #include "simulation/port_rules.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <optional>
 #include <tuple>
 
@@ -13,7 +15,7 @@ namespace {
 // Rates are in bytes a microsecond.
 constexpr double kKeepAliveRate = 400.0 / 10'000;
 constexpr double kMostBooked = 0.95;
-constexpr double kRounding = 1e-6;
+constexpr double kRounding = 1e-7;
 
 // The link over which frames come to a port, or none at their sender.
 using Input = std::optional<ResourceIndex>;
@@ -24,17 +26,17 @@ struct Stream {
   double frame_bytes = 0;
   double lag_us = 0;
   bool is_between_agents = false;
-};
+  bool has_whole_frames = false;  // it sends no more until its rate has given another whole frame
 
-struct Bucket {
-  double burst_bytes = 0;
-  double rate = 0;
-
-  [[nodiscard]] double bytes_in(double us) const { return burst_bytes + rate * us; }
+  [[nodiscard]] double frames_in(double us) const { return std::floor(rate * (us + lag_us) / frame_bytes + kRounding); }
+  [[nodiscard]] double even_bytes_in(double us) const { return frame_bytes + rate * (us + lag_us); }
+  [[nodiscard]] double bytes_in(double us) const {
+    return has_whole_frames ? frame_bytes * (1 + frames_in(us)) : even_bytes_in(us);
+  }
 };
 
 struct Port {
-  std::map<Input, Bucket> inputs;
+  std::map<Input, std::vector<Stream>> inputs;
   double rate = 0;
   double keep_alive_rate = 0;
   Micros allowed_us = kNever;  // the shortest `queue_us` of its segments
@@ -60,11 +62,12 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& po
         input.reset();
         own = {static_cast<double>(hop.runs().front().amount) / plant.timing().slot_us,
                static_cast<double>(hop.hop->frame_bytes), static_cast<double>(send_window_us(plant, sender)),
-               !plant.is_hosted(sender) && !plant.is_hosted(plant.to(hops[last].resource))};
+               !plant.is_hosted(sender) && !plant.is_hosted(plant.to(hops[last].resource)), !plant.is_hosted(sender)};
       }
-      Stream& all = streams[{hop.resource, input, sender, hop.message, hop.hop->pacer}];
+      Stream& all = streams.try_emplace({hop.resource, input, sender, hop.message, hop.hop->pacer}, own).first->second;
       all = {std::max(all.rate, own.rate), std::max(all.frame_bytes, own.frame_bytes), std::max(all.lag_us, own.lag_us),
-             all.is_between_agents || own.is_between_agents};
+             all.is_between_agents || own.is_between_agents,
+             all.has_whole_frames && all.frame_bytes == own.frame_bytes};
       Micros& allowed_us = ports[hop.resource].allowed_us;
       allowed_us = std::min<Micros>(allowed_us, hop.hop->queue_us);
       input = hop.resource;
@@ -73,33 +76,47 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& po
   }
   for (const auto& [key, stream] : streams) {
     Port& port = ports[std::get<0>(key)];
-    Bucket& bucket = port.inputs[std::get<1>(key)];
-    bucket.burst_bytes += stream.frame_bytes + stream.rate * stream.lag_us;
-    bucket.rate += stream.rate;
+    port.inputs[std::get<1>(key)].push_back(stream);
     port.rate += stream.rate;
     port.keep_alive_rate += stream.is_between_agents ? kKeepAliveRate : 0;
   }
 }
 
-// What has come and not left is a broken line over time, so it is largest at the start or at one of its bends.
+// The most that the input's cable itself can pass in that time.
+double passes_in(const Plant& plant, Input input, double us) {
+  if (!input) return std::numeric_limits<double>::infinity();
+  return static_cast<double>(full_frame(plant)) +
+         speed_of(plant, *input) * (us + static_cast<double>(longest_crossing_us(plant, *input)));
+}
+
+// What has come and not left is largest when a pacer has just got another frame, or when a cable has just caught up
+// with its pacers. This goes from one such time to the next, until even an even flow could not queue more.
 double backlog_of(const Plant& plant, const Port& port, double service_rate) {
-  std::vector<std::pair<Bucket, Bucket>> limits;  // by the pacers, and by the cable
-  std::vector<double> times{0};
-  for (const auto& [input, paced] : port.inputs) {
-    Bucket cable = paced;
-    if (input) {
-      cable = {static_cast<double>(full_frame(plant)), speed_of(plant, *input)};
-      cable.burst_bytes = cable.bytes_in(static_cast<double>(longest_crossing_us(plant, *input)));
-    }
-    limits.emplace_back(paced, cable);
-    if (cable.rate > paced.rate && paced.burst_bytes > cable.burst_bytes)
-      times.push_back((paced.burst_bytes - cable.burst_bytes) / (cable.rate - paced.rate));
-  }
+  constexpr int kMostTimes = 2'000;  // in a port that is booked in full, the queue never shrinks
   double most = 0;
-  for (const double us : times) {
-    double bytes = -service_rate * us;
-    for (const auto& [paced, cable] : limits) bytes += std::min(paced.bytes_in(us), cable.bytes_in(us));
-    most = std::max(most, bytes);
+  double us = 0;
+  for (int times = 0; times < kMostTimes && std::isfinite(us); ++times) {
+    double backlog = -service_rate * us;
+    double even_backlog = backlog;
+    double next_us = std::numeric_limits<double>::infinity();
+    for (const auto& [input, streams] : port.inputs) {
+      double bytes = 0;
+      double slope = 0;
+      for (const Stream& one : streams) {
+        bytes += one.bytes_in(us);
+        even_backlog += one.even_bytes_in(us);
+        slope += one.has_whole_frames ? 0 : one.rate;
+        if (one.has_whole_frames)
+          next_us = std::min(next_us, (one.frames_in(us) + 1) * one.frame_bytes / one.rate - one.lag_us);
+      }
+      const double passed = passes_in(plant, input, us);
+      backlog += std::min(bytes, passed);
+      if (bytes > passed + kRounding && speed_of(plant, *input) > slope)
+        next_us = std::min(next_us, us + (bytes - passed) / (speed_of(plant, *input) - slope));
+    }
+    most = std::max(most, backlog);
+    if (even_backlog <= most) break;
+    us = next_us;
   }
   return most;
 }
@@ -120,8 +137,8 @@ void PortRules::require_room(const Plant& plant, Revision revision) const {
   Ports ports;
   for (const auto& [id, grants] : grants_) add_chain(plant, grants, ports);
   const auto require = [&](double used, double limit, std::string_view what, PartIndex part) {
-    world_.require(used <= limit + kRounding, "revision {} overbooks the {} of {}: {:.2f} of {:.2f}", revision, what,
-                   plant.part_id(part), used, limit);
+    world_.require(used <= limit * (1 + kRounding), "revision {} overbooks the {} of {}: {:.2f} of {:.2f}", revision,
+                   what, plant.part_id(part), used, limit);
     if (used > 0.8 * limit) world_.count(fmt::format("bookings close to the limit of a {}", what));
   };
   std::map<NodeIndex, double> memory;

@@ -10,8 +10,8 @@
 #include "ledger/ledger.h"
 #include "replica/types.h"
 #include "simulation/bookings.h"
-#include "simulation/port_rules.h"
 #include "simulation/mix.h"
+#include "simulation/port_rules.h"
 
 namespace hollowmere::simulation {
 

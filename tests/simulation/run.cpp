@@ -234,6 +234,8 @@ class Run {
       if (plant_->has_part(part) && condition > Condition::held)
         return fmt::format("{} is {}", plant_->part_id(part), name_of(condition));
     }
+    if (std::ranges::count(tables.bad_ways, Condition::degraded, &ledger::BadWay::condition) > 0)
+      return "a way is degraded";
     for (const ChainPtr& chain : tables.sorted_chains()) {
       const bool changing =
           std::ranges::any_of(chain->grants, [](const Holding& holding) { return holding.phase != Phase::active; });

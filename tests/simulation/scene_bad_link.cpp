@@ -1,6 +1,7 @@
 #include <array>
 
 #include "job_pool/mirror.h"
+#include "model/probes.h"
 #include "simulation/scenes.h"
 
 namespace hollowmere::simulation {
@@ -64,7 +65,8 @@ void play_bad_link(const Scene& scene) {
   world.count(grade.name);
   std::vector<ChainPtr> hit = scene.steady_chains();
   std::erase_if(hit, [&](const ChainPtr& chain) { return !scene.is_on(*chain, parts); });
-  world.run_for(grade.noticed_within);
+  // Only pings cross some links, and a host sends a fifth as many of those.
+  world.run_for(grade.noticed_within * (&grade == &kLossy && !has_witness(scene.plant(), parts.front()) ? 2 : 1));
 
   if (&grade == &kBearable) {
     world.run_for(3 * kSecond);

@@ -25,25 +25,22 @@ void SpecTerms::keep_only(const Plant& plant, const Chain& status, const std::ve
     term.asked_at = std::min(term.asked_at, now);
     kept.push_back(&term);
   }
-  const auto is_named = [&](const Source& source) {
-    return std::ranges::any_of(status.unconfirmed,
-                               [&](NodeIndex node) { return may_run_on(plant, source.node, node); });
-  };
   for (auto& [serial, term] : terms_[status.id()]) {
+    for (const Source& source : sources_of(*term.spec)) {
+      if (!plant.is_hosted(source.node)) term.senders.insert(source.node);
+      for (const Holding& holding : status.grants) {
+        if (serial_of(*holding.spec) == serial) term.senders.insert(source_host(plant, *holding.grant, source.node));
+      }
+    }
     if (term.ended_at == kNever && std::ranges::count(kept, &term) == 0 &&
-        std::ranges::none_of(sources_of(*term.spec), is_named))
+        std::ranges::find_first_of(status.unconfirmed, term.senders) == status.unconfirmed.end())
       term.ended_at = now;
   }
 }
 
 void SpecTerms::end_as_aborted(const SpecPtr& spec, const ledger::Tables& tables, Micros now) {
-  const auto has_failed = [&](const Source& source) {
-    const auto is_failed = [&](NodeIndex node) {
-      return tables.health[node_part(node)].condition == Condition::failed;
-    };
-    return is_failed(source.node) || std::ranges::any_of(possible_hosts(*tables.plant, source.node), is_failed);
-  };
-  if (Term& term = term_of(spec); std::ranges::none_of(sources_of(*spec), has_failed))
+  const auto has_failed = [&](NodeIndex node) { return tables.health[node_part(node)].condition == Condition::failed; };
+  if (Term& term = term_of(spec); std::ranges::none_of(term.senders, has_failed))
     term.ended_at = std::min(term.ended_at, now);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ class SpecTerms {
     Micros from_plant_us = 0;  // the time of its timed change
     Micros asked_at = kNever;  // these two by the world's clock
     Micros ended_at = kNever;
+    std::set<NodeIndex> senders;  // its sources that have an agent, and the hosts that its grants have given the others
   };
 
   Term& term_of(const SpecPtr& spec);

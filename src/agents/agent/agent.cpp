@@ -9,6 +9,7 @@
 
 #include "agent/checklist_facts.h"
 #include "agent/clocks.h"
+#include "agent/device_watch.h"
 #include "agent/fold.h"
 #include "agent/hearsay.h"
 #include "agent/link_monitor.h"
@@ -99,7 +100,8 @@ class Agent::Parts final : private dataplane::Listener {
         return one.node.id == id && one.node.hosts.empty();
       });
     };
-    if ((fault.nodes.empty() && fault.links.empty()) || std::ranges::any_of(fault.nodes, is_own)) session.set_cut(false);
+    if ((fault.nodes.empty() && fault.links.empty()) || std::ranges::any_of(fault.nodes, is_own))
+      session.set_cut(false);
   }
 
   void on_program(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes) {
@@ -177,6 +179,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (serving()) {
       if (tick && !session.is_served()) hearsay.ask(now_);
       if (tick) relay_reports();
+      if (tick) devices.tick(now_, output_.pings);
       probe.poll(now_);
       for (const protocol::Checked& fact : facts.take_reports(tick, now_)) session.send(fact);
       if (tick || now_.local >= next_defect_) look_for_defects();
@@ -184,6 +187,7 @@ class Agent::Parts final : private dataplane::Listener {
       if (tick || now_.local >= monitor.next_look()) monitor.judge(now_);
     }
     if (monitor.take_news()) session.note_news();
+    if (devices.take_news()) session.note_news();
     if (session.heartbeat_due(host_time(now_.local))) {
       session.report(reports(), host_time(now_.local),
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);
@@ -223,6 +227,7 @@ class Agent::Parts final : private dataplane::Listener {
   Hearsay hearsay{grants, dataplane};
   Ways ways;
   LinkMonitor monitor{settings, dataplane, ways};
+  DeviceWatch devices{settings, dataplane};
 
  private:
   void on_keep_alive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive,
@@ -291,6 +296,7 @@ class Agent::Parts final : private dataplane::Listener {
   protocol::LinkReports reports() {
     if (!has_table_) return {};
     protocol::LinkReports reports = monitor.reports(now_);
+    devices.report(now_, reports.reports);
     reports.programs = programs_.reports(now_);
     reports.relayed = relay_.on_heartbeat(reports, now_.plant);
     return reports;
@@ -412,7 +418,7 @@ class Agent::Parts final : private dataplane::Listener {
     table_local_ = now_.local;
     table_parts_.push_back(std::move(table.grants));
     remove_all_but(table.kept, table.at_us);
-    use_ways(Ways::kProbes, table.probes, timers::kNewcomerGrace);
+    devices.watch(table.probes, use_ways(Ways::kProbes, table.probes, timers::kNewcomerGrace));
     for (const GrantId grant : table.kept) keep(grant);
     std::size_t sent = 0;
     for (auto& part : std::exchange(table_parts_, {})) {
@@ -548,6 +554,8 @@ void Agent::on_controller_progress(std::uint32_t controller) { parts_->session.n
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   parts_->dataplane.on_datagram(from, bytes, parts_->advance(now), waited_us);
 }
+
+void Agent::on_echo(const Echo& echo, Micros now) { parts_->devices.on_echo(echo, parts_->advance(now)); }
 
 void Agent::on_carrier(const carrier::Report& report, Micros now) {
   parts_->advance(now);

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "agent/ping.h"
 #include "agent/settings.h"
 #include "carrier/orders.h"
 #include "dataplane/dataplane.h"
@@ -29,6 +30,7 @@ struct Output {
   std::vector<std::uint32_t> connect;
   std::vector<std::pair<std::uint32_t, std::string>> to_controllers;  // a frame waits until its connection is open
   std::vector<Datagram> datagrams;
+  std::vector<Ping> pings;
   std::vector<carrier::Order> for_carrier;
   std::vector<std::string> remarks;     // rare events, as sentences for the operator's log
   std::optional<std::string> rejected;  // a controller says that the settings are wrong: stop the process
@@ -72,6 +74,8 @@ class Agent {
   // `from` is the sender's Settings::address. Hand over those that are waiting before each poll.
   // `waited_us` is how long before `now` it came. That may be too little, or negative, but never too much.
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
+  // A hosted device has answered a ping. Hand over those that are waiting before each poll.
+  void on_echo(const Echo& echo, Micros now);
   void on_carrier(const carrier::Report& report, Micros now);
   // Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void on_fault(const Fault& fault, Micros now);

@@ -17,7 +17,7 @@
 namespace hollowmere::agent {
 
 // Runs a session on each link of this process's nodes, and reports those that are not up. A way that nothing uses
-// any more still gets its keep-alives, but is not judged. A stretch has no session, since no device would answer.
+// any more still gets its keep-alives, but is not judged. A stretch has no session, and DeviceWatch pings it.
 //
 // A host that is short of processor time makes its agents late, and a false alarm there only adds to its load. So each
 // agent tells its neighbours how late it has been, and a link is given more time while either end is unsteady.

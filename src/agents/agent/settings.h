@@ -16,6 +16,7 @@ struct Settings {
   double traffic = 1;                      // the share of chains that carry frames; the same on every agent
   Micros tick_us = micros(timers::kTick);  // how often frames and keep-alives go to each neighbour
   std::int32_t silent_ticks = 4;           // a link that is not heard for so many ticks in a row is reported
+  bool has_real_devices = false;           // its hosted devices are pinged over the network, and not simulated
 };
 
 }  // namespace hollowmere::agent

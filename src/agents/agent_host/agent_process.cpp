@@ -11,6 +11,7 @@
 #include "agent_host/address_watch.h"
 #include "agent_host/agent_socket.h"
 #include "agent_host/carrier_thread.h"
+#include "agent_host/echo_socket.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/priority.h"
@@ -46,6 +47,8 @@ agent::Settings completed(const AgentOptions& options, const std::string& addres
   settings.address = address;
   settings.controllers = options.controllers.size();
   settings.boot = net::random_number();
+  // A cluster on loopback sends nothing to the addresses in its plant.
+  settings.has_real_devices = !net::parse_address(net::address_in(address), 0).loopback();
   return settings;
 }
 
@@ -72,6 +75,7 @@ class AgentProcess {
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
       const bool is_read = read_datagrams(now);
+      echoes_.drain([&](const agent::Echo& echo) { agent_.on_echo(echo, now); });
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
       agent::Output output = agent_.poll(now, !is_read);
@@ -150,6 +154,7 @@ class AgentProcess {
   void carry_out(agent::Output output) {
     carrier_.give(std::move(output.for_carrier));
     socket_.send(output.datagrams);
+    echoes_.send(output.pings);
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
     for (const std::uint32_t controller : output.connect) dial(controller);
@@ -240,6 +245,7 @@ class AgentProcess {
   net::KeyPair keys_;
   PayloadSocket payloads_;
   AgentSocket socket_;
+  EchoSocket echoes_;
   AddressWatch address_{socket_.address(), options_.advertise.value_or(options_.listen).host, options_.controllers};
   CarrierThread carrier_;
   CarrierThread::Report carried_;  // only its counters

@@ -20,6 +20,7 @@ class Forecast {
     Micros deadline_us = 0;
     Micros patience_us = 0;    // from the release, and no longer than the deadline
     bool reaches_sink = true;  // a graph's grant may be without it
+    bool is_hosted = false;    // another host may have served the sink until now
   };
 
   struct Frame : Instance {
@@ -81,7 +82,8 @@ class Forecast {
     std::int32_t period_us = 0;
     Micros from_us = kNever;
     Micros until_us = kNever;
-    Micros pause_from_us = 0;  // a version that was aborted has had the source between these two
+    Micros hosted_from_us = -kNever;  // the earlier cycles of a hosted sink were another host's to tell of
+    Micros pause_from_us = 0;         // a version that was aborted has had the source between these two
     Micros pause_until_us = 0;
     std::map<GrantId, Held> grants;
     Way way;                    // of the grant that is taken to send, or of the last that it had

@@ -124,6 +124,7 @@ std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& fl
     ways.emplace_back(sink.node, place != flow.places.end()
                                      ? way_of(flow, place - flow.places.begin())
                                      : Forecast::Way{flow.release_us, sink.deadline_us, sink.deadline_us, false});
+    ways.back().second.is_hosted = !fabric_.node(sink.node)->spec.hosts.empty();
   }
   return ways;
 }

@@ -5,6 +5,7 @@
 // tell an injected fault from a real one.
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -105,6 +106,9 @@ class Dataplane {
   virtual void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) = 0;
   // Only if that direction leads from this process to another.
   virtual void send(ResourceIndex link, protocol::Terms terms, const Moment& now) = 0;
+  // What injected faults add to a ping's way from that port to its hosted device and back. Nothing if they lose it.
+  virtual std::optional<Micros> round_trip(ResourceIndex stretch) = 0;
+  [[nodiscard]] virtual std::uint8_t keep_alive_dscp() const = 0;
   // Over every link that leads to another process.
   virtual void relay(const protocol::RelayedReport& report, const Moment& now) = 0;
 

@@ -113,7 +113,7 @@ void Fabric::connect(Port& end, const protocol::Slice::Port& given, const Moment
   if (end.way) impair_way(end);
   if (end.twin != nullptr || given.far_address.empty()) return;
   Route route = route_of(given);
-  route.keep_alive_dscp = static_cast<std::uint8_t>(keep_alive_dscp(packets_));
+  route.keep_alive_dscp = keep_alive_dscp();
   const std::string key = route.way == 0 ? given.far_address : fmt::format("{} {}", given.far_address, route.way);
   end.channel = &channels_.try_emplace(key, given.far_address, ++streams_).first->second;
   end.channel->set_route(route);
@@ -182,11 +182,18 @@ std::vector<Fabric::NamedPart> Fabric::parts_of_ways(const Fault& fault) const {
 }
 
 void Fabric::impair_way(Port& port) const {
+  const protocol::WayView& way = *port.way;
+  const auto node_before = [&](std::size_t link) {
+    const bool is_from_a = port.out == link_resource(index_of_resource(port.out), false);
+    if (link == (is_from_a ? 0 : way.parts.size() - 1)) return is_from_a ? way.a : way.b;
+    return NodeIndex(index_of_part(way.parts[is_from_a ? link - 1 : link + 1]));
+  };
   double passing = 1;
   Micros delay_us = 0;
   for (std::size_t at = 0; !impaired_parts_.empty() && at < port.way->parts.size(); ++at) {
     const auto found = impaired_parts_.find({is_link_part(port.way->parts[at]), port.way->ids[at]});
-    if (found == impaired_parts_.end()) continue;
+    if (found == impaired_parts_.end() || (found->second.only_from && found->second.only_from != node_before(at)))
+      continue;
     passing *= 1 - found->second.loss;
     delay_us += found->second.delay_us;
   }
@@ -203,9 +210,16 @@ void Fabric::inject(const Fault& fault) {
   const std::vector<Port*> ports = named(ports_, fault.links, link_id, "link", is_on_a_way);
   const auto impair_links = [&](double loss, Micros delay_us) {
     for (Port* port : ports) impair(*port, loss, delay_us);
-    for (const NamedPart& part : parts) impaired_parts_[part] = {loss, delay_us};
+    for (const NamedPart& part : parts) impaired_parts_[part] = {loss, delay_us, fault.only_from};
     for (Port* port : port_order_) {
       if (port->way) impair_way(*port);
+    }
+  };
+  // A hosted device's programs keep the time of their host.
+  const auto set_skew = [&](Micros skew_us) {
+    const auto is_named = [&](NodeIndex index) { return std::ranges::count(nodes, node(index)) > 0; };
+    for (auto& [index, one] : nodes_) {
+      if (is_named(index) || std::ranges::any_of(one.spec.hosts, is_named)) one.skew_us = skew_us;
     }
   };
   switch (fault.kind) {
@@ -215,7 +229,7 @@ void Fabric::inject(const Fault& fault) {
       break;
     case Fault::Kind::skew:
       if (!is_instant(fault.offset_us)) throw InputError("the clock's offset is too large", "offset_us");
-      for (SimulatedNode* node : nodes) node->skew_us = fault.offset_us;
+      set_skew(fault.offset_us);
       break;
     case Fault::Kind::impair:
       if (!fault.nodes.empty()) throw InputError("only links can be impaired", "nodes");
@@ -223,7 +237,7 @@ void Fabric::inject(const Fault& fault) {
       break;
     case Fault::Kind::restore:
       for (SimulatedNode* node : nodes) node->silent = false;
-      for (SimulatedNode* node : nodes) node->skew_us = 0;
+      set_skew(0);
       impair_links(0, 0);
       break;
     case Fault::Kind::cut:
@@ -244,6 +258,18 @@ bool Fabric::passes(const Port& port, const protocol::Record& record, bool inbou
   if (port.delay_us == 0) return true;
   delayed_.emplace(now + port.delay_us, Delayed{port.out, inbound, record});
   return false;
+}
+
+std::uint8_t Fabric::keep_alive_dscp() const {
+  return static_cast<std::uint8_t>(hollowmere::keep_alive_dscp(packets_));
+}
+
+std::optional<Micros> Fabric::round_trip(ResourceIndex stretch) {
+  const Port* out = port(stretch);
+  if (out == nullptr || out->twin == nullptr || out->twin->node->silent) return std::nullopt;
+  const double passing = (1 - out->loss) * (1 - out->twin->loss);
+  if (passing < 1 && simulator::uniform(simulator::mix(++draws_)) >= passing) return std::nullopt;
+  return out->delay_us + out->twin->delay_us;
 }
 
 void Fabric::release_delayed(Micros now, absl::FunctionRef<void(Port&, const protocol::Record&, Micros)> take) {

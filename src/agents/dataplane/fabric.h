@@ -84,11 +84,14 @@ class Fabric {
   bool lets_in(Port& port, const Record& record, Micros now) {
     return !port.impaired || (port.way && port.loss < 1) || passes(port, record, true, now);
   }
+  // As Dataplane's call of the same name.
+  std::optional<Micros> round_trip(ResourceIndex stretch);
   // Passes on what slow links have held back for long enough. `take` gets what arrives here, and when it did.
   void release_delayed(Micros now, absl::FunctionRef<void(Port&, const protocol::Record&, Micros)> take);
 
   [[nodiscard]] const Timing& timing() const { return timing_; }
   [[nodiscard]] const PacketFormat& packets() const { return packets_; }
+  [[nodiscard]] std::uint8_t keep_alive_dscp() const;
   [[nodiscard]] const Jitter& jitter(JitterIndex index) const { return profiles_[index + 1]; }
 
   // Null if it is not here. A port is found by the direction that leaves it.
@@ -114,6 +117,7 @@ class Fabric {
   struct Impairment {
     double loss = 0;
     Micros delay_us = 0;
+    std::optional<NodeIndex> only_from;
   };
   using NamedPart = std::pair<bool, std::string>;  // whether it is a link, and its id
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "model/plant.h"
 
 namespace hollowmere::dataplane {
 
@@ -26,6 +28,8 @@ struct Fault {
   Micros delay_us = 0;
   // Names that are not known here are taken for parts of a passive network, which a later way may cross.
   bool if_crossed = false;
+  // The links of such a network are impaired only in the direction that leaves this node.
+  std::optional<NodeIndex> only_from;
 };
 
 }  // namespace hollowmere::dataplane

@@ -151,8 +151,10 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
   if (!is_counted && account.arrivals.size() < kMostRuns / 2)
     account.watched_from_us = std::min(account.watched_from_us, watching_since_);
-  // A table repeats recent duties, also those that have been counted to their end.
-  if (is_counted && account.arrivals.empty() && message.duty.from_us <= past->second.last_from_us)
+  // A table repeats recent duties, also those that have been counted to their end. A hosted sink may have come back
+  // since, with frames of the same generation.
+  const bool has_new_frames = !account.arrivals.empty() && message.duty.hosts.empty();
+  if (is_counted && !has_new_frames && message.duty.from_us <= past->second.last_from_us)
     account.watched_from_us = std::max(account.watched_from_us, std::min(past->second.closed_us, now));
   open(account, message.duty, now);
 }

@@ -149,8 +149,10 @@ class Script {
       if (!plant_.is_hosted(port.to)) {
         rules.push_back(from + " accept");
       } else if (!port.marked_destinations.empty()) {
-        rules.push_back(fmt::format("{} ip daddr {} ip dscp set {} accept", from,
-                                    nft_set(port.marked_destinations, ip_text), packets_.dscp));
+        const std::string to_hosts = fmt::format("{} ip daddr {}", from, nft_set(port.marked_destinations, ip_text));
+        // Its answers to its hosts' pings are not booked.
+        rules.push_back(fmt::format("{} ip protocol icmp ip dscp set {} accept", to_hosts, keep_alive_dscp(packets_)));
+        rules.push_back(fmt::format("{} ip dscp set {} accept", to_hosts, packets_.dscp));
       }
     }
     rules.push_back(fmt::format("ip dscp {{ {}, {} }} ip dscp set 0", packets_.dscp, keep_alive_dscp(packets_)));

@@ -258,7 +258,17 @@ class ProbeChoice {
 
 }  // namespace
 
-Probes::Probes(const Plant& plant) : by_node_(plant.nodes().size()), is_passed_(plant.part_bound()) {
+Probes::Probes(const Plant& plant)
+    : by_node_(plant.nodes().size()), is_passed_(plant.part_bound()), stretches_by_node_(plant.nodes().size()) {
+  for (NodeIndex device = 0; device < plant.nodes().size(); ++device) {
+    if (!plant.has_part(node_part(device))) continue;
+    for (const NodeIndex host : plant.nodes()[device].hosts) {
+      for (const Way& way : ways_between(plant, device, host)) {
+        stretches_.push_back(undirected(way));
+        for (const NodeIndex end : {device, host}) stretches_by_node_[end].push_back(stretches_.back());
+      }
+    }
+  }
   const ProbeChoice choice(plant);
   all_.assign(choice.chosen().begin(), choice.chosen().end());
   std::ranges::sort(all_);

@@ -6,9 +6,15 @@
 #include <span>
 #include <vector>
 
+#include "base/clocks.h"
 #include "model/ways.h"
 
 namespace hollowmere {
+
+// A host pings each of its hosted devices so often, along each stretch (agent/device_watch.h).
+inline constexpr Duration kPingEvery = std::chrono::milliseconds(50);
+// A heartbeat vouches for a stretch only if a ping that left within this time has been answered.
+inline constexpr Duration kEchoCountsFor = 3 * kPingEvery;
 
 // They follow from the plant alone, so every controller has the same ones. They are chosen so that:
 // - If any way between two agents passes one part and avoids another, then so does a probe. So each part has its own
@@ -28,13 +34,21 @@ class Probes {
   [[nodiscard]] std::span<const Way> at(NodeIndex node) const {
     return node < by_node_.size() ? by_node_[node] : std::span<const Way>();
   }
-  // Whether any of them passes the link or the passive switch.
+  // All ways between hosted devices and their hosts. These are no probes, since a device may answer no ping.
+  [[nodiscard]] std::span<const Way> stretches() const { return stretches_; }
+  // Those that end at the host or the device.
+  [[nodiscard]] std::span<const Way> stretches_at(NodeIndex node) const {
+    return node < stretches_by_node_.size() ? stretches_by_node_[node] : std::span<const Way>();
+  }
+  // Whether any probe passes the link or the passive switch.
   [[nodiscard]] bool pass(PartIndex part) const { return part < is_passed_.size() && is_passed_[part]; }
 
  private:
   std::vector<Way> all_;
   std::vector<std::vector<Way>> by_node_;
   std::vector<bool> is_passed_;
+  std::vector<Way> stretches_;
+  std::vector<std::vector<Way>> stretches_by_node_;
 };
 
 // Chosen at the first call, and kept with the plant. Any thread may call it.

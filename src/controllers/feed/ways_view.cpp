@@ -52,7 +52,10 @@ std::vector<protocol::WayView> ways_of(const Plant& plant, const Grant& grant) {
 std::vector<protocol::WayView> probes_at(const Plant& plant, std::span<const NodeIndex> nodes) {
   if (!plant.has_segments()) return {};
   std::vector<Way> probes;
-  for (const NodeIndex node : nodes) std::ranges::copy(probes_of(plant).at(node), std::back_inserter(probes));
+  for (const NodeIndex node : nodes) {
+    std::ranges::copy(probes_of(plant).at(node), std::back_inserter(probes));
+    std::ranges::copy(probes_of(plant).stretches_at(node), std::back_inserter(probes));
+  }
   sort_and_drop_repeats(probes);
   std::vector<protocol::WayView> views;
   views.reserve(probes.size());

@@ -112,7 +112,7 @@ bool Evidence::may_follow_a_return(NodeIndex node, PlantTime now) const {
 void Evidence::note_return(const Testimony& last, PlantTime now) {
   // Words that all come late, but keep coming, are no return. The roll call would never end.
   const bool was_away = now - last.read_at >= timers::kOverdueAfter;
-  if (was_away && is_informed() && are_most_absent(now)) call_roll(now);
+  if (was_away && is_informed() && are_most_absent(now)) roll_called_ = last_answer_ = now;
   if (last.sent() < roll_called_ && (!is_informed() || now - last_answer_ < timers::kLease)) last_answer_ = now;
 }
 

@@ -78,7 +78,9 @@ class Evidence {
   // This controller has started, or been stalled. Agents that it does not hear may be waiting for it: in a backlog, or
   // for a handshake. So it calls the roll, which goes on for as long as absent agents keep answering. Each counts
   // once, so it ends. One also begins when an agent returns while most are absent.
-  void call_roll(PlantTime now) { roll_called_ = last_answer_ = now; }
+  void call_roll(PlantTime now) { back_at_ = roll_called_ = last_answer_ = now; }
+  // So a roll call that it has yet to answer is for the absence of the agents, and not for that of this controller.
+  [[nodiscard]] bool has_heard_since_own_absence(NodeIndex node) const { return of(node).sent() > back_at_; }
   [[nodiscard]] PlantTime roll_called() const { return roll_called_; }
   // The roll call is over: it has read what was said well after the last answer.
   [[nodiscard]] bool is_informed() const { return newest_word_ - last_answer_ >= timers::kOverdueAfter; }
@@ -110,6 +112,7 @@ class Evidence {
   };
 
   std::optional<Return> last_return_;
+  PlantTime back_at_;
   PlantTime roll_called_;
   PlantTime last_answer_;
   PlantTime last_newcomer_ = plant_time(-kNever);

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/probes.h"
 #include "model/timers.h"
 
 namespace hollowmere::health {
@@ -57,7 +58,8 @@ class Evaluation {
     for (const LinkIndex link : judged_links_) add(link_part(link), links_[link]);
     for (NodeIndex node = 0; node < paths_.size(); ++node) {
       if (plant_.is_hosted(node)) {
-        if (of_note_[node] || !all_alive_ || !judged_links_.empty()) add(node_part(node), judge_hosted_device(node));
+        if (of_note_[node] || !all_alive_ || !judged_links_.empty() || has_bad_ways())
+          add(node_part(node), judge_hosted_device(node));
       } else if (!plant_.is_passive(node) && (of_note_[node] || !is_alive(node))) {
         add(node_part(node), judge_node(node));
       }
@@ -302,7 +304,9 @@ class Evaluation {
         std::ranges::for_each(std::array{plant_.links()[link].a, plant_.links()[link].b}, look_at);
     }
     if (passive_ == nullptr) return;
-    for (const KnownWay* way : passive_->words.unwell()) std::ranges::for_each(way->ends, look_at);
+    for (const KnownWay* way : passive_->words.unwell()) {
+      if (!way->is_stretch) std::ranges::for_each(way->ends, look_at);
+    }
   }
 
   [[nodiscard]] bool is_alive(NodeIndex node) const { return is_heard(node) && !is_silent(missed_[node]); }
@@ -388,11 +392,30 @@ class Evaluation {
     return silence_of(link.condition) > own.condition ? link : own;
   }
 
-  // Nobody can witness it or its cable. It is no better than its switch, or than the best of its hosts.
+  [[nodiscard]] bool has_bad_ways() const {
+    return passive_ != nullptr && !(passive_->bad_ways.empty() && passive_verdicts_.ways.empty());
+  }
+
+  // The best of the stretches between the two. One that passes a part in doubt says nothing against its device.
+  [[nodiscard]] Verdict best_stretch(NodeIndex device, NodeIndex host) const {
+    std::optional<Verdict> best;
+    for (const Way& name : has_bad_ways() ? probes_of(plant_).stretches_at(device) : std::span<const Way>()) {
+      const KnownWay& way = *passive_->words.ways().find(name);
+      const auto is_blamed = [&](PartIndex part) { return present_[part].condition >= Condition::doubted; };
+      if (std::ranges::count(way.ends, host) == 0) continue;
+      const ledger::BadWay* bad = ledger::find_bad_way(passive_verdicts_.ways, name);
+      if (bad == nullptr) bad = ledger::find_bad_way(passive_->bad_ways, name);
+      if (bad == nullptr || !is_silent(bad->condition) || std::ranges::any_of(way.parts, is_blamed)) return {};
+      if (!best || bad->condition < best->condition) best = {bad->condition, plant_time(bad->since_us)};
+    }
+    return best.value_or(Verdict{});
+  }
+
+  // It is no better than its switch, or than the best of its hosts that it answers.
   [[nodiscard]] Verdict judge_hosted_device(NodeIndex device) const {
     std::optional<Verdict> best;
     for (const NodeIndex host : plant_.nodes()[device].hosts) {
-      const Verdict own = judge_node(host);
+      const Verdict own = std::ranges::max({judge_node(host), best_stretch(device, host)}, {}, &Verdict::condition);
       if (!best || own.condition < best->condition) best = own;
     }
     const Verdict link = best_link(device);
@@ -434,7 +457,8 @@ class Evaluation {
                                                        : evidence_.roll_called();
     const Duration silence = now_ - since;
     // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
-    if (is_awaited(node))
+    // That ends when their word is final, unless it is this controller that has been away.
+    if (is_awaited(node) && !(missed_[node] == Condition::failed && evidence_.has_heard_since_own_absence(node)))
       return is_silent(missed_[node]) && !is_silent(was.condition) ? Verdict{Condition::unreachable, since} : was;
 
     const bool island = fell_silent_with_most_of_the_plant(node);

@@ -19,6 +19,8 @@ using ledger::BadWay;
 constexpr Duration kUnexplainedAfter = timers::kOverdueAfter + timers::kHeartbeatEvery;
 // By this age even the busiest host has reported a silence. Until then a verdict gives way to a better explanation.
 constexpr Duration kAllReportedAfter = timers::kMostPatience + timers::kHeartbeatEvery;
+// The last keep-alives over the ways of one failure lie within a tick of each other, or within a stall of a busy host.
+constexpr Duration kAtOnce = timers::kHeartbeatEvery;
 // Once its last chain has left a silent way, nobody watches it. After this long a chain may try it again.
 constexpr Duration kRetryWayAfter = timers::kFailuresCountFor;
 
@@ -96,6 +98,7 @@ class Inquiry {
     const Verdict was = present(part);
     const bool awaits_probes =
         passive_.is_plant_new && (was.condition == Condition::doubted || was.condition == Condition::failed);
+    PlantTime last_silence = is_blamed(part) ? was.since : plant_time(-kNever);
     for (const KnownWay* way : words_.ways().on(part)) {
       if (way->is_stretch) continue;
       const WayWord& word = words_.of(*way);
@@ -109,7 +112,20 @@ class Inquiry {
       if (!word.is_silent()) continue;
       if (way->settled_uses > 0) view.last_crossed = std::max(view.last_crossed, word.since);
       view.said = std::max(view.said, word.said);
+      last_silence = std::max(last_silence, word.since);
     }
+    if (!awaits_probes && is_dark(part) && has_passed_a_ping(part, last_silence + timers::kLeastPatience))
+      view = {WayWord::works, true};
+  }
+
+  // A ping does not clear its host's own cable. That also stands for the host's clock and its firewall, which can stop
+  // keep-alives and let pings through.
+  [[nodiscard]] bool has_passed_a_ping(PartIndex part, PlantTime after) const {
+    return std::ranges::any_of(words_.ways().on(part), [&](const KnownWay* way) {
+      if (!way->is_stretch || part == (plant_.is_hosted(way->ends[0]) ? way->parts.back() : way->parts.front()))
+        return false;
+      return words_.of(*way).kind == WayWord::works && words_.of(*way).said > after;
+    });
   }
 
   // Only a keep-alive ends a silence or a doubt.
@@ -149,20 +165,36 @@ class Inquiry {
     });
   }
 
+  // One failure silences all its ways at once. So ways that fell silent at different times have different culprits,
+  // even if one part lies on them all.
   void blame_for_broken_ways() {
-    std::vector<const KnownWay*> ways;
-    std::vector<std::vector<PartIndex>> dark_parts;
-    for (const KnownWay* way : words_.unwell()) {
-      if (words_.of(*way).kind != WayWord::broken || has_lost_end(*way) || has_old_failure(*way)) continue;
-      ways.push_back(way);
-      std::ranges::copy_if(way->parts, std::back_inserter(dark_parts.emplace_back()),
+    struct Failure {
+      std::vector<const KnownWay*> ways;
+      std::vector<std::vector<PartIndex>> dark_parts;  // of each
+      std::vector<Culprit> culprits;
+    };
+    std::vector<const KnownWay*> broken;
+    std::ranges::copy_if(words_.unwell(), std::back_inserter(broken), [&](const KnownWay* way) {
+      return words_.of(*way).kind == WayWord::broken && !has_lost_end(*way) && !has_old_failure(*way);
+    });
+    const auto onset_of = [&](const KnownWay* way) { return words_.of(*way).since; };
+    std::ranges::stable_sort(broken, {}, onset_of);
+    std::vector<Failure> failures;
+    for (const KnownWay* way : broken) {
+      if (failures.empty() || onset_of(way) - onset_of(failures.back().ways.back()) > kAtOnce) failures.emplace_back();
+      failures.back().ways.push_back(way);
+      std::ranges::copy_if(way->parts, std::back_inserter(failures.back().dark_parts.emplace_back()),
                            [&](PartIndex part) { return is_dark(part); });
     }
-    const std::vector<Culprit> culprits = find_culprits(dark_parts);
-    for (const Culprit& culprit : culprits) culprits_.insert(culprit.parts.begin(), culprit.parts.end());
-    for (const Culprit& culprit : culprits) {
-      if (!blame(culprit, ways)) continue;
-      for (const std::size_t way : culprit.ways) acquit(dark_parts[way], verdict(culprit.parts.front()).since);
+    for (Failure& failure : failures) {
+      failure.culprits = find_culprits(failure.dark_parts);
+      for (const Culprit& culprit : failure.culprits) culprits_.insert(culprit.parts.begin(), culprit.parts.end());
+    }
+    for (const auto& [ways, dark_parts, culprits] : failures) {
+      for (const Culprit& culprit : culprits) {
+        if (!blame(culprit, ways)) continue;
+        for (const std::size_t way : culprit.ways) acquit(dark_parts[way], verdict(culprit.parts.front()).since);
+      }
     }
   }
 
@@ -332,7 +364,10 @@ class Inquiry {
     if (word.passes()) return {};
     if (is_silent(was.condition)) return aged(was, was.since, word.said);
     const auto is_lost = [&](NodeIndex end) {
-      return lost_.contains(end) || is_silent(present_[node_part(end)].condition);
+      // A hosted device's condition follows from those of its stretches. An agent that is awaited may yet be lost.
+      return !plant_.is_hosted(end) &&
+             (lost_.contains(end) || is_silent(present_[node_part(end)].condition) ||
+              (word.kind == WayWord::missed && !way.is_stretch && evidence_.awaits(end, now_)));
     };
     if (is_silent(worst) || std::ranges::any_of(way.ends, is_lost)) return was;
     if (cut != surely_cut_.end()) return aged(was, word.since, word.said);
@@ -353,8 +388,10 @@ class Inquiry {
   }
 
   // Among equals it is the one in the middle, since a host's own cable is the last to be at fault for just one way.
+  // Of a stretch it is the device's cable, which no keep-alive can clear.
   [[nodiscard]] LinkIndex likeliest_link(const KnownWay& way) const {
     PartIndex likeliest = way.parts[way.parts.size() / 4 * 2];
+    if (way.is_stretch) likeliest = plant_.is_hosted(way.ends[0]) ? way.parts.front() : way.parts.back();
     for (const PartIndex part : way.parts) {
       if (is_link_part(part) && verdict(part).condition > verdict(likeliest).condition) likeliest = part;
     }

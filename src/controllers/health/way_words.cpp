@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/probes.h"
 #include "model/timers.h"
 
 namespace hollowmere::health {
@@ -71,7 +72,11 @@ WayWord WayWords::word_of_end(const KnownWay& way, std::size_t end) const {
 }
 
 WayWord WayWords::word_of_both(const KnownWay& way) const {
-  if (way.is_stretch) return {};
+  if (way.is_stretch) {
+    WayWord word = word_of_end(way, ways_.plant().is_hosted(way.ends[0]) ? 1 : 0);
+    if (word.passes()) word.said -= kEchoCountsFor;
+    return word;
+  }
   const auto [better, worse] = std::ranges::minmax({word_of_end(way, 0), word_of_end(way, 1)}, {}, &WayWord::kind);
   const PlantTime said = std::max(better.said, worse.said);
   if (better.is_silent())

@@ -10,7 +10,7 @@
 
 namespace hollowmere::health {
 
-// What the two agents of a way say of it together.
+// What the two agents of a way say of it together. A stretch has only its host's word, so it is never `broken`.
 struct WayWord {
   enum Kind : std::uint8_t {
     none,  // neither is heard, or one has only just begun to watch it

@@ -8,6 +8,7 @@ namespace hollowmere::health {
 
 WaysInUse::WaysInUse(PlantPtr plant) : plant_(std::move(plant)), by_part_(plant_->part_bound()) {
   for (const Way& probe : probes_of(*plant_).all()) count(probe, 1, true);
+  for (const Way& stretch : probes_of(*plant_).stretches()) count(stretch, 1, true);
 }
 
 void WaysInUse::follow(const Chain* before, const Chain* after) {

@@ -14,7 +14,7 @@ struct KnownWay {
   Way name;                       // undirected
   std::array<NodeIndex, 2> ends;  // the first is the one that `name` leaves
   std::vector<PartIndex> parts;   // its links and passive switches, in that order
-  bool is_stretch = false;        // it leads to a hosted device, so it has no keep-alives
+  bool is_stretch = false;        // it leads to a hosted device, so it has only the pings of its host
   int uses = 0;                   // as a probe, and by grants
   int settled_uses = 0;           // those of them that both its agents surely know of
 };
@@ -25,7 +25,7 @@ class WaysInUse {
  public:
   using Set = absl::flat_hash_set<const KnownWay*>;
 
-  // With the plant's probes, and no grants.
+  // With the plant's probes and stretches, and no grants.
   explicit WaysInUse(PlantPtr plant);
   WaysInUse(const WaysInUse&) = delete;
   WaysInUse& operator=(const WaysInUse&) = delete;

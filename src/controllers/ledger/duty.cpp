@@ -28,6 +28,16 @@ std::vector<SinkHost> hosts_of_sinks(const Plant& plant, const Spec& spec, const
   return hosts;
 }
 
+// The best grant that runs. Until a new one does, an old one may still be bringing frames to the old host.
+const Holding* carrier_of(const Version& version) {
+  for (const Phase phase : {Phase::active, Phase::installing}) {
+    for (const Holding& holding : version.grants) {
+      if (holding.phase == phase && !holding.is_held && !holding.grant->is_fallback()) return &holding;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, Micros at_us) {
@@ -40,7 +50,9 @@ void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, 
         cycles.first_release(best->is_reported ? cycles.phase_of(best->start_us) : best->grant->release_us, at_us);
   chain.duty = {version.generation, spec.sink, spec.period_us, spec.deadline_us, from_us, spec.rate};
   static const Grant kNoGrant;
-  chain.duty->hosts = hosts_of_sinks(plant, spec, best != version.grants.end() ? *best->grant : kNoGrant, {});
+  const Holding* carrier = carrier_of(version);
+  if (carrier == nullptr && best != version.grants.end()) carrier = &*best;
+  chain.duty->hosts = hosts_of_sinks(plant, spec, carrier != nullptr ? *carrier->grant : kNoGrant, {});
   if (!has_graph_form(spec)) return;
   const Sinks sinks = sinks_of(spec);
   chain.duty->sinks.assign(sinks.begin(), sinks.end());
@@ -48,19 +60,19 @@ void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, 
 }
 
 void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version, Micros now_us) {
-  if (!plant.has_segments() || version.grants.empty()) return;
+  const Holding* carrier = plant.has_segments() ? carrier_of(version) : nullptr;
   Duty& duty = *chain.duty;
-  const Holding& best = version.grants.front();
-  if (best.generation != duty.generation || best.phase == Phase::draining) return;
-  // Until the new grant runs, an old one may still be bringing frames to the old host.
-  if (best.phase == Phase::installing && std::ranges::count(version.grants, Phase::active, &Holding::phase) > 0) return;
-  std::vector<SinkHost> hosts = hosts_of_sinks(plant, *version.spec, *best.grant, duty.hosts);
+  if (carrier == nullptr || carrier->generation != duty.generation) return;
+  std::vector<SinkHost> hosts = hosts_of_sinks(plant, *version.spec, *carrier->grant, duty.hosts);
   if (hosts == duty.hosts) return;
-  // In a drain both hosts get the next cycle. A repair's frames count from its first, as far as the old host cannot
-  // have counted those cycles as missed yet.
-  const std::int64_t cycle = best.repairs
-                                 ? cycles_ended_by(duty, std::max(best.start_us, now_us - micros(timers::kMaxLag)))
-                                 : cycles_ended_by(duty, std::max(best.start_us, now_us)) + 1;
+  // In a simulated chain's drain both hosts get the next cycle.
+  std::int64_t cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us)) + 1;
+  if (carrier->from_us > now_us) {
+    cycle = cycles_ended_by(duty, carrier->from_us - 1) + 1;  // ledger/host_handover.h has named that instant
+  } else if (carrier->repairs && carrier->phase == Phase::active) {
+    // A repair's frames count from its first, as far as the old host cannot have counted those cycles as missed yet.
+    cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us - micros(timers::kMaxLag)));
+  }
   duty.from_us = chain.duty_ended_us = Cycles(duty).after(duty.from_us, std::max<std::int64_t>(cycle, 1));
   duty.hosts = std::move(hosts);
 }

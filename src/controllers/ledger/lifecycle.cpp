@@ -8,6 +8,7 @@
 #include "ledger/exposure.h"
 #include "ledger/failing.h"
 #include "ledger/hit.h"
+#include "ledger/host_handover.h"
 #include "ledger/need.h"
 #include "ledger/programs.h"
 #include "ledger/roster.h"
@@ -115,6 +116,10 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
           !is_still_needed(version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
         if (holding.is_held && holding.stopped_us != kNever) continue;  // it has released nothing
+        if (changes_a_host(*tables.plant, holding, best)) {
+          grants.push_back(handed_over(tables, holding, best));
+          continue;
+        }
         // The kept grant may have another phase, so they overlap by whole periods.
         const Micros started = std::max(
             {tables.time_us, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
@@ -136,7 +141,7 @@ void keep_draining_grants(const Tables& tables, const Version& version, std::vec
 
 // A grant that is to take the place of one that still delivers must first show that its programs do too.
 bool may_start(const Tables& tables, const Version& version, const Holding& holding) {
-  if (holding.checklist.untested == 0 || !version.has_frames || version.is_held) return true;
+  if (holding.checklist.untested == 0 || !version.has_frames || version.is_held || holding.is_held) return true;
   return std::ranges::all_of(version.grants, [&](const Holding& old) {
     if (old.phase != Phase::active || old.grant->is_fallback() || old.id == holding.twin || old.twin == holding.id)
       return true;

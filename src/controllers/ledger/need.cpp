@@ -192,6 +192,12 @@ bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool las
          (need.mends_a_graph() && health.condition <= Condition::held && uses(*tables.plant, *need.best->grant, part));
 }
 
+bool takes_a_bad_way(const Tables& tables, const Grant& grant) {
+  return !tables.bad_ways.empty() && any_part(*tables.plant, grant, [&](PartIndex part) {
+    return tables.health_on(grant, part).condition != tables.health[part].condition;
+  });
+}
+
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Version& version) {
   const Roster roster(tables, version);
   std::vector<GrantPtr> grants;

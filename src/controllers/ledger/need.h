@@ -79,6 +79,8 @@ std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need);
 std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Version& version);
 // Whether the grants for that need may use the part. A graph that is mended may stay on what works, cordoned or not.
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort);
+// Whether one of its segments is on a way that is closed by itself (ledger/bad_way.h).
+bool takes_a_bad_way(const Tables& tables, const Grant& grant);
 
 // What a version that needs protection can build on: its best grant, and then the twins of that which can stay.
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Version& version);

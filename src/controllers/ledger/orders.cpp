@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/host_handover.h"
 #include "ledger/lifecycle.h"
 #include "model/graph.h"
 #include "model/hosted.h"
@@ -17,7 +18,7 @@ Micros earlier_of(Micros one_us, Micros other_us) {
 }
 
 // Each version stops where the next one begins.
-void give_terms(Draft& chain) {
+void give_terms(const Tables& tables, Draft& chain) {
   const Micros timed_us = chain.timed ? chain.timed->from_us : 0;
   const bool hands_over = chain.immediate && !chain.immediate->overlaps && !chain.immediate->awaits_new_sources;
   chain.committed.until_us = earlier_of(hands_over ? chain.immediate->from_us : 0, timed_us);
@@ -25,8 +26,9 @@ void give_terms(Draft& chain) {
   for (Version* version : chain.all_versions()) {
     for (Holding& holding : version->grants) {
       if (holding.phase != Phase::draining) {
-        std::tie(holding.from_us, holding.until_us) = std::tie(version->from_us, version->until_us);
-        std::tie(holding.is_held, holding.is_candidate) = std::tie(version->is_held, version->is_candidate);
+        holding.from_us = std::max(version->from_us, handover_to(*tables.plant, *version, holding));
+        holding.is_held = version->is_held || awaits_its_hosts(tables, *version, holding);
+        std::tie(holding.until_us, holding.is_candidate) = std::tie(version->until_us, version->is_candidate);
       } else if (version->until_us != 0 && version->until_us < end_of_term(holding)) {
         holding.until_us = version->until_us;
       }
@@ -42,8 +44,10 @@ void ask_source(const Tables& tables, NodeIndex source, ChainRecord& chain) {
 
 void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chain) {
   for (const Source& source : senders_of(*holding.spec)) {
-    if (std::ranges::count(holding.grant->without, source.node) == 0)
-      ask_source(tables, source_host(*tables.plant, *holding.grant, source.node), chain);
+    const NodeIndex host = source_host(*tables.plant, *holding.grant, source.node);
+    // A graph that lacks a sink has no hops for the sources that only lead there, and so no host to ask.
+    if (std::ranges::count(holding.grant->without, source.node) == 0 && !tables.plant->is_hosted(host))
+      ask_source(tables, host, chain);
   }
 }
 
@@ -109,7 +113,7 @@ Micros end_of_term(const Holding& holding) {
 }
 
 void give_orders(const Tables& tables, const Chain* before, Draft& chain) {
-  give_terms(chain);
+  give_terms(tables, chain);
   if (before == nullptr || tables.programs->assumed) return;
   ask_for_confirmation(tables, *before, chain);
   ask_unheard_sources(tables, *before, chain);

@@ -31,7 +31,9 @@ Grants proven_again(const ledger::Tables& tables, const Version& version, const 
   const bool keeps_phase = planner::keeps_its_phase(*version.spec) && !version.grants.empty();
   for (const GrantPtr& grant : grants) {
     if (keeps_phase && grant->release_us != version.grants.front().grant->release_us) return {};
-    if (any_part(*tables.plant, *grant, is_closed) || !tables.programs->can_run(*grant)) return {};
+    if (any_part(*tables.plant, *grant, is_closed) || ledger::takes_a_bad_way(tables, *grant) ||
+        !tables.programs->can_run(*grant))
+      return {};
   }
   if (grants.empty()) return {};
   return analysis::copy_grants(*tables.plant, *version.spec, ledger::lasting(grants), grants.front()->without);

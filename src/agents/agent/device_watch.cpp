@@ -1,0 +1,119 @@
+#include "agent/device_watch.h"
+
+#include <algorithm>
+
+#include "model/probes.h"
+#include "model/timers.h"
+
+namespace hollowmere::agent {
+namespace {
+
+constexpr Micros kEvery = micros(kPingEvery);
+constexpr std::int32_t kMostUnanswered = 5;
+constexpr std::int32_t kAnswersForTrust = 40;
+// A stretch is degraded if it loses so many of so many pings, or if so many in a row are slow. A short outage counts as
+// no more than two losses.
+constexpr std::size_t kLossesToDegrade = 12;
+constexpr std::int64_t kPingsForLosses = 200;
+constexpr std::int64_t kMostLossesInARow = 2;
+constexpr std::int32_t kSlowToDegrade = 5;
+constexpr Micros kSlowRoundTrip = 2 * micros(timers::kMaxLag) / 3;
+constexpr Micros kLongestRoundTrip = 2 * micros(timers::kMaxLag);
+
+static_assert(kMostUnanswered * kPingEvery < timers::kDownAfter, "the report comes by the time that it is down");
+
+}  // namespace
+
+void DeviceWatch::watch(std::span<const protocol::WayView> ways, std::span<const LinkIndex> links) {
+  auto known = std::exchange(stretches_, {});
+  for (std::size_t index = 0; index < ways.size(); ++index) {
+    const protocol::WayView& view = ways[index];
+    if (!view.device) continue;
+    const bool is_from_b = view.device == view.a;
+    const std::uint32_t device_ip = is_from_b ? view.a_ip : view.b_ip;
+    // A new address may belong to a device that answers no pings.
+    if (auto old = known.extract(view.name); old && old.mapped().device_ip == device_ip)
+      stretches_.insert(std::move(old));
+    Stretch& stretch = stretches_[view.name];
+    stretch.host = view.other_end(*view.device);
+    stretch.way = is_from_b ? reversed(view.way) : view.way;
+    stretch.port = link_resource(links[index], is_from_b);
+    stretch.own_ip = is_from_b ? view.b_ip : view.a_ip;
+    stretch.device_ip = device_ip;
+    stretch.is_trusted |= !has_real_devices_;
+  }
+}
+
+void DeviceWatch::tick(const dataplane::Moment& now, std::vector<Ping>& out) {
+  for (auto& [name, stretch] : stretches_) {
+    if (now.local < stretch.next_ping_local) continue;
+    // Each has a phase of its own, so that a host's pings do not all leave in one tick.
+    stretch.next_ping_local = now.local + kEvery - static_cast<Micros>((now.local + name % kEvery) % kEvery);
+    if (dataplane_.is_running(stretch.host)) {
+      ping(name, stretch, now, out);
+    } else {
+      stretch.sent_since_an_answer = 0;
+    }
+  }
+}
+
+// It counts pings and not time, so a stall of this host blames no device.
+void DeviceWatch::ping(protocol::LinkName name, Stretch& stretch, const dataplane::Moment& now,
+                       std::vector<Ping>& out) {
+  if (stretch.sent_since_an_answer >= kMostUnanswered && stretch.is_trusted && !stretch.silent_since_local) {
+    stretch.silent_since_local = std::max(stretch.answered_local, now.local - (kMostUnanswered + 1) * kEvery);
+    has_news_ = true;
+  }
+  stretch.sent_since_an_answer = std::min(stretch.sent_since_an_answer + 1, kMostUnanswered);
+  const Echo echo{name, ++stretch.sent, now.local};
+  const std::optional<Micros> round_trip_us = dataplane_.round_trip(stretch.port);
+  if (!round_trip_us) return;
+  if (!has_real_devices_) return take(stretch, echo, *round_trip_us, now);
+  if (stretch.own_ip != 0 && stretch.device_ip != 0)
+    out.push_back({stretch.own_ip, stretch.device_ip, dataplane_.keep_alive_dscp(), echo});
+}
+
+void DeviceWatch::on_echo(const Echo& echo, const dataplane::Moment& now) {
+  const auto found = stretches_.find(echo.stretch);
+  if (found != stretches_.end() && echo.number <= found->second.sent && is_instant(echo.sent_local) &&
+      echo.sent_local <= now.local)
+    take(found->second, echo, now.local - echo.sent_local, now);
+}
+
+void DeviceWatch::take(Stretch& stretch, const Echo& echo, Micros round_trip_us, const dataplane::Moment& now) {
+  if (echo.number <= stretch.answered || round_trip_us > kLongestRoundTrip) return;
+  const std::int64_t lost = echo.number - std::exchange(stretch.answered, echo.number) - 1;
+  stretch.answered_local = echo.sent_local;
+  stretch.sent_since_an_answer = 0;
+  has_news_ |= std::exchange(stretch.silent_since_local, std::nullopt).has_value();
+  const bool is_slow = round_trip_us > kSlowRoundTrip;
+  stretch.slow_in_a_row = is_slow ? std::min(stretch.slow_in_a_row + 1, kSlowToDegrade) : 0;
+  stretch.answers_in_a_row = lost > 0 || is_slow ? 0 : std::min(stretch.answers_in_a_row + 1, kAnswersForTrust);
+  stretch.is_trusted |= stretch.answers_in_a_row == kAnswersForTrust;
+  if (!stretch.is_trusted || (lost == 0 && !is_slow)) return;
+
+  std::erase_if(stretch.losses, [&](std::int64_t number) { return number < echo.number - kPingsForLosses; });
+  stretch.losses.insert(stretch.losses.end(), std::min(lost, kMostLossesInARow), echo.number);
+  if (stretch.losses.size() < kLossesToDegrade && stretch.slow_in_a_row < kSlowToDegrade) return;
+  has_news_ |= std::exchange(stretch.degraded_until_local, now.local + micros(timers::kHoldFor)) <= now.local;
+}
+
+void DeviceWatch::report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const {
+  for (const auto& [name, stretch] : stretches_) {
+    protocol::LinkReport report{
+        .link = index_of_resource(stretch.way.first), .witness = stretch.host, .way = stretch.way};
+    if (stretch.silent_since_local) {
+      report.state = protocol::LinkState::silent;
+      report.since_us = now.plant - (now.local - *stretch.silent_since_local);
+    } else if (now.local < stretch.degraded_until_local) {
+      report.state = protocol::LinkState::degraded;
+    } else if (stretch.answered_local <= now.local - micros(kEchoCountsFor)) {
+      report.state = protocol::LinkState::starting;
+    } else {
+      continue;
+    }
+    if (dataplane_.is_running(stretch.host)) reports.push_back(report);
+  }
+}
+
+}  // namespace hollowmere::agent

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "agent/ping.h"
+#include "agent/settings.h"
+#include "protocol/link_report.h"
+
+namespace hollowmere::agent {
+
+// A hosted device sends no keep-alives, but nearly every camera and PLC answers a ping. So a host pings each of its
+// devices along each stretch, whether or not a chain uses that, and reports the stretches as it does its other ways.
+//
+// Some devices never answer, or only now and then. Nothing is concluded from the silence of a real device until it has
+// answered steadily. A stretch that is neither answered nor taken for silent is reported as `starting`.
+class DeviceWatch {
+ public:
+  DeviceWatch(const Settings& settings, dataplane::Dataplane& dataplane)
+      : has_real_devices_(settings.has_real_devices), dataplane_(dataplane) {}
+
+  // Watches the stretches among these ways from now on, and no others. `links` has the index of each way.
+  void watch(std::span<const protocol::WayView> ways, std::span<const LinkIndex> links);
+  // Call it at each tick. Adds the pings that are for real devices.
+  void tick(const dataplane::Moment& now, std::vector<Ping>& out);
+  void on_echo(const Echo& echo, const dataplane::Moment& now);
+
+  // Adds a report for each stretch that is not known to work.
+  void report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const;
+  // Whether a stretch has changed its state since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+
+ private:
+  struct Stretch {
+    NodeIndex host = 0;
+    Way way;                 // these two lead from the host to the device
+    ResourceIndex port = 0;  // as the dataplane knows it
+    std::uint32_t own_ip = 0;
+    std::uint32_t device_ip = 0;
+    Micros next_ping_local = -kNever;
+    std::int64_t sent = 0;            // the number of the last ping
+    std::int64_t answered = 0;        // that of the latest one that has been answered
+    Micros answered_local = -kNever;  // and when that left
+    std::int32_t sent_since_an_answer = 0;
+    std::int32_t answers_in_a_row = 0;
+    std::int32_t slow_in_a_row = 0;
+    std::vector<std::int64_t> losses;  // the numbers of the latest pings that were lost
+    bool is_trusted = false;
+    Micros degraded_until_local = -kNever;
+    std::optional<Micros> silent_since_local;
+  };
+
+  void ping(protocol::LinkName name, Stretch& stretch, const dataplane::Moment& now, std::vector<Ping>& out);
+  void take(Stretch& stretch, const Echo& echo, Micros round_trip_us, const dataplane::Moment& now);
+
+  bool has_real_devices_;
+  dataplane::Dataplane& dataplane_;
+  absl::btree_map<protocol::LinkName, Stretch> stretches_;
+  bool has_news_ = false;
+};
+
+}  // namespace hollowmere::agent

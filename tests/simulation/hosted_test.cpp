@@ -1,0 +1,141 @@
+// Cameras and PLCs that run no agent, on a whole cluster.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "model/hosted.h"
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Kind = Breakdowns::Kind;
+using Words = Script::Words;
+
+// All three switches of the ring are passive. The first cell's camera and PLC have the first two edge nodes as hosts.
+void host_first_cell(Layout& layout) {
+  for (Node& node : layout.nodes) {
+    node.passive = node.kind == NodeKind::network_switch;
+    node.buffer_bytes = node.passive ? 2'000'000 : 0;
+  }
+  for (const NodeIndex device : {camera_of(0), plc_of(0)}) layout.nodes[device].hosts = {edge_of(0), edge_of(1)};
+}
+
+class Hosted : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  explicit Hosted(const std::function<void(Layout&)>& adapt = host_first_cell) : plant(GetParam(), adapt) {}
+
+  Spec admit(bool is_attached) {
+    for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
+    Spec spec = plant.line("c", "m");
+    spec.attached = is_attached;
+    spec.readmit = true;
+    plant.admit(spec);
+    plant.run(300 * kMillisecond);
+    return spec;
+  }
+  [[nodiscard]] Condition condition_of(NodeIndex node) const {
+    return plant.record.tables().health[node_part(node)].condition;
+  }
+  [[nodiscard]] NodeIndex cameras_host() const {
+    return source_host(*plant.plant, *plant.status("c")->grants.front().grant, camera_of(0));
+  }
+  void drain(NodeIndex node) { plant.ask(controller::Write{{ledger::SetMode{{node_part(node)}, Mode::draining}}}); }
+
+  Script plant;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Hosted, ::testing::Values(1, 2));
+
+TEST_P(Hosted, ADeadDeviceOrItsCutCableRevokesItsChainsUntilItAnswersAgain) {
+  admit(GetParam() == 1);
+  for (const NodeIndex device : {camera_of(0), plc_of(0)}) {
+    for (const Kind kind : {Kind::silence_node, Kind::silence_link}) {
+      ASSERT_NE(plant.breakdowns.inflict(kind, device, plant.plant->ports(device).front().link), nullptr);
+      plant.run(1'500 * kMillisecond);
+      EXPECT_EQ(plant.status("c")->state, State::revoked);
+      EXPECT_EQ(condition_of(device), Condition::failed);
+      EXPECT_EQ(condition_of(switch_of(0)), Condition::healthy);
+      plant.breakdowns.heal();
+      plant.run(4 * kSecond);
+      EXPECT_EQ(condition_of(device), Condition::healthy);
+      ASSERT_EQ(plant.status("c")->state, State::running);
+    }
+  }
+}
+
+TEST_P(Hosted, ADrainOfTheHostGivesTheCameraAndThePlcOneTurnInEachPeriod) {
+  const Spec spec = admit(true);
+  const NodeIndex former = cameras_host();
+  drain(former);
+  EXPECT_EQ(plant.hears("c", 2 * kSecond), Words{"m"});
+  EXPECT_NE(cameras_host(), former);
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  for (const std::vector<Programs::Frame>* frames : {&log.sent, &log.heard}) {
+    std::set<std::int64_t> cycles;
+    for (const Programs::Frame& frame : *frames) cycles.insert(frame.instance_us / spec.period_us);
+    EXPECT_EQ(cycles.size(), frames->size());
+    EXPECT_EQ(*cycles.rbegin() - *cycles.begin() + 1, std::ssize(cycles));
+    EXPECT_NE(frames->front().agent, frames->back().agent);
+  }
+}
+
+TEST_P(Hosted, AHostThatWasPausedTakesBackTheCyclesThatAnotherHasCounted) {
+  const Spec spec = admit(false);
+  const Micros from_us = plant.status("c")->duty->from_us;
+  plant.breakdowns.inflict(Kind::pause, sink_host(*plant.status("c")->duty));
+  plant.run(3 * kSecond);
+  plant.retire("c");
+  const Micros until_us = plant.status("c")->duty_ended_us;
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  std::uint64_t counted = 0;
+  for (const Delivery& row : plant.agents.deliveries()) counted += row.cycles();
+  EXPECT_NEAR(counted, (until_us - from_us) / spec.period_us, 1);
+}
+
+TEST_P(Hosted, RestoringAPartWithoutAnAgentEndsNoAgentsCut) {
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  for (const NodeIndex node : {switch_of(0), camera_of(0)}) plant.breakdowns.inflict(Kind::silence_node, node);
+  plant.run(10 * kMillisecond);
+  for (Agents::Host& host : plant.agents.hosts()) {
+    plant.agents.tell_of_network(
+        host, {.kind = agent::Fault::Kind::restore,
+               .nodes = {plant.plant->nodes()[switch_of(0)].id, plant.plant->nodes()[camera_of(0)].id},
+               .if_crossed = true});
+  }
+  plant.run(2 * kSecond);
+  EXPECT_EQ(condition_of(edge_of(0)), Condition::unreachable);
+}
+
+// Only two switches of the ring have agents, so keep-alives cannot tell which of the other half's parts is cut.
+class HostedOnABareSwitch : public Hosted {
+ protected:
+  HostedOnABareSwitch()
+      : Hosted([](Layout& layout) {
+          host_first_cell(layout);
+          for (Link& link : layout.links) {
+            if (link.a == edge_of(0) || link.b == edge_of(0)) (link.a == edge_of(0) ? link.b : link.a) = switch_of(2);
+            for (const NodeIndex device : {camera_of(0), plc_of(0)}) {
+              if (link.a == device || link.b == device) link.trees = TreeList{{0, 1, 2}};
+            }
+          }
+        }) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, HostedOnABareSwitch, ::testing::Values(1, 2));
+
+TEST_P(HostedOnABareSwitch, ThePingsFindTheCutAndTheChainGoesRoundTheOtherWay) {
+  admit(GetParam() == 1);
+  const LinkIndex cut = index_of_resource(plant.status("c")->grants.front().grant->hops[1].resource);
+  plant.breakdowns.inflict(Kind::silence_link, switch_of(0), cut);
+  plant.run(1'900 * kMillisecond);
+  const ChainPtr chain = plant.status("c");
+  ASSERT_EQ(chain->state, State::running);
+  EXPECT_FALSE(plant.breakdowns.crosses(chain->grants.front(), {link_part(cut)}));
+  EXPECT_EQ(plant.record.tables().health[link_part(cut)].condition, Condition::failed);
+  EXPECT_EQ(condition_of(switch_of(0)), Condition::healthy);
+  EXPECT_EQ(condition_of(camera_of(0)), Condition::healthy);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
