@@ -73,6 +73,19 @@ TEST(ALateDuty, IsCountedWholeThoughNoGrantHasAnnouncedIt) {
   EXPECT_EQ(sinks.tallies(5 * kSecond, kNever).at(0).lost, 200);
 }
 
+// A graph's sink has no grant while it cannot be reached.
+TEST(EndedDuty, IsCountedToItsEndThoughTheOneAfterItHadNoCycle) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  sinks.end({"c", 1, kSecond});
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond + 5 * kPeriod}}, kSecond);
+  sinks.end({"c", 1, kSecond + 2 * kPeriod});
+  sinks.sweep(kSecond + 2 * kPeriod);
+  EXPECT_EQ(sinks.tallies(5 * kSecond, kNever).at(0).lost, 100);
+}
+
 TEST(ALateEnd, TakesBackCyclesOfWhichEveryOtherWasGood) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   Sinks sinks;

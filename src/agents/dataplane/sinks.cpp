@@ -297,7 +297,8 @@ void Sinks::sweep(Micros now) {
     for (CycleLog& log : account.logs) remember(account, log, log.take_old_misses());
   }
   const auto is_over = [&](const Account& account) {
-    return account.grants == 0 && (account.logs.empty() || account.logs.back().settled(now));
+    return account.grants == 0 &&
+           std::ranges::all_of(account.logs, [&](const CycleLog& log) { return log.settled(now); });
   };
   const auto has_old_log = [&](const Account& account) {
     return account.logs.size() > 1 && account.logs.front().settled(now);
