@@ -18,6 +18,8 @@ __extension__ using Wide = __int128;
 
 // A step is the time in which a port sends so many full frames. Counting in steps overstates a backlog by up to that.
 constexpr std::int64_t kFramesInAStep = 4;
+// Whole frames make no difference to a longer queue, and up to here the steps' sums fit 32 bits.
+constexpr std::int64_t kMostCountedBytes = 1 << 25;
 
 // The bytes that a rate gives in a time, rounded up. The ceiling is past any memory, and safe to add up.
 std::int64_t bytes_in(Micros us, std::int64_t rate, Micros slot_us) {
@@ -125,9 +127,7 @@ Micros Queues::step_us(ResourceIndex port) const {
 std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Inputs& inputs, std::int64_t to_beat) const {
   const Micros slot_us = plant_->timing().slot_us;
   const Micros step = step_us(port);
-  const auto sent_in = [&](std::size_t steps) {
-    return static_cast<std::int64_t>(steps) * step * plant_->capacity(port) / slot_us;
-  };
+  const std::int64_t capacity = plant_->capacity(port);
   std::int64_t burst_bytes = 0;
   std::int64_t rate = 0;
   for (const Input& input : inputs) {
@@ -135,18 +135,21 @@ std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Inputs& inputs,
     rate += input.rate;
   }
   const std::int64_t in_all_steps = burst_bytes + bytes_in(Micros{kSteps} * step, rate, slot_us);
-  std::int64_t backlog = in_all_steps - sent_in(kSteps);
-  if (backlog >= to_beat || in_all_steps > UINT32_MAX || rate > plant_->capacity(port)) return to_beat;
-  std::array<std::int64_t, kSteps> come{};
+  if (in_all_steps > kMostCountedBytes || rate > capacity) return to_beat;
+  // This is in bytes times the microseconds of a slot, which spares a division in each step.
+  std::int64_t backlog = in_all_steps * slot_us - Micros{kSteps} * step * capacity;
+  if (backlog >= to_beat * slot_us) return to_beat;
+  const auto narrow = [](std::int64_t bytes) { return static_cast<std::int32_t>(std::min(bytes, kMostCountedBytes)); };
+  std::array<std::int32_t, kSteps> come{};
   for (const Input& input : inputs) {
-    const std::int64_t line_step = bytes_in(step, input.line_rate, slot_us);
-    std::int64_t line = input.link == kOwnFrames ? UINT32_MAX : input.line_burst_bytes;
+    const std::int32_t line_step = narrow(bytes_in(step, input.line_rate, slot_us));
+    std::int32_t line = narrow(input.link == kOwnFrames ? kMostCountedBytes : input.line_burst_bytes);
     for (std::size_t index = 0; index < kSteps; ++index)
-      come[index] += std::min<std::int64_t>(line += line_step, input.bytes_by_step[index]);
+      come[index] += std::min(line += line_step, static_cast<std::int32_t>(input.bytes_by_step[index]));
   }
-  for (std::size_t index = 0; index < kSteps && backlog < to_beat; ++index)
-    backlog = std::max(backlog, come[index] - sent_in(index));
-  return std::min(backlog, to_beat);
+  for (std::size_t index = 0; index < kSteps; ++index)
+    backlog = std::max(backlog, Micros{come[index]} * slot_us - static_cast<Micros>(index) * step * capacity);
+  return std::min(ceil_div(backlog, slot_us), to_beat);
 }
 
 void Queues::add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const {
