@@ -36,6 +36,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [commissioning](commissioning.md): exporting the switches' settings, checking a network from its hosts, and the bed of Linux bridges.
 - [queue-bound](queue-bound.md): how long a passive switch's queue can get, and why a rate counts at all times.
 - [paced-wake-ups](paced-wake-ups.md): why paced frames were late, the roofline of a paced sender, and what admission books for it.
+- [full-queues](full-queues.md): why passive ports closed at two thirds of their rate, counting whole frames, and the forecast of queues.
 - [pacing](pacing.md): real frames across ordinary switches, and when freed room may be used again.
 - [carry-limit](carry-limit.md): booking the real frames that an agent can carry.
 - [simulator](simulator.md): a simulator that can contradict the proof.

@@ -55,7 +55,7 @@ Too short an allowance closes the port to later chains. Too long a one uses up t
 These gained less than 2%, and are gone: pricing a port by its marginal memory (3,248 to 3,308), a smaller share of a port for each card (3,245), a cap on the fallbacks' share of a
 port (3,838 to 3,868), and refusing chains that would lower a port's limit.
 
-## The aims
+## The aims, after the first round
 
 | Aim | Result on seeds 101 to 103 |
 |---|---|
@@ -81,4 +81,4 @@ These are seeds 1 to 3 again. "Four buildings" has the 4,370 chains of four buil
 | A forecast of each port's load from the devices behind it | `rings` gained 0.5%, and `rooms` lost 0.3% | No |
 | A burst grows in its sender's card only while it waits behind other ports' frames | 128 kB: 2% by itself, but 0.5% beside the first step. It would have been one more rule in the proof. | No |
 
-Counting whole frames still looks like the way to 80% with 128 kB. It needs a pacer that charges a short last frame in full, and sums that do not add up segment by segment.
+Counting whole frames then still looked like the way to 80% with 128 kB. [The third round](full-queues.md) built it.

@@ -144,6 +144,12 @@ class Queues(Planned):
         self.assertEqual(self.plan(branches(96), chains)["refusals"], [])
         self.assertEqual(self.simulate()["packets"]["dropped"], 0)
 
+    def test_a_chain_that_barely_fits_one_port_leaves_the_later_ones_open(self):
+        chains = [camera(index, 220_000, release_us=125 * (index % 80)) for index in range(96)]
+        self.assertTrue(self.plan(branches(96), chains)["refusals"])
+        to_server = [segments(status)[0]["queue_us"][-1] for status in self.ledger["chains"] if status["grants"]]
+        self.assertGreater(min(to_server), 50)
+
     def test_routes_spare_a_memory_that_ports_share(self):
         chains = [camera(index, 200_000, release_us=125 * index) for index in range(64)]
         self.assertEqual(self.plan(racks(110_000), chains)["refusals"], [])
@@ -229,6 +235,18 @@ class Fallbacks(Planned):
         self.assertLessEqual(played["packets"]["longest_stay"], 1)
         failure = {"at_ms": 1, "op": "fail", "how": "kill", "nodes": [node]}
         self.assertEqual(self.plan(plant, [put, failure])["chains"], 1)
+
+    def test_one_does_not_double_its_rate_to_share_a_reserve(self):
+        plant = funnel(cameras=2) | {"hyperperiod_us": 100_000}
+        plant["nodes"][-2]["lanes"] = 1
+        for node in ("second", "spare"):
+            plant["nodes"].append({"id": node, "kind": "edge", "lanes": 1})
+            plant["links"].append({"id": node, "a": node, "b": "sw", "mbps": 1000})
+        self.plan(plant, [camera(index, 1_000_000, period_us=100_000, deadline_us=deadline_us, protection="edge",
+                                 stages=[{"wcet_us": 5_000, "out_bytes": 64, "on": [node, "spare"]}])
+                          for index, (deadline_us, node) in enumerate(((45_000, "server"), (90_000, "second")))])
+        own, fallback = (hop["runs"][0][2] for hop in segments(self.ledger["chains"][1]) if hop["from"] == "cam1")
+        self.assertLess(fallback, 1.5 * own)
 
     def test_those_that_start_together_do_not_stop_each_other(self):
         for seed in (34, 35):

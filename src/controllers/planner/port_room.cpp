@@ -26,6 +26,8 @@ constexpr Forecast kBusyPort{0.8, 100, 3, 12};
 // For a device whose way is short of memory, since the wait in its card adds to its bursts in every later port.
 constexpr Forecast kQuietCard{0.2, 40, 0.75, 8};
 constexpr double kFewestFrames = 4;
+// The plant's forecast has all devices send alike, so a trunk gets this many times its share.
+constexpr double kUnevenness = 1.4;
 // A chain lowers a trunk's limit to the forecast only as far as this many times what its queue needs now.
 constexpr double kLeastHeadroom = 2.5;
 // An allowance becomes memory in the next switch, so it is bounded by the time that this can buffer. But a port
@@ -62,7 +64,7 @@ PortRoom::PortRoom(const Topology& topology, const Bookings& bookings)
 void PortRoom::open(const Spec& spec, SearchFilter filter) {
   spec_ = &spec;
   is_branch_ = filter.is_branch;
-  sends_twice_ = spec.standby || spec.protection != Protection::none || filter.twin != nullptr;
+  sends_twice_ = spec.standby || (spec.protection != Protection::none && spec.protection != Protection::edge);
   takes_full_ports_ = filter.takes_full_ports || filter.empty;
   queues_ = filter.empty ? &empty_ : &bookings_.occupancy().queues();
   shared_.clear();
@@ -158,7 +160,7 @@ Micros PortRoom::wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill)
   const bool is_forecast = to.passive && forecast_.stay_us[draw.port] > 0;
   const bool is_tight = is_forecast && forecast_.is_tight[plant_.from(draw.port)];
   // Where memory is plentiful, the longer guess does no harm.
-  if (is_forecast) us = std::max(is_tight ? 0 : us, forecast_.stay_us[draw.port] + frames * frame_us);
+  if (is_forecast) us = std::max(is_tight ? 0 : us, kUnevenness * forecast_.stay_us[draw.port] + frames * frame_us);
   if (to.passive && !from.passive) us = std::min(us, kCardShareOfPort * to_drain(to));
   // A move, a standby and a fork send the message again.
   const double copies = is_quiet && sends_twice_ ? 4 : 2;

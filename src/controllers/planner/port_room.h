@@ -77,7 +77,7 @@ class PortRoom {
   const Queues* queues_ = &empty_;
   const Spec* spec_ = nullptr;
   bool is_branch_ = false;
-  bool sends_twice_ = false;  // the chain has a standby or fallbacks
+  bool sends_twice_ = false;  // the chain has a standby, or a fallback with a pacer of its own
   bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share
   absl::flat_hash_map<std::pair<ResourceIndex, bool>, Queues::Fill> causes_;

@@ -13,8 +13,6 @@ namespace {
 
 // What a sender's own card is expected to add to its send window.
 constexpr double kCardUs = 200;
-// The load of n devices is taken to exceed its mean by this share, divided by the root of n.
-constexpr double kUnevenness = 0.7;
 constexpr double kTightShare = 0.6;  // of a port's memory
 constexpr int kRounds = 4;
 
@@ -114,8 +112,7 @@ class Forecaster {
       return 0;
     }
     const double capacity = std::max(plant_.capacity(trunk.port), 1);
-    const double mean_rate = rate_through(trunk) * onward.devices;
-    const double rate = std::min(mean_rate * (1 + kUnevenness / std::sqrt(onward.devices)), 0.99 * capacity);
+    const double rate = std::min(rate_through(trunk) * onward.devices, 0.99 * capacity);
     Queues queues(plant_);
     double lag_us = 0;
     for (const Inflow& inflow : switches_[node].inflows) {

@@ -19,6 +19,8 @@ constexpr double kShareBesideWaits = 0.85;
 // away from the edge nodes mostly carry small results, and get less.
 constexpr Micros kIdlePortUs = 30;
 constexpr double kWayBackWeight = 0.3;
+// To reach a tidy gap, or a reserve that is there already, a chain may cut its time for sending to this share.
+constexpr double kMostHaste = 0.7;
 
 }  // namespace
 
@@ -90,9 +92,9 @@ void SegmentFitter::allow_for_queues(Draft& draft, double generosity) {
     if (!draft.blocked && !room_.fits(draw.port, fill)) draft.blocked = {leg, draw.rate, fill};
     const Micros needed_us = draft.blocked ? 0 : fill.stay_us;
     const Micros more_us = std::max<Micros>(room_.wanted_queue_us(draw, fill) - needed_us, 0);
+    const double own = generosity * (leg < draft.squeezed_end ? draft.squeezed_share : 1);
     const double headroom_us = (room_.leads_to_edges(draw.port) ? 1 : kWayBackWeight) *
-                               static_cast<double>(needed_us + kIdlePortUs) * generosity /
-                               std::max(1 - generosity, 1e-6);
+                               static_cast<double>(needed_us + kIdlePortUs) * own / std::max(1 - own, 1e-6);
     queues_us_[leg] = needed_us + std::min(more_us, static_cast<Micros>(headroom_us));
     draw.lag_us += queues_us_[leg] + longest_crossing_us(plant_, draw.port);
     draw.input = draw.port;
@@ -200,13 +202,22 @@ double SegmentFitter::generosity_within(Drafts drafts, Slots time) {
 }
 
 // Shorter allowances make smaller bursts further on, so a chain that `squeezes` may fit where it otherwise would not.
+// That closes ports to later chains, so it spares those from the full one on, unless it is time that is short.
 bool SegmentFitter::fit_within(Drafts drafts, Slots time, bool squeezes) {
+  for (Draft& draft : drafts) draft.squeezed_end = 0;
   const double generosity = generosity_within(drafts, time);
-  for (const double share : {1.0, 0.7, 0.4, 0.15, 0.0}) {
-    if (try_within(drafts, time, share * generosity)) return true;
-    if (!squeezes) break;
+  if (try_within(drafts, time, generosity)) return true;
+  if (!squeezes) return false;
+  for (const double share : {0.7, 0.4, 0.15, 0.0}) {
+    const bool is_late = std::ranges::none_of(drafts, [](const Draft& draft) { return draft.blocked.has_value(); });
+    for (Draft& draft : drafts) {
+      const std::size_t end = is_late ? draft.end : draft.blocked ? draft.blocked->leg : 0;
+      draft.squeezed_end = std::max(draft.squeezed_end, end);
+      draft.squeezed_share = share;
+    }
+    if (try_within(drafts, time, generosity)) return true;
   }
-  return false;
+  return try_within(drafts, time, 0);
 }
 
 void SegmentFitter::set_services() {
@@ -259,11 +270,16 @@ std::optional<Grant> SegmentFitter::place(const Ladder& ladder, bool anywhere) {
   // What the segments leave of the slack is for the waits of jobs and of links with slots.
   const bool may_wait = spec_->release_us || spec_->stages.size() > 1;
   Slots time = least + (may_wait ? static_cast<Slots>(kShareBesideWaits * static_cast<double>(slack)) : slack);
+  Slots unhurried = 0;
   for (int round = 0;; ++round) {
     const bool fits = slack >= 0 && fit_within(drafts_, time, anywhere);
     // Another route comes before one whose ports this chain would leave no headroom.
     if (!fits && slack >= 0 && !anywhere) return round == 0 ? note_miss() : std::nullopt;
     if (!fits) hurry(drafts_);
+    Slots sending = 0;
+    for (const Draft& draft : drafts_) sending += draft.sending();
+    unhurried = std::max(unhurried, sending);
+    if (!anywhere && static_cast<double>(sending) < kMostHaste * static_cast<double>(unhurried)) return std::nullopt;
     set_services();
     if (std::optional<Grant> grant = placer_.place(ladder, anywhere)) {
       use_waits(*grant, ladder);

@@ -43,6 +43,9 @@ class SegmentFitter {
     Slots spare = 0;           // in its run, for the sender's stall
     std::int64_t fastest = 0;  // the highest rate that has room and gains time
     Slots travel = 0;
+    // The legs before this one get only a share of the generosity.
+    std::size_t squeezed_end = 0;
+    double squeezed_share = 1;
     std::optional<Block> blocked;  // at its present rate
     std::optional<Block> slowed;   // at just above the fastest
 
