@@ -170,15 +170,18 @@ class Ports:
             yield f"switch {at} can queue {float(memory):.0f} bytes"
 
 
-def _carried(plant, cabling, hop, size, period_us):
-    """The Mbit/s that one message in each period costs an agent."""
+def _carried(plant, cabling, hop, size, period_us, instances):
+    """The Mbit/s that one message in each period costs an agent.
+
+    A frame rate has several instances in a period. Their runs follow one another, so together they cost one's speed.
+    """
     mean, packets = Fraction(8 * (size + 32768), period_us), -(-size // plant.get("mtu", 1500))
     sender, *_, receiver = (cabling.nodes[node] for node in cabling.stops(hop))
     if "links" not in hop or packets <= 1 or sender.get("host") or receiver.get("host"):
         return mean
     run_us, window_us = hop["runs"][0][1] * plant["slot_us"], sender.get("send_window_us", 250)
     parcels = min(packets, -(-2 * run_us // window_us)) if window_us else packets
-    return max(mean, Fraction(8 * 32768, period_us) + Fraction(8 * (size + 2048 * parcels), run_us))
+    return max(mean, Fraction(8 * 32768, period_us) + Fraction(8 * (size + 2048 * parcels), run_us * instances))
 
 
 def overloaded_agents(plant, statuses):
@@ -193,7 +196,9 @@ def overloaded_agents(plant, statuses):
                     for end in (0, -1) if cabling.agent_of(nodes[0]) != cabling.agent_of(nodes[-1]) else ():
                         key = (cabling.agent_of(nodes[end]), end, specs.links(hop)[end], message, period_us,
                                grant["release_us"], hop["runs"][0][0], hop.get("pacer"))
-                        sent[key] = max(sent[key], _carried(plant, cabling, hop, specs.size(spec, message), period_us))
+                        instances = round(spec.get("rate_hz", 0) * period_us / 1e6) or 1
+                        sent[key] = max(sent[key],
+                                        _carried(plant, cabling, hop, specs.size(spec, message), period_us, instances))
         for (agent, *_), load in sent.items():
             mbps[agent] += load
     for agent, load in mbps.items():
