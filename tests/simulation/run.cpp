@@ -173,7 +173,9 @@ class Run {
         continue;
       }
       if (!planner) planner = job_pool::planner_for(record_.tables());
-      if (fits(*planner, *spec)) return fmt::format("{} is not {} again", chain->id(), is_out ? "admitted" : "whole");
+      // During a trial, the end is lacked by the new spec.
+      if (fits(*planner, is_out ? *spec : *chain->leading().spec))
+        return fmt::format("{} is not {} again", chain->id(), is_out ? "admitted" : "whole");
       world_.count(is_out ? "revoked chains that had no room to come back" : "graphs that had no room for an end");
     }
     return {};
