@@ -86,6 +86,12 @@ add_test(NAME simulation.states
                  --reach "results that went on with the state of the last" "turns that were told of missed frames"
                  "states that began anew for a reason")
 set_tests_properties(simulation.states PROPERTIES PROCESSORS 4)
+add_test(NAME simulation.large_failures
+         COMMAND simulation --large-failures --runs ${scenes} --threads 4 --reach "chains revoked")
+add_test(NAME simulation.large_contests
+         COMMAND simulation --large-failures --contests --runs ${scenes} --threads 4
+                 --reach "contests won by the higher priorities")
+set_tests_properties(simulation.large_failures simulation.large_contests PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 --threads 4)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice --threads 4)
 set_tests_properties(simulation.bad_links simulation.regions simulation.clocks simulation.attrition
