@@ -88,6 +88,10 @@ function measuredOf({ id, measured }) {
     hasMissed && html("div", {}, link("misses", id, "When and why"))];
 }
 
+const ageOf = (ages) => html("div", { class: ages.is_too_old ? "broken" : "" }, nodeLink(ages.sink),
+  `: ${duration(ages.median_us)}, at most ${duration(ages.longest_us)}`,
+  ages.too_old > 0 && `; ${count(ages.too_old)} of ${count(ages.samples)} older than the deadline`);
+
 // A selector takes a sign as part of a label only after a backslash.
 const escaped = (text) => text.replace(/[^\p{L}\p{N}_.:/-]/gu, "\\$&");
 const drawLabel = ([name, value]) => link("search", `${escaped(name)}=${escaped(value)}`, `${name}=${value}`);
@@ -130,6 +134,7 @@ export const chainView = {
       ["Period", duration(chain.period_us)],
       ["Misses, proven at most", provenOf(chain)],
       ["Misses, measured", measuredOf(chain)],
+      chain.ages && ["Age since the exposure", chain.ages.map(ageOf)],
       chain.labels && ["Labels", listed(Object.entries(chain.labels).map(drawLabel))],
       chain.next && ["Next", nextOf(chain.next)],
       chain.applied && ["Applied", appliedOf(chain.applied)],

@@ -62,9 +62,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A program is {{ $labels.kind }}: {{ $labels.name }}"}
       - alert: HollowmereWorseThanDeclared
-        expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet"}
+        expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet|too_old"}
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is slower than the proofs assume"}
+      - alert: HollowmereAgentOverloaded
+        expr: job:hollowmere_attention_for:max{subject="node", kind="overloaded"}
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The agent of {{ $labels.name }} has too much to carry, and drops some chains' frames"}
       - alert: HollowmereChangeFailed
         expr: job:hollowmere_attention_for:max{subject="change", kind="trial_failed"}
         for: 30s
@@ -86,7 +91,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} cannot leave a draining part"}
       - alert: HollowmerePartUnhealthy
-        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link", kind!~"broken_profile|not_upgraded|second_agent"})
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link", kind!~"broken_profile|not_upgraded|second_agent|overloaded"})
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is not healthy"}

@@ -42,7 +42,8 @@ class Carriers::Machine final : public carrier::Host {
     core.on_programs({.taken = std::exchange(taken_, {})}, now);
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
     if (!report.outcomes.empty() || !report.observations.empty() || !report.delays.empty() ||
-        !report.lossy_ports.empty() || !report.port_uses.empty() || !report.turns.empty())
+        !report.lossy_ports.empty() || !report.port_uses.empty() || !report.turns.empty() || !report.drops.empty() ||
+        !report.late_answers.empty())
       process.agent->on_carrier(report, now);
     std::ranges::copy(report.sheddings, std::back_inserter(all_.reported.sheddings));
     std::ranges::copy(report.lossy_ports, std::back_inserter(all_.reported.lossy_ports));
@@ -98,6 +99,7 @@ class Carriers::Machine final : public carrier::Host {
     const Micros instance_us = micros(result.instance.name);
     all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,
                           is_frame_of(instance_us, result.payload), all_.rig_.plant_time()});
+    all_.heard.back().hop = result.hop;
     for (const attachment::Origin& origin : result.origins) {
       all_.heard.back().programs.push_back(origin.name);
       all_.heard.back().nodes.push_back(origin.node);

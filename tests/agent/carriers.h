@@ -49,6 +49,7 @@ class Carriers {
     Micros at_us = 0;
     std::vector<std::string> programs;  // that it has passed
     std::vector<std::string> nodes;     // on which they ran
+    std::string hop;
   };
 
   explicit Carriers(Rig& rig, carrier::Settings settings = {});

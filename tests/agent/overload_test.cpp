@@ -70,6 +70,29 @@ TEST_F(Overload, OnlyTheLowestPriorityLosesFramesAndTheyAreNotEvenSent) {
   EXPECT_EQ(std::ranges::count_if(carriers.sent, is_frame_for_edge), 200);
 }
 
+TEST_F(Overload, OnlyItsOwnAgentSaysSoUntilItIsOver) {
+  const auto overloaded = [this] {
+    std::vector<std::string> addresses;
+    for (const auto& [address, report] : rig.timings) {
+      if (report.is_overloaded) addresses.push_back(address);
+    }
+    return addresses;
+  };
+  run(2'500 * kMillisecond, kSlow);
+  EXPECT_THAT(overloaded(), ElementsAre(std::to_string(kEdge1)));
+  run(22 * kSecond, kQuick);
+  EXPECT_THAT(overloaded(), IsEmpty());
+}
+
+TEST_F(Overload, TheRecordOfAShedFrameNamesTheOverloadedAgent) {
+  run(kSecond, kSlow);
+  rig.send(protocol::AskMisses{1, chain_key("low")});
+  run(20 * kMillisecond, kSlow);
+  const protocol::Drop& last = rig.misses.at(std::to_string(kSw1)).drops.back();
+  EXPECT_EQ(last.mishap, protocol::Mishap::overloaded);
+  EXPECT_EQ(last.witness, kEdge1);
+}
+
 TEST_F(Overload, NoLinkIsBlamed) {
   run(kSecond, kSlow);
   EXPECT_THAT(carriers.reported.lossy_ports, IsEmpty());

@@ -139,6 +139,8 @@ void Rig::turn(Process& process) {
 void Rig::serve(Process& process, const ToController& message, std::uint32_t controller) {
   if (const auto* hello = std::get_if<Hello>(&message)) process.hello = *hello;
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) process.links = heartbeat->links;
+  if (const auto* answer = std::get_if<Misses>(&message)) misses[address_of(process)] = *answer;
+  if (const auto* report = std::get_if<Timings>(&message)) timings[address_of(process)] = *report;
   if (!answers(controller, process.hello)) return;
   const auto reply = [&](const ToAgent& answer) { process.frames.emplace_back(controller, encode(answer)); };
   const auto greet = [&](const Subscribe& subscription) {

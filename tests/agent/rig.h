@@ -96,6 +96,8 @@ class Rig {
   std::vector<protocol::EndDuty> ended;
   std::vector<protocol::Started> started;
   std::vector<protocol::Checked> checked;
+  std::map<std::string, protocol::Misses> misses;  // by the agent's address
+  std::map<std::string, protocol::Timings> timings;
   std::vector<std::pair<protocol::Confirmed, std::vector<NodeIndex>>> confirmed;  // with the nodes of its agent
 
  private:

@@ -104,6 +104,19 @@ TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {
   EXPECT_EQ(cutting->message(), "1 chain with an old grant that cuts frames (active)");
 }
 
+TEST(Attention, NamesTheNodesOfAnAgentThatSaysItIsOverloaded) {
+  const auto report = [](bool is_overloaded, NodeIndex node) {
+    return std::make_shared<const protocol::Timings>(protocol::Timings{{}, is_overloaded, {{node}}});
+  };
+  const auto tables = std::make_shared<const ledger::Tables>(ledger::genesis(small_plant(), 1, true));
+  const auto cluster =
+      std::make_shared<const controller::Cluster>(controller::Cluster{.timings = {report(false, 0), report(true, 1)}});
+  const std::vector<Problem> problems = find_problems({.view = tables, .cluster = cluster}, {});
+  const auto overloaded = std::ranges::find(problems, "overloaded", &Problem::kind);
+  ASSERT_NE(overloaded, problems.end());
+  EXPECT_EQ(overloaded->names, std::vector{tables->plant->nodes()[1].id});
+}
+
 // One cycle in each millisecond, so 300,000 in the window.
 class Misses : public testing::Test {
  protected:

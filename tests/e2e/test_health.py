@@ -125,7 +125,8 @@ class AlertTest(harness.TestCase):
                 ("chain", "without_protection"): "ChainAtRisk", ("chain", "on_draining_parts"): "DrainStuck",
                 ("chain", "without_source"): "ChainStopped", ("link", "broken_profile"): "WorseThanDeclared",
                 ("link", "failed"): "PartUnhealthy", ("controller", "unreachable"): "ControllerDown",
-                ("certificate", "expiring"): "CertificateExpiring"}.items():
+                ("certificate", "expiring"): "CertificateExpiring", ("node", "overloaded"): "AgentOverloaded",
+                ("chain", "too_old"): "WorseThanDeclared"}.items():
             with self.subTest(problem):
                 self.check({problem: 900}, [alert])
         self.check({("certificate", "expired"): 900}, ["CertificateExpired", "NoLeader"], leaderless_s=900)

@@ -365,6 +365,7 @@ TEST_F(Feeds, OnlySoundMeasurementsOfTheAgentsOwnHopsAreKept) {
   const TimingsPtr kept = feed.timings(ledger.tables()).at(0);
   ASSERT_EQ(kept->all.size(), 1U);
   EXPECT_EQ(kept->all[0].recent, sound);
+  EXPECT_THAT(kept->nodes.value, ElementsAre(*ledger.tables().plant->find_node("sw")));
 }
 
 TEST_F(Feeds, OnlyTheOutletThatServesASessionTellsItAnything) {

@@ -39,7 +39,8 @@ add_test(NAME simulation.promises
                  "changes that failed" "changes that failed, with several chains" "changes that were cancelled"
                  "changes that were superseded" "changes that were not ready for their time"
                  "changes committed by an operator" "frames held against the specs in force"
-                 "tables resumed from a bookmark")
+                 "tables resumed from a bookmark" "lists of misses held against the counts"
+                 "misses held against their program's answer" "misses held against what their sink heard")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4

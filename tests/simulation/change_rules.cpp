@@ -262,7 +262,7 @@ bool ChangeRules::may_have_failed(const std::string& id, const Wish& wish) const
     });
   };
   std::map<attachment::Program, int> bad_answers;
-  for (const auto& [program, at, end] : programs_.log_of(id).answers) {
+  for (const auto& [program, at, end, instance_us, stage] : programs_.log_of(id).answers) {
     const bool is_bad =
         end == attachment::Cause::failed || (program.role == Role::stage && end != attachment::Cause::none);
     if (at >= wish.asked_at && is_bad && is_changed(program) && ++bad_answers[program] == 3) return true;

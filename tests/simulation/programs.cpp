@@ -110,7 +110,7 @@ bool Programs::was_stopped(const std::string& camera, Micros since) const {
 void Programs::note_turn(const Program& program, NodeIndex agent, const attachment::Turn& turn, attachment::Cause end) {
   const attachment::Instance& instance = turn.instance;
   Log& log = logs_[instance.chain];
-  log.answers.push_back({program, world_.now(), end});
+  log.answers.push_back({program, world_.now(), end, micros(instance.name), turn.stage});
   if (program.role != Role::source || end != attachment::Cause::none) return;
   world_.trace("source {} on {} sends {}", instance.chain, program.node, micros(instance.name));
   log.sent.push_back({.node = program.node,

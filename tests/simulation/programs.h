@@ -51,6 +51,8 @@ class Programs {
     attachment::Program program;
     Micros at = 0;  // when it was called, in the world's time
     attachment::Cause end = attachment::Cause::none;
+    Micros instance_us = 0;  // these two are those of a turn
+    std::uint8_t stage = 0;
   };
   struct Log {
     std::vector<Frame> sent;

@@ -11,6 +11,7 @@
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
 #include "simulation/marked_frames.h"
+#include "simulation/miss_rules.h"
 #include "simulation/passive_plant.h"
 #include "simulation/repair_rules.h"
 #include "simulation/scenes.h"
@@ -143,6 +144,7 @@ class Run {
   void keep_log(const std::filesystem::path& file) const {
     std::ofstream(file) << record_.recorded_as(file.filename());
   }
+  void check_misses() { require_true_misses(world_, controllers_, agents_, breakdowns_); }
   void count() { controllers_.count_all(); }
 
  private:
@@ -319,6 +321,8 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
   if (mix.has(Feature::restore)) {
     run.restore();
     run.make_progress();
+  } else {
+    run.check_misses();
   }
   run.count();
   return mix.meetings();

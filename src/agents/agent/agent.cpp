@@ -117,6 +117,7 @@ class Agent::Parts final : private dataplane::Listener {
       const auto index = stage > 0 ? std::optional<std::uint8_t>(stage - 1) : std::nullopt;
       dataplane.drops().add_answer(chain, release_us, node, index, came_us);
     }
+    for (const carrier::ResultAge& age : report.ages) stopwatch_.add_age(age, now_.local);
     stopwatch_.note_shed(report.counters.messages_shed, now_.local);
     if (report.vacated != 0) session.send(protocol::Vacated{report.vacated});
     for (const carrier::Observation& seen : report.observations) facts.note(seen, now_);

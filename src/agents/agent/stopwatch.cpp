@@ -1,5 +1,6 @@
 #include "agent/stopwatch.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace hollowmere::agent {
@@ -12,8 +13,12 @@ constexpr Micros kOverloadMemory = 10 * kSecond;
 
 }  // namespace
 
-void Stopwatch::add(const protocol::Timed& subject, Micros us, Micros now) {
+void Stopwatch::start_reporting(Micros now) {
   if (next_report_ == kNever) next_report_ = newer_since_ = now;
+}
+
+void Stopwatch::add(const protocol::Timed& subject, Micros us, Micros now) {
+  start_reporting(now);
   Record& record = records_[subject];
   const Micros block = now / analysis::Histogram::kBlockUs;
   record.in_block = std::exchange(record.block, block) == block ? record.in_block + 1 : 1;
@@ -21,9 +26,16 @@ void Stopwatch::add(const protocol::Timed& subject, Micros us, Micros now) {
   if (subject.chain.empty()) record.total.add(us, record.in_block);
 }
 
+void Stopwatch::add_age(const carrier::ResultAge& result, Micros now) {
+  start_reporting(now);
+  AgeRecord& record = ages_[{result.chain, result.sink, result.deadline_us}];
+  record.newer.add(std::max<Micros>(0, result.age_us));
+  record.newer_too_old += result.age_us > result.deadline_us ? 1 : 0;
+}
+
 void Stopwatch::note_shed(std::uint64_t messages, Micros now) {
   if (messages <= std::exchange(messages_shed_, messages)) return;
-  if (next_report_ == kNever) next_report_ = newer_since_ = now;
+  start_reporting(now);
   overloaded_until_ = now + kOverloadMemory;
 }
 
@@ -33,6 +45,11 @@ void Stopwatch::forget_old(Micros now) {
   for (auto& [subject, record] : records_) record.older = std::exchange(record.newer, {});
   absl::erase_if(records_,
                  [](const auto& entry) { return entry.second.older.bins.empty() && entry.second.total.bins.empty(); });
+  for (auto& [key, record] : ages_) {
+    record.older = std::exchange(record.newer, {});
+    record.older_too_old = std::exchange(record.newer_too_old, 0);
+  }
+  absl::erase_if(ages_, [](const auto& entry) { return entry.second.older.bins.empty(); });
 }
 
 std::optional<protocol::Timings> Stopwatch::take_report(Micros now) {
@@ -42,6 +59,11 @@ std::optional<protocol::Timings> Stopwatch::take_report(Micros now) {
   protocol::Timings report{.is_overloaded = now < overloaded_until_};
   for (const auto& [subject, record] : records_)
     report.all.emplace_back(protocol::Measurement{subject, record.older, record.total}).recent.add(record.newer);
+  for (const auto& [key, record] : ages_) {
+    const auto& [chain, sink, deadline_us] = key;
+    report.ages.push_back({chain, sink, deadline_us, record.older, record.older_too_old + record.newer_too_old});
+    report.ages.back().recent.add(record.newer);
+  }
   return report;
 }
 

@@ -135,7 +135,8 @@ class Runner final : private carrier::Host {
     return !report.outcomes.empty() || !report.observations.empty() || !report.presence.empty() ||
            !report.delays.empty() || !report.run_times.empty() || !report.turns.empty() ||
            !report.lossy_ports.empty() || !report.port_uses.empty() || !report.casualties.empty() ||
-           !report.sheddings.empty() || !report.drops.empty() || !report.late_answers.empty() || report.vacated != 0;
+           !report.sheddings.empty() || !report.ages.empty() || !report.drops.empty() || !report.late_answers.empty() ||
+           report.vacated != 0;
   }
 
   void exchange_mail() {
@@ -155,6 +156,7 @@ class Runner final : private carrier::Host {
     move_to(all.lossy_ports, news.lossy_ports);
     move_to(all.port_uses, news.port_uses);
     move_to(all.sheddings, news.sheddings);
+    move_to(all.ages, news.ages);
     move_to(all.drops, news.drops);
     move_to(all.late_answers, news.late_answers);
     all.vacated = std::max(all.vacated, std::exchange(news.vacated, 0));

@@ -134,6 +134,14 @@ struct RunTime {
   std::uint8_t frames = 1;  // in the batch that took so long
 };
 
+// A sink has been given a result whose source has said when its picture was taken.
+struct ResultAge {
+  std::string chain;
+  NodeIndex sink = 0;
+  Micros deadline_us = 0;
+  Micros age_us = 0;
+};
+
 // How a source or a stage did on a frame. A turn that the host began too late is not told of.
 struct TurnEnd {
   enum Kind : std::uint8_t {
@@ -201,6 +209,7 @@ struct Report {
   std::vector<PortUse> port_uses;
   std::vector<Observation> observations;
   std::vector<Shedding> sheddings;
+  std::vector<ResultAge> ages;
   std::vector<Dropped> drops;
   std::vector<LateAnswer> late_answers;
   Revision vacated = 0;  // answers the latest AskVacate, or is 0

@@ -409,6 +409,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     outlet.serving = frame.generation;
   }
   const bool has_payload = word.message.cause() == Cause::none;
+  const std::optional<HostTime> taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt;
+  if (taken) report_.ages.push_back({chain, sink, frame.deadline_us - frame.name_us, now.local - micros(*taken)});
   std::optional<PlantTime> state_since;
   if (has_payload && !word.states.empty())
     state_since = plant_time(std::ranges::max_element(word.states, {}, &StageState::since_us)->since_us);
@@ -421,7 +423,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                  .origins = std::move(word.origins),
                  .tag = tags_,
                  .hop = std::move(word.hop),
-                 .taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt,
+                 .taken = taken,
                  .state_since = state_since});
 }
 

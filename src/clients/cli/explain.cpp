@@ -207,6 +207,16 @@ void print_measured(const json::value& measured) {
   if (has_missed(measured) || std::ranges::any_of(sinks, has_missed)) say("With --misses, this tells when and why.");
 }
 
+void print_ages(const json::value& chain) {
+  for (const json::value& ages : client::list_of(chain, "ages")) {
+    const auto time = [&](const char* key) { return duration_text(number_of(ages, key)); };
+    say("From the exposure to {}: {} at the median, {} at p99 and {} at most, in {}.", text_of(ages, "sink"),
+        time("median_us"), time("p99_us"), time("longest_us"), counted(integer_of(ages, "samples"), "recent result"));
+    if (integer_of(ages, "too_old") > 0)
+      say("  Older than the deadline of {}: {}.", time("deadline_us"), text_of(ages, "too_old"));
+  }
+}
+
 void print_waits(client::Client& client, const json::value& chain) {
   std::string note;
   if (const ChangeId id = integer_of(chain, "change_id"); id != 0) {
@@ -288,6 +298,7 @@ int explain(const Arguments& arguments) {
   }
   if (field_of(chain, "exposed").is_object()) print_protection(chain);
   if (client) print_measured(field_of(chain, "measured"));
+  print_ages(chain);
   return kOk;
 }
 

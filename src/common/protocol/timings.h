@@ -31,12 +31,23 @@ struct Measurement {
   TAGS(subject = 1, recent = 2, total = 3);
 };
 
+// How old the pictures behind one sink's results were when it was given them, as far as their sources have said.
+struct Ages {
+  std::string chain;
+  NodeIndex sink = 0;
+  Micros deadline_us = 0;      // that the sink had for these results
+  analysis::Histogram recent;  // of the last 5 to 10 minutes
+  std::int64_t too_old = 0;    // so many of those were older than that deadline
+  TAGS(chain = 1, sink = 2, deadline_us = 3, recent = 4, too_old = 5);
+};
+
 // Sent to every controller every few seconds, once there is any. Each replaces the last.
 struct Timings {
   std::vector<Measurement> all;
   bool is_overloaded = false;              // it has lately dropped frames that it had no time to carry
   Unstored<std::vector<NodeIndex>> nodes;  // of the agent; the controller fills them in
-  TAGS(all = 1, is_overloaded = 2);
+  std::vector<Ages> ages;
+  TAGS(all = 1, is_overloaded = 2, ages = 3);
 };
 
 using TimingsPtr = std::shared_ptr<const Timings>;

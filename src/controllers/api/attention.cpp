@@ -210,6 +210,8 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
        [&tables](const Chain& chain) {
          return !chain.over() && tables.below_promise && (*tables.below_promise)->until(chain.id()) > tables.time_us;
        }},
+      {"too_old", false, "with pictures that are older than the deadline",
+       [ids = census.too_old](const Chain& chain) { return std::ranges::binary_search(ids, chain.id()); }},
       {"unconfirmed", false, "with an order that a source has not confirmed",
        [&tables, now_us = census.now_us](const Chain& chain) {
          return is_unconfirmed_for_long(chain, tables, now_us);

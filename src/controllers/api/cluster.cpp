@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "api/ages.h"
 #include "api/attention.h"
 #include "api/changes.h"
 #include "api/parts.h"
@@ -111,6 +112,7 @@ Refusal why_not_ready(const Cluster& cluster) {
 Census census_of(const controller::Reply& reply, const Context& context) {
   Census census = reply.view ? context.surveys.census(*reply.view) : Census();
   if (reply.cluster) census.now_us = std::max(census.now_us, reply.cluster->plant_us.value_or(0));
+  if (reply.cluster) census.too_old = too_old_among(census.of_note, *reply.cluster);
   return census;
 }
 

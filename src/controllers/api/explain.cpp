@@ -4,6 +4,7 @@
 
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
+#include "api/ages.h"
 #include "api/attention.h"
 #include "api/cluster.h"
 #include "api/counts.h"
@@ -280,6 +281,7 @@ void answer(Call& call, const ChainPtr& chain, const controller::Reply& cluster)
     call.answer(json([&](Object& out) {
       add_chain(out, around, *chain);
       add_problems(out, tables, census, *chain);
+      add_ages(out, *cluster.cluster, *chain->spec, around.plant);
       add_measured(out, counts.deliveries, *chain->spec, around.plant);
     }));
   });

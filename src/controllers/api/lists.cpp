@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "api/attention.h"
+#include "api/cluster.h"
 #include "api/json.h"
 #include "api/pages.h"
 #include "api/parts.h"
@@ -96,8 +97,9 @@ RollPtr roll_of(const ledger::Tables& tables, bool with_retired = false) {
 }
 
 // Whether a chain has the problem also depends on the parts' health and the sinks' counts, which no roll keeps.
-RollPtr roll_with_problem(const Call& call, const ledger::Tables& tables, std::string_view kind) {
-  Census census = call.context.surveys.census(tables);
+RollPtr roll_with_problem(const Call& call, const controller::Reply& reply, std::string_view kind) {
+  const ledger::Tables& tables = *reply.view;
+  Census census = census_of(reply, call.context);
   const std::vector<Shortfall> all = shortfalls(tables, census);
   const auto wanted = std::ranges::find(all, kind, &Shortfall::kind);
   if (wanted == all.end()) throw InputError("problem: no chain can have the problem " + format::quote(kind), "problem");
@@ -141,7 +143,10 @@ void list_chains(Call& call) {
   if (call.target.text("problem")) {
     if (page) throw InputError("page: a list by problem has one page; raise its limit", "page");
     return call.with_ledger([](Call& call, const ledger::View& view) {
-      answer_page(call, roll_with_problem(call, *view, call.target.text("problem").value_or("")), 0);
+      call.ask(controller::ReadCluster{}, [view](Call& call, controller::Reply& reply) {
+        reply.view = view;
+        answer_page(call, roll_with_problem(call, reply, call.target.text("problem").value_or("")), 0);
+      });
     });
   }
   const bool with_retired = std::ranges::count(read_states(call.target), State::retired) > 0;

@@ -132,6 +132,9 @@ void Feed::keep(Session& session, protocol::Timings timings) const {
            !std::ranges::binary_search(session.hosted, plant_->to(resource)) || !one.recent.is_valid() ||
            !one.total.is_valid();
   });
+  std::erase_if(timings.ages, [](const protocol::Ages& one) {
+    return !one.recent.is_valid() || one.too_old < 0 || one.too_old > one.recent.samples();
+  });
   timings.nodes.value = session.named;
   session.timings = std::make_shared<const protocol::Timings>(std::move(timings));
 }

@@ -1,0 +1,75 @@
+#include "api/ages.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <vector>
+
+#include "model/graph.h"
+
+namespace hollowmere::api {
+namespace {
+
+using protocol::Ages;
+using AgesByChain = absl::flat_hash_map<std::string, std::vector<const Ages*>>;
+
+// So that a young chain is not named for a stray old picture, such as its first.
+constexpr std::int64_t kLeastTooOld = 3;
+
+bool is_too_old(const Ages& ages) {
+  return ages.too_old >= kLeastTooOld && 1'000 * ages.too_old > ages.recent.samples();
+}
+
+AgesByChain ages_in(const controller::Cluster& cluster) {
+  AgesByChain all;
+  for (const protocol::TimingsPtr& timings : cluster.timings) {
+    for (const Ages& ages : timings->ages) all[ages.chain].push_back(&ages);
+  }
+  return all;
+}
+
+// One for each sink that has any under its present deadline. A hosted sink may have had them from several agents.
+std::vector<Ages> ages_of(const AgesByChain& all, const Spec& spec) {
+  std::vector<Ages> sums;
+  const auto reported = all.find(spec.id);
+  if (reported == all.end() || !spec.attached) return sums;
+  for (const Sink& sink : sinks_of(spec)) {
+    Ages sum{.sink = sink.node, .deadline_us = sink.deadline_us};
+    for (const Ages* one : reported->second) {
+      if (one->sink != sink.node || one->deadline_us != sink.deadline_us) continue;
+      sum.recent.add(one->recent);
+      sum.too_old += one->too_old;
+    }
+    if (!sum.recent.bins.empty()) sums.push_back(std::move(sum));
+  }
+  return sums;
+}
+
+}  // namespace
+
+void add_ages(Object& out, const controller::Cluster& cluster, const Spec& spec, const Plant& plant) {
+  const std::vector<Ages> all = ages_of(ages_in(cluster), spec);
+  if (all.empty()) return;
+  out.objects("ages", all, [&](Object& entry, const Ages& ages) {
+    entry.add("sink", plant.nodes()[ages.sink].id)
+        .add("deadline_us", ages.deadline_us)
+        .add("samples", ages.recent.samples())
+        .add("median_us", ages.recent.passed_by(0.5))
+        .add("p99_us", ages.recent.passed_by(1e-2))
+        .add("longest_us", ages.recent.longest_us)
+        .add("too_old", ages.too_old)
+        .add("is_too_old", is_too_old(ages));
+  });
+}
+
+std::vector<std::string> too_old_among(std::span<const ChainPtr> chains, const controller::Cluster& cluster) {
+  std::vector<std::string> ids;
+  const AgesByChain all = ages_in(cluster);
+  if (all.empty()) return ids;
+  for (const ChainPtr& chain : chains) {
+    if (!chain->over() && std::ranges::any_of(ages_of(all, *chain->spec), is_too_old)) ids.push_back(chain->id());
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+}  // namespace hollowmere::api
