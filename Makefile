@@ -4,6 +4,7 @@
 #   make demo            the steelworks, through a changeover and crashes
 #   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches;
 #                        then a line on a ring of Linux bridges, or without the bridges if you are not root
+#   make devices         the source for GigE Vision and the sink for OPC UA, in build/bin
 #   make test            every test; TESTS=REGEX picks some
 #   make test-sanitized  every test under ASan and UBSan, then those with threads under TSan; CI runs only the short ones
 #   make lint            formatters and linters
@@ -27,7 +28,7 @@ COMPILE = cmake --build $(BUILD) --parallel $(JOBS) --target
 # Debian's own Python is the one that has its OpenCV.
 WITH_SDK = PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk:$(CURDIR)/tests/networks" CPATH="$(CURDIR)/sdk" /usr/bin/python3 -B
 
-.PHONY: all configure demo demo-real test test-programs test-sanitized lint package clean
+.PHONY: all configure demo demo-real devices test test-programs test-sanitized lint package clean
 .NOTPARALLEL:
 
 all: configure
@@ -46,8 +47,13 @@ demo-real: all
 	  $(WITH_SDK) examples/$$demo || failed=1; \
 	done; exit $$failed
 
+devices:
+	@scripts/setup.sh devices
+	mkdir -p $(BUILD)/bin
+	CPATH="$(CURDIR)/sdk" $(MAKE) --always-make -C examples/devices OUT="$(abspath $(BUILD))/bin" LDFLAGS=-s
+
 test-programs: configure
-	@scripts/setup.sh test
+	@scripts/setup.sh test devices
 	$(COMPILE) tests
 
 test: test-programs
@@ -61,7 +67,7 @@ lint: configure
 	@scripts/setup.sh lint
 	scripts/lint.sh $(BUILD) $(JOBS)
 
-package: all
+package: all devices
 	@scripts/setup.sh package
 	$(COMPILE) package
 

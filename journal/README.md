@@ -93,6 +93,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [real-batches](real-batches.md): handing a batch to a real program, and what it gains on a CPU.
 - [measured-against-declared](measured-against-declared.md): when real delays contradict a profile.
 - [pair-keys](pair-keys.md): keys for each pair of agents.
+- [reasons-for-misses](reasons-for-misses.md): when, where and why a cycle was missed, at no cost to the others.
+- [cameras-and-plcs](cameras-and-plcs.md): the programs for GigE Vision and OPC UA, their libraries, and trying a model on live frames.
 
 ## The log and the disk
 

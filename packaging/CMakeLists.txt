@@ -1,6 +1,13 @@
 set(documents share/doc/hollowmere)
 install(TARGETS hollowmere DESTINATION bin)
-install(FILES systemd/hollowmere-controller.service systemd/hollowmere-agent.service DESTINATION lib/systemd/system)
+# `make devices` builds these, outside CMake, so that nothing else needs their libraries.
+set(device_programs hollowmere-gige-source hollowmere-opcua-sink)
+list(TRANSFORM device_programs PREPEND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/)
+install(PROGRAMS ${device_programs} DESTINATION bin COMPONENT devices)
+install(FILES /usr/local/share/doc/open62541/LICENSE DESTINATION ${documents}/licences RENAME open62541.txt
+        COMPONENT devices OPTIONAL)
+install(FILES systemd/hollowmere-controller.service systemd/hollowmere-agent.service systemd/hollowmere-program@.service
+        DESTINATION lib/systemd/system)
 install(FILES systemd/hollowmere.sysusers DESTINATION lib/sysusers.d RENAME hollowmere.conf)
 install(FILES prometheus/alerts.yml DESTINATION share/hollowmere)
 install(FILES ../sdk/hollowmere.h DESTINATION include)
@@ -42,12 +49,13 @@ set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/package)
 set(CPACK_PACKAGE_FILE_NAME hollowmere-${PROJECT_VERSION}-linux-${CMAKE_SYSTEM_PROCESSOR})
 set(CPACK_PACKAGE_CONTACT "The Hollowmere project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Guaranteed end-to-end deadlines for factory chains")
-set(CPACK_PACKAGE_DESCRIPTION "The controller, the agent and the client commands, in one program.")
+set(CPACK_PACKAGE_DESCRIPTION "The controller, the agent and the client commands, in one program.
+Also a source for GigE Vision cameras, a sink for OPC UA, and the files with which your own programs attach.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+configure_file(dependencies.cmake.in dependencies.cmake @ONLY)
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_BINARY_DIR}/dependencies.cmake)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

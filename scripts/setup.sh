@@ -7,8 +7,8 @@ declare -A packages=(
   [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost-json-dev
            libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
-  [test]="chromium chromium-driver curl iproute2 nftables nginx openssl procps promtool strace"
-  [devices]="gcc make pkgconf libaravis-dev aravis-tools-cli libopen62541-1.4-dev"
+  [test]="chromium chromium-driver curl iproute2 nftables nginx openssl procps promtool strace systemd"
+  [devices]="gcc make pkgconf libaravis-dev libusb-1.0-0-dev libopen62541-1.4-dev libssl-dev"
   [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
   [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll iproute2 nftables procps"
@@ -123,6 +123,9 @@ build_open62541() {
   cmake --build "$folder/build" --parallel "$("$(dirname "$0")/jobs.sh")" >"$folder/log" ||
     fail "open62541 does not compile; see $folder/log"
   as_root cmake --install "$folder/build" --prefix /usr/local >/dev/null
+  # The package's sink has the library compiled in, so it must bring its licence.
+  as_root mkdir -p /usr/local/share/doc/open62541
+  as_root cp "$folder/source/LICENSE" /usr/local/share/doc/open62541/
   rm -r "$folder"
 }
 
@@ -165,7 +168,7 @@ for name in "${wanted[@]}"; do
     12:libopen62541-1.4-dev)
       [[ -e /usr/local/include/open62541/client.h ]] && continue
       needs_open62541=true
-      for tool in cmake ninja-build libssl-dev python3; do grep -qxF $tool <<<"$present" || missing+=("$tool"); done
+      for tool in cmake ninja-build python3; do grep -qxF $tool <<<"$present" || missing+=("$tool"); done
       continue
       ;;
     12:zlib1g-dev | 12:libzstd-dev) continue ;; # only the OpenSSL of Debian 13 needs them

@@ -58,7 +58,7 @@ class Restarts(harness.TestCase):
 class Package(harness.TestCase):
     def test_a_controller_and_an_agent_on_one_machine_have_their_own_credentials(self):
         packaging = Path(__file__).parents[2] / "packaging"
-        units = [unit.read_text() for unit in packaging.glob("systemd/*.service")]
+        units = [(packaging / f"systemd/hollowmere-{name}.service").read_text() for name in ("controller", "agent")]
         folders = {re.search(r"--credentials (\S+)", unit)[1] for unit in units}
         self.assertEqual(len(folders), 2)
         for folder in folders:

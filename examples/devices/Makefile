@@ -1,0 +1,14 @@
+# Builds the two programs into OUT. docs/devices.md is the guide. hollowmere.h must be where the compiler looks.
+
+OUT ?= .
+CFLAGS ?= -O2 -Wall -Wextra
+
+.PHONY: all
+all: $(OUT)/hollowmere-gige-source $(OUT)/hollowmere-opcua-sink
+
+$(OUT)/hollowmere-gige-source: gige_source.c
+	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $< $$(pkg-config --cflags --libs aravis-0.8)
+
+# A static open62541 does not say that it needs OpenSSL.
+$(OUT)/hollowmere-opcua-sink: opcua_sink.c
+	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $< $$(pkg-config --cflags --libs open62541) -Wl,--as-needed -lssl -lcrypto -lm
