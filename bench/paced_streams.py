@@ -2,7 +2,8 @@
 """What pacing costs a server that takes in many streams across a passive switch, and sends each of them on.
 
 Run it from a checkout's root, on a quiet machine. It gives the share of a core that the server's carrier thread takes.
-On loopback that includes the kernel's work of delivering what the server sends."""
+On loopback that includes the kernel's work of delivering what the server sends. The first two loads just fit the
+default carry_mbps, and the others are two to four times as much."""
 import argparse
 import collections
 import json
@@ -91,7 +92,7 @@ def trial(streams: int, mbps: int, mtu: int, seconds: float, folder: Path) -> st
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("loads", nargs="*", default=["50x20", "10x100", "2x500", "4x1000"],
+    parser.add_argument("loads", nargs="*", default=["24x20", "1x950", "50x20", "4x1000"],
                         help="streams, and the Mbit/s of each")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--seconds", type=float, default=10)

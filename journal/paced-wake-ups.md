@@ -29,6 +29,10 @@ A virtual core that halts goes back to the hypervisor, and waits for its turn th
 So the spinner took half of the core from the users' programs. A job of 2 ms in another session took about 0.9 ms longer at the median. With `sched_yield` in the loop, it takes no longer than with no spinner.
 
 In six pairs of runs of 4 s, the two sending carriers together lost 2 to 187 ms to late wake-ups without the spinner, with a median of 63. With it they lost 1 to 26, with a median of 3.
+
+The receiver then needed the same. With only the senders awake, four runs of 4 streams of 1 Gbit/s had 4, 19, 23 and 21 late frames of 320. With the receiver awake too they had 0, 0, 12 and 0.
+We think that the sender paid for waking the receiver's core, which is peculiar to one machine, but a receiver that wakes late makes a frame late anywhere.
+
 What is left is time that the hypervisor takes from a running core, and the page faults of a chain's first frames. That is what `stall` declares.
 
 **What it costs.** A core that paces shows as busy, and draws power. On a core that other work fills, the spinner can delay the end of a killed agent by up to a second, since it must run once more to exit.
@@ -53,6 +57,21 @@ One thread does all of it. These costs come from the share of a core that the se
 | A byte, in or out | 2 streams of 500 Mbit/s against 4 of 1,000 | about 0.27 ns |
 | A parcel that shares its write | 2 streams of 500 against 10 of 100 | about 0.9 µs |
 | A packet with a write of its own | [Earlier measurements](real-frames.md#bytes) | about 4.8 µs |
+
+Waking and handing on make a floor of about 40% for any paced load. Bytes alone would fill the rest at some 17 Gbit/s, in and out together, and single packets that share their writes at 8.
+We measured less than that: a round that takes over half a window loses time, so frames are late well before the thread is full.
+
+| Streams in and out, and Mbit/s of each | Counts as | The carrier's share of a core | On time |
+|---|---|---|---|
+| 24 of 20 | The default `carry_mbps` | 50 to 53% | All 3,648, in three runs |
+| 2 of 430 | The same, nearly | 44 to 49% | All 304 |
+| 1 of 950 | The same | 43 to 47% | 151 of 152 |
+| 4 of 1,000 | Four times as much | 59 to 77% | 3,202 of 3,218, in ten runs |
+| 100 of 20 | Four times as much | 89% | 90%, in one run |
+| 8 of 1,000 | Eight times as much | | The chains did not start |
+
+With 4 streams of 1,000, the first one to five frames of each chain were late too, and are not counted above. They pay for the pages of their memory. At the default limit that was seen in one run of nine.
+**So one agent paces about 8 Gbit/s here, and not the 25 of the target.** That would take several threads, or a card that paces.
 
 ## What admission books
 

@@ -1,5 +1,6 @@
 """Real frames cross Linux bridges with finite queues. Lateness is the machine's, and bench/bridges.py measures it."""
 import socket
+from pathlib import Path
 
 import running_ring
 from rings import BedTest, harness
@@ -38,6 +39,12 @@ class FramesOnBridges(BedTest):
         self.assertGreater(self.bed.queues()["sw-3", "to-edge-1"]["packets"] - before, 1_500)
         self.assertEqual(self.grants_of(SERVERS), grants)
         self.check_frames()
+
+    def test_agents_keep_their_cores_awake_to_send_and_to_take_paced_frames(self):
+        self.run_chains()
+        for host in ("cam-a", "plc-a"):
+            threads = Path(f"/proc/{self.ring.processes[host][0].pid}/task").glob("*/comm")
+            self.assertIn("keep-awake\n", [thread.read_text() for thread in threads], host)
 
     def test_the_same_frames_overflow_a_queue_if_nobody_paces_them(self):
         cameras = []

@@ -29,7 +29,8 @@ class Host {
   // Reserved parcels may wait for this, so that those for one way are one write. Returns the host's clock, read after
   // all parcels have left.
   virtual Micros flush() = 0;
-  // A pacer's next packet is due at that time of the host's clock, and waking late for it would cost its message time.
+  // A paced packet is due to leave or to come at about that time of the host's clock, and must not find its core
+  // asleep.
   virtual void stay_awake(Micros /*until*/) {}
 
   // These are Attachments' calls of the same names.

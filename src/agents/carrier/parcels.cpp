@@ -71,6 +71,8 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
     if (inbox_.give_up(*flow, head)) messages.emplace_back(Message{head.label, {}, head.lineage}).drop(Fate::host_lag);
   } else if (frame.fate == Fate::on_time && now_.plant <= deadline_us) {
     messages = inbox_.add(*flow, head, payload);
+    // The rest of a paced message follows in many small parcels, for each of which a sleeping core would have to wake.
+    if (messages.empty() && entry->way) host_.stay_awake(now_.local);
   } else if (head.same_as != 0 || head.offset + payload.size() == head.size) {
     messages.emplace_back(Message{head.label, {}, head.lineage}).dropped_on = dropped_on;
   }
