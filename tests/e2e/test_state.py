@@ -12,13 +12,15 @@ from pathlib import Path
 
 import harness
 from harness import wait_for
+from passive_plants import plant_and_scenario
+from test_passive_switches import Planned
 
 ROOT = Path(__file__).parents[2]
 PERIOD_US = 100_000
 STATE_BYTES = 65_536
 EDGES = ["edge-1", "edge-2", "edge-3"]
 
-# Both counters fill their whole state with the count, and send it with `missed` and the params' step.
+# Both counters fill their whole state with the count, and send it with `missed`.
 PYTHON_COUNTER = f"""
 import hollowmere, struct, sys
 for turn in hollowmere.stage(sys.argv[1], sys.argv[2]):
@@ -180,6 +182,10 @@ class Counter(harness.TestCase):
         spec["stages"][0]["on"] = EDGES[:2]
         self.run_chain(spec, layout)
         self.cluster.verify()
+        layout["nodes"][2]["host"].append("edge-2")
+        self.assertIn("may have only one host", self.cluster.call("PUT", "/v1/plant", layout, expect=409)["message"])
+        refusal = self.cluster.put({**spec, "id": "d", "sink": "cam-1"}, expect=400)
+        self.assertIn("cannot also be a source", refusal["message"])
         self.kill_agent(self.settled_node())
         self.check_counts()
 
@@ -194,6 +200,22 @@ class Counter(harness.TestCase):
         self.assertEqual(other.stdout.readline(), "a state of 65544 bytes does not fit: state_bytes is 65536\n")
         self.check_counts(resets=1)
         self.assertIn("too_large", [line["cause"] for line in self.heard()])
+
+
+class Booked(Planned):
+    def test_on_random_plants_as_the_outside_checker_works_it_out(self):
+        held = 0
+        for seed in range(8):
+            layout, events = plant_and_scenario(seed)
+            has_hosts = {node["id"] for node in layout["nodes"] if len(node.get("host", [])) > 1}
+            for number, spec in enumerate(event["chain"] for event in events if event["op"] == "put"):
+                if spec["stages"] and "sink" in spec and spec["sink"] not in {spec["source"], *has_hosts}:
+                    spec["stages"][number % len(spec["stages"])]["state_bytes"] = (8, 1_500, 9_000)[number % 3]
+            with self.subTest(seed=seed):
+                self.plan(layout, events)
+                self.assertEqual(sum(row["missed"]["lost"] for row in self.simulate()["chains"]), 0)
+                held += sum("state_bytes" in json.dumps(one["spec"]) for one in self.ledger["chains"] if one["grants"])
+        self.assertGreater(held, 20)
 
 
 class Example(harness.TestCase):

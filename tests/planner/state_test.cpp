@@ -64,6 +64,15 @@ TEST_F(StateLoop, IsProtectedIfItJustFitsThePeriod) {
   EXPECT_EQ(planner::Planner(plant).plan(spec).index(), 0);
 }
 
+// The picture takes half of a period on the camera's cable, and a fallback has to take it from there.
+TEST_F(StateLoop, IsProtectedBehindALargePictureAtAnyDeadlineThatLeavesTime) {
+  Spec spec = tracker(33'000);
+  spec.protection = Protection::edge;
+  spec.bytes = 2'000'000;
+  for (spec.deadline_us = 80'000; spec.deadline_us <= 200'000; spec.deadline_us += 10'000)
+    EXPECT_EQ(planner::Planner(plant).plan(spec).index(), 0) << spec.deadline_us;
+}
+
 TEST_F(StateLoop, IsRefusedWithItsReasonIfItOutlastsThePeriod) {
   const Refusal refusal = std::get<Refusal>(planner::Planner(plant).plan(tracker(10'000)));
   EXPECT_EQ(refusal.reason, Reason::impossible);

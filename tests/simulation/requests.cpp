@@ -20,12 +20,13 @@ constexpr std::string_view kTokenName = "ci";
 
 Spec Clients::random_spec(std::string id) {
   Spec spec = simulation::random_spec(world_, mix_, cells(), std::move(id), next_serial());
-  return mix_.state_seed ? with_states(std::move(spec), *mix_.state_seed) : spec;
+  return mix_.state_seed ? with_states(*record_.tables().plant, std::move(spec), *mix_.state_seed) : spec;
 }
 
 SpecPtr Clients::edited_spec(const Spec& spec) {
   const SpecPtr edited = simulation::edited_spec(world_, mix_, cells(), spec, next_serial());
-  return mix_.state_seed ? std::make_shared<const Spec>(with_states(*edited, *mix_.state_seed)) : edited;
+  return mix_.state_seed ? std::make_shared<const Spec>(with_states(*record_.tables().plant, *edited, *mix_.state_seed))
+                         : edited;
 }
 
 // Two ids are hot. The others are mostly recent ones, and so alive.

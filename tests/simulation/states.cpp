@@ -25,12 +25,13 @@ class MemoryShelf final : public carrier::Shelf {
 };
 
 // As a spec's reader requires.
-bool may_have_state(const Spec& spec, std::size_t stage) {
+bool may_have_state(const Plant& plant, const Spec& spec, std::size_t stage) {
   const auto is_fed = [&](const Sink& sink) { return leads_to(spec, made_by(stage), sink.from); };
   for (std::size_t later = stage; later < spec.stages.size(); ++later) {
     if (spec.stages[later].min_inputs > 0 && leads_to(spec, made_by(stage), made_by(later))) return false;
   }
-  return std::ranges::count_if(sinks_of(spec), is_fed) == 1;
+  return std::ranges::count_if(sinks_of(spec), is_fed) == 1 &&
+         plant.nodes()[keeper_of(spec, stage).node].hosts.size() <= 1;
 }
 
 // Whether the spec has room for a state of that program and size, which that sink keeps.
@@ -61,14 +62,14 @@ bool had_reason_to_begin_anew(const Record& record, const States::Turn& turn, co
 
 }  // namespace
 
-Spec with_states(Spec spec, std::uint64_t seed) {
+Spec with_states(const Plant& plant, Spec spec, std::uint64_t seed) {
   World dice(seed * 1'000'003 + serial_of(spec));
   const bool had_state = has_state(spec);
   std::set<std::string> programs;  // the checks tell states apart by their programs
   for (std::size_t index = 0; index < spec.stages.size(); ++index) {
     Stage& stage = spec.stages[index];
     if (dice.percent(had_state ? 10 : 60)) stage.state_bytes = dice.any_of(std::array{0, 8, 8, 100, 100, 2'000});
-    if (!may_have_state(spec, index) || (stage.state_bytes > 0 && !programs.insert(stage.program).second))
+    if (!may_have_state(plant, spec, index) || (stage.state_bytes > 0 && !programs.insert(stage.program).second))
       stage.state_bytes = 0;
   }
   if (dice.percent(40)) spec.params = fmt::format(R"({{"recipe":{}}})", dice.below(1'000));

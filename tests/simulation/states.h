@@ -18,7 +18,7 @@ class Record;
 
 // Gives some of the spec's stages state and perhaps the spec params, and takes state from those that may have none.
 // It draws from a random stream of its own.
-Spec with_states(Spec spec, std::uint64_t seed);
+Spec with_states(const Plant& plant, Spec spec, std::uint64_t seed);
 
 class States {
  public:

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <array>
 #include <atomic>
@@ -41,6 +42,13 @@ std::uint64_t this_boot() {
   return key_of_name(id);
 }
 
+// Returns 0, or the error. Linux kills a process that goes past its limit on the size of files.
+int set_size(const Descriptor& file) {
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < sizeof(Layout)) return EFBIG;
+  if (ftruncate(file.get(), sizeof(Layout)) != 0) return errno;
+  return posix_fallocate(file.get(), 0, offsetof(Layout, copies) + offsetof(Layout::Copy, bytes));
+}
+
 void warn(const fs::path& path, int error) {
   log(Level::warning, "state_not_saved",
       {{"file", path.string()},
@@ -52,10 +60,11 @@ class StateFile final : public carrier::Shelf {
  public:
   StateFile(fs::path path, Descriptor file, Layout* layout)
       : path_(std::move(path)), file_(std::move(file)), layout_(layout) {
-    if (layout_->boot == this_boot()) return;
+    const std::uint64_t boot = this_boot();
+    if (layout_->boot == boot) return;
     layout_->present = 0;
     layout_->copies[0].length = 0;
-    layout_->boot = this_boot();
+    layout_->boot = boot;
   }
   ~StateFile() override {
     munmap(layout_, sizeof *layout_);
@@ -107,8 +116,7 @@ class StateFile final : public carrier::Shelf {
 std::unique_ptr<carrier::Shelf> open_state_file(const fs::path& folder, const attachment::Program& sink) {
   fs::path path = folder / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), kExtension);
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  int error = file && ftruncate(file.get(), sizeof(Layout)) == 0 ? 0 : errno;
-  if (error == 0) error = posix_fallocate(file.get(), 0, offsetof(Layout, copies) + offsetof(Layout::Copy, bytes));
+  int error = file ? set_size(file) : errno;
   if (error == 0) {
     flock(file.get(), LOCK_SH | LOCK_NB);  // tells other agents on this machine that it is in use
     void* memory = mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);

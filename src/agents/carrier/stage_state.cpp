@@ -29,10 +29,7 @@ bool fit(const StageStates& states, const Flow& flow, hollowmere::Message messag
 }  // namespace
 
 std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage) {
-  const std::vector<Stage>& stages = holding.spec->stages;
-  const auto is_alike = [&](const Stage& one) { return one.state_bytes > 0 && one.program == stages[stage].program; };
-  const auto earlier = static_cast<std::uint64_t>(std::ranges::count_if(std::span(stages).first(stage), is_alike));
-  return simulator::mix(simulator::mix(key_of_name(stages[stage].program) + earlier) + holding.stateful_since_us);
+  return simulator::mix(identity_of_state(*holding.spec, stage)) + holding.stateful_since_us;
 }
 
 const StageState* find_state(const StageStates& states, std::uint64_t key) {

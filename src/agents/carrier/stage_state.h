@@ -27,7 +27,7 @@ struct StageState {
 
 using StageStates = std::vector<StageState>;
 
-// Stays the same through a new spec for as long as the stage keeps its program, wherever it stands among the stages.
+// The stage's identity_of_state, within this life of its chain.
 std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage);
 
 // Null if there is none with that key.

@@ -8,6 +8,12 @@ namespace hollowmere {
 
 bool has_state(const Spec& spec) { return std::ranges::any_of(spec.stages, &Stage::state_bytes); }
 
+std::uint64_t identity_of_state(const Spec& spec, std::size_t stage) {
+  const std::string& program = spec.stages[stage].program;
+  const auto is_alike = [&](const Stage& one) { return one.state_bytes > 0 && one.program == program; };
+  return key_of_name(program) + std::ranges::count_if(std::span(spec.stages).first(stage), is_alike);
+}
+
 Sink keeper_of(const Spec& spec, std::size_t stage) {
   const Sinks sinks = sinks_of(spec);
   const auto* keeper =

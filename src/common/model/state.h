@@ -23,6 +23,9 @@ inline constexpr std::int32_t kStateHeadBytes = 64;
 
 bool has_state(const Spec& spec);
 
+// Stays the same through a new spec for as long as the stage keeps its program, wherever it stands among the stages.
+std::uint64_t identity_of_state(const Spec& spec, std::size_t stage);
+
 // The one sink that a stage with state leads to.
 Sink keeper_of(const Spec& spec, std::size_t stage);
 

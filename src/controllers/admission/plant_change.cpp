@@ -7,6 +7,7 @@
 #include "admission/booking.h"
 #include "analysis/service.h"
 #include "job_pool/mirror.h"
+#include "ledger/state_rules.h"
 #include "ledger/ways_around.h"
 #include "model/graph.h"
 #include "model/plant_change.h"
@@ -227,6 +228,7 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
     }
     if (!fault) fault = slowdown_of(present, next, *chain);
     if (!fault) fault = eviction_of(tables, next, *chain, may_interrupt);
+    if (!fault) fault = ledger::harm_to_state(next, *chain);
     if (!fault) continue;
     if (refusal.chains.empty()) refusal.message = fmt::format("{} ({})", chain->id(), *fault);
     refusal.chains.push_back(chain->id());

@@ -9,14 +9,11 @@
 namespace hollowmere::ledger {
 namespace {
 
-// The old spec's stage whose state this one goes on with: the second with a program follows the second, and so on.
+// The old spec's stage whose state this one goes on with.
 std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage) {
-  const auto is_alike = [&](const Stage& one) {
-    return one.state_bytes > 0 && one.program == spec.stages[stage].program;
-  };
-  auto earlier = std::ranges::count_if(std::span(spec.stages).first(stage), is_alike);
   for (std::size_t index = 0; index < old.stages.size(); ++index) {
-    if (is_alike(old.stages[index]) && earlier-- == 0) return index;
+    if (old.stages[index].state_bytes > 0 && identity_of_state(old, index) == identity_of_state(spec, stage))
+      return index;
   }
   return std::nullopt;
 }
@@ -76,6 +73,19 @@ void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) 
     if (std::exchange(is_new, false)) chain.stateful_since_us = 0;
     if (chain.stateful_since_us == 0 && has_state(*version->spec)) chain.stateful_since_us = tables.time_us;
   }
+}
+
+std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain) {
+  for (const Version* version : chain.all_versions()) {
+    const Spec& spec = *version->spec;
+    for (std::size_t stage = 0; version->state != State::retired && stage < spec.stages.size(); ++stage) {
+      if (spec.stages[stage].state_bytes == 0) continue;
+      const Node& sink = next.nodes()[keeper_of(spec, stage).node];
+      if (sink.hosts.size() > 1)
+        return fmt::format("{} keeps the state of stages[{}], so it may have only one host", sink.id, stage);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace hollowmere::ledger

@@ -13,6 +13,9 @@ class Ledger;
 // `interrupt`.
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step);
 
+// Why the chain could not keep its states in the next plant, if it could not.
+std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain);
+
 // Keeps ChainRecord::stateful_since_us.
 void note_statefulness(const Tables& tables, const Chain* before, Draft& chain);
 

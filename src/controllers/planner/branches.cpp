@@ -51,9 +51,14 @@ class Decomposition {
     for (Edge& edge : edges_) estimate(edge, source_of(first_source), remnant.sinks.front().node);
   }
 
-  Branches run(std::optional<NodeIndex> urgent) {
+  Branches run(std::optional<NodeIndex> urgent, bool leads_with_state) {
     spread_times(urgent);
     Branches branches;
+    const auto is_return = [&](const Edge& edge) { return is_state_return(spec_, edge.message); };
+    if (Edge* first = leads_with_state ? tightest_of(is_return) : nullptr) {
+      Branch& branch = branches.all.emplace_back(branch_through(*first, 1));
+      if (!branch.jobs.empty()) branch.jobs.front().wait = 0;
+    }
     while (Edge* tightest = tightest_of([](const Edge& /*any*/) { return true; }))
       branches.all.push_back(branch_through(*tightest, branches.all.size() + 1));
     branches.shares = count_shares();
@@ -140,9 +145,7 @@ class Decomposition {
           is_from_source(other.message)
               ? 0
               : other.time + std::min(period, std::max<Slots>(own.slack(), 0) / 2 + length_of(stage_of(other.message)));
-      // A state is sent back so late that the other inputs may have time for their detours before it.
-      const Slots head_start = delay_of(spec_, own.message) > 0 ? std::max<Slots>(own.arrival - other.arrival, 0) : 0;
-      latest = std::max(latest, std::max<Slots>(other.arrival - own.arrival, 0) + detour + kLeeway - head_start);
+      latest = std::max(latest, std::max<Slots>(other.arrival - own.arrival, 0) + detour + kLeeway);
     }
     return queue + latest;
   }
@@ -178,8 +181,8 @@ class Decomposition {
 }  // namespace
 
 Branches branches_of(Topology& topology, const Spec& spec, const Remnant& remnant, const GraphDraft& draft,
-                     std::optional<NodeIndex> urgent) {
-  return Decomposition(topology, spec, remnant, draft).run(urgent);
+                     std::optional<NodeIndex> urgent, bool leads_with_state) {
+  return Decomposition(topology, spec, remnant, draft).run(urgent, leads_with_state);
 }
 
 std::vector<NodeIndex> better_hosts(Topology& topology, const Spec& spec, const Remnant& remnant, std::size_t join,

@@ -31,9 +31,10 @@ struct Branches {
   std::size_t shares = 1;
 };
 
-// What the draft lacks of the remnant. The way to the `urgent` node is taken to be the tightest.
+// What the draft lacks of the remnant. The way to the `urgent` node is taken to be the tightest. With
+// `leads_with_state`, the return of a state comes first instead, and its stage does not wait for its frames.
 Branches branches_of(Topology& topology, const Spec& spec, const Remnant& remnant, const GraphDraft& draft,
-                     std::optional<NodeIndex> urgent);
+                     std::optional<NodeIndex> urgent, bool leads_with_state);
 
 // For a join that was put on a node which is far out of the way of some of its paths: the nodes that may run it and are
 // much closer to the best. Empty if the node is about as good as any.

@@ -42,13 +42,14 @@ bool Grafter::graft(const Branch& branch, bool is_last) {
 }
 
 // A stage with state runs near the deadline. A frame had better wait for that at its source than on the stage's node,
-// whose failure would lose it. A hosted camera cannot hold a frame back.
+// whose failure would lose it. A standby loses none anyway, and a hosted camera cannot hold a frame back.
 bool Grafter::try_late(const Branch& branch, HopIndex join, bool is_last) {
-  if (!has_state(spec_) || is_state_return(spec_, branch.from) || plant_.is_hosted(source_of(branch.from)))
+  if (!has_state(spec_) || spec_.standby || terms_.filter.sends_at_release || is_state_return(spec_, branch.from) ||
+      plant_.is_hosted(source_of(branch.from)))
     return false;
   const Micros slot_us = plant_.timing().slot_us;
   const Slots until_join = draft_.entries()[join].hop.runs.front().first - draft_.release_us.value_or(0) / slot_us;
-  for (Slots time = spec_.period_us / slot_us; time < until_join; time *= 2) {
+  for (Slots time = ceil_div(spec_.period_us / slot_us, 2); time < until_join; time *= 2) {
     if (try_fork(branch, std::nullopt, until_join - time, is_last)) return true;
   }
   return false;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "analysis/proof.h"
+#include "model/state.h"
 #include "planner/own_slots.h"
 
 namespace hollowmere::planner {
@@ -51,6 +52,7 @@ class GraphSearch {
   Outcome complete(const GraphDraft& start, int tries) {
     // Each branch has its own allowance. The caller's is that of a line, and pays for a part of their work.
     const std::int64_t allowed = search_.effort().left();
+    if (has_state(spec_)) try_with_state_first(start);
     for (int tried = 0; tried < tries && !outcome_.result.grant && !is_hopeless_; ++tried) {
       outcome_.result.gave_up = effort_used_ > kMostEffort;
       if (outcome_.result.gave_up) break;
@@ -61,8 +63,17 @@ class GraphSearch {
   }
 
  private:
-  void try_once(GraphDraft draft, int tried) {
-    const Branches branches = branches_of(search_.topology(), spec_, remnant_, draft, urgent_);
+  // The loop of a state has one period, and the frames mostly have time to spare, which the estimates cannot tell
+  // exactly enough. If this fails, it teaches the other tries nothing.
+  void try_with_state_first(const GraphDraft& start) {
+    GraphSearch first = *this;
+    first.try_once(start, 0, true);
+    effort_used_ = first.effort_used_;
+    outcome_.result.grant = std::move(first.outcome_.result.grant);
+  }
+
+  void try_once(GraphDraft draft, int tried, bool leads_with_state = false) {
+    const Branches branches = branches_of(search_.topology(), spec_, remnant_, draft, urgent_, leads_with_state);
     Slots waits = 0;
     for (const Branch& branch : std::span(branches.all).first(branches.all.empty() ? 0 : 1)) {
       for (const Branch::Job& job : branch.jobs) waits += job.wait;

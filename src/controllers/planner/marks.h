@@ -36,6 +36,7 @@ struct SearchFilter {
   bool takes_pacers = false;                    // a fallback takes over those of its twin that model/pacers.h allows
   bool ignores_carry = false;                   // as if agents could carry any amount of real frames
   bool takes_full_ports = false;  // a route may pass ports that have no room, so that a refusal can name one
+  bool sends_at_release = false;  // the sources of a chain with state do not hold their frames back
   // The line is a branch of a graph. It may start on any node and end on an edge node, and is proven with the others.
   bool is_branch = false;
   std::span<const std::int64_t> waits;  // of a branch: slots before each stage, which come on top of its deadline

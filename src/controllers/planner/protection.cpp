@@ -368,6 +368,11 @@ Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, 
   Plan plan = plan_sparing(search, spec, spared, filter, spared == 0 ? detail : Detail::none);
   if (std::holds_alternative<Refusal>(plan) && spared > 0)
     plan = plan_sparing(search, spec, spared = 0, filter, detail);
+  // A frame that leaves its source late may have no time for a fallback's longer way.
+  if (std::holds_alternative<Refusal>(plan) && has_state(spec)) {
+    filter.sends_at_release = true;
+    plan = plan_sparing(search, spec, 0, filter, detail);
+  }
   const std::int32_t periods = has_state(spec) ? 0 : (spec.deadline_us - 1) / longest_period_us(spec);
   std::optional<Exposure> best;
   while (const Grants* grants = std::get_if<Grants>(&plan)) {

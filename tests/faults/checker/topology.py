@@ -82,10 +82,10 @@ class Paths:
         ends = [*specs.sources(spec), *specs.sinks(spec)]
         if any(part == end or all(part in port for port in self._ports[end]) for end in ends):
             return False  # which spares most searches of a large plant
-        made_at = {source: {hosts.get((source, "source"), source)} for source in specs.sources(spec)}
+        made_at = {source: {hosts.get((source, "source"), source)} for source in specs.senders(spec, 0)}
         for index, stage in enumerate(spec["stages"]):
             reached = [made_at[message] | self._reached(made_at[message], part)
-                       for message in specs.inputs(spec, index)]
+                       for message in specs.awaited(spec, index)]
             made_at[index] = {node for node in set.intersection(*reached) if may_run(stage, self.nodes[node])}
         return all(hosts.get((sink, "sink"), sink) in self._reached(made_at[message], part)
                    for sink, (message, _) in specs.sinks(spec).items())
