@@ -266,11 +266,11 @@ static inline int hm_keep(struct hm_program* self, const void* data, size_t leng
 /* With the first `length` bytes of its output. */
 static inline void hm_done(struct hm_program* self, size_t length) { hm_end_(self, HM_MADE, length); }
 
-/* The same for a source that knows when its frame was taken, on the clock of hm_now_us(). Returns 0 if that time is in
- * the future or over half an hour ago, as one from another clock would be. The frame then goes without it. */
+/* The same for a source that knows when its frame was taken, on the clock of hm_now_us(). Returns 0 if that time is
+ * over a second ahead or half an hour ago, as one from another clock would be. The frame then goes without it. */
 static inline int hm_done_taken(struct hm_program* self, size_t length, int64_t taken_us) {
   const int64_t now_us = hm_now_us();
-  const int is_sane = taken_us <= now_us && taken_us >= now_us - (int64_t)HM_OLDEST_FRAME_S * 1000000;
+  const int is_sane = taken_us <= now_us + 1000000 && taken_us >= now_us - (int64_t)HM_OLDEST_FRAME_S * 1000000;
   self->next_answer.has_taken = is_sane && self->ended < self->taken;
   self->next_answer.taken_us = taken_us;
   hm_done(self, length);

@@ -40,7 +40,7 @@ _ANSWER_RECORD = struct.Struct("=IIQQ")
 _ANSWER_DETAILS = struct.Struct("=IIQq")  # follows an answer that has kept a state, or says when its frame was taken
 _AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
-_OLDEST_FRAME_US = 1800 * 10**6
+_OLDEST_FRAME_US, _NEWEST_FRAME_US = 1800 * 10**6, 10**6  # a camera's own clock may be a little ahead
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
 _log = logging.getLogger("hollowmere")
 
@@ -249,8 +249,8 @@ class Turn(_Instance):
 
     def done(self, length: int, taken_us: int | None = None) -> None:
         """Ends the turn with the first `length` bytes of `output`. A source may say when its frame was taken."""
-        if taken_us is not None and not 0 <= now_us() - taken_us <= _OLDEST_FRAME_US:
-            raise ValueError(f"taken_us is {taken_us}, which is in the future or over half an hour ago: "
+        if taken_us is not None and not -_NEWEST_FRAME_US <= now_us() - taken_us <= _OLDEST_FRAME_US:
+            raise ValueError(f"taken_us is {taken_us}, which is over a second ahead or half an hour ago: "
                              f"it must be on the clock of now_us(), which reads {now_us()}")
         self._connection.answer(self._number, _MADE, length, self._kept, None if taken_us is None else int(taken_us))
 

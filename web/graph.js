@@ -22,7 +22,8 @@ function boxesOf({ graph: hops, sinks }) {
   const add = (name, box, inputs = []) =>
     boxes.set(name, { ...box, inputs, column: Math.max(-1, ...inputs.map((input) => boxes.get(input).column)) + 1 });
   hops.forEach((hop, index) => {
-    if (hop.after.length === 0) add(`source ${hop.source}`, { node: hop.source, title: hop.source, text: "source" });
+    const role = "state_after_us" in hop ? "keeps the state" : "source";
+    if (hop.after.length === 0) add(`source ${hop.source}`, { node: hop.source, title: hop.source, text: role });
     if (!("node" in hop)) return;
     const title = (hop.name ?? `stage ${hop.stage}`) + (hop.min_inputs ? `, from any ${hop.min_inputs}` : "");
     add(`stage ${index}`, { node: hop.node, title, text: `on ${hop.node}` }, hop.after.map((before) => makerOf(hops, before)));

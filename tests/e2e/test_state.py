@@ -54,7 +54,7 @@ int main(int, char** arguments) {{
 CAMERA = """
 import hollowmere
 for turn in hollowmere.source("cam-1", "c"):
-    turn.send(b"picture", taken_us=min(turn.release_us - 200_000, hollowmere.now_us()))
+    turn.send(b"picture", taken_us=turn.release_us - 200_000)
 """
 SINK = """
 import hollowmere, json, struct
@@ -155,6 +155,7 @@ class Counter(harness.TestCase):
 
     def test_through_a_drain_a_dead_program_and_dead_agents(self):
         self.run_chain(chain())
+        self.assertIn("plc-1 keeps the state, and sends it back 200000 us", self.cluster.cli("explain", "c").stdout)
         self.drain()
         node = self.settled_node()
         self.counters[node].kill()

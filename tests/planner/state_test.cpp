@@ -73,6 +73,19 @@ TEST_F(StateLoop, IsProtectedBehindALargePictureAtAnyDeadlineThatLeavesTime) {
     EXPECT_EQ(planner::Planner(plant).plan(spec).index(), 0) << spec.deadline_us;
 }
 
+// A request that has lost several races asks for a random phase.
+TEST_F(StateLoop, KeepsItsPhaseForANewSpec) {
+  Spec spec = tracker(33'000);
+  spec.attached = true;
+  for (Stage& stage : spec.stages) stage.program = "model";
+  planner::Planner planner(plant);
+  const GrantPtr old = std::get<0>(planner.plan(spec)).front();
+  ASSERT_TRUE(planner.book(old));
+  const planner::Plan plan =
+      planner.plan(spec, {.release_us = (old->release_us + 5'000) % 33'000, .is_new_spec = true});
+  EXPECT_EQ(std::get<0>(plan).front()->release_us, old->release_us);
+}
+
 TEST_F(StateLoop, IsRefusedWithItsReasonIfItOutlastsThePeriod) {
   const Refusal refusal = std::get<Refusal>(planner::Planner(plant).plan(tracker(10'000)));
   EXPECT_EQ(refusal.reason, Reason::impossible);

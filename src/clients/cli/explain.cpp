@@ -150,6 +150,11 @@ void print_grant(const json::value& grant, const std::string& title, const std::
       text_of(grant, "release_us"), sinks.empty() ? " " + proof(grant) : "");
   if (const json::array& without = client::list_of(grant, "without"); !without.empty())
     say("It runs without {}.", some_of(without));
+  for (const json::value& hop : client::list_of(grant, "graph")) {
+    if (field_of(hop, "state_after_us").is_null() || !client::list_of(hop, "after").empty()) continue;
+    say("The agent of {} keeps the state, and sends it back {} us after each release. Its stage waits for that.",
+        text_of(hop, "source"), text_of(hop, "state_after_us"));
+  }
   if (sinks.empty()) print_path(grant, source);
   for (const json::value& sink : sinks) {
     print_line("");

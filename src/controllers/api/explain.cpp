@@ -19,6 +19,7 @@
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/segment.h"
+#include "model/state.h"
 #include "model/walk.h"
 #include "model/ways.h"
 
@@ -127,6 +128,7 @@ void add_graph(Object& out, const Surroundings& around, const Holding& holding) 
     format::write_list(text, hop.after(), [&](HopIndex before) { format::write_number(text, before); });
     if (is_from_source(hop.message)) {
       entry.add("source", plant.nodes()[source_of(hop.message)].id);
+      if (is_state_return(spec, hop.message)) entry.add("state_after_us", delay_of(spec, hop.message));
       return;
     }
     const Stage& stage = spec.stages[stage_of(hop.message)];

@@ -380,7 +380,7 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     Spec in_phase = spec;
     for (const GrantPtr& own : search().bookings().booked_for(chain_key(spec.id))) {
       if (own->period_us == spec.period_us && own->rate == spec.rate)
-        in_phase.release_us = options.release_us.value_or(own->release_us);
+        in_phase.release_us = options.is_new_spec ? own->release_us : options.release_us.value_or(own->release_us);
     }
     if (in_phase.release_us) return plan(in_phase, options);
   }
