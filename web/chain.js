@@ -10,7 +10,8 @@ const ROLES = { first: "Grant", standby: "Standby", second_copy: "Second copy" }
 const SHOWN_SHARERS = 12;
 
 const nodeLink = (id) => link("node", id);
-const partsOf = ({ nodes, links }) => listed([...nodes.map(nodeLink), ...links.map((id) => link("link", id))]);
+const partsOf = ({ zones = [], nodes, links }) =>
+  listed([...zones.map((name) => link("zone", name, `zone ${name}`)), ...nodes.map(nodeLink), ...links.map((id) => link("link", id))]);
 const warning = (...children) => html("p", { class: "bad" }, children);
 
 const timingsOf = (grant) => (grant.graph ?? grant.hops).flatMap((hop) =>

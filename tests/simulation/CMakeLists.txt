@@ -93,6 +93,12 @@ add_test(NAME simulation.large_contests
          COMMAND simulation --large-failures --contests --runs ${scenes} --threads 4
                  --reach "contests won by the higher priorities")
 set_tests_properties(simulation.large_failures simulation.large_contests PROPERTIES PROCESSORS 4)
+add_test(NAME simulation.dark_zone
+         COMMAND simulation --dark-zone --runs ${scenes} --threads 4 --reach "chains that outlived a zone"
+                 "chains that outlived a zone with no controller" "attached chains that outlived a zone")
+add_test(NAME simulation.zones
+         COMMAND simulation --zones --with protection --runs ${scenes} --threads 4 --reach "gaps held against gap_us")
+set_tests_properties(simulation.dark_zone simulation.zones PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 --threads 4)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice --threads 4)
 set_tests_properties(simulation.bad_links simulation.regions simulation.clocks simulation.attrition

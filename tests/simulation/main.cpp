@@ -27,7 +27,7 @@ struct Flag {
 };
 
 // By Kind.
-constexpr std::array<Flag, 12> kFlags{{
+constexpr std::array<Flag, 13> kFlags{{
     {"--mix", "A random subset of all features and faults; the default"},
     {"--drills", "One breakdown, with other faults timed around it"},
     {"--rolling", "One breakdown, while controllers fall silent one after another"},
@@ -40,6 +40,7 @@ constexpr std::array<Flag, 12> kFlags{{
     {"--haste", "Changes, moves and a breakdown hit one chain within a few periods"},
     {"--attrition", "The processes of one program die one by one, under timed moves"},
     {"--waiting-moves", "An edge node fails while new specs are loading"},
+    {"--dark-zone", "All nodes of one zone fail at once, also while no controller runs"},
 }};
 
 struct Plan {
@@ -53,6 +54,7 @@ struct Plan {
   bool passive = false;
   bool states = false;
   bool large_failures = false;
+  bool zones = false;
   bool trace = false;
   bool frames = false;
   bool twice = false;
@@ -159,6 +161,7 @@ class Campaign {
       if (plan_.large_failures)
         choice->repair_sizes = {
             .large_above = 0, .large_round = 2 + seed % 4, .huge_above = seed % 3 == 0 ? 1 : SIZE_MAX};
+      if (plan_.zones || plan_.kind == Kind::dark_zone) choice->zone_seed = seed;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);
       world.traces_frames = plan_.frames;
@@ -174,10 +177,11 @@ class Campaign {
       }
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {} {}{}{}{}{}{}: {}\n", seed, members,
+      fmt::print("--seed {} --controllers {} {}{}{}{}{}{}{}: {}\n", seed, members,
                  kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
-                 plan_.states ? " --states" : "", plan_.large_failures ? " --large-failures" : "",
-                 as_option("--with", choice->with), as_option("--without", choice->without), violation);
+                 plan_.zones ? " --zones" : "", plan_.states ? " --states" : "",
+                 plan_.large_failures ? " --large-failures" : "", as_option("--with", choice->with),
+                 as_option("--without", choice->without), violation);
       std::fflush(stdout);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
@@ -236,6 +240,7 @@ int main(int count, char** arguments) {
   app.add_flag("--large-failures", plan.large_failures, "Repair every failure as if it had hit thousands of chains");
   app.add_flag("--passive", plan.passive, "Give the plant passive switches and hosted devices");
   app.add_flag("--states", plan.states, "Give stages state, and specs params");
+  app.add_flag("--zones", plan.zones, "Put the plant's nodes into zones, which chains ask to survive");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--frames", plan.frames, "Also print each simulated frame that leaves an agent")->needs("--trace");
   app.add_flag("--twice", plan.twice, "Require each seed to repeat its run");

@@ -394,6 +394,13 @@ void Outages::on_breakdown(const Breakdown& breakdown) {
 void Outages::update_cover(Account& account, const ledger::StatusChange& change) const {
   if (!account.cover) return;
   if (change.after->state == State::retired) return account.cover.reset();
+  // Another chain's loss may abort a change, and take this one back to a camera or a PLC that the failure has hit.
+  const auto is_hit = [&](NodeIndex end) {
+    return std::ranges::count(account.cover->breakdown->parts, node_part(end)) > 0;
+  };
+  if (change.before && leaves_its_change(*change.before, *change.after) && change.after->spec != change.before->spec &&
+      std::ranges::any_of(ends_of(*change.after->spec), is_hit))
+    return account.cover.reset();
   if (change.after->over() || knows_of_a_failure(record_.tables())) return;
   const std::optional<std::int64_t> before = account.cover->most_lost;
   account.cover = cover_of(*change.after, *account.cover->breakdown);

@@ -16,6 +16,7 @@
 #include "simulation/repair_rules.h"
 #include "simulation/scenes.h"
 #include "simulation/storm.h"
+#include "simulation/zoned_plant.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -74,6 +75,7 @@ class Run {
     if (kind == Kind::readmissions) return play_readmissions(scene);
     if (kind == Kind::waiting_moves) return play_waiting_moves(scene);
     if (kind == Kind::haste) return play_haste(scene);
+    if (kind == Kind::dark_zone) return play_dark_zone(scene);
     clients_.admit_steady_chains(world_.percent(30) ? kChainsToFill : 8);
     if (world_.percent(30)) clients_.rage(world_.spread(60 * kMillisecond, 240 * kMillisecond));
     kind == Kind::rolling ? drill_.run_rolling() : drill_.run([this] { breakdowns_.strike_for_good(); });
@@ -291,7 +293,12 @@ class Run {
   DeliveryReader delivery_reader_{world_, controllers_};
 };
 
-Features features_of(Kind kind) { return kPlain | (kind == Kind::attrition ? bit_of(Feature::attached) : 0); }
+Features features_of(World& world, Kind kind) {
+  Features features = kPlain | (kind == Kind::attrition ? bit_of(Feature::attached) : 0);
+  for (const Feature more : {Feature::attached, Feature::batches, Feature::graphs})
+    features |= kind == Kind::dark_zone && world.percent(35) ? bit_of(more) : 0;
+  return features;
+}
 
 Layout plant_for(World& world, const Mix& mix, Kind kind) {
   if (kind == Kind::contest) return Contest::plant(world);
@@ -300,17 +307,20 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
   const Feature topology = kind == Kind::mix   ? mix.any_of(kShapes)
                            : world.percent(70) ? Feature::ring
                                                : Feature::daisy_chain;
-  return small_plant(world, {kind == Kind::regions ? 6U : topology == Feature::tree ? 4U : 3U, topology, second_links});
+  const NodeIndex cells = kind == Kind::regions ? 6 : kind == Kind::dark_zone ? 5 : topology == Feature::tree ? 4 : 3;
+  return small_plant(world, {cells, topology, second_links});
 }
 
 }  // namespace
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
-  const Features features = kind == Kind::mix ? draw_features(world) : features_of(kind);
+  const Features features = kind == Kind::mix ? draw_features(world) : features_of(world, kind);
   Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
   mix.state_seed = choice.state_seed;
-  const Layout layout = plant_for(world, mix, kind);
+  Layout layout = plant_for(world, mix, kind);
+  if (choice.zone_seed) layout = with_zones(std::move(layout), *choice.zone_seed);
+  mix.has_zones = choice.zone_seed.has_value();
   Run run(world, mix, members, choice.passive_seed ? with_passive_switches(layout, *choice.passive_seed) : layout);
   run.start(choice.repair_sizes);
   kind == Kind::mix ? run.storm() : run.drill(kind);

@@ -23,7 +23,8 @@ enum class Kind : std::uint8_t {
   readmissions,
   haste,
   attrition,
-  waiting_moves
+  waiting_moves,
+  dark_zone
 };
 
 // Features that every mix has, and that none has.
@@ -33,6 +34,7 @@ struct Choice {
   std::optional<std::uint64_t> passive_seed;  // the plant gets passive switches and hosted devices, drawn from this
   std::optional<std::uint64_t> state_seed;    // as in Mix
   repair::Sizes repair_sizes;
+  std::optional<std::uint64_t> zone_seed;  // the plant gets zones, drawn from this, and chains ask to survive them
 };
 
 // One life of a whole cluster: a start, a storm of requests and faults, healing, and progress. Throws Violation.

@@ -56,5 +56,8 @@ void play_haste(const Scene& scene);
 void play_attrition(const Scene& scene);
 // An edge node fails while new specs are loading. A chain's old spec is repaired, and no move costs a chain its place.
 void play_waiting_moves(const Scene& scene);
+// All nodes of one zone fail at once, also while no controller runs. Each chain that said it would survive that does,
+// within its gap.
+void play_dark_zone(const Scene& scene);
 
 }  // namespace hollowmere::simulation

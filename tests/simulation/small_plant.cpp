@@ -132,6 +132,7 @@ Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, 
   spec.standby = mix.percent(Feature::standby, 30);
   if (mix.percent(Feature::protection, 55)) {
     spec.protection = world.percent(50) ? Protection::edge : Protection::full;
+    if (mix.has_zones && world.percent(50)) spec.protection = Protection::zone;
     if (world.percent(20)) spec.survival_us = static_cast<std::int32_t>(world.between(20, 60) * kMillisecond);
   }
   spec.attached = mix.percent(Feature::attached, 50);
@@ -168,7 +169,8 @@ SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, st
     program = broken_model_name(program.back() - '0');
   }
   if (mix.percent(Feature::standby, 15)) spec.standby = !spec.standby;
-  if (mix.percent(Feature::protection, 10)) spec.protection = static_cast<Protection>(world.below(3));
+  if (mix.percent(Feature::protection, 10))
+    spec.protection = static_cast<Protection>(world.below(mix.has_zones ? 4 : 3));
   if (spec.protection == Protection::none) spec.survival_us.reset();
   return std::make_shared<const Spec>(std::move(spec));
 }

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "model/timers.h"
+#include "model/zones.h"
 
 namespace hollowmere::dataplane {
 namespace {
@@ -100,6 +101,9 @@ void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   if (flow == nullptr) return;
   claim.priority = flow->holding.spec->priority;
   claim.path = flow->path;
+  const std::span<const PartIndex> zones = zones_among(flow->grant().covers);
+  claim.covered_zones.assign(zones.begin(), zones.end());
+  claim.twins_zones = flow->holding.twins_zones;
 }
 
 bool ReserveArbiter::learn(const Flow& fallback, std::uint32_t hop, const protocol::ReserveClaim& told, Micros now_us) {
@@ -182,6 +186,14 @@ bool ReserveArbiter::Claim::has_reserve(std::span<const Claim* const> around_nod
          });
 }
 
+bool ReserveArbiter::Claim::yields_to_zone_of(const Claim& other) const {
+  if (other.defect.was_only_late || other.bypass.reserve == Bypass::none) return false;
+  return (other.defect.confirmed || began_together(defect, other.defect)) &&
+         std::ranges::any_of(other.covered_zones, [&](PartIndex zone) {
+           return std::ranges::binary_search(twins_zones, zone) && !std::ranges::binary_search(covered_zones, zone);
+         });
+}
+
 bool ReserveArbiter::Claim::goes_before(const Claim& other) const {
   const auto was_brief = [](const protocol::Defect& one) { return one.ended && !one.confirmed; };
   if (was_brief(defect) != was_brief(other.defect)) return !was_brief(defect);
@@ -220,6 +232,7 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
   const bool has_reserve = own.has_reserve(around_nodes);
   const auto goes_first = [&](const Claim& other) {
     if (other.outranked || other.is_stopped_before) return false;
+    if (own.yields_to_zone_of(other) != other.yields_to_zone_of(own)) return own.yields_to_zone_of(other);
     return other.has_reserve(around_nodes) == has_reserve ? other.goes_before(own) : !has_reserve;
   };
   absl::InlinedVector<Rival, 8> rivals;

@@ -17,6 +17,7 @@ namespace hollowmere::dataplane {
 //
 // 1. A fallback for which reserve was kept goes before one for which none was. If one node's death explains both their
 //    silences, that is the fallback around the node.
+//    If the loss of a zone does, it is the fallback around that zone.
 // 2. Of silences that began apart, the older goes first until the newer is confirmed, since most are false alarms.
 //    One that has ended unconfirmed goes after those that last.
 // 3. The higher priority goes first, then the older silence, and then whoever has carried here for longer.
@@ -47,6 +48,8 @@ class ReserveArbiter {
     [[nodiscard]] bool meets(Slots slots) const;
     // Rule 1. `around_nodes` are the claims that take a node for dead.
     [[nodiscard]] bool has_reserve(std::span<const Claim* const> around_nodes) const;
+    // Rule 1 again: the other's zone may be lost, which would explain this silence too, and has no reserve for this.
+    [[nodiscard]] bool yields_to_zone_of(const Claim& other) const;
     // Rules 2 and 3.
     [[nodiscard]] bool goes_before(const Claim& other) const;
 
@@ -66,6 +69,8 @@ class ReserveArbiter {
     std::uint64_t version = 0;  // of the flows, for `need`
     Footprint need;
     std::vector<NodeIndex> path;
+    std::vector<PartIndex> covered_zones;
+    std::vector<PartIndex> twins_zones;
   };
 
   struct Resource {

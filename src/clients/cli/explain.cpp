@@ -24,10 +24,10 @@ std::string rate_text(double rate) { return rate > 0 ? fmt::format("{:.3g} (1 in
 
 std::string parts_text(const json::value& parts) {
   std::vector<std::string> names;
-  for (const json::value& node : client::list_of(parts, "nodes"))
-    names.push_back(fmt::format("node {}", std::string_view(node.as_string())));
-  for (const json::value& link : client::list_of(parts, "links"))
-    names.push_back(fmt::format("link {}", std::string_view(link.as_string())));
+  for (const auto& [list, kind] : {std::pair("zones", "zone"), {"nodes", "node"}, {"links", "link"}}) {
+    for (const json::value& id : client::list_of(parts, list))
+      names.push_back(fmt::format("{} {}", kind, std::string_view(id.as_string())));
+  }
   return fmt::format("{}", fmt::join(names, ", "));
 }
 

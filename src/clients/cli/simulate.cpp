@@ -31,9 +31,10 @@ std::pair<NodeIndex, Micros> read_skew(const std::string& text, const Plant& pla
 simulator::Failure read_failure(const std::string& id, const Plant& plant, std::uint64_t seed) {
   const std::optional<NodeIndex> node = plant.find_node(id);
   const std::optional<LinkIndex> link = plant.find_link(id);
-  if (!node && !link) throw InputError("--fail: the plant has no node or link " + format::quote(id));
+  const PartIndex part = node ? node_part(*node) : link ? link_part(*link) : zone_part(id);
+  if (!plant.has_part(part)) throw InputError("--fail: the plant has no node, link or zone " + format::quote(id));
   const Micros hyperperiod_us = plant.timing().hyperperiod_us;
-  return {node ? node_part(*node) : link_part(*link),
+  return {part,
           ceil_div(kSecond, hyperperiod_us) * hyperperiod_us +
               static_cast<Micros>(std::mt19937_64(seed)() % hyperperiod_us),
           micros(timers::kTick + timers::kSwitchMargin)};
@@ -149,7 +150,7 @@ const Registration kSimulate({
      {"--seed", "The same seed gives the same result", Option::optional, "1"},
      {"--correlated", "Tie the hops' jitters together; a plant without jitter_independent must pass", Option::flag},
      {"--skew", "NODE=US: that node's clock runs so many microseconds ahead", Option::list},
-     {"--fail", "This node or link falls silent after a second, and nothing is repaired"},
+     {"--fail", "This node, link or zone falls silent after a second, and nothing is repaired"},
      {"--unpaced", "Send each message across passive switches all at once, to see what pacing prevents", Option::flag},
      {"--threads", "[default: one for each core]"}},
     simulate,

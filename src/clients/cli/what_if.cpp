@@ -80,6 +80,25 @@ void print_failures(const Failures& failures, std::string_view title, const char
   print_line("");
 }
 
+void print_zones(const Failures& zones) {
+  if (zones.empty()) return;
+  say("The loss of a whole zone would stop chains:");
+  Table table({"ZONE", "NO ROOM", "NO WAY AROUND", "RE-PLACED", "CARRIED ON", "LONGEST GAP"});
+  for (const json::value* zone : std::span(zones).first(std::min(zones.size(), kMostShown))) {
+    const auto count = [&](const char* list) { return std::to_string(list_of(*zone, list).size()); };
+    const bool has_gap = !list_of(*zone, "replaced").empty() || !list_of(*zone, "covered").empty();
+    table.add({text_of(*zone, "zone"), count("lost"), count("unavoidable"), count("replaced"), count("covered"),
+               has_gap ? duration_text(number_of(*zone, "gap_us")) : "-"});
+  }
+  table.print("  ");
+  note_the_rest(zones.size(), kMostShown);
+  for (const json::value* zone : zones) {
+    if (const json::array& ids = list_of(*zone, "lacking_protection"); !ids.empty())
+      say("These ask for zone protection, but would not outlive {}: {}", text_of(*zone, "zone"), some_of(ids));
+  }
+  print_line("");
+}
+
 void print_sweep(const json::value& sweep) {
   Failures lacking_room, cramping, cutting_off, reducing, interrupting, at_ends;
   for (const json::value& failure : list_of(sweep, "failures")) {
@@ -97,6 +116,9 @@ void print_sweep(const json::value& sweep) {
   print_failures(interrupting, "These would stop chains until they are re-placed", "replaced");
   print_failures(reducing, "These would leave graphs without a source or a sink", "reduced");
   print_failures(cutting_off, "Unavoidable as the plant is wired: some chains have no way around these", "unavoidable");
+  Failures zones;
+  for (const json::value& failure : list_of(sweep, "zones")) zones.push_back(&failure);
+  print_zones(zones);
   say("{} failed in turn:", counted(client::integer_of(sweep, "parts"), "part"));
   Table table;
   const auto add = [&](std::size_t parts, const char* effect) { table.add({std::to_string(parts), effect}); };
@@ -134,14 +156,18 @@ int sweep(const Arguments& arguments) {
   const auto loses_some = [](const json::value& failure) {
     return !list_of(failure, "lost").empty() || !list_of(failure, "cramped").empty();
   };
-  return std::ranges::any_of(list_of(sweep, "failures"), loses_some) || leaves_some_out(sweep) ? kFaultOrChanges : kOk;
+  // Few plants are built to lose a zone, so that counts only for the chains that ask for it.
+  const auto breaks_protection = [](const json::value& zone) { return !list_of(zone, "lacking_protection").empty(); };
+  const bool loses = std::ranges::any_of(list_of(sweep, "failures"), loses_some) ||
+                     std::ranges::any_of(list_of(sweep, "zones"), breaks_protection);
+  return loses || leaves_some_out(sweep) ? kFaultOrChanges : kOk;
 }
 
 const Registration kWhatIf({
     "Plant",
     "what-if",
     "Say what would become of the chains if nodes or links failed now; exit 1 if any would be lost",
-    naming_parts({{"--all", "Fail each node and link in turn; exit 1 only for losses that room would avoid",
+    naming_parts({{"--all", "Fail each node, link and zone in turn; exit 1 only for losses that room would avoid",
                    Option::flag},
                   other_plant_option()}),
     [](const Arguments& arguments) { return arguments.has("--all") ? sweep(arguments) : forecast(arguments, false); },

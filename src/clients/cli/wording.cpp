@@ -92,6 +92,9 @@ std::string ways_to_end(const boost::json::value& change) {
 }
 
 std::string part_name(const boost::json::value& object) {
+  // A node may name the zone that it lies in.
+  if (field_of(object, "zone").is_string() && field_of(object, "node").is_null() && field_of(object, "link").is_null())
+    return "zone " + text_of(object, "zone");
   return field_of(object, "link").is_string() ? "link " + text_of(object, "link") : "node " + text_of(object, "node");
 }
 

@@ -166,6 +166,7 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "best_survival_us",
                               "node",
                               "link",
+                              "zone",
                               "field",
                               "chains",
                               "make_room_helps",

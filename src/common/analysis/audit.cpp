@@ -14,6 +14,7 @@
 #include "model/programs.h"
 #include "model/protection.h"
 #include "model/queues.h"
+#include "model/zones.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -46,7 +47,7 @@ bool check_grant(const Plant& plant, const Holding& holding, Audit& audit) {
 }
 
 const char* fallback_fault(const Plant& plant, const Chain& chain, const Grant& fallback) {
-  if (std::ranges::any_of(fallback.covers, [&](PartIndex part) { return uses(plant, fallback, part); }))
+  if (std::ranges::any_of(covered_now(plant, fallback), [&](PartIndex part) { return uses(plant, fallback, part); }))
     return "a fallback uses a part that it is to cover";
   const auto has_its_phase = [&](const Holding& holding) {
     return !holding.grant->is_fallback() && holding.grant->release_us == fallback.release_us;
@@ -61,8 +62,7 @@ void check_protection(const Plant& plant, const Chain& chain, Audit& audit) {
   ++(parts.empty() ? audit.protected_chains : audit.lacking_protection);
   if (parts.empty() || chain.protection_missing) return;
   audit.faults.push_back(fmt::format("{}: would not survive the loss of {} {}, and its status does not say so",
-                                     chain.id(), is_link_part(parts.front()) ? "link" : "node",
-                                     plant.part_id(parts.front())));
+                                     chain.id(), kind_of_part(parts.front()), plant.part_id(parts.front())));
 }
 
 void check_standby(const Chain& chain, Audit& audit) {

@@ -53,7 +53,7 @@ Fault protection_fault(const Plant& plant, const Spec& spec, std::span<const Gra
   const Exposure exposure = exposure_of(plant, spec, kept);
   if (exposure.missing.empty()) return std::nullopt;
   const PartIndex part = exposure.missing.front();
-  return fmt::format("it would not survive the loss of {}{}", plant.part_id(part),
+  return fmt::format("it would not survive the loss of {}{}{}", is_zone_part(part) ? "zone " : "", plant.part_id(part),
                      std::ranges::binary_search(exposure.exposed, part) ? "" : " within its survival_us");
 }
 

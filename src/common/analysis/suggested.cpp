@@ -14,9 +14,9 @@ namespace {
 
 bool goes_with(const Plant& plant, const Spec& spec, const Grant& grant, const Grant& first) {
   if (grant.release_us != first.release_us || !std::ranges::includes(first.without, grant.without)) return false;
-  // The ledger keeps no second copy for `edge` protection, so one must not count as that.
+  // The ledger keeps no second copy for `edge` or `zone` protection, so one must not count as that.
   if (!grant.is_fallback())
-    return spec.standby ? has_own_edge_nodes(grant, first) : spec.protection != Protection::edge;
+    return spec.standby ? has_own_edge_nodes(grant, first) : spec.protection == Protection::none || has_twin(spec);
   const auto is_bypassed = [&](PartIndex part) { return uses(plant, first, part) && !uses(plant, grant, part); };
   return spec.protection != Protection::none && common_hops(first, grant) >= grant.kept_at &&
          std::ranges::is_sorted(grant.covers) && std::ranges::adjacent_find(grant.covers) == grant.covers.end() &&

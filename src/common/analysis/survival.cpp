@@ -10,14 +10,15 @@
 #include "model/protection.h"
 #include "model/state.h"
 #include "model/trees.h"
+#include "model/zones.h"
 
 namespace hollowmere::analysis {
 namespace {
 
 using Nodes = absl::flat_hash_set<NodeIndex>;
 
-bool avoids(const Plant::Port& port, PartIndex part) {
-  return link_part(port.link) != part && node_part(port.to) != part;
+bool avoids(const Plant& plant, const Plant::Port& port, PartIndex part) {
+  return link_part(port.link) != part && !plant.goes_with(port.to, part);
 }
 
 // Only switches forward, and a passive one only along the trees on which a frame can get there.
@@ -37,7 +38,7 @@ Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) 
     }
     for (const Plant::Port& port : plant.ports(node)) {
       const TreeSet trees = plant.is_paced(port.out) ? here & plant.trees().of(port.link) : here;
-      if (!avoids(port, without) || trees.none()) continue;
+      if (!avoids(plant, port, without) || trees.none()) continue;
       if (plant.is_passive(port.to)) {
         Arrivals& known = at_passive[port.to];
         if ((trees & ~known.trees).any() && !std::exchange(known.is_queued, true)) queue.push_back(port.to);
@@ -53,10 +54,10 @@ Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) 
 }  // namespace
 
 bool has_way_around(const Plant& plant, const Spec& spec, PartIndex part, std::span<const Stretch> stretches) {
-  if (is_on_a_stretch(plant, stretches, part)) return false;
+  if (is_on_a_stretch(plant, stretches, part) || (is_zone_part(part) && holds_an_end(plant, spec, part))) return false;
   for (const NodeIndex end : ends_of(spec)) {
     if (plant.is_hosted(end) && std::ranges::count(stretches, end, &Stretch::device) == 0) return false;
-    const auto is_open = [&](const Plant::Port& port) { return avoids(port, part); };
+    const auto is_open = [&](const Plant::Port& port) { return avoids(plant, port, part); };
     if (part == node_part(end) || std::ranges::none_of(plant.ports(end), is_open)) return false;
   }
   // Where each message can be made, or be brought to.

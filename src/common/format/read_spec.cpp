@@ -285,12 +285,12 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
   read.optional("readmit", Written::readmit, [&](const Field& field) { spec.readmit = field.boolean(); });
   read.optional("params", [&](const Field& field) { spec.params = read_params(field); });
   const bool knows_protection = read.optional("protection", Written::protection, [&](const Field& field) {
-    spec.protection = static_cast<Protection>(field.one_of({"none", "edge", "full"}));
+    spec.protection = static_cast<Protection>(field.one_of({"none", "edge", "full", "zone"}));
   });
   read.optional("survival_us", [&](const Field& field) {
     spec.survival_us = field.integer<std::int32_t>(0, kMaxTimeUs);
     if (knows_protection && spec.protection == Protection::none)
-      field.fail(R"(needs a protection of "edge" or "full", which says what is to be survived)");
+      field.fail(R"(needs a protection of "edge", "full" or "zone", which says what is to be survived)");
   });
   if (is_graph && mistakes.empty()) mistakes.attempt([&] { connect_graph(read.fields(), plant, spec); });
   if (mistakes.empty()) mistakes.attempt([&] { check_states(read.fields(), plant, spec); });

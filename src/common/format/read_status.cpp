@@ -57,6 +57,12 @@ std::vector<PartIndex> read_parts(const Field& field, const Plant& plant) {
   if (const auto links = lists.find("links")) {
     for (const Field link : links->items()) parts.push_back(link_part(read_link(link, plant)));
   }
+  // A change of the plant may have renamed a zone since. Then nothing is covered by that name.
+  if (const auto zones = lists.find("zones")) {
+    for (const Field zone : zones->items()) {
+      if (const PartIndex part = zone_part(zone.text()); plant.has_part(part)) parts.push_back(part);
+    }
+  }
   sort_and_drop_repeats(parts);
   return parts;
 }

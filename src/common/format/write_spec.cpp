@@ -104,7 +104,7 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
   if (spec.priority != Spec().priority || written.has(Written::priority)) put(out, R"(,"priority":)", +spec.priority);
   if (spec.standby || written.has(Written::standby)) put(out, R"(,"standby":)", spec.standby);
   if (spec.protection != Protection::none || written.has(Written::protection)) {
-    static constexpr std::array<std::string_view, 3> kLevels{"none", "edge", "full"};
+    static constexpr std::array<std::string_view, 4> kLevels{"none", "edge", "full", "zone"};
     put(out, R"(,"protection":)", kLevels.at(static_cast<std::size_t>(spec.protection)));
   }
   if (spec.survival_us) put(out, R"(,"survival_us":)", *spec.survival_us);

@@ -9,6 +9,7 @@
 #include "model/segment.h"
 #include "model/waits.h"
 #include "model/ways.h"
+#include "model/zones.h"
 
 namespace hollowmere::format {
 namespace {
@@ -63,6 +64,12 @@ void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
              [&](const Hop& hop) { write_hop(out, grant, hop, plant); });
 }
 
+// As one field, which is named after the kind of part.
+void put_part(std::string& out, PartIndex part, const Plant& plant) {
+  write_string(out, kind_of_part(part));
+  put(out, ":", plant.part_id(part));
+}
+
 void put_parts(std::string& out, std::string_view key, const std::vector<PartIndex>& parts, const Plant& plant) {
   write_parts(out += key, parts, plant);
 }
@@ -81,7 +88,7 @@ void close_grant(std::string& out, const Chain& chain, const Holding& holding, b
   put(out, R"(,"id":)", holding.id);
   put(out, R"(,"phase":)", name_of(holding.phase));
   if (holding.grant->is_fallback()) {
-    put_parts(out, R"(,"covers":)", holding.grant->covers, plant);
+    put_parts(out, R"(,"covers":)", covered_now(plant, *holding.grant), plant);
     put(out, R"(,"grant":)", holding.twin);
     put(out, R"(,"kept_at":)", listed_index(holding.grant->hops, holding.grant->kept_at));
   }
@@ -144,7 +151,7 @@ void put_details(std::string& out, const Refusal& refusal, const Plant& plant) {
   }
   if (refusal.best_deadline_us) put(out, R"(,"best_deadline_us":)", *refusal.best_deadline_us);
   if (refusal.best_survival_us) put(out, R"(,"best_survival_us":)", *refusal.best_survival_us);
-  if (refusal.part) put(out, is_link_part(*refusal.part) ? R"(,"link":)" : R"(,"node":)", plant.part_id(*refusal.part));
+  if (refusal.part) put_part(out += ',', *refusal.part, plant);
   if (!refusal.field.empty()) put(out, R"(,"field":)", refusal.field);
   if (!refusal.chains.empty()) put(out, R"(,"chains":)", refusal.chains);
   if (refusal.make_room_helps) out += R"(,"make_room_helps":true)";
@@ -154,11 +161,15 @@ void put_details(std::string& out, const Refusal& refusal, const Plant& plant) {
 }  // namespace
 
 void write_parts(std::string& out, const std::vector<PartIndex>& parts, const Plant& plant) {
+  const auto write_id = [&](PartIndex part) { write_string(out, plant.part_id(part)); };
   for (const bool links : {false, true}) {
-    out += links ? R"(,"links":)" : R"({"nodes":)";
-    write_list(out, parts | std::views::filter([&](PartIndex part) { return is_link_part(part) == links; }),
-               [&](PartIndex part) { write_string(out, plant.part_id(part)); });
+    const auto is_listed = [&](PartIndex part) { return !is_zone_part(part) && is_link_part(part) == links; };
+    write_list(out += links ? R"(,"links":)" : R"({"nodes":)", parts | std::views::filter(is_listed), write_id);
   }
+  std::vector<PartIndex> zones;
+  std::ranges::copy_if(parts, std::back_inserter(zones), is_zone_part);
+  std::ranges::sort(zones, {}, [&](PartIndex zone) -> const std::string& { return plant.part_id(zone); });
+  if (!zones.empty()) write_list(out += R"(,"zones":)", zones, write_id);
   out += '}';
 }
 
@@ -179,7 +190,7 @@ void write_next(std::string& out, const Chain& chain, const Plant& plant) {
   put(out, R"(,"at_us":)", next.at.plant_us);
   put(out, R"(,"ready":)", is_ready_to_switch(chain));
   if (const auto& part = chain.hindrance) {
-    put(out, is_link_part(*part) ? R"(,"hindrance":{"link":)" : R"(,"hindrance":{"node":)", plant.part_id(*part));
+    put_part(out += R"(,"hindrance":{)", *part, plant);
     out += '}';
   }
   if (next.spec) write_spec(out += R"(,"spec":)", **next.spec, plant);

@@ -26,7 +26,10 @@ std::vector<NodeIndex> devices_off_their_hosts(const Plant& plant, const Chain& 
 void expose_hosts(const Plant& plant, Version& chain) {
   std::vector<PartIndex> hosts;
   for (const PartIndex part : chain.exposed) {
-    if (!is_link_part(part)) hosts.push_back(node_part(plant.home(index_of_part(part))));
+    if (is_link_part(part) || is_zone_part(part)) continue;
+    const NodeIndex host = plant.home(index_of_part(part));
+    hosts.push_back(node_part(host));
+    if (plant.zone_part_of(host) != kNoZone) hosts.push_back(plant.zone_part_of(host));
   }
   std::ranges::copy(hosts, std::back_inserter(chain.exposed));
   sort_and_drop_repeats(chain.exposed);

@@ -1,6 +1,7 @@
 #include "model/protection.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -11,16 +12,12 @@
 #include "model/segment.h"
 #include "model/timers.h"
 #include "model/walk.h"
+#include "model/zones.h"
 
 namespace hollowmere {
 namespace {
 
 bool contains(const std::vector<PartIndex>& parts, PartIndex part) { return std::ranges::binary_search(parts, part); }
-
-bool touches(const Plant& plant, const Hop& hop, PartIndex part) {
-  return part_of(hop.resource) == part || node_part(plant.from(hop.resource)) == part ||
-         node_part(plant.to(hop.resource)) == part;
-}
 
 // The time that a keep-alive or a notice takes back across a hop. A sender hears only that a segment is silent as a
 // whole, so its first hop has the time of all its links. The queues on the way there say nothing of those on the way
@@ -68,7 +65,7 @@ bool has_hop_before(const Grant& grant, std::size_t end, const Hop& hop, Message
 absl::InlinedVector<bool, 32> hops_that_hear(const Plant& plant, const Walk& hops, PartIndex part) {
   absl::InlinedVector<bool, 32> hears(hops.size());
   for (const WalkedHop& hop : std::views::reverse(hops)) {
-    hears[hop.index] |= part_of(hop.resource) == part || node_part(plant.to(hop.resource)) == part;
+    hears[hop.index] |= part_of(hop.resource) == part || plant.goes_with(plant.to(hop.resource), part);
     for (const HopIndex before : hop.after()) hears[before] |= hears[hop.index];
   }
   return hears;
@@ -104,7 +101,7 @@ bool takes_over(const Plant& plant, const Grant& twin, const Grant& fallback, Pa
   }
   absl::InlinedVector<bool, 32> is_hit;
   return std::ranges::all_of(twins, [&](const WalkedHop& hop) {
-    is_hit.push_back(touches(plant, *hop.hop, part) ||
+    is_hit.push_back(is_lost_with(plant, hop.resource, part) ||
                      std::ranges::any_of(hop.after(), [&](HopIndex before) { return is_hit[before]; }));
     const NodeIndex end = plant.to(hop.resource);
     return !is_hit.back() || plant.nodes()[end].kind != NodeKind::device ||
@@ -114,8 +111,16 @@ bool takes_over(const Plant& plant, const Grant& twin, const Grant& fallback, Pa
   });
 }
 
+// A change of the plant may have put other nodes into the zone since the fallback was planned.
+bool still_covers_zone(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex zone) {
+  return !uses(plant, fallback, zone) && !any_part(plant, twin, [&](PartIndex part) {
+    return !is_link_part(part) && plant.goes_with(index_of_part(part), zone) && !contains(fallback.covers, part);
+  });
+}
+
 bool covers(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
   return contains(fallback.covers, part) && common_hops(twin, fallback) >= fallback.kept_at &&
+         (!is_zone_part(part) || still_covers_zone(plant, twin, fallback, part)) &&
          takes_over(plant, twin, fallback, part);
 }
 
@@ -129,8 +134,15 @@ std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant) {
   return parts;
 }
 
+std::vector<PartIndex> parts_and_zones_on(const Plant& plant, const Grant& grant) {
+  std::vector<PartIndex> parts = parts_on(plant, grant);
+  std::ranges::copy(zones_on(plant, grant), std::back_inserter(parts));
+  return parts;
+}
+
 bool is_named_by(Protection protection, const Plant& plant, PartIndex part) {
-  if (protection != Protection::edge) return protection == Protection::full;
+  if (is_zone_part(part)) return protection == Protection::zone;
+  if (protection == Protection::none || protection == Protection::full) return protection == Protection::full;
   return !is_link_part(part) && plant.nodes()[index_of_part(part)].kind == NodeKind::edge;
 }
 
@@ -160,7 +172,7 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
     return fallback.wiring.empty() ? hop.index < fallback.kept_at
                                    : has_hop_before(fallback, fallback.kept_at, *hop.hop, hop.message);
   };
-  const bool has_agent = !is_link_part(part) && !plant.is_passive(index_of_part(part));
+  const bool has_agent = !is_link_part(part) && !is_zone_part(part) && !plant.is_passive(index_of_part(part));
   struct Passing {
     Micros left_us = 0;    // when a frame has left the hop's agent
     Micros notice_us = 0;  // that a notice takes from the hop's end back to the keeping node
@@ -180,8 +192,8 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
     const Micros delay_us = delay_back_on(plant, twin, hop);
     if (hop.hop->is_paced()) here.left_us += travel_us(plant, *hop.hop);
     // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive,
-    // from which the time to notice is counted.
-    if (touches(plant, *hop.hop, part)) {
+    // from which the time to notice is counted. In a zone, those two may be different nodes'.
+    if (is_lost_with(plant, hop.resource, part)) {
       cleared = std::max(cleared.value_or(0), here.left_us + (has_agent ? 0 : tick_us));
       if (!std::exchange(here.is_hit, true)) notice_us = std::max(notice_us, here.notice_us + delay_us);
     }
@@ -213,7 +225,8 @@ Micros gap_us(const Plant& plant, const Grant& twin, const Grant& fallback, Part
 }
 
 bool stands_in(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
-  return fallback.wiring.empty() || !uses(plant, twin, part) || covers(plant, twin, fallback, part);
+  return (fallback.wiring.empty() && !is_zone_part(part)) || !uses(plant, twin, part) ||
+         covers(plant, twin, fallback, part);
 }
 
 Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant* const> grants) {
@@ -233,7 +246,10 @@ Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant
     }
     return least;
   };
-  for (const PartIndex part : parts_on(plant, **first)) {
+  const auto is_unavoidable = [&](PartIndex part) {
+    return contains((*first)->unavoidable, part) || (is_zone_part(part) && holds_an_end(plant, spec, part));
+  };
+  for (const PartIndex part : parts_and_zones_on(plant, **first)) {
     const std::optional<Micros> gap = least_gap(part);
     if (gap) {
       exposure.gap_us = std::max(exposure.gap_us, *gap);
@@ -242,7 +258,7 @@ Exposure exposure_of(const Plant& plant, const Spec& spec, std::span<const Grant
     }
     const bool survives = gap && *gap <= spec.survival_us.value_or(INT32_MAX);
     // The link to an edge node starts that node's fallback, a little later. The survival time bounds that gap too.
-    if (!survives && (gap || is_named_by(spec.protection, plant, part)) && !contains((*first)->unavoidable, part))
+    if (!survives && (gap || is_named_by(spec.protection, plant, part)) && !is_unavoidable(part))
       exposure.missing.push_back(part);
   }
   return exposure;

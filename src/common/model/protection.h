@@ -17,8 +17,15 @@ inline bool has_twin(const Spec& spec) { return spec.standby || spec.protection 
 
 // Every node and link of the path, ascending.
 std::vector<PartIndex> parts_on(const Plant& plant, const Grant& grant);
+// The same, and then the zones of those nodes.
+std::vector<PartIndex> parts_and_zones_on(const Plant& plant, const Grant& grant);
 
-// Whether the level of protection names parts of this kind.
+// Whether one level of protection names all that the other does. Neither of `full` and `zone` includes the other.
+inline bool includes(Protection level, Protection other) {
+  return level == other || other == Protection::none || (other == Protection::edge && level != Protection::none);
+}
+
+// Whether the level of protection names parts of this kind. Here and below, a part may be a zone.
 bool is_named_by(Protection protection, const Plant& plant, PartIndex part);
 
 // Whether the twin has this hop of a graph too, slot for slot.

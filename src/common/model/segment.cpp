@@ -7,6 +7,7 @@
 #include "model/paced_bytes.h"
 #include "model/passive.h"
 #include "model/walk.h"
+#include "model/zones.h"
 
 namespace hollowmere {
 
@@ -118,9 +119,7 @@ NodeIndex host_of(std::span<const Stretch> stretches, NodeIndex device, bool fro
 }
 
 bool is_on_a_stretch(const Plant& plant, std::span<const Stretch> stretches, PartIndex part) {
-  const auto touches = [&](ResourceIndex link) {
-    return part == part_of(link) || part == node_part(plant.from(link)) || part == node_part(plant.to(link));
-  };
+  const auto touches = [&](ResourceIndex link) { return is_lost_with(plant, link, part); };
   return std::ranges::any_of(stretches, [&](const Stretch& one) { return std::ranges::any_of(one.links, touches); });
 }
 

@@ -83,9 +83,9 @@ Flow::Leg Flow::leg_of(const Grant& grant, const WalkedHop& hop) const {
   Leg leg{.hop = hop.hop, .clock_ahead_us = clock_ahead_us(at), .message = hop.message};
   leg.after.assign(hop.after().begin(), hop.after().end());
   // A device stops with the agent in which it lives.
-  const std::array touched{node_part(at), part_of(hop.resource), node_part(to), node_part(plant_.home(at)),
-                           node_part(plant_.home(to))};
-  leg.fails = settings_.failure && std::ranges::count(touched, settings_.failure->part) > 0;
+  const auto is_lost = [&](NodeIndex one) { return plant_.goes_with(one, settings_.failure->part); };
+  leg.fails = settings_.failure && (part_of(hop.resource) == settings_.failure->part ||
+                                    std::ranges::any_of(std::array{at, to, plant_.home(at), plant_.home(to)}, is_lost));
   if (hop.is_job()) {
     const Stage& stage = spec_.stages[hop.stage()];
     leg.work = job_slots(stage, node, slot_us, hop.hop->seats);

@@ -60,7 +60,7 @@ std::optional<Deferral> Deferrals::of(const Request& request, Micros arrived) co
   if (put == nullptr || context_.now() >= until) return std::nullopt;
   const Refusal& refusal = **put->refusal;
   if (refusal.reason == Reason::impossible) return std::nullopt;
-  if (refusal.reason == Reason::path_unhealthy && refusal.part)
+  if (refusal.reason == Reason::path_unhealthy && refusal.part && !is_zone_part(*refusal.part))
     return is_in_doubt(*refusal.part) ? std::optional(Deferral{until, refusal.part}) : std::nullopt;
   if (const ChainPtr chain = context_.ledger().find(put->spec->id); chain && request.fits_once_drained) {
     for (const Holding& holding : chain->grants) {

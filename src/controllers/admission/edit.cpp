@@ -28,8 +28,8 @@ bool may_use_same_nodes(const Spec& before, const Spec& spec) {
 
 // What a chain has to survive follows from its level of protection, and from the nodes that its stages may use.
 bool has_same_ways(const Spec& before, const Spec& spec) {
-  return spec.protection == Protection::none ||
-         (spec.protection <= before.protection && spec.standby == before.standby && may_use_same_nodes(before, spec));
+  return spec.protection == Protection::none || (includes(before.protection, spec.protection) &&
+                                                 spec.standby == before.standby && may_use_same_nodes(before, spec));
 }
 
 // The first grant may be in its standby's way, and only a move plans the two together.
@@ -53,7 +53,7 @@ bool asks_no_more(const Spec& before, const Spec& spec) {
                             &Source::bytes) &&
          std::ranges::equal(sinks_of(before), sinks_of(spec), std::less_equal(), &Sink::deadline_us,
                             &Sink::deadline_us) &&
-         spec.max_miss >= before.max_miss && spec.protection <= before.protection &&
+         spec.max_miss >= before.max_miss && includes(before.protection, spec.protection) &&
          (before.standby || !spec.standby) &&
          spec.survival_us.value_or(INT32_MAX) >= before.survival_us.value_or(INT32_MAX);
 }

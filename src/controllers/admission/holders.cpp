@@ -104,7 +104,8 @@ double rate_on(const Chain& chain, ResourceIndex resource) {
 std::optional<ResourceIndex> resource_at_fault(const Refusal& refusal) {
   if (refusal.shortage) return refusal.shortage->resource;
   // Memory was short.
-  if (refusal.part && !is_link_part(*refusal.part)) return node_resource(index_of_part(*refusal.part));
+  if (refusal.part && !is_link_part(*refusal.part) && !is_zone_part(*refusal.part))
+    return node_resource(index_of_part(*refusal.part));
   return std::nullopt;
 }
 

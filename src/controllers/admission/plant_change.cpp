@@ -110,7 +110,10 @@ class SteadyLoads {
 std::optional<std::string> slowdown_of(const Plant& present, const Plant& next, const Spec& spec,
                                        std::span<const Grant* const> grants) {
   if (!spec.survival_us || spec.protection == Protection::none) return std::nullopt;
-  const Exposure then = exposure_of(next, spec, grants);
+  Exposure then = exposure_of(next, spec, grants);
+  // A zone that the change puts on its path is no slower to notice. The chain gets a way around it afterwards.
+  std::erase_if(then.missing,
+                [&](PartIndex part) { return is_zone_part(part) && std::ranges::count(then.exposed, part) > 0; });
   if (std::ranges::includes(exposure_of(present, spec, grants).missing, then.missing)) return std::nullopt;
   return fmt::format("a failure would leave a gap of {} us, and its survival_us is {}", then.gap_us, *spec.survival_us);
 }

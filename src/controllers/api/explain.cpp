@@ -22,6 +22,7 @@
 #include "model/state.h"
 #include "model/walk.h"
 #include "model/ways.h"
+#include "model/zones.h"
 
 namespace hollowmere::api {
 namespace {
@@ -159,7 +160,7 @@ void add_fallback(Object& out, const Surroundings& around, const Chain& chain, c
   const Plant& plant = around.plant;
   const Grant& fallback = *holding.grant;
   add_grant(out, around, chain, holding);
-  format::write_parts(out.key("covers"), fallback.covers, plant);
+  format::write_parts(out.key("covers"), covered_now(plant, fallback), plant);
   out.add("kept_on", plant.nodes()[plant.from(fallback.hops.at(fallback.kept_at).resource)].id);
   const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
   if (twin == chain.grants.end()) return;

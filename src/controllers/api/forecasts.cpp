@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <future>
 
 #include "admission/capacity.h"
@@ -14,6 +15,7 @@
 #include "api/routes.h"
 #include "base/machine.h"
 #include "format/read.h"
+#include "model/zones.h"
 #include "repair/sweep.h"
 
 namespace hollowmere::api {
@@ -78,7 +80,7 @@ void work_in_parallel(repair::Sweep& sweep, const ledger::Tables& tables) {
 }
 
 void add_failure(Object& out, const Plant& plant, const repair::SingleFailure& failure) {
-  out.add(is_link_part(failure.part) ? "link" : "node", plant.part_id(failure.part));
+  out.add(kind_of_part(failure.part), plant.part_id(failure.part));
   out.add("at_an_end", failure.at_an_end).add("gap_us", failure.gap_us);
   add_ids(out, "covered", failure.covered);
   add_ids(out, "replaced", failure.replaced);
@@ -86,6 +88,11 @@ void add_failure(Object& out, const Plant& plant, const repair::SingleFailure& f
   add_ids(out, "cramped", failure.cramped);
   add_ids(out, "lost", failure.lost);
   add_ids(out, "unavoidable", failure.unavoidable);
+  if (!is_zone_part(failure.part)) return;
+  std::vector<ChainPtr> unprotected = failure.lost;
+  unprotected.insert(unprotected.end(), failure.cramped.begin(), failure.cramped.end());
+  std::erase_if(unprotected, [](const ChainPtr& chain) { return chain->spec->protection != Protection::zone; });
+  add_ids(out, "lacking_protection", unprotected);
 }
 
 std::size_t count_parts(const Plant& plant) {
@@ -127,13 +134,16 @@ void post_sweep(Call& call) {
     const ledger::Tables& tables = subject.tables(*call.progress);
     repair::Sweep sweep(tables, *call.progress);
     work_in_parallel(sweep, tables);
-    const std::vector<repair::SingleFailure> failures = std::move(sweep).finish();
+    std::vector<repair::SingleFailure> failures = std::move(sweep).finish();
+    const auto zones = std::ranges::stable_partition(failures, std::not_fn(is_zone_part), &repair::SingleFailure::part);
     call.answer(json([&](Object& out) {
       subject.describe(out);
       out.add("parts", count_parts(subject.plant()));
-      out.objects("failures", failures, [&](Object& entry, const repair::SingleFailure& failure) {
+      const auto add = [&](Object& entry, const repair::SingleFailure& failure) {
         add_failure(entry, subject.plant(), failure);
-      });
+      };
+      out.objects("failures", std::span(failures.begin(), zones.begin()), add);
+      out.objects("zones", zones, add);
     }));
   });
 }

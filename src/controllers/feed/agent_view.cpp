@@ -7,6 +7,7 @@
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/state.h"
+#include "model/zones.h"
 #include "protocol/places.h"
 
 namespace hollowmere::feed {
@@ -165,6 +166,9 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
       .ids = ids_for(plant, grant),
       .protects = version.state == State::running && holding.generation == version.generation && is_protected,
       .ways = ways_of(plant, grant)};
+  if (const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
+      grant.is_fallback() && twin != chain.grants.end())
+    install.holding.twins_zones = zones_on(plant, *twin->grant);
   update_for(plant, chain, holding).apply_to(install.holding);
   return install;
 }

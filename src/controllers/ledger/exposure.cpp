@@ -68,7 +68,7 @@ void add_exposure(const Tables& tables, const Version& owner, const Roster& rost
   if (!roster.works() || grants[0].fallback != nullptr) {
     // Whatever carries it now has nothing behind it.
     version.protection_missing = true;
-    if (roster.works()) expose(parts_on(*tables.plant, *grants[0].fallback->grant));
+    if (roster.works()) expose(parts_and_zones_on(*tables.plant, *grants[0].fallback->grant));
     return;
   }
   const auto counts = [&](const Ranked& ranked) {

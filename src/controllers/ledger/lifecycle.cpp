@@ -162,6 +162,8 @@ bool is_replaced(const Tables& tables, const Version& version, const Ranked& fal
            (!minds_time || std::ranges::count(exposure_of(tables, version, {&*twin, &one}).missing, part) == 0);
   };
   const auto is_covered = [&](PartIndex part) {
+    // A change of the plant may have taken the grant's nodes out of a zone.
+    if (is_zone_part(part) && twin != version.grants.end() && !uses(*tables.plant, *twin->grant, part)) return true;
     return std::ranges::any_of(version.grants, [&](const Holding& other) {
       return other.id > fallback.holding->id && other.twin == fallback.holding->twin && other.phase == Phase::active &&
              std::ranges::binary_search(other.grant->covers, part) &&

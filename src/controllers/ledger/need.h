@@ -57,6 +57,9 @@ struct Need {
 
 // A fallback's claim to the reserve. The greater gets it.
 struct Standing {
+  // It was kept for the loss of a zone, and more than one node there is silent. Then the reserve holds all the
+  // fallbacks for that zone, but not those for each of its nodes.
+  bool is_for_lost_zone = false;
   bool has_reserve = false;  // it was kept for this failure
   bool is_needed = true;     // frames depend on it
   int priority = 0;

@@ -9,6 +9,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/roster.h"
 #include "model/timers.h"
+#include "model/zones.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -31,6 +32,13 @@ bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallb
   };
   return trigger == Trigger::silent_end ||
          (trigger == Trigger::link && !any_part(*tables.plant, *twin.grant, is_silent_node));
+}
+
+bool is_for_lost_zone(const Tables& tables, const Holding& fallback) {
+  const auto is_lost = [&](NodeIndex node) { return is_silent(tables.health[node_part(node)].condition); };
+  return std::ranges::any_of(zones_among(fallback.grant->covers), [&](PartIndex zone) {
+    return std::ranges::count_if(tables.plant->nodes_in(zone), is_lost) > 1;
+  });
 }
 
 const Version& version_with(const Chain& chain, const Holding& holding) {
@@ -83,7 +91,8 @@ std::vector<Rival> rivals_on(const Ledger& ledger, const Occupancy& occupancy, c
       const Holding& twin = *std::ranges::find(other->grants, holding.twin, &Holding::id);
       if (rank(tables, *other, twin).fallback != &holding) continue;
       rivals.back().twin = &twin;
-      rivals.back().claim = {has_reserve(tables, twin, holding), depends_on(tables, *other, twin), priority_of(*other)};
+      rivals.back().claim = {is_for_lost_zone(tables, holding), has_reserve(tables, twin, holding),
+                             depends_on(tables, *other, twin), priority_of(*other)};
     }
   }
   return rivals;
@@ -105,7 +114,8 @@ bool may_leave(const Tables& tables, const Rival& rival, const Ranked& waiting) 
 void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
   // A chain that only leaves a degraded link takes nothing that another's frames depend on.
-  const Standing claim{.has_reserve = has_reserve(tables_, *need.best, *need.fallback),
+  const Standing claim{.is_for_lost_zone = need.kind == Need::carried && is_for_lost_zone(tables_, *need.fallback),
+                       .has_reserve = has_reserve(tables_, *need.best, *need.fallback),
                        .is_needed = need.version->has_frames,
                        .priority = need.kind == Need::carried ? priority_of(*before) : -1};
   const bool booked = book_from_reserve(claim, grant);

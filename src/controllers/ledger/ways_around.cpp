@@ -7,11 +7,13 @@
 #include "analysis/survival.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/zones.h"
 
 namespace hollowmere::ledger {
 
 bool Ways::exist(const Spec& spec, PartIndex part) {
   if (!is_line(spec)) return analysis::has_way_around(plant_, spec, part);
+  if (is_zone_part(part) && holds_an_end(plant_, spec, part)) return false;
   Key key{part, {}, {}};
   for (const NodeIndex end : {spec.source, spec.sink}) {
     const auto ports = plant_.ports(end);

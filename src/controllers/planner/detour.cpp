@@ -230,7 +230,7 @@ std::optional<Grant> Detours::searched(const Spec& pinned, std::span<const PartI
   Spec sooner = sooner_by(pinned, Micros{late} * longest_period_us(spec_));
   sooner.release_us = twin_.release_us;
   SearchFilter filter{.gives_up_early = !adds_compute, .twin = &twin_, .takes_pacers = takes_pacers(spec_)};
-  if (const auto node = std::ranges::find_if_not(covers, is_link_part); node != covers.end())
+  if (const auto node = std::ranges::find_if_not(covers, is_link_part); node != covers.end() && !is_zone_part(*node))
     filter.away_from_zone = plant_.zone_of(index_of_part(*node));
   const GrantPtr found = is_line(spec_)
                              ? find_line(sooner, filter, covers, late, adds_compute)

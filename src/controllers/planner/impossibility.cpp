@@ -1,6 +1,7 @@
 #include "planner/impossibility.h"
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "analysis/proof.h"
@@ -9,6 +10,7 @@
 #include "model/remnant.h"
 #include "model/seats.h"
 #include "model/timers.h"
+#include "model/zones.h"
 #include "planner/diagnosis.h"
 #include "planner/own_slots.h"
 
@@ -140,7 +142,7 @@ bool is_impossible(GrantSearch& search, const Spec& spec, std::optional<PartInde
     // A standby without stages can keep off all that has a way around. With stages, it may have to share some of that.
     const bool is_named = is_named_by(spec.protection, plant, part) || (spec.standby && spec.stages.empty());
     if (!is_own && !(is_named && analysis::has_way_around(plant, spec, part))) return false;
-    const Marking banned(search.marks(), {part}, kBanned);
+    const Marking banned(search.marks(), with_zones_as_nodes(plant, std::array{part}), kBanned);
     return has_no_grant(search, plain);
   };
   if (unsurvived && cannot_spare(*unsurvived)) return true;

@@ -5,6 +5,7 @@
 #include <array>
 #include <functional>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "analysis/bounds.h"
@@ -13,6 +14,7 @@
 #include "model/remnant.h"
 #include "model/state.h"
 #include "model/walk.h"
+#include "model/zones.h"
 #include "planner/detour.h"
 #include "planner/own_slots.h"
 #include "planner/standby.h"
@@ -79,9 +81,10 @@ class Protector {
     // A second copy shares its twin's edge nodes, and must not pass for a standby.
     if (is_alone && !spec_.standby && spec_.protection == Protection::full && is_line(spec_)) add_second_copy();
     for (Parts parts = missing(); !parts.empty(); parts = missing()) {
-      // A fallback for an edge node often avoids more, and one for a switch avoids its links.
-      const PartIndex part = std::ranges::min(
-          parts, {}, [&](PartIndex one) { return std::pair(!is_edge(plant_, one), is_link_part(one)); });
+      // A fallback for a zone avoids its nodes, one for an edge node often avoids more, and one for a switch its links.
+      const PartIndex part = std::ranges::min(parts, {}, [&](PartIndex one) {
+        return std::tuple(!is_zone_part(one), !is_edge(plant_, one), !has_a_job_in(one), is_link_part(one));
+      });
       if (!add_fallback(part, parts)) return contested_.value_or(part);
       // Another like it would be no more help.
       if (contains(missing(), part)) return part;
@@ -148,7 +151,35 @@ class Protector {
     return all;
   }
 
+  [[nodiscard]] bool has_a_job_in(PartIndex part) const {
+    return is_zone_part(part) && std::ranges::any_of(jobs_of(twin()), [&](const WalkedHop& job) {
+             return is_lost_with(plant_, job.resource, part);
+           });
+  }
+
+  // What a fallback around these zones covers. Agents start it for the nodes and links, as they start any other.
+  [[nodiscard]] Parts with_parts_in(Parts zones) const {
+    std::ranges::sort(zones);
+    Parts parts = parts_on(plant_, twin());
+    std::erase_if(parts, [&](PartIndex part) {
+      return is_link_part(part) || !contains(zones, plant_.zone_part_of(index_of_part(part)));
+    });
+    parts.insert(parts.end(), zones.begin(), zones.end());
+    return with_links_into(parts);
+  }
+
+  // The first try also avoids the zones that the twin only passes through. That saves fallbacks, and across passive
+  // switches it saves a guess: a sender cannot tell in which zone its segment has failed.
+  bool add_fallback_for_zone(PartIndex zone, const Parts& missing) {
+    Parts zones{zone};
+    std::ranges::copy_if(zones_among(missing), std::back_inserter(zones),
+                         [&](PartIndex other) { return other != zone && !has_a_job_in(other); });
+    return add_fallback_for(zone, with_parts_in(zones)) ||
+           (zones.size() > 1 && add_fallback_for(zone, with_parts_in({zone})));
+  }
+
   bool add_fallback(PartIndex part, const Parts& missing) {
+    if (is_zone_part(part)) return add_fallback_for_zone(part, missing);
     Parts covers;
     if (!is_edge(plant_, part) && is_line(spec_)) {
       search_.allow_effort(spec_);
@@ -190,7 +221,7 @@ class Protector {
   // The reserve that is there comes first, and then more of it. The same slots on a like node are quickest to find, and
   // fill a spare without a hole.
   bool add_fallback_for(PartIndex part, const Parts& covers) {
-    const Marking banned(search_.marks(), covers, kBanned);
+    const Marking banned(search_.marks(), with_zones_as_nodes(plant_, covers), kBanned);
     if (!is_edge(plant_, part)) return add_searched(part, covers, false) || add_searched(part, covers, true);
     if (add_mirrored(part, covers, false)) return true;
     // A way through the reserve that is there has waits in it, which leave no time to start late.
@@ -286,7 +317,7 @@ class Protector {
 };
 
 std::string describe(const Plant& plant, PartIndex part) {
-  return fmt::format("{} {}", is_link_part(part) ? "link" : "node", plant.part_id(part));
+  return fmt::format("{} {}", kind_of_part(part), plant.part_id(part));
 }
 
 Refusal no_other_way(const Plant& plant, PartIndex part) {
@@ -307,6 +338,12 @@ Refusal too_long_a_gap(const Plant& plant, const Exposure& best) {
           .best_survival_us = best.gap_us};
 }
 
+Plan add_protection(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> kept) {
+  Protector protector(search, spec, {kept.begin(), kept.end()}, kept.size());
+  if (const std::optional<PartIndex> unsurvived = protector.run()) return no_other_way(search.plant(), *unsurvived);
+  return protector.added();
+}
+
 Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
   search.allow_effort(spec, spec.standby ? 2 : 1);
   if (spec.standby) return plan_pair(search, spec, filter, detail);
@@ -323,7 +360,7 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, Se
   Parts penalized;
   for (int round = 0; round < kMostFirstGrants; ++round) {
     Plan first = [&] {
-      const Marking marking(search.marks(), penalized, kPenalized);
+      const Marking marking(search.marks(), with_zones_as_nodes(search.plant(), penalized), kPenalized);
       return plan_first(search, sooner, filter, round == 0 ? detail : Detail::none);
     }();
     if (std::holds_alternative<Refusal>(first)) return refusal ? std::move(*refusal) : std::move(first);
@@ -354,9 +391,17 @@ Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& gra
 }
 
 Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> kept) {
-  Protector protector(search, spec, {kept.begin(), kept.end()}, kept.size());
-  if (const std::optional<PartIndex> unsurvived = protector.run()) return no_other_way(search.plant(), *unsurvived);
-  Grants added = protector.added();
+  Plan plan = add_protection(search, spec, kept);
+  if (const Refusal* refusal = std::get_if<Refusal>(&plan)) {
+    if (!is_zone_part(*refusal->part)) return plan;
+    // While one room of two is dark, there is no way around the other. The chain can still outlive its edge nodes.
+    Spec lesser = spec;
+    lesser.protection = Protection::edge;
+    Plan partial = add_protection(search, lesser, kept);
+    const auto* added = std::get_if<Grants>(&partial);
+    return added != nullptr && !added->empty() ? partial : plan;
+  }
+  Grants added = std::get<Grants>(std::move(plan));
   const Exposure exposure = exposure_with(search.plant(), spec, {kept.begin(), kept.end()});
   if (!added.empty() || exposure.missing.empty()) return added;
   return too_long_a_gap(search.plant(), exposure);

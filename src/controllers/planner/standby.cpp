@@ -6,6 +6,7 @@
 #include "analysis/survival.h"
 #include "base/sorted.h"
 #include "model/protection.h"
+#include "model/zones.h"
 #include "planner/graph_search.h"
 #include "planner/own_slots.h"
 
@@ -128,6 +129,28 @@ struct Pairing {
   SearchResult second;
 };
 
+// What a standby keeps off if it can, the most first: the twin's zones as a whole, or else only the edge nodes of those
+// in which the twin computes. A zone that holds an end or a shared part cannot be avoided as a whole.
+std::vector<Parts> zones_to_leave(const Plant& plant, const Spec& spec, const Grant& twin, const Parts& shared) {
+  Parts computing;
+  for (const WalkedHop& job : jobs_of(twin)) computing.push_back(plant.zone_part_of(index_of_resource(job.resource)));
+  sort_and_drop_repeats(computing);
+  const Parts edges = only(with_zones_as_nodes(plant, computing), std::bind_front(is_edge, std::cref(plant)));
+  Parts whole = only(zones_on(plant, twin), [&](PartIndex zone) {
+    const auto lies_there = [&](PartIndex part) {
+      return !is_link_part(part) && plant.goes_with(index_of_part(part), zone);
+    };
+    return !holds_an_end(plant, spec, zone) && std::ranges::none_of(shared, lies_there);
+  });
+  std::vector<Parts> choices;
+  if (!whole.empty()) {
+    whole.insert(whole.end(), edges.begin(), edges.end());
+    choices.push_back(with_zones_as_nodes(plant, whole));
+  }
+  if (!edges.empty()) choices.push_back(edges);
+  return choices;
+}
+
 Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, const Parts& shared,
                     SearchFilter filter) {
   Pairing pairing{.second_spec = spec};
@@ -140,6 +163,16 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
   const Mending alike{.twin = &twin};
   filter.mending = &alike;
   filter.twin = &twin;
+  const std::int64_t effort_left = search.effort().left();
+  for (Parts& parts : zones_to_leave(search.plant(), spec, twin, shared)) {
+    std::erase_if(parts, [&](PartIndex part) { return (search.marks()[part] & kBanned) != 0; });
+    const Marking elsewhere(search.marks(), std::move(parts), kBanned);
+    SearchFilter without_offer = filter;
+    without_offer.wants_offer = false;
+    pairing.second = find_beside_own(search, pairing.second_spec, without_offer);
+    if (pairing.second.grant) return pairing;
+    search.effort().allow(effort_left);
+  }
   pairing.second = find_beside_own(search, pairing.second_spec, filter);
   return pairing;
 }
@@ -190,6 +223,11 @@ std::vector<PartIndex> unavoidable_parts(GrantSearch& search, const Spec& spec, 
   parts = only(std::move(parts), [&](PartIndex part) { return !contains(needless, part); });
   std::ranges::transform(ends_of(spec), std::back_inserter(parts), node_part);
   for (const Stretch& stretch : search.stretches()) parts.push_back(node_part(stretch.host));
+  // The zones of its ends are told from the plant each time, since a change of the plant may rename them.
+  for (const PartIndex zone : spec.protection == Protection::zone ? zones_on(plant, grant) : Parts()) {
+    if (!holds_an_end(plant, spec, zone) && !analysis::has_way_around(plant, spec, zone, search.stretches()))
+      parts.push_back(zone);
+  }
   sort_and_drop_repeats(parts);
   return parts;
 }

@@ -2,6 +2,7 @@
 
 // A standby has its twin's phase. It shares no edge node with it, and no link or switch that the topology lets it
 // avoid. A part that is only full or unhealthy can be avoided, so it is never shared: the standby is refused instead.
+// It also keeps out of its twin's zones, but only where there is room for that.
 
 #include "planner/diagnosis.h"
 

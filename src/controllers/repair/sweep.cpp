@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "model/remnant.h"
+#include "model/zones.h"
 #include "repair/rehearsal.h"
 #include "repair/what_if.h"
 
@@ -102,6 +103,12 @@ Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : table
   }
   // The longest go first, so that the threads end together.
   std::ranges::stable_sort(cases_, std::greater(), [&](const Case& one) { return riders[one.parts.front()]; });
+  std::vector<Case> zones;
+  for (const PartIndex zone : plant.zone_parts()) {
+    if (std::ranges::any_of(plant.nodes_in(zone), [&](NodeIndex node) { return riders[node_part(node)] > 0; }))
+      zones.push_back({{zone}});
+  }
+  cases_.insert(cases_.begin(), zones.begin(), zones.end());
   progress.done = 0;
   progress.total = cases_.size();
 }
@@ -113,7 +120,8 @@ void Sweep::work() {
   job_pool::Progress of_one_failure;
   Rehearsal rehearsal(scratch_copy(tables_, true), of_one_failure, 0);
   for (std::size_t index = next_++; index < cases_.size() && !progress_.abandoned; index = next_++) {
-    cases_[index].result = without_reasons(forecast_failure(rehearsal, {cases_[index].parts.front()}));
+    const std::vector<PartIndex> lost = with_zones_as_nodes(*tables_.plant, std::span(cases_[index].parts).first(1));
+    cases_[index].result = without_reasons(forecast_failure(rehearsal, lost));
     ++progress_.done;
   }
 }

@@ -11,7 +11,7 @@ namespace hollowmere::repair {
 
 // What the failure of one part would do, as `what_if` says it but without the reasons.
 struct SingleFailure {
-  PartIndex part = 0;
+  PartIndex part = 0;      // or a zone
   bool at_an_end = false;  // it is a device, or a device's only link
   std::vector<ChainPtr> covered;
   std::vector<ChainPtr> replaced;
@@ -26,7 +26,7 @@ struct SingleFailure {
 // other controllers may share the host. So they leave half of its cores free, and take about half a GiB at most.
 std::size_t most_sweep_threads(const ledger::Tables& tables, std::size_t cores);
 
-// Fails every node and link by itself.
+// Fails every node, link and zone by itself.
 class Sweep {
  public:
   // Both must outlive this.
