@@ -6,7 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "rig.h"
+#include "fallbacks.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -17,37 +17,6 @@ using namespace protocol;
 constexpr Micros kMs = kMillisecond;
 
 std::uint64_t missed(const Delivery& delivery) { return delivery.cycles() - delivery.on_time; }
-
-Way protected_way(GrantId id, std::string chain, std::int32_t release_us = 0, std::int32_t priority = 5) {
-  return {.id = id,
-          .generation = id,
-          .chain = std::move(chain),
-          .release_us = release_us,
-          .deadline_us = 10 * kPeriod,
-          .priority = priority,
-          .protection = Protection::edge};
-}
-
-// Over the second edge node, in the slots that a grant with that release would have so many periods later.
-Install fallback_for(const Way& way, std::int32_t late, std::int32_t release_us = 0,
-                     PartIndex covers = node_part(kEdge1)) {
-  Install install = Way{.edge = kEdge2, .release_us = release_us, .sink = way.sink}.install(0);
-  const HoldingView twin = way.install(0).holding;
-  Grant grant = *twin.grant;
-  for (std::size_t hop = 1; hop < grant.hops.size(); ++hop) {
-    grant.hops[hop] = install.holding.grant->hops[hop];
-    grant.hops[hop].runs.front().first += late * 80;
-  }
-  grant.hops.back().runs.front().first += 4;  // the twin keeps its own slot there
-  grant.covers = {covers};
-  grant.kept_at = 1;
-  install.holding = {.id = way.id + 100,
-                     .generation = way.generation,
-                     .spec = twin.spec,
-                     .grant = std::make_shared<Grant>(grant),
-                     .twin = way.id};
-  return install;
-}
 
 class Fallbacks : public testing::TestWithParam<bool> {
  protected:

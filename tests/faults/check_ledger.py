@@ -12,7 +12,7 @@ from checker import specs
 from checker.books import Books, limits_of
 from checker.ports import Ports, overloaded_agents
 from checker.proof import Proof
-from checker.statuses import fallbacks, present, spec_of
+from checker.statuses import fallbacks, present, spec_of, zone_part
 from checker.topology import Paths
 
 
@@ -51,13 +51,13 @@ def _protection_faults(paths, cabling, status):
         return
     if any(map(cabling.hosts, status.get("without", []))):
         return  # a graph is judged with all its ends, and the stretch of one that it lacks is not in the ledger
-    vital, hosts = paths.vital(present(status), fallbacks(status)), {}
+    vital, hosts = paths.vital_to(status["spec"], present(status), fallbacks(status)), {}
     for hop in present(status)[0]["hops"]:
         nodes = cabling.stops(hop) if "links" in hop else []
         for role, device, host in (("source", nodes[0], nodes[-1]), ("sink", nodes[-1], nodes[0])) if nodes else ():
             if cabling.hosts(device):
                 hosts[device, role] = host
-                vital -= {*nodes, *hop["links"]}
+                vital -= {*nodes, *hop["links"], *(zone_part(paths.nodes[node].get("zone")) for node in nodes)}
     if lacking := [part for part in sorted(vital) if paths.must_survive(status["spec"], part, hosts)]:
         yield f"is exposed to {lacking}, and does not say protection_missing"
 

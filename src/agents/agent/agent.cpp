@@ -93,6 +93,7 @@ class Agent::Parts final : private dataplane::Listener {
   void on_fault(const Fault& fault) {
     if (fault.kind == Fault::Kind::cut) return session.set_cut(true);
     monitor.watch_inner_links(now_);
+    send_pulses();
     dataplane.inject(fault);
     if (fault.kind != Fault::Kind::restore) return;
     const auto is_own = [&](const std::string& id) {
@@ -150,9 +151,10 @@ class Agent::Parts final : private dataplane::Listener {
   std::vector<Datagram> poll_frames(Micros host_now) {
     std::vector<Datagram> datagrams;
     const bool tick = host_now + set_back_us_ >= next_tick_;
-    if (!serving() || !(tick || dataplane.is_in_round())) return datagrams;
+    const bool pulse = host_now + set_back_us_ >= monitor.next_pulse();
+    if (!serving() || !(tick || pulse || dataplane.is_in_round())) return datagrams;
     monitor.set_backlog(true, advance(host_now).local);
-    if (tick) begin_tick();
+    tick ? begin_tick() : send_pulses();
     dataplane.poll(now_, tick, datagrams);
     return datagrams;
   }
@@ -175,7 +177,9 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (now_.local >= next_tick_) begin_tick();
     const bool tick = std::exchange(has_begun_tick_, false);
-    notices.on_changes(grants.take_changed_twins());
+    const std::vector<GrantId> changed_twins = grants.take_changed_twins();
+    if (pulse_needs.on_changes(changed_twins) || now_.local >= monitor.next_pulse()) send_pulses();
+    notices.on_changes(changed_twins);
     notices.poll(now_);
     if (serving()) {
       if (tick && !session.is_served()) hearsay.ask(now_);
@@ -204,7 +208,8 @@ class Agent::Parts final : private dataplane::Listener {
 
   [[nodiscard]] Micros next_poll() const {
     if (notices.is_learning() || (serving() && dataplane.is_in_round())) return now_.local - set_back_us_;
-    const Micros for_links = serving() ? std::min({probe.next_poll(), monitor.next_look(), next_defect_}) : kNever;
+    const Micros for_links =
+        serving() ? std::min({probe.next_poll(), monitor.next_look(), monitor.next_pulse(), next_defect_}) : kNever;
     return std::min({next_tick_, micros(session.next_poll()), for_links}) - set_back_us_;
   }
 
@@ -225,6 +230,7 @@ class Agent::Parts final : private dataplane::Listener {
   PathProbe probe{grants, facts, dataplane, session};
   ProtectionSwitch protection{grants, dataplane};
   LinkNotices notices{grants, dataplane};
+  PulseNeeds pulse_needs{grants, settings.tick_us};
   Hearsay hearsay{grants, dataplane};
   Ways ways;
   LinkMonitor monitor{settings, dataplane, ways};
@@ -235,6 +241,14 @@ class Agent::Parts final : private dataplane::Listener {
                      const dataplane::Arrival& arrival) override {
     monitor.receive(port, keep_alive, arrival, now_);
     if (keep_alive.deaf_ms > 0 && dataplane.protects_real_frames()) next_defect_ = now_.local;
+  }
+
+  void on_pulse(dataplane::PortIndex port, const protocol::Pulse& pulse, const dataplane::Arrival& arrival) override {
+    monitor.receive(port, pulse, arrival, now_);
+    if (!dataplane.protects_real_frames()) return;
+    // The first pulse on a link may make it overdue sooner than was planned for.
+    next_defect_ =
+        std::min(next_defect_, now_.local + (pulse.overdue_us > 0 ? 0 : pulse.next_us + micros(timers::kSwitchMargin)));
   }
 
   void on_blocked(ResourceIndex link) override { monitor.degrade(link, now_); }
@@ -276,12 +290,17 @@ class Agent::Parts final : private dataplane::Listener {
     has_begun_tick_ = true;
     monitor.tick(late_us, now_);
     if (session.expects_crowd(host_time(now_.local))) monitor.expect_stalls(micros(timers::kTableStall));
+    send_pulses();
     if (serving()) monitor.send_keep_alives(now_, session.expects_table());
   }
 
   void relay_reports() {
     for (const protocol::RelayedReport& report : relay_.tick(session.is_answered(), now_.plant))
       dataplane.relay(report, now_);
+  }
+
+  void send_pulses() {
+    if (serving()) monitor.send_pulses(pulse_needs, next_tick_, now_);
   }
 
   void look_for_defects() {

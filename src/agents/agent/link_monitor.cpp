@@ -154,6 +154,26 @@ void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive,
   if (sessions_[port]) has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
 }
 
+void LinkMonitor::send_pulses(const PulseNeeds& needs, Micros next_tick_local, const Moment& now) {
+  if (needs.empty() && next_pulse_ == kNever) return;
+  next_pulse_ = kNever;
+  for (const PortIndex port : active_) {
+    if (!sessions_[port]) continue;
+    Pulses& pulses = sessions_[port]->pulses();
+    const Micros every_us = needs.every_us(ports_[port].index);
+    // An inner link is about to rest, or rests already.
+    if (sessions_[port]->is_inner() && may_rest_) continue;
+    if (pulses.must_send(every_us, now.local))
+      dataplane_.send(port, pulses.send(every_us, next_tick_local, now.local - shared_.unread_us, now.local), now);
+    next_pulse_ = std::min(next_pulse_, pulses.next_send());
+  }
+}
+
+void LinkMonitor::receive(PortIndex port, const protocol::Pulse& pulse, const dataplane::Arrival& arrival,
+                          const Moment& now) {
+  if (sessions_[port]) sessions_[port]->receive(pulse, arrival, now.local);
+}
+
 LinkSession* LinkMonitor::session_on(ResourceIndex link) {
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
     if (sessions_[port] && protocol::way_out(ports_[port]) == link) return &*sessions_[port];

@@ -10,6 +10,7 @@
 
 #include "agent/link_session.h"
 #include "agent/lost_time.h"
+#include "agent/pulse_needs.h"
 #include "agent/settings.h"
 #include "agent/ways.h"
 #include "model/timers.h"
@@ -41,6 +42,12 @@ class LinkMonitor {
   // Loading a table stalls an agent, so the other ends are warned of one.
   void send_keep_alives(const dataplane::Moment& now, bool expects_table);
   void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
+               const dataplane::Moment& now);
+  // Sends the pulses that are due, and starts or ends those of links whose needs have changed. Call it at
+  // `next_pulse`, when the needs have changed, and at each tick before the keep-alives.
+  void send_pulses(const PulseNeeds& needs, Micros next_tick_local, const dataplane::Moment& now);
+  [[nodiscard]] Micros next_pulse() const { return next_pulse_; }
+  void receive(dataplane::PortIndex port, const protocol::Pulse& pulse, const dataplane::Arrival& arrival,
                const dataplane::Moment& now);
   // The link that leaves here in this direction loses too many real frames, or has brought one later than its profile
   // allows.
@@ -105,6 +112,7 @@ class LinkMonitor {
   Micros backlog_since_ = kNever;
   Micros all_read_local_ = -kNever;
   Micros next_look_ = kNever;
+  Micros next_pulse_ = kNever;
   Micros awaited_until_ = -kNever;
   bool has_news_ = false;
   std::uint64_t silences_ = 0;

@@ -43,10 +43,13 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
   if (notice.defect.was_only_late && response.last.ended) return;
   response.last = notice.defect;
   absl::erase_if(response.switches, [&](auto& each) {
-    auto& [one, clearance, made_up_for_us] = each.second;
+    auto& [one, clearance, is_counted_on, made_up_for_us] = each.second;
     if (!one.apply(grants_, dataplane_, notice.defect, now)) return true;
+    // Such a frame may be waiting for a tick upstream, and get here only after the first notice.
+    const bool may_still_come =
+        is_counted_on && notice.defect.until_us < notice.heard_us + clearance.lag_us + 2 * micros(timers::kTick);
     if (one.bypass.reserve != protocol::Bypass::none && !notice.defect.was_only_late &&
-        std::exchange(made_up_for_us, notice.heard_us) != notice.heard_us)
+        (std::exchange(made_up_for_us, notice.heard_us) != notice.heard_us || may_still_come))
       dataplane_.make_up(one.fallback, clearance, notice.heard_us, now);
     return false;
   });
@@ -87,8 +90,10 @@ void LinkNotices::follow(Failure& failure, const GrantTable::Entry& entry, const
   const Switching switching = failed.switching_at(at.place);
   if (grants_.has_node(entry.host_of(at.place))) {
     Response& response = failure.responses[at.link];
-    for (const Switch& each : switching.switches)
-      response.switches.insert_or_assign(each.fallback, Takeover{each, failed.clearance()});
+    for (const Switch& each : switching.switches) {
+      const dataplane::Clearance clearance = failed.clearance(*grants_.find(each.fallback)->holding.grant);
+      response.switches.insert_or_assign(each.fallback, Takeover{each, clearance, entry.holding.grant->tick_us > 0});
+    }
     for (const Switching::Upstream& next : switching.upstream) response.upstream.insert(next.link);
   }
   for (const Switching::Upstream& next : switching.upstream) follow(failure, entry, failed, next);

@@ -29,6 +29,7 @@ class LinkNotices {
   struct Takeover {
     Switch turn;
     dataplane::Clearance clearance;
+    bool is_counted_on = false;       // the chain's gap leaves out the frames that are made up for
     Micros made_up_for_us = -kNever;  // the notice's `heard_us`
   };
   // Of one node, to a notice that comes over one of its links.

@@ -3,6 +3,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "agent/ways.h"
+#include "model/keep_alives.h"
 #include "model/timers.h"
 
 namespace hollowmere::agent {
@@ -67,6 +69,7 @@ LinkSession::LinkSession(LinkIndex link, NodeIndex node, bool inner, Micros link
 void LinkSession::succeed(const LinkSession& old) {
   heard_local_ = old.heard_local_;
   defect_from_ = std::min(old.defect_from_, old.far_missed_local_);
+  pulses_ = old.pulses_;
   confirmed_process_ = old.confirmed_process_;
   outages_ = old.outages_;
   received_local_ = old.received_local_;
@@ -124,6 +127,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   refusing_ = clock_.is_off() || std::abs(card_lead_us_) > settings.clock_error_us ||
               sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
   arrived_local_ = arrival.local;
+  note_lapses(pulses_.note_keep_alive(arrival.local));
   note_far_deafness(keep_alive.deaf_ms * kMillisecond, arrival.local, settings);
   if (is_far_deaf) worked_local_ = std::min(worked_local_, arrival.local - keep_alive.deaf_ms * kMillisecond);
   if (refusing_ || is_far_deaf) return false;
@@ -131,7 +135,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
       std::exchange(confirmed_process_, keep_alive.discriminator).value_or(keep_alive.discriminator) !=
       keep_alive.discriminator;
   if (state_ == LinkState::silent || has_restarted) come_up(has_restarted, settings, now);
-  const Micros missed = missed_at(heard_local_, settings);
+  const Micros missed = keep_alive_missed_at(settings);
   const bool has_lost = static_cast<std::uint16_t>(sequence_ - confirmed_sequence_) != 1;
   lateness_us_ -= lateness_us_ * settings.tick_us / micros(timers::kFlapWindow);
   if (has_lost) lost_local_ = arrival.local;
@@ -146,10 +150,39 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   confirmed_awake_ = now.awake;
   confirmed_local_ = now.local;
   heard_local_ = worked_local_ = arrival.local;
+  held_up_us_ = held_up_us(sample.transit_us);
   // A link that turns slow begins with a silence. Only a keep-alive that comes in good time says that all is well
   // again.
   const bool stays_bad = state_ >= LinkState::degraded && sample.transit_us > link_delay_us_ + kBearableDelay;
   return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
+}
+
+void LinkSession::receive(const protocol::Pulse& pulse, const dataplane::Arrival& arrival, Micros now_local) {
+  if (!is_instant(pulse.sent_us)) return;
+  const Micros heard_local = arrival.local - held_up_us(arrival.stamp_us - pulse.sent_us);
+  note_lapses(pulses_.receive(pulse, arrival.local, heard_local, now_local));
+}
+
+void LinkSession::note_lapses(const Pulses::Lapses& lapses) {
+  for (const auto& [from, until, has_lost] : lapses) {
+    if (!has_lost) {
+      note_lateness(until - from);
+      continue;
+    }
+    defect_from_ = std::min(defect_from_, from);
+    defect_until_ = until;
+  }
+}
+
+// No proof bounds how long a keep-alive waits behind reserved frames. One that has waited longer than a gap allows for
+// shows only that the way worked that much earlier. So the next is due sooner, and a failure is still noticed in time.
+Micros LinkSession::held_up_us(Micros transit_us) const {
+  if (!Ways::is_way(link_)) return 0;
+  return std::clamp<Micros>(transit_us - link_delay_us_ - kKeepAliveQueueing, 0, micros(timers::kMaxLag));
+}
+
+Micros LinkSession::keep_alive_missed_at(const MonitorSettings& settings) const {
+  return missed_at(heard_local_ - held_up_us_, settings);
 }
 
 // Once chains have suffered, the link stays bad for as long as it is slow. Otherwise they would keep coming back.
@@ -264,7 +297,7 @@ bool LinkSession::judge(const MonitorSettings& settings, const MonitorTime& now)
 }
 
 std::optional<protocol::Defect> LinkSession::take_defect(const MonitorSettings& settings, const MonitorTime& now) {
-  const Micros missed = std::min(missed_at(heard_local_, settings), far_missed_local_);
+  const Micros missed = std::min({keep_alive_missed_at(settings), far_missed_local_, pulses_.missed_at()});
   const bool goes_on = now.local > missed;
   if (goes_on) {
     defect_from_ = std::min(defect_from_, missed);
@@ -288,10 +321,13 @@ bool LinkSession::may_be_stall(const protocol::Defect& defect, const MonitorSett
 }
 
 Micros LinkSession::heard_before(const protocol::Defect& defect, const MonitorSettings& settings) const {
-  return defect.from_us - link_delay_us_ - missed_at(0, settings);
+  const Micros every_us = pulses_.far_every_us() > 0 ? pulses_.far_every_us() : settings.tick_us;
+  return defect.from_us - link_delay_us_ - every_us - micros(timers::kSwitchMargin);
 }
 
-Micros LinkSession::overdue_at(const MonitorSettings& settings) const { return missed_at(heard_local_, settings) + 1; }
+Micros LinkSession::overdue_at(const MonitorSettings& settings) const {
+  return std::min(keep_alive_missed_at(settings), pulses_.missed_at()) + 1;
+}
 
 LinkState LinkSession::working_state(const MonitorTime& now) const {
   return now.local < degraded_until_ ? LinkState::degraded : now.local < held_until_ ? LinkState::held : LinkState::up;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "agent/clock_offset.h"
+#include "agent/pulses.h"
 #include "base/clocks.h"
 #include "dataplane/dataplane.h"
 #include "protocol/link_report.h"
@@ -59,6 +60,9 @@ class LinkSession {
   bool receive(const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                const MonitorSettings& settings, const MonitorTime& now);
   bool judge(const MonitorSettings& settings, const MonitorTime& now);
+  // Pulses only bring a defect forward. They change no state.
+  void receive(const protocol::Pulse& pulse, const dataplane::Arrival& arrival, Micros now_local);
+  [[nodiscard]] Pulses& pulses() { return pulses_; }
   // From the next keep-alive on, and for a while.
   void degrade(Micros now_local);
   // A real frame has come with more jitter than that.
@@ -95,6 +99,11 @@ class LinkSession {
   // Whether the latest keep-alive has shown more delay than the link's chains can bear.
   bool is_too_slow(bool frames_lag, const MonitorSettings& settings);
   void note_lateness(Micros late_us);
+  void note_lapses(const Pulses::Lapses& lapses);
+  // By how much something that took so long has overstayed in the queues of a way. Zero on a link.
+  [[nodiscard]] Micros held_up_us(Micros transit_us) const;
+  // When the next keep-alive is overdue, by the local clock.
+  [[nodiscard]] Micros keep_alive_missed_at(const MonitorSettings& settings) const;
   void note_far_deafness(Micros deaf_us, Micros arrived_local, const MonitorSettings& settings);
   void count_error(const MonitorSettings& settings, const MonitorTime& now);
   void come_up(bool has_restarted, const MonitorSettings& settings, const MonitorTime& now);
@@ -121,6 +130,8 @@ class LinkSession {
   Micros lateness_us_ = 0;       // the most by which keep-alives were late of late, either way, with none lost
   Micros late_local_ = -kNever;  // when the last one came that was overdue,
   Micros lost_local_ = -kNever;  // and the last that followed a loss
+  Micros held_up_us_ = 0;        // of the keep-alive that came at `heard_local_`
+  Pulses pulses_;
   Micros received_awake_;
   Micros received_local_;
   std::optional<protocol::KeepAlive::Echo> echo_;

@@ -105,7 +105,13 @@ Switching FailedHop::switching_at(PlaceIndex place) const {
   return switching;
 }
 
-dataplane::Clearance FailedHop::clearance() const {
+dataplane::Clearance FailedHop::clearance(const Grant& fallback) const {
+  const auto is_covered = [&](const WalkedHop& hop) {
+    std::vector<PartIndex> parts = parts_within(entry_, hop.index);
+    parts.push_back(node_part(entry_.path[hop.index + 1]));
+    for (const HopIndex before : hop.after()) parts.push_back(node_part(entry_.path[before + 1]));
+    return std::ranges::find_first_of(fallback.covers, parts) != fallback.covers.end();
+  };
   dataplane::Clearance clearance;
   absl::InlinedVector<Micros, 32> lags;
   for (const WalkedHop& hop : hops_) {
@@ -115,6 +121,7 @@ dataplane::Clearance FailedHop::clearance() const {
       lag_us = std::max(lag_us, lags[before]);
       is_hit |= entry_.path[before + 1] == entry_.path[failed_ + 1];
     }
+    if (entry_.holding.grant->tick_us > 0) is_hit = is_covered(hop);
     lags.push_back(lag_us + (hop.is_job() ? 0 : micros(timers::kTick + timers::kTickSlack)));
     if (!is_hit || hop.runs().empty()) continue;
     clearance = {std::max(clearance.slot, std::int64_t{hop.runs().back().first} + hop.runs().back().count),

@@ -41,8 +41,9 @@ class FailedHop {
   [[nodiscard]] protocol::PlaceIndex near_place() const;
   // For the node at that place, back through its stages.
   [[nodiscard]] Switching switching_at(protocol::PlaceIndex place) const;
-  // Of the grant's frames, from the link and the node beyond it.
-  [[nodiscard]] dataplane::Clearance clearance() const;
+  // Of the grant's frames, from the link and the node beyond it. If the grant has a tick of its own, its gap counts on
+  // this, and it is from all that the fallback covers: any of that may have failed together.
+  [[nodiscard]] dataplane::Clearance clearance(const Grant& fallback) const;
 
  private:
   struct Way {

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "model/frames.h"
 #include "model/keep_alives.h"
+#include "model/pulses.h"
 #include "model/timers.h"
 
 namespace hollowmere::dataplane {
@@ -29,12 +30,14 @@ bool is_for_a_way(const protocol::Record& record) {
 
 }  // namespace
 
-// Each keep-alive of a way brings that way's allowance for the tick, and takes the first part of it.
+// Each keep-alive of a way brings that way's allowance for the tick, and takes the first part of it. A pulse
+// brings its own, and adds it to what is left.
 bool Channel::send_reserved(const protocol::Record& record, Micros now) {
   if (std::holds_alternative<protocol::KeepAlive>(record)) {
     if (std::exchange(allowed_at_, now) != now) reserved_bytes_left_ = 0;
     reserved_bytes_left_ += kKeepAliveBytesInATick;
   }
+  if (std::holds_alternative<protocol::Pulse>(record)) reserved_bytes_left_ += kPulseBytes;
   if (kMaxHeaderBytes + reserved_.size() + kMaxRecordBytes > protocol::kMaxDatagramBytes) seal_reserved();
   const std::size_t before = reserved_.size();
   Encoder(reserved_).put(record);

@@ -71,6 +71,7 @@ struct Counters {
 class Listener {
  public:
   virtual void on_keep_alive(PortIndex port, const protocol::KeepAlive& keep_alive, const Arrival& arrival) = 0;
+  virtual void on_pulse(PortIndex port, const protocol::Pulse& pulse, const Arrival& arrival) = 0;
   // The link that leaves here in this direction brings none of the real frames that are sent over it.
   virtual void on_blocked(ResourceIndex link) = 0;
   virtual void on_probe(const protocol::Probe& probe) = 0;
@@ -99,6 +100,8 @@ class Dataplane {
 
   // Stamps it with the sending node's clock. Returns false if that node has stopped.
   virtual bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) = 0;
+  // It waits for no tick.
+  virtual void send(PortIndex port, protocol::Pulse pulse, const Moment& now) = 0;
   // Over the link in that direction. One that is not urgent waits for the tick.
   virtual void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) = 0;
   // These two add the time that it takes to the start of the defect.

@@ -112,7 +112,9 @@ Flow& Flows::add(const protocol::Install& message, Micros loaded_local) {
   flow.place = all_.size();
   all_.push_back(&flow);
   flow.is_fallback = grant.is_fallback();
-  flow.is_long = !grant.attached && depth_of(*message.holding.spec, grant) * timers::kTick > timers::kMaxLag;
+  // A frame that is made up for (Dataplane::make_up) waits on its grant, then for the notice, and then on its fallback.
+  const int passes = grant.tick_us > 0 ? 3 : 1;
+  flow.is_long = !grant.attached && passes * depth_of(*message.holding.spec, grant) * timers::kTick > timers::kMaxLag;
   long_ += flow.is_long ? 1 : 0;
   std::weak_ptr<Siblings>& siblings = siblings_[{grant.chain, grant.period_us, grant.rate, grant.release_us}];
   if (grant.chain != kNoChain) flow.siblings = siblings.lock();

@@ -64,6 +64,18 @@ bool SimulatedDataplane::send(PortIndex port, protocol::KeepAlive keep_alive, co
   return true;
 }
 
+void SimulatedDataplane::send(PortIndex port, protocol::Pulse pulse, const Moment& now) {
+  Port& end = fabric_.port_at(port);
+  if (end.node->silent) return;
+  pulse.sent_us = now.plant;
+  if (end.channel != nullptr) {
+    end.channel->hurry();
+    // To a neighbour that is behind it waits for the tick all the same, so it must not promise that the next is quick.
+    if (!end.channel->hurried(now.local)) pulse.next_us = 0;
+  }
+  if (fabric_.send(end, pulse, now.local)) hand_over(*end.twin, pulse, now.local, now);
+}
+
 void SimulatedDataplane::send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) {
   Port* end = fabric_.port(link);
   if (end == nullptr) return;
@@ -101,6 +113,12 @@ void SimulatedDataplane::hand_over(Port& port, const protocol::KeepAlive& keep_a
   listener_.on_keep_alive(
       port.number, keep_alive,
       {arrived_local, stamp_us, keep_alive.age_us + port.node->skew_us, std::exchange(port.frames_lag, false)});
+}
+
+void SimulatedDataplane::hand_over(const Port& port, const protocol::Pulse& pulse, Micros arrived_local,
+                                   const Moment& now) {
+  if (!port.node->silent)
+    listener_.on_pulse(port.number, pulse, {arrived_local, now.plant - (now.local - arrived_local)});
 }
 
 void SimulatedDataplane::hand_over(const Port& port, const protocol::Probe& probe, Micros /*arrived_local*/,

@@ -19,6 +19,7 @@ class SimulatedDataplane : public Dataplane {
   [[nodiscard]] bool is_running(NodeIndex node) const override;
 
   bool send(PortIndex port, protocol::KeepAlive keep_alive, const Moment& now) override;
+  void send(PortIndex port, protocol::Pulse pulse, const Moment& now) override;
   void send(ResourceIndex link, const protocol::Probe& probe, bool urgent, const Moment& now) override;
   void send(ResourceIndex link, protocol::DefectNotice notice, const Moment& now) override;
   void send(ResourceIndex link, protocol::LinkNotice notice, const Moment& now) override;
@@ -70,6 +71,7 @@ class SimulatedDataplane : public Dataplane {
  private:
   // The record has crossed the link to this port.
   void hand_over(Port& port, const protocol::KeepAlive& keep_alive, Micros arrived_local, const Moment& now);
+  void hand_over(const Port& port, const protocol::Pulse& pulse, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::Probe& probe, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, const protocol::DefectNotice& notice, Micros arrived_local, const Moment& now);
   void hand_over(const Port& port, protocol::LinkNotice notice, Micros arrived_local, const Moment& now);

@@ -7,6 +7,7 @@
 #include "analysis/service.h"
 #include "analysis/survival.h"
 #include "model/protection.h"
+#include "model/pulses.h"
 #include "model/seats.h"
 
 namespace hollowmere::analysis {
@@ -30,6 +31,7 @@ Grant bound_to(const Plant& plant, const Spec& spec, Grant grant) {
   bind_to_chain(grant, spec);
   grant.books_headers = spec.attached;
   grant.unavoidable.clear();
+  if (!wanted_gap_us(spec)) grant.tick_us = 0;
   return grant;
 }
 

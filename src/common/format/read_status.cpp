@@ -8,6 +8,7 @@
 #include "format/text.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/pulses.h"
 #include "model/seats.h"
 #include "model/segment.h"
 
@@ -135,6 +136,8 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
   auto grant = std::make_shared<Grant>();
   grant->release_us = fields.get("release_us").integer<std::int32_t>(0, kMaxTimeUs);
   grant->period_us = spec.period_us;
+  if (const auto tick = fields.find("tick_us"))
+    grant->tick_us = tick->integer<std::int32_t>(kGrantTicks.front(), kGrantTicks.back());
   grant->cuts_frames = fields.flag("cuts_frames");
   const Items hops = fields.get("hops").items();
   grant->hops.reserve(hops.size());

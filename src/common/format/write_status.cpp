@@ -56,6 +56,7 @@ void write_hop(std::string& out, const Grant& grant, const Hop& hop, const Plant
 
 void open_grant(std::string& out, const Grant& grant, const Plant& plant) {
   put(out, R"({"release_us":)", grant.release_us);
+  if (grant.tick_us > 0) put(out, R"(,"tick_us":)", grant.tick_us);
   if (grant.cuts_frames) out += R"(,"cuts_frames":true)";
   put_ids(out, R"(,"without":)", grant.without, plant.nodes());
   out += R"(,"hops":)";

@@ -9,6 +9,7 @@
 #include "base/sorted.h"
 #include "model/keep_alives.h"
 #include "model/passive.h"
+#include "model/pulses.h"
 #include "model/segment.h"
 #include "model/timers.h"
 #include "model/walk.h"
@@ -167,7 +168,14 @@ std::uint32_t common_hops(const Grant& twin, const Grant& fallback) {
 // keeping node has heard of the failure. In a graph, each of the three times is that of the worst branch.
 SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallback, PartIndex part) {
   const Micros slot_us = plant.timing().slot_us;
-  const Micros tick_us = micros(timers::kTick + timers::kTickSlack);
+  // A real frame leaves each agent in its slots, and a simulated one at the first tick after them. If its grant has a
+  // tick of its own, the keeping node makes up for what that wait has cost, up to the last part that the fallback
+  // covers.
+  const bool is_made_up_for = !twin.attached && twin.tick_us > 0;
+  const Micros tick_us = twin.attached || is_made_up_for ? 0 : micros(timers::kTick + timers::kTickSlack);
+  // A link may fail one way, which its far end must notice and tell. Only a simulated frame can be switched after the
+  // event, as if that had taken no time.
+  const Micros tellings = twin.attached ? 2 : 1;
   const auto is_shared = [&](const WalkedHop& hop) {
     return fallback.wiring.empty() ? hop.index < fallback.kept_at
                                    : has_hop_before(fallback, fallback.kept_at, *hop.hop, hop.message);
@@ -191,12 +199,13 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
     }
     const Micros delay_us = delay_back_on(plant, twin, hop);
     if (hop.hop->is_paced()) here.left_us += travel_us(plant, *hop.hop);
-    // A frame leaves each agent at the first tick after its slots. A node's last tick is also its last keep-alive,
-    // from which the time to notice is counted. In a zone, those two may be different nodes'.
-    if (is_lost_with(plant, hop.resource, part)) {
+    const auto is_lost = [&](PartIndex lost) { return is_lost_with(plant, hop.resource, lost); };
+    // A node's last tick is also its last keep-alive, from which the time to notice is counted. In a zone, those two
+    // may be different nodes'.
+    if (is_lost(part) || (is_made_up_for && std::ranges::any_of(fallback.covers, is_lost)))
       cleared = std::max(cleared.value_or(0), here.left_us + (has_agent ? 0 : tick_us));
-      if (!std::exchange(here.is_hit, true)) notice_us = std::max(notice_us, here.notice_us + delay_us);
-    }
+    if (is_lost(part) && !std::exchange(here.is_hit, true))
+      notice_us = std::max(notice_us, here.notice_us + tellings * delay_us);
     const NodeIndex to = plant.to(hop.resource);
     if (!plant.is_passive(to) && plant.home(plant.from(hop.resource)) != plant.home(to)) here.left_us += tick_us;
     if (!hop.is_job() && !is_shared(hop))
@@ -204,8 +213,8 @@ SwitchOver switch_over(const Plant& plant, const Grant& twin, const Grant& fallb
     passings.push_back(here);
   }
   if (!cleared) return {};
-  const Micros cleared_us = *cleared;
-  const Micros known_us = micros(timers::kTick + timers::kSwitchMargin) + notice_us;
+  const Micros cleared_us = *cleared + (twin.attached ? micros(timers::kTickSlack) : 0);
+  const Micros known_us = tellings * keep_alive_every_us(twin) + micros(timers::kSwitchMargin) + notice_us;
   const Micros twin_turn_us = first_own_slot(hops, is_shared) * slot_us;
   const Micros turn_us =
       first_own_slot(walk(plant, fallback), [&](const WalkedHop& hop) { return hop.index < fallback.kept_at; }) *

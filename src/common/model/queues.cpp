@@ -8,6 +8,7 @@
 
 #include "model/keep_alives.h"
 #include "model/passive.h"
+#include "model/pulses.h"
 #include "model/timers.h"
 #include "model/walk.h"
 
@@ -55,7 +56,7 @@ void PortDraw::widen_to(const PortDraw& other) {
   frame_bytes = std::max(frame_bytes, other.frame_bytes);
   lag_us = std::max(lag_us, other.lag_us);
   queue_us = std::min(queue_us, other.queue_us);
-  has_keep_alives |= other.has_keep_alives;
+  keep_alives = std::max(keep_alives, other.keep_alives);
 }
 
 std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants) {
@@ -63,14 +64,14 @@ std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* c
   for (const Grant* grant : grants) {
     const Walk hops = walk(plant, *grant);
     for (const Segment& segment : segments_of(grant->hops)) {
-      PortDraw draw{
-          .sender = segment.sender(plant),
-          .message = hops[segment.first].message,
-          .pacer = segment.hops.front().pacer,
-          .frame_bytes = segment.hops.front().frame_bytes,
-          .lag_us = send_window_us(plant, segment.sender(plant)),
-          .has_keep_alives = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant)),
-          .counts_frames = !plant.is_hosted(segment.sender(plant))};
+      const bool joins_agents = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant));
+      PortDraw draw{.sender = segment.sender(plant),
+                    .message = hops[segment.first].message,
+                    .pacer = segment.hops.front().pacer,
+                    .frame_bytes = segment.hops.front().frame_bytes,
+                    .lag_us = send_window_us(plant, segment.sender(plant)),
+                    .keep_alives = joins_agents ? keep_alive_shares(*grant) : std::uint8_t{0},
+                    .counts_frames = !plant.is_hosted(segment.sender(plant))};
       for (const Hop& hop : segment.hops) {
         draw.port = hop.resource;
         draw.queue_us = hop.queue_us;
@@ -201,7 +202,7 @@ void Queues::add(const PortDraw& draw, std::int32_t sign) {
   port.allowances[draw.queue_us] += sign;
   if (port.allowances[draw.queue_us] == 0) port.allowances.erase(draw.queue_us);
   const Fill before = std::exchange(port.fill, fill_of(draw.port, port.inputs));
-  port.fill.keep_alives = before.keep_alives + (draw.has_keep_alives ? sign : 0);
+  port.fill.keep_alives = before.keep_alives + std::int64_t{sign} * draw.keep_alives;
   memory_bytes_[plant_->from(draw.port)] += port.fill.memory_bytes - before.memory_bytes;
   if (port.allowances.empty()) {
     ports_.erase(draw.port);
@@ -258,7 +259,7 @@ Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const
   if (less.rate > 0) add_to(inputs, less, -1);
   Fill fill = fill_of(more.port, inputs);
   fill.allowed_us = std::min(before.allowed_us, more.queue_us);
-  fill.keep_alives = before.keep_alives + (more.has_keep_alives ? 1 : 0) - (less.has_keep_alives ? 1 : 0);
+  fill.keep_alives = before.keep_alives + more.keep_alives - less.keep_alives;
   fill = with_surroundings(more.port, fill);
   fill.switch_memory_bytes += fill.memory_bytes - before.memory_bytes;
   return fill;

@@ -34,7 +34,7 @@ struct PortDraw {
   std::int64_t frame_bytes = 0;
   Micros lag_us = 0;              // the send window, and the most that the ports before can have held a frame up
   Micros queue_us = kMaxQueueUs;  // the longest stay here that the proof allows for
-  bool has_keep_alives = false;   // it runs between two agents (model/keep_alives.h)
+  std::uint8_t keep_alives = 0;   // the shares that it books for them, if it runs between two agents (model/pulses.h)
   // Its pacer takes as long over every frame as over one of `frame_bytes`, so the rate brings only whole frames.
   bool counts_frames = false;
   auto operator<=>(const PortDraw&) const = default;
@@ -61,7 +61,7 @@ class Queues {
     std::int64_t memory_bytes = 0;         // zero for a sender's own card, which has its host's memory
     std::int64_t switch_memory_bytes = 0;  // of all the switch's ports
     // Keep-alives go both ways, so a segment takes some rate from the link's other direction too.
-    std::int64_t keep_alives = 0;  // how many draws have them, in both directions together
+    std::int64_t keep_alives = 0;  // the draws' shares, in both directions together
     std::int64_t opposite_rate = 0;
   };
   enum class Limit : std::uint8_t { rate, keep_alives, port_memory, switch_memory, stay };

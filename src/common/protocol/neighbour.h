@@ -171,7 +171,18 @@ struct Relay {
   PACKED_FIELDS;
 };
 
+// A sign of life between two keep-alives, on a link whose chains need a short gap (model/pulses.h).
+struct Pulse {
+  LinkName link = 0;
+  std::uint16_t sequence = 0;
+  std::uint16_t next_us = 0;     // the next follows within this time; zero if none does
+  std::uint16_t overdue_us = 0;  // for how long the sender has been missing the receiver's pulses
+  std::uint8_t losses = 0;       // counts the gaps that it has found in their numbers
+  Micros sent_us = 0;            // as in a KeepAlive
+  PACKED_FIELDS;
+};
+
 using Record = std::variant<KeepAlive, Frame, Probe, DefectNotice, Resend, LinkNotice, ParcelsSent, Terms,
-                            ParcelsMissed, ReserveClaim, Relay>;
+                            ParcelsMissed, ReserveClaim, Relay, Pulse>;
 
 }  // namespace hollowmere::protocol

@@ -312,6 +312,7 @@ GrantPtr Detours::proven(Grant grant) const {
     if (segment.first >= grant.kept_at && search_.marks().is_closed(way_of(plant_, segment))) return nullptr;
   }
   grant.unavoidable = twin_.unavoidable;
+  grant.tick_us = twin_.tick_us;
   bind_to_chain(grant, spec_);
   return std::make_shared<const Grant>(std::move(grant));
 }

@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "analysis/survival.h"
 #include "model/protection.h"
+#include "model/pulses.h"
 #include "model/remnant.h"
 #include "model/seats.h"
 #include "model/timers.h"
@@ -78,12 +79,10 @@ std::vector<std::int32_t> agent_hops_from(const Plant& plant, const Ends& ends) 
   return hops;
 }
 
-// A lower bound on the time that frames are lost for when the node, or the link to it, fails. As in switch_over, that
-// is the frames on their way there, and those that follow until the loss is noticed.
-Micros least_loss_us(const Plant& plant, const Spec& spec, NodeIndex node, std::int64_t agent_hops) {
-  // A result that leaves by the node's only link is lost with that link too.
-  const std::int64_t ticks = agent_hops + (is_line(spec) && plant.ports(node).size() == 1 ? 1 : 0);
-  return ticks * micros(timers::kTick + timers::kTickSlack) + micros(timers::kTick + timers::kSwitchMargin);
+// A lower bound on the time that frames are lost for when the node fails. As in switch_over, that is the frames which
+// it is working on, and those that follow until the loss is noticed.
+Micros least_loss_us(const Stage& stage, const Node& node) {
+  return wcet_on(stage, node) + kGrantTicks.front() + micros(timers::kSwitchMargin);
 }
 
 // A fallback wins some of that time back by starting late. But its job on the node, and the way from there to the sink,
@@ -115,7 +114,6 @@ bool is_survival_out_of_reach(GrantSearch& search, const Spec& spec) {
   const auto is_unavoidable = [&](NodeIndex node) {
     return uses(plant, *grant, node_part(node)) && !analysis::has_way_around(plant, spec, node_part(node));
   };
-  const std::vector<std::int32_t> there = agent_hops_from(plant, sources_of(spec));
   const std::vector<std::int32_t> back = agent_hops_from(plant, sinks_of(spec));
   const Cycles cycles(spec);
   const Micros allowed_us = cycles.start_of(cycles.containing(*spec.survival_us));  // a gap is of whole cycles
@@ -125,7 +123,7 @@ bool is_survival_out_of_reach(GrantSearch& search, const Spec& spec) {
     for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
       if (plant.capacity(node_resource(node)) == 0 || !analysis::may_run(plant, stage, node)) continue;
       if (is_unavoidable(node)) return false;
-      loss_us = std::min(loss_us, least_loss_us(plant, spec, node, there[node]));
+      loss_us = std::min(loss_us, least_loss_us(stage, plant.nodes()[node]));
       start_us = std::max(start_us, latest_start_us(search.topology(), spec, stage, node, back[node]));
     }
     return loss_us - start_us > allowed_us;

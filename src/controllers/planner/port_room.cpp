@@ -93,7 +93,7 @@ void PortRoom::find_shared_pacers(const Spec& spec, SearchFilter filter) {
 PortDraw PortRoom::first_draw(NodeIndex sender, std::size_t layer) const {
   PortDraw draw{.sender = sender,
                 .lag_us = send_window_us(plant_, sender),
-                .has_keep_alives = !plant_.is_hosted(sender),
+                .keep_alives = static_cast<std::uint8_t>(plant_.is_hosted(sender) ? 0 : 1),
                 .counts_frames = !plant_.is_hosted(sender)};
   // A branch numbers its stages in its own way.
   const Message message = layer == 0 ? sent_by(spec_->source) : made_by(layer - 1);

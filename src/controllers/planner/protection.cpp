@@ -5,12 +5,14 @@
 #include <array>
 #include <functional>
 #include <iterator>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
 #include "analysis/bounds.h"
 #include "base/sorted.h"
 #include "model/protection.h"
+#include "model/pulses.h"
 #include "model/remnant.h"
 #include "model/state.h"
 #include "model/walk.h"
@@ -32,6 +34,7 @@ constexpr std::size_t kLargeBay = 24;
 // that, and nothing if it would not come halfway.
 constexpr Micros kWantedLateness = 40 * kMillisecond;
 constexpr double kMostSpared = 0.4;
+constexpr std::int32_t kLeastSurvivalSteps = 8;
 constexpr std::int32_t kSurvivalSteps = 16;
 constexpr int kMostLaterStarts = 8;
 // For one first grant's trial bookings that fail. Past it, a way is tried only at its latest and its earliest start.
@@ -352,10 +355,10 @@ Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Deta
   return diagnose(search, spec, result, detail);
 }
 
-// The first grant leaves `spared` periods of the deadline for its fallbacks to start late. It can stand in the way of
+// The first grant leaves `spared_us` of the deadline for its fallbacks to start late. It can stand in the way of
 // its own protection, and then the next one keeps off the part that was not survived.
-Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, SearchFilter filter, Detail detail) {
-  const Spec sooner = sooner_by(spec, Micros{spared} * longest_period_us(spec));
+Plan plan_sparing(GrantSearch& search, const Spec& spec, Micros spared_us, SearchFilter filter, Detail detail) {
+  const Spec sooner = sooner_by(spec, spared_us);
   std::optional<Refusal> refusal;
   Parts penalized;
   for (int round = 0; round < kMostFirstGrants; ++round) {
@@ -374,6 +377,46 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, std::int32_t spared, Se
   return std::move(*refusal);
 }
 
+Grants with_tick(const Grants& grants, std::int32_t tick_us) {
+  Grants copies;
+  for (const GrantPtr& grant : grants) {
+    Grant copy = *grant;
+    copy.tick_us = tick_us;
+    copies.push_back(std::make_shared<const Grant>(std::move(copy)));
+  }
+  return copies;
+}
+
+// Pulses take a little of the ports that segments pass.
+Grants with_quickest_tick(GrantSearch& search, const Grants& grants) {
+  for (const std::int32_t tick_us : kGrantTicks) {
+    Grants quick = with_tick(grants, tick_us);
+    if (!search.plant().has_segments()) return quick;
+    bool fits = true;
+    for (const GrantPtr& grant : quick) fits &= search.bookings().book(grant);
+    for (const GrantPtr& grant : quick) search.bookings().release(*grant);
+    if (fits) return quick;
+  }
+  return with_tick(grants, kGrantTicks.front());  // something else is overbooked
+}
+
+// Pulses cost processor time, so a chain gets only those that keep it within this gap.
+Grants with_slowest_tick(const Plant& plant, const Spec& spec, const Grants& grants, Micros gap_us) {
+  for (const std::int32_t tick_us : std::views::reverse(kGrantTicks)) {
+    if (tick_us <= grants.front()->tick_us) break;
+    if (Grants slower = with_tick(grants, tick_us); exposure_with(plant, spec, slower).gap_us <= gap_us) return slower;
+  }
+  return grants;
+}
+
+// Whole periods, or an even part of one if the deadline has only a few.
+Micros survival_step_us(const Spec& spec) {
+  const Micros period_us = longest_period_us(spec);
+  const Micros periods = (spec.deadline_us - 1) / period_us;
+  return ceil_div((1 + periods / kSurvivalSteps) * period_us,
+                  std::max<Micros>(1, kLeastSurvivalSteps * period_us / spec.deadline_us));
+}
+
 }  // namespace
 
 Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
@@ -387,7 +430,7 @@ Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& gra
     copy.unavoidable = unavoidable;
     marked.push_back(std::make_shared<const Grant>(std::move(copy)));
   }
-  return marked;
+  return wanted_gap_us(spec) ? with_quickest_tick(search, marked) : marked;
 }
 
 Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const GrantPtr> kept) {
@@ -409,26 +452,30 @@ Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const Gran
 
 // The steps towards a survival time do not depend on it, so a request for the one on offer takes the same steps.
 Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
-  std::int32_t spared = spec.standby ? 0 : periods_to_spare(spec);
-  Plan plan = plan_sparing(search, spec, spared, filter, spared == 0 ? detail : Detail::none);
-  if (std::holds_alternative<Refusal>(plan) && spared > 0)
-    plan = plan_sparing(search, spec, spared = 0, filter, detail);
+  Micros spared_us = spec.standby ? 0 : Micros{periods_to_spare(spec)} * longest_period_us(spec);
+  Plan plan = plan_sparing(search, spec, spared_us, filter, spared_us == 0 ? detail : Detail::none);
+  if (std::holds_alternative<Refusal>(plan) && spared_us > 0)
+    plan = plan_sparing(search, spec, spared_us = 0, filter, detail);
   // A frame that leaves its source late may have no time for a fallback's longer way.
   if (std::holds_alternative<Refusal>(plan) && has_state(spec)) {
     filter.sends_at_release = true;
     plan = plan_sparing(search, spec, 0, filter, detail);
   }
-  const std::int32_t periods = has_state(spec) ? 0 : (spec.deadline_us - 1) / longest_period_us(spec);
-  std::optional<Exposure> best;
+  Spec aiming = spec;
+  aiming.survival_us = wanted_gap_us(spec);
+  if (!aiming.survival_us) return plan;
+  std::optional<std::pair<Exposure, Grants>> best;
   while (const Grants* grants = std::get_if<Grants>(&plan)) {
-    Exposure exposure = spec.survival_us ? exposure_with(search.plant(), spec, *grants) : Exposure{};
-    if (exposure.missing.empty()) return plan;
-    if (!best || exposure.gap_us < best->gap_us) best = std::move(exposure);
-    spared += 1 + periods / kSurvivalSteps;
-    if (spared > periods) break;
-    plan = plan_sparing(search, spec, spared, filter, Detail::none);
+    Exposure exposure = exposure_with(search.plant(), aiming, *grants);
+    if (exposure.missing.empty()) return with_slowest_tick(search.plant(), spec, *grants, *aiming.survival_us);
+    if (!best || exposure.gap_us < best->first.gap_us) best.emplace(std::move(exposure), *grants);
+    spared_us += survival_step_us(spec);
+    if (spared_us >= spec.deadline_us || has_state(spec)) break;
+    plan = plan_sparing(search, aiming, spared_us, filter, Detail::none);
   }
-  return best ? too_long_a_gap(search.plant(), *best) : std::move(plan);
+  if (!best) return plan;
+  if (spec.survival_us) return too_long_a_gap(search.plant(), best->first);
+  return with_slowest_tick(search.plant(), spec, best->second, best->first.gap_us);
 }
 
 }  // namespace hollowmere::planner

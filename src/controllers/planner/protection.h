@@ -9,7 +9,8 @@
 
 namespace hollowmere::planner {
 
-// The same grants of a protected chain, with Grant::unavoidable filled in.
+// The same grants of a protected chain, with Grant::unavoidable filled in, and the quickest tick if it wants a short
+// gap.
 std::vector<GrantPtr> with_unavoidable(GrantSearch& search, const Spec& spec, const std::vector<GrantPtr>& grants);
 
 // Adds to a chain's booked grants and fallbacks, of which the first is a grant, what its protection lacks.

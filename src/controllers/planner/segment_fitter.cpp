@@ -60,7 +60,7 @@ void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter
                            full_frame(plant_)),
               room_.first_draw(sender, layer)};
   draft.draw.frame_bytes = draft.message.largest_frame();
-  draft.draw.has_keep_alives &= !plant_.is_hosted(plant_.to(route[last].resource));
+  if (plant_.is_hosted(plant_.to(route[last].resource))) draft.draw.keep_alives = 0;
   draft.spare = topology_.transits()[topology_.transit_after(route[first].resource)].guard(allowed_risk(*spec_));
   draft.least_sending = draft.spare == 0 ? 1 : 0;
   if (plant_.is_hosted(sender) && filter.twin != nullptr) {

@@ -10,7 +10,7 @@ from checker import specs
 from checker.books import limits_of
 from checker.statuses import fallbacks, spec_of
 
-Flow = namedtuple("Flow", "rate frames lag_us queue_us has_keep_alives is_hosted")
+Flow = namedtuple("Flow", "rate frames lag_us queue_us keep_alive_bytes is_hosted")
 
 
 class Cabling:
@@ -78,16 +78,18 @@ class Ports:
             for hop, _, message in specs.hops(grant):
                 if "links" in hop:
                     full, last = self._cabling.frames(spec_of(status, grant), hop, message)
-                    self._add((status["id"], hop["from"], message, hop["pacer"]), hop, self._frame if full else last)
+                    self._add((status["id"], hop["from"], message, hop["pacer"]), hop, self._frame if full else last,
+                              grant.get("tick_us", 10_000))
 
-    def _add(self, pacer, hop, frame):
+    def _add(self, pacer, hop, frame, tick_us):
         lag_us, before = self._cabling.nodes[hop["from"]].get("send_window_us", 250), None
         joins_agents = not any(map(self._cabling.hosts, self._cabling.stops(hop)))
+        keep_alive_bytes = (400 if tick_us >= 10_000 else 800 if tick_us >= 5_000 else 1_200) * joins_agents
         for link, at, queue_us in zip(hop["links"], self._cabling.stops(hop), hop["queue_us"]):
-            known = self._flows[link, at].get((before, pacer), Flow(0, frozenset(), 0, inf, False, False))
+            known = self._flows[link, at].get((before, pacer), Flow(0, frozenset(), 0, inf, 0, False))
             self._flows[link, at][before, pacer] = Flow(max(known.rate, hop["runs"][0][2]), known.frames | {frame},
                                                         max(known.lag_us, lag_us), min(known.queue_us, queue_us),
-                                                        known.has_keep_alives or joins_agents,
+                                                        max(known.keep_alive_bytes, keep_alive_bytes),
                                                         bool(self._cabling.hosts(hop["from"])))
             lag_us, before = lag_us + queue_us + self._cabling.crossing_us(link), link
 
@@ -136,10 +138,10 @@ class Ports:
                    - self._limits[port] * time for time in times)
 
     def _lacks_room_for_keep_alives(self, name, rate):
-        """Each flow between agents takes 400 bytes in 10 ms of both directions, and 5% of the link stays free."""
+        """Each flow between agents takes its bytes in each 10 ms of both directions, and 5% of the link stays free."""
         link = self._cabling.links[name]
-        count = sum(flow.has_keep_alives for end in "ab" for flow in self._flows.get((name, link[end]), {}).values())
-        mbps = 8 * (Fraction(rate, self._slot_us) + Fraction(400 * count, 10_000))
+        taken = sum(flow.keep_alive_bytes for end in "ab" for flow in self._flows.get((name, link[end]), {}).values())
+        mbps = 8 * (Fraction(rate, self._slot_us) + Fraction(taken, 10_000))
         return mbps > 0.95000001 * link["mbps"] and not any(self._cabling.hosts(link[end]) for end in "ab")
 
     def faults(self):

@@ -78,8 +78,17 @@ def parts_of(listing):
     return listing.get("nodes", []) + listing.get("links", [])
 
 
+def zone_part(name):
+    """A whole zone, as it stands among nodes and links."""
+    return f"zone {name}"
+
+
+def parts_and_zones_of(listing):
+    return {*parts_of(listing), *map(zone_part, listing.get("zones", []))}
+
+
 def covered(fallback):
-    return set(parts_of(fallback["covers"]))
+    return parts_and_zones_of(fallback["covers"])
 
 
 def new_grants(before, status):

@@ -2,7 +2,7 @@
 from collections import defaultdict
 
 from checker import specs
-from checker.statuses import covered, fallbacks, in_force, is_live, is_waiting, spec_of
+from checker.statuses import covered, fallbacks, in_force, is_live, is_waiting, spec_of, zone_part
 from checker.trees import trees_by_link
 
 
@@ -15,6 +15,9 @@ class Paths:
     def __init__(self, plant):
         self.nodes = {node["id"]: node for node in plant["nodes"]}
         self._parts = {link["id"]: {link["id"], link["a"], link["b"]} for link in plant["links"]}
+        self._zones = defaultdict(set)
+        for node in filter(lambda one: one.get("zone"), plant["nodes"]):
+            self._zones[zone_part(node["zone"])].add(node["id"])
         self._ports, self._trees = defaultdict(list), trees_by_link(plant)
         for link in plant["links"]:
             self._ports[link["a"]].append((link["id"], link["b"]))
@@ -70,6 +73,29 @@ class Paths:
         """The parts that every grant needs and no fallback covers."""
         return set.intersection(*map(self.parts, grants)).difference(*map(covered, its_fallbacks))
 
+    def vital_zones(self, grants, its_fallbacks):
+        """The same for zones. Agents start a fallback by the nodes that it covers, so it needs those of its zone."""
+        paths = [self.parts(grant) for grant in grants]
+
+        def is_way_around(fallback, zone, nodes):
+            return zone in covered(fallback) and not self.touches(fallback, nodes) and any(
+                path & nodes <= covered(fallback) for path in paths)
+
+        return {zone for zone, nodes in self._zones.items() if all(path & nodes for path in paths)
+                and not any(is_way_around(fallback, zone, nodes) for fallback in its_fallbacks)}
+
+    def vital_to(self, spec, grants, its_fallbacks):
+        """With the zones, if the chain asks to survive those."""
+        zones = self.vital_zones(grants, its_fallbacks) if spec.get("protection") == "zone" else set()
+        return self.vital(grants, its_fallbacks) | zones
+
+    def _home(self, device):
+        """The agent in which a device lives: that of its first switch, unless it is on a passive one or has a host."""
+        neighbours = [self.nodes[to] for _, to in self._ports[device]]
+        if self.nodes[device].get("host") or any(node.get("passive") for node in neighbours):
+            return device
+        return next((node["id"] for kind in ("switch", "edge") for node in neighbours if node["kind"] == kind), device)
+
     def must_survive(self, spec, part, hosts=None):
         """Its protection names the part, and the topology has a way around it, however full or slow.
 
@@ -77,17 +103,20 @@ class Paths:
         """
         hosts = hosts or {}
         is_edge = self.nodes.get(part, {}).get("kind") == "edge"
-        if spec.get("protection") not in (("full", "edge") if is_edge else ("full",)):
+        levels = ("zone",) if part in self._zones else ("full", "edge", "zone") if is_edge else ("full",)
+        if spec.get("protection") not in levels:
             return False
-        ends = [*specs.sources(spec), *specs.sinks(spec)]
+        ends, lost = [*specs.sources(spec), *specs.sinks(spec)], self._zones.get(part, {part})
+        if part in self._zones and not lost.isdisjoint({*ends, *map(self._home, ends), *hosts.values()}):
+            return False
         if any(part == end or all(part in port for port in self._ports[end]) for end in ends):
             return False  # which spares most searches of a large plant
         made_at = {source: {hosts.get((source, "source"), source)} for source in specs.senders(spec, 0)}
         for index, stage in enumerate(spec["stages"]):
-            reached = [made_at[message] | self._reached(made_at[message], part)
+            reached = [made_at[message] | self._reached(made_at[message], lost)
                        for message in specs.awaited(spec, index)]
             made_at[index] = {node for node in set.intersection(*reached) if may_run(stage, self.nodes[node])}
-        return all(hosts.get((sink, "sink"), sink) in self._reached(made_at[message], part)
+        return all(hosts.get((sink, "sink"), sink) in self._reached(made_at[message], lost)
                    for sink, (message, _) in specs.sinks(spec).items())
 
     def _reached(self, senders, without):
@@ -96,7 +125,7 @@ class Paths:
         for node in queue:
             for link, to in self._ports[node]:
                 trees = self._trees[link] & reached[node] if self.nodes[node].get("passive") else self._trees[link]
-                if without not in (link, to) and trees - reached[to]:
+                if without.isdisjoint((link, to)) and trees - reached[to]:
                     reached[to] |= trees
                     queue += [to] * (self.nodes[to]["kind"] == "switch")
         return {node for node, trees in reached.items() if trees}

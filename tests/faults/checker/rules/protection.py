@@ -5,7 +5,8 @@ from math import ceil, inf
 from checker.faults import FAILED_S, PARTIAL, REAL_FRAME_S, SETTLING_S, begun, describe, targets
 from checker.rules import Violation
 from checker.specs import is_doomed, mark, period_us
-from checker.statuses import fallbacks, in_force, is_live, lost_cycles, new_grants, parts_of, present, spec_of
+from checker.statuses import (fallbacks, in_force, is_live, lost_cycles, new_grants, parts_and_zones_of, parts_of,
+                              present, spec_of)
 
 # For so long after a fault, the sinks may still be counting its misses.
 COUNTING_S = 1.5
@@ -25,15 +26,16 @@ def statuses_say_what_is_exposed(history):
     """A chain that says protection_missing may be running on any of its paths, a fallback too."""
     paths = history.paths
     for status in filter(_is_protected, history.events.values()):
-        where, exposed = f"{status['id']} at revision {status['revision']}", set(parts_of(status.get("exposed", {})))
+        where = f"{status['id']} at revision {status['revision']}"
+        exposed = parts_and_zones_of(status.get("exposed", {}))
         grants, its_fallbacks = in_force(status["grants"]), in_force(fallbacks(status))
         if "without" not in status and any("without" not in grant for grant in _ready(grants)):
             # What serves only some ends of a whole graph does not stand in for it.
             grants, its_fallbacks = ([one for one in some if "without" not in one] for some in (grants, its_fallbacks))
         if status.get("protection_missing"):
-            vital = paths.vital(grants + its_fallbacks, its_fallbacks)
+            vital = paths.vital_to(status["spec"], grants + its_fallbacks, its_fallbacks)
         else:
-            vital = paths.vital(_ready(grants) or grants, _ready(its_fallbacks))
+            vital = paths.vital_to(status["spec"], _ready(grants) or grants, _ready(its_fallbacks))
         if vital - exposed:
             yield Violation("protected", f"{where} needs {sorted(vital - exposed)}, and does not list that as exposed")
         elif not status.get("protection_missing"):
@@ -53,7 +55,7 @@ def chains_are_admitted_with_their_protection(history):
             grants, its_fallbacks = (
                 [one for one in some if spec_of(status, one) == spec and one.get("phase") != "draining"]
                 for some in (status["grants"], fallbacks(status)))
-            vital = paths.vital(grants, its_fallbacks) if grants else []
+            vital = paths.vital_to(spec, grants, its_fallbacks) if grants else []
             if lacking := [part for part in sorted(vital) if paths.must_survive(spec, part)]:
                 yield Violation("protected", f"revision {revision} admits {status['id']}, exposed to {lacking}")
 
