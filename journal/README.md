@@ -72,6 +72,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
+- [zones](zones.md): a zone as one more part that can fail, and who gets the reserve when it does.
+- [short-gaps](short-gaps.md): pulses, frames that are made up for, and what a gap within a watchdog costs.
 - [one-kind-of-twin](one-kind-of-twin.md): a missing standby as missing protection.
 - [keep-alives-first](keep-alives-first.md): why a busy agent collapsed, and long verdicts that changed the leader.
 - [switch-over](switch-over.md): switching to a fallback without a controller; link-notices supersedes its notices.
