@@ -35,22 +35,29 @@ struct GapOutcome {
 
 GapOutcome outcome_of(bool is_real, bool one_process, std::int32_t tick_us, std::int32_t late, Loss loss,
                       Micros at_us) {
-  Works works(one_process);
+  Rig rig(one_process);
+  Carriers carriers(rig);
+  rig.run(50 * kMillisecond);
   const Way way = is_real ? attached(protected_way(1, "c")) : protected_way(1, "c");
   const protocol::Install twin = with_tick(way.install(0), tick_us);
   const protocol::Install fallback = changed(with_tick(fallback_for(way, late), tick_us), [](Grant& grant, Spec&) {
-    grant.covers = {node_part(kEdge1), link_part(1)};
+    grant.covers = {link_part(1), node_part(kEdge1)};
   });
-  works.admit(way, twin);
-  works.start(fallback);
-  works.rig.run(100 * kMillisecond + at_us);
-  strike(works.rig, loss);
-  works.rig.run(450 * kMillisecond);
-  const Plant plant = works.rig.plant();
+  for (protocol::Install install : {twin, fallback}) {
+    install.at_us = rig.plant_time();
+    rig.send(install);
+    rig.run(150 * kMillisecond);
+    rig.send(protocol::Update{install.holding.id, Phase::active, rig.started.back().first_release_us});
+  }
+  rig.send(way.duty(rig.plant_time() / kPeriod * kPeriod + kPeriod));
+  rig.run(150 * kMillisecond + at_us);
+  strike(rig, loss);
+  rig.run(450 * kMillisecond);
+  const Plant plant = rig.plant();
   const auto gap_for = [&](PartIndex part) {
     return gap_us(plant, *twin.holding.grant, *fallback.holding.grant, part);
   };
-  const Delivery delivery = works.rig.delivery();
+  const Delivery delivery = rig.delivery();
   EXPECT_GT(delivery.on_time, 45U);
   return {std::max(gap_for(node_part(kEdge1)), gap_for(link_part(1))),
           static_cast<Micros>(delivery.cycles() - delivery.on_time) * kPeriod};
@@ -107,6 +114,24 @@ TEST(ShortGap, ALastPulseThatIsLostLeavesNoLastingSilence) {
   ASSERT_EQ(pulses.missed_at(), 6'000);
   EXPECT_EQ(pulses.note_keep_alive(9'000).size(), 1U);
   EXPECT_EQ(pulses.missed_at(), kNever);
+}
+
+// Its two neighbours' keep-alives come at different times, so it misses one of them first. Both are alive.
+TEST(ShortGap, ANodeThatGoesDeafStartsNoFallbackAroundItsNeighbour) {
+  for (Micros at_us = 0; at_us < kPeriod; at_us += 500) {
+    for (const NodeIndex restarted : {kSw1, kSw2, kEdge1}) {
+      Rig rig;
+      rig.restart(restarted);  // which gives its ticks another phase
+      rig.run(200 * kMillisecond);
+      const Way way = protected_way(1, "c");
+      rig.admit(way);
+      rig.send(fallback_for(way, 4, 0, node_part(kSw2)));
+      rig.run(200 * kMillisecond + at_us);
+      rig.copies = [](Datagram& one) { return std::stoi(one.to) == int{kEdge1} ? 0 : 1; };
+      rig.run(200 * kMillisecond);
+      EXPECT_EQ(rig.at(kSw1).agent->counters().frames_switched, 0U) << at_us << " " << restarted;
+    }
+  }
 }
 
 // Its last keep-alive was sent just before the failure, and then waited in a queue behind the failed part.

@@ -146,7 +146,7 @@ TEST(Protection, ARefusalNamesThePartThatCouldNotBeSurvived) {
 TEST(Protection, SlackInTheDeadlineBuysAShorterGapAndTheOfferIsKept) {
   const Cell cell(2);
   Desk desk(cell.sketch.plant());
-  Spec spec = protect(chain(cell.camera, cell.plc, 12'000, {300}), Protection::edge);
+  Spec spec = protect(chain(cell.camera, cell.plc, 4'000, {300}), Protection::edge);
   spec.survival_us = 0;
   const Refusal refusal = desk.refuse(spec);
   ASSERT_GT(refusal.best_survival_us.value_or(0), 0);

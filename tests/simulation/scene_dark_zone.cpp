@@ -1,5 +1,6 @@
 #include <array>
 
+#include "model/graph.h"
 #include "model/hosted.h"
 #include "model/zones.h"
 #include "simulation/scenes.h"
@@ -52,7 +53,8 @@ std::map<std::string, std::map<std::string, Delivery>> counts_by_sink(const Scen
 void play_dark_zone(const Scene& scene) {
   World& world = scene.world;
   scene.clients.admit_steady_chains(world.percent(40) ? kChainsToFill : 12, [&](Spec& spec) {
-    if (world.percent(35)) spec.protection = Protection::zone;
+    // A protected graph takes long to plan.
+    if (world.percent(is_line(spec) ? 35 : 10)) spec.protection = Protection::zone;
     spec.bytes /= 3;
   });
   if (world.percent(30)) scene.clients.rage(world.spread(60 * kMillisecond, 240 * kMillisecond));

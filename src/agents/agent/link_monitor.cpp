@@ -209,6 +209,18 @@ void LinkMonitor::judge(const Moment& now) {
   }
 }
 
+bool LinkMonitor::may_be_deaf(PortIndex port, const Moment& now) const {
+  const Micros due_local = sessions_[port]->overdue_at(shared_) - micros(timers::kSwitchMargin);
+  bool awaits_another = false;
+  for (PortIndex other = 0; other < ports_.size(); ++other) {
+    const std::optional<LinkSession>& session = sessions_[other];
+    if (!session || ports_[other].node != ports_[port].node || !is_judged(other)) continue;
+    if (session->is_inner() || session->last_arrival() >= due_local) return false;
+    awaits_another |= other != port && session->overdue_at(shared_) > now.local;
+  }
+  return awaits_another && now.local > due_local;
+}
+
 std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, bool may_wait) {
   const MonitorTime time = time_at(now, now.local);
   std::vector<std::pair<PortIndex, protocol::Defect>> defects;
@@ -228,6 +240,8 @@ std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, b
   for (const auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
     if (missed[node] >= 2 && missed[node] >= judged[node]) continue;
+    // It misses the first of them up to a tick before the last. Real frames with pulses have no time to wait for that.
+    if (!defect.ended && (may_wait || !sessions_[port]->hears_pulses()) && may_be_deaf(port, now)) continue;
     const ResourceIndex link = protocol::way_out(ports_[port]);
     notices.push_back({.failed = link,
                        .towards = link,

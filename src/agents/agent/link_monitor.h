@@ -88,6 +88,8 @@ class LinkMonitor {
                                                        Duration grace = timers::kNewcomerGrace) const;
   [[nodiscard]] bool is_judged(dataplane::PortIndex port) const;
   [[nodiscard]] protocol::LinkReport report_on(dataplane::PortIndex port, const dataplane::Moment& now) const;
+  // Whether the node's other neighbours are not overdue yet, but none has been heard since this one was due.
+  [[nodiscard]] bool may_be_deaf(dataplane::PortIndex port, const dataplane::Moment& now) const;
   void start_rounds();
   void end_rest(const dataplane::Moment& now);
   // Null if there is none.

@@ -80,6 +80,10 @@ class LinkSession {
   // When the link last worked, in plant time.
   [[nodiscard]] Micros heard_before(const protocol::Defect& defect, const MonitorSettings& settings) const;
 
+  // When anything last came from the other end, by the local clock.
+  [[nodiscard]] Micros last_arrival() const { return std::max(arrived_local_, pulses_.last_arrival()); }
+  [[nodiscard]] bool hears_pulses() const { return pulses_.far_every_us() > 0; }
+
   // From when it would give one, by the local clock.
   [[nodiscard]] Micros overdue_at(const MonitorSettings& settings) const;
 

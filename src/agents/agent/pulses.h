@@ -34,6 +34,7 @@ class Pulses {
 
   // From when the link counts as silent, unless a pulse comes. Never if none is expected.
   [[nodiscard]] Micros missed_at() const { return std::min(due_, far_missed_); }
+  [[nodiscard]] Micros last_arrival() const { return arrived_; }
   // The time between the far end's pulses, or zero if it sends none.
   [[nodiscard]] Micros far_every_us() const { return far_every_us_; }
 

@@ -469,7 +469,8 @@ Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, 
     Exposure exposure = exposure_with(search.plant(), aiming, *grants);
     if (exposure.missing.empty()) return with_slowest_tick(search.plant(), spec, *grants, *aiming.survival_us);
     if (!best || exposure.gap_us < best->first.gap_us) best.emplace(std::move(exposure), *grants);
-    spared_us += survival_step_us(spec);
+    // A gap that is only wished for is worth only a few tries.
+    spared_us += std::max(survival_step_us(spec), spec.survival_us ? 0 : spared_us);
     if (spared_us >= spec.deadline_us || has_state(spec)) break;
     plan = plan_sparing(search, aiming, spared_us, filter, Detail::none);
   }
