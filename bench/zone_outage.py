@@ -52,15 +52,18 @@ def protected(cluster: Cluster) -> list[Json]:
 
 def report_losses(statuses: list[Json], before: dict[str, Json], after: dict[str, Json]) -> None:
     outages: Counter[tuple[str, float]] = Counter()
+    causes: Counter[str] = Counter()
     over_gap = over_aim = 0
     for status in statuses:
         period = period_us(status["spec"])
         out_us = (lost_of(after[status["id"]]) - lost_of(before[status["id"]])) * period
         outages[status["spec"]["labels"]["kind"], round(out_us / 1000, 1)] += 1
-        over_gap += out_us > status["gap_us"] + period / 2
+        if out_us > status["gap_us"] + period / 2:
+            over_gap += 1
+            causes += Counter(after[status["id"]]["missed"]) - Counter(before[status["id"]]["missed"])
         over_aim += out_us > max(WATCHDOG_US, period)
-    print(f"  {len(statuses)} protected chains there: {over_gap} over gap_us, {over_aim} over the aim; "
-          + ", ".join(f"{count} {kind} out for {ms} ms" for (kind, ms), count in sorted(outages.items())), flush=True)
+    print(f"  {len(statuses)} protected chains there: {over_gap} over gap_us {dict(causes)}, {over_aim} over the aim;"
+          + ",".join(f" {count} {kind} out for {ms} ms" for (kind, ms), count in sorted(outages.items())), flush=True)
 
 
 def darken(cluster: Cluster, nodes: list[str], changeover: list[Json]) -> None:
@@ -71,8 +74,8 @@ def darken(cluster: Cluster, nodes: list[str], changeover: list[Json]) -> None:
         if changeover:
             pool.submit(cluster.replay, changeover)
             time.sleep(changeover[-1]["at_ms"] / 2000)
-        hit = [status for status in protected(cluster)
-               if any(hop.get("node") in nodes for grant in status["grants"] for hop in grant["hops"])]
+        hit = [status for status in protected(cluster) if status["id"] in before
+               and any(hop.get("node") in nodes for grant in status["grants"] for hop in grant["hops"])]
         if not changeover:
             stack.enter_context(controllers_stopped(cluster))
         with injected(cluster, Fault("zone", nodes), False, leader):
