@@ -15,7 +15,7 @@ may bring a good copy, and a join may do without the input. The sink's agent kno
 | Each frame carries a trail of its hops' times | Bytes and a clock reading at each hop | It would also show where spare time was used up. But every frame pays, and longer heads change each paced stream and so each seed of a passive plant. |
 | The news of a drop carries the whole record to the sink | None | Only the sink's agent need be asked. But news is lost where frames are, a frame of which a part is lost makes no news, and a stage's late answer comes after it. Simulated frames are a packed record, so every seed would get another run. |
 | Agents send each drop to the controllers | None | An overloaded plant would send most just when it can least afford to. |
-| **Each agent remembers its drops, and a controller asks all of them** | None that we can measure | Chosen. Nothing is sent until somebody asks. |
+| **Each agent remembers its drops, and a controller asks all of them** | Four more fields in a real result's outcome, and a comparison at each simulated hop | Chosen. Nothing is sent until somebody asks. |
 
 The sink's program cannot ask, so the news of a real frame still carries the two ends of its hop. They follow the parcel's empty payload, so the head of a good frame has no new byte.
 
@@ -25,6 +25,20 @@ A camera that is off for an hour is then one record on each side, and pushes out
 
 Any controller asks over its own connection, which every agent keeps to each. Asking through the agent's own controller would have reached a few more agents in a partition, at
 the price of a second protocol between controllers. All agents are asked, since the controller does not keep a chain's former paths. A read of the counts does the same every few seconds.
+
+## Figures
+
+A frame that is on time has no new byte on the wire, and leaves no record. The few instructions that it does cost were not timed.
+
+A source failed every second frame at 500 Hz for 45 s, which filled its agent's memory. Then one controller was asked 20 times for each limit, on a machine with a load of 77 on 32 cores.
+
+| Entries asked for | Answer: median, worst | The agent's control thread | The controller's thread | The API's pool |
+|---|---|---|---|---|
+| 100 | 19 ms, 27 ms | 3.1 ms | 2.5 ms | 4.6 ms |
+| All 10,196 | 24 ms, 37 ms | 3.3 ms | 3.1 ms | 9.8 ms |
+
+An agent sends all that it has of the chain, whatever the limit, since it cannot know which of its drops were misses. So it now passes keep-alives between gathering and encoding.
+If that is ever too much, ask the sinks first, and the others only for those cycles.
 
 ## What the checks found
 

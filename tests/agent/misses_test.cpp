@@ -47,7 +47,7 @@ class RealMisses : public testing::Test, protected Works {
       return call.program.role == role && call.instance_us == victim_us ? answer : Carriers::Answer{};
     };
   }
-  void delay_victim(NodeIndex to, std::vector<Micros> delays) {
+  void delay_victim(NodeIndex to, const std::vector<Micros>& delays) {
     carriers.delays = [=, this](const Carriers::Sent& sent) {
       const bool is_it = sent.to == std::to_string(to) && sent.head.label.frame.release_us == victim_us;
       return is_it ? delays : std::vector<Micros>{0};

@@ -514,7 +514,10 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::AskMisses& ask) {
     const bool is_informed = session.is_served() && session.current();
-    session.send_to(speaker_, dataplane.misses(ask, now_, is_informed ? now_.plant : duties_known_us_));
+    const protocol::ToController answer = dataplane.misses(ask, now_, is_informed ? now_.plant : duties_known_us_);
+    // With a full memory, gathering and encoding take 3 ms together, and no keep-alive should wait for both.
+    (*meanwhile_)();
+    session.send_to(speaker_, answer);
   }
 
   ProgramWatch programs_;
