@@ -5,21 +5,28 @@ flood     Three chains cross a ring, beside 150% of foreign traffic on its trunk
 failures  The same ring is cut, and its switches are switched off, one at a time.
 picture   5 MB cross three gigabit links to a job of 5 ms, and the result is due within 60 ms.
 
+The switches are software, so they stand still whenever a hypervisor takes their core away, and then overflow. A probe
+on each core records such stalls. Each count is also given for the *calm* periods alone: those in which, from release to
+deadline, no core stood still for 1 ms in all.
+
 It prints a line of JSON for each scene, and a summary last. tests/networks/running_ring.py has the ring.
 """
 # mypy: disable-error-code="no-untyped-call"
 from __future__ import annotations
 
 import argparse
+import bisect
 import contextlib
+import functools
 import json
 import os
 import sys
 import tempfile
 import time
+import traceback
 from collections import Counter
 from pathlib import Path
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterable, Iterator
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests/networks"))
 import running_ring  # noqa: E402
@@ -30,6 +37,7 @@ from running_ring import SERVERS, RunningRing  # noqa: E402
 
 Json = dict[str, Any]
 WATCHED_S = 2.5  # after each failure
+CALM_BELOW_US = 1000
 
 # The source, the stage or the sink of the picture. They check only its two ends, and the stage takes 4.5 ms.
 PICTURE_PROGRAM = """
@@ -48,6 +56,7 @@ for item in getattr(hollowmere, role)(*sys.argv[3:]):
         item.send(bytes(item.input[:8]) + bytes(item.input[-8:]))
     else:
         print(json.dumps({"cause": item.cause, "skipped": item.skipped, "late_us": began_us - item.deadline_us,
+                          "deadline_us": item.deadline_us,
                           "intact": bool(item.cause) or bytes(item.payload) == 2 * name}), flush=True)
 """
 
@@ -59,6 +68,7 @@ def cluster_on(plant: Json, shares_cores: bool) -> Iterator[RunningRing]:
         with Bed(Path(folder, "plant.json"), BINARY) as bed:
             if not shares_cores:
                 bed.give_switches_a_core()
+            bed.log_stalls(Path(folder, "stalls"))
             ring = RunningRing(bed, Path(folder))
             ring.up()
             yield ring
@@ -75,17 +85,39 @@ def word_for(line: Json) -> str:
     return str(line["cause"] or ("corrupt" if not line["intact"] else "late" if line["late_us"] > 0 else "on_time"))
 
 
-def heard_during(ring: RunningRing, chains: list[str], action: Callable[[], object]) -> dict[str, Counter[str]]:
-    """What each chain's sink heard of its periods."""
-    before = {chain: len(ring.heard(chain)) for chain in chains}
-    action()
-    return {chain: Counter(word for line in ring.heard(chain)[first:]
-                           for word in ["late"] * line["skipped"] + [word_for(line)])
-            for chain, first in before.items()}
+class Heard:
+    """What some chains' sinks have heard while an action lasted, and how their machine has stalled meanwhile."""
 
+    def __init__(self, ring: RunningRing, chains: list[str], deadline_ms: int, action: Callable[[], object]):
+        before, began_us = {chain: len(ring.heard(chain)) for chain in chains}, time.monotonic() * 1e6
+        action()
+        self.lines = {chain: ring.heard(chain)[first:] for chain, first in before.items()}
+        self.life_us = 1000 * deadline_ms
+        logged = (map(int, line.split()) for line in (ring.folder / "stalls").read_text().split("\n")[:-1])
+        self.stalls = sorted((end, start, core) for core, start, end in logged if end > began_us - self.life_us)
+        self.longest_stall_us = max((end - start for end, start, _ in self.stalls), default=0)
 
-def on_time(heard: Counter[str]) -> str:
-    return f"{heard['on_time']} of {heard.total()} on time ({heard['on_time'] / max(heard.total(), 1):.3%})"
+    def is_calm(self, deadline_us: int) -> bool:
+        release_us, stalled_us = deadline_us - self.life_us, Counter[int]()
+        first, last = (bisect.bisect(self.stalls, (us,)) for us in (release_us, deadline_us + self.longest_stall_us))
+        for end, start, core in self.stalls[first:last]:
+            stalled_us[core] += end - start if start < deadline_us else 0
+        return max(stalled_us.values(), default=0) < CALM_BELOW_US
+
+    def words(self, chains: Iterable[str], only_calm: bool = False) -> Counter[str]:
+        return Counter(word for chain in chains for line in self.lines[chain]
+                       if not only_calm or self.is_calm(line["deadline_us"])
+                       for word in ["late"] * line["skipped"] + [word_for(line)])
+
+    def misses(self, chains: Iterable[str], only_calm: bool = False) -> int:
+        words = self.words(chains, only_calm)
+        return words.total() - words["on_time"]
+
+    def summary(self) -> str:
+        every, calm = self.words(self.lines), self.words(self.lines, only_calm=True)
+        return (f"{every['on_time']} of {every.total()} on time ({every['on_time'] / max(every.total(), 1):.3%}); "
+                f"calm periods: {calm['on_time']} of {calm.total()} on time, {calm['lost']} lost; "
+                f"longest stall of a core {self.longest_stall_us / 1000:.1f} ms")
 
 
 def report(scene: Json) -> Json:
@@ -94,15 +126,16 @@ def report(scene: Json) -> Json:
 
 
 def flood(ring: RunningRing, options: argparse.Namespace) -> str:
-    heard = heard_during(ring, list(SERVERS), lambda: [each.wait() for each in [
+    heard = Heard(ring, list(SERVERS), options.deadline_ms, lambda: [each.wait() for each in [
         ring.bed.flood(switch, "edge-1", 1.5 * options.mbps, options.seconds) for switch in ("sw-1", "sw-3")]])
-    scene = report({"scene": "flood", "heard": heard, "reserved_drops": sum(ring.bed.drops().values()),
-                    "ordinary_drops": sum(ring.bed.drops("ordinary").values()),
-                    "reserved_packets_at_the_flooded_server": ring.bed.queues()["sw-3", "to-edge-1"]["packets"]})
-    return f"flood: {on_time(sum(heard.values(), Counter()))}, {scene['reserved_drops']} reserved packets dropped"
+    drops = ring.bed.drops()
+    report({"scene": "flood", "heard": heard.words(SERVERS), "reserved_drops": list(drops.items()),
+            "ordinary_drops": sum(ring.bed.drops("ordinary").values()),
+            "reserved_packets_at_the_flooded_server": ring.bed.queues()["sw-3", "to-edge-1"]["packets"]})
+    return f"flood: {sum(drops.values())} reserved packets dropped; {heard.summary()}"
 
 
-def fail(ring: RunningRing, part: str, links: set[str], period_ms: int) -> Json:
+def fail(ring: RunningRing, part: str, links: set[str], options: argparse.Namespace) -> Json:
     hit = [chain for chain in SERVERS if ring.links_of(chain) & links]
     decided: Json = dict.fromkeys(hit)
 
@@ -116,15 +149,15 @@ def fail(ring: RunningRing, part: str, links: set[str], period_ms: int) -> Json:
                     decided[chain] = {"state": state, "ms": round(1000 * (time.monotonic() - began))}
             time.sleep(0.02)
 
-    misses = {chain: heard.total() - heard["on_time"]
-              for chain, heard in heard_during(ring, list(SERVERS), watch).items()}
+    heard, others = Heard(ring, list(SERVERS), options.deadline_ms, watch), set(SERVERS) - set(hit)
     ring.bed.restore(part)
     ring.await_healthy()
     wait_for(lambda: all(ring.status(chain)["state"] == "running" for chain in SERVERS), "all chains to run")
     ring.await_results(SERVERS)
     return report({"scene": "cut" if part in links else "dead switch", "part": part, "decided": decided,
-                   "outage_ms": {chain: misses[chain] * period_ms for chain in hit},
-                   "cycles_lost_by_others": sum(misses[chain] for chain in SERVERS if chain not in hit)})
+                   "outage_ms": {chain: heard.misses([chain]) * options.period_ms for chain in hit},
+                   "cycles_lost_by_others": heard.misses(others), "in_calm_periods": heard.misses(others, True),
+                   "longest_stall_us": heard.longest_stall_us})
 
 
 def failures(ring: RunningRing, options: argparse.Namespace) -> str:
@@ -132,7 +165,7 @@ def failures(ring: RunningRing, options: argparse.Namespace) -> str:
     for number in range(options.failures):
         switch, near, far = ("sw-2", "r1", "r2") if "r1" in ring.links_of("a") else ("sw-4", "r4", "r3")
         part, links = (far, {far}) if number % 4 < 2 else (switch, {near, far})
-        scenes.append(fail(ring, part, links, options.period_ms))
+        scenes.append(fail(ring, part, links, options))
     lines = []
     for kind in ("cut", "dead switch"):
         own = [scene for scene in scenes if scene["scene"] == kind]
@@ -140,7 +173,8 @@ def failures(ring: RunningRing, options: argparse.Namespace) -> str:
         slowest = {state: max((chain["ms"] for chain in decided if chain and chain["state"] == state), default=None)
                    for state in ("running", "revoked")}
         lines.append(f"{kind}: {len(own)} times, slowest ms until {slowest}, {decided.count(None)} undecided, "
-                     f"{sum(scene['cycles_lost_by_others'] for scene in own)} cycles lost by other chains")
+                     f"{sum(scene['cycles_lost_by_others'] for scene in own)} cycles lost by other chains, "
+                     f"{sum(scene['in_calm_periods'] for scene in own)} of those in calm periods")
     return "\n".join(lines)
 
 
@@ -149,6 +183,8 @@ def picture(options: argparse.Namespace) -> str:
             ({"id": "plc", "kind": "device"}, 2)]
     plant = ring_of(3, ends, 1000, slot_us=125, clock_error_us=200, mtu=options.mtu,
                     jitter={"camera": {"table": [[5000, 0]]}, "server": {"table": [[2000, 0]]}})
+    for switch in plant["nodes"][:3]:
+        switch["port_buffer_bytes"] = 512_000  # as in examples/passive
     for link in plant["links"]:
         link.update(reservable=1, other_bytes=25_000)
     chain = {"id": "picture", "source": "cam", "sink": "plc", "attached": True, "bytes": 5_000_000,
@@ -160,12 +196,30 @@ def picture(options: argparse.Namespace) -> str:
                        name, stdout=log)
         wait_for(lambda: len(ring.get("/v1/cluster")["programs"]) == 3, "the programs to attach")
         hasten_programs(ring)
-        ring.cli("apply", "-f", "-", given=json.dumps(chain))
+        ring.cli("apply", "-f", "-", "--no-wait", given=json.dumps(chain))
         ring.await_results(["picture"])
-        heard = heard_during(ring, ["picture"], lambda: time.sleep(options.seconds / 2))["picture"]
-        drops = sum(ring.bed.drops().values())
-    report({"scene": "picture", "heard": heard, "reserved_drops": drops})
-    return f"picture within {options.picture_ms} ms: {on_time(heard)}, {drops} reserved packets dropped"
+        heard = Heard(ring, ["picture"], options.picture_ms, lambda: time.sleep(options.seconds / 2))
+        drops = ring.bed.drops()
+    report({"scene": "picture", "heard": heard.words(["picture"]), "reserved_drops": list(drops.items())})
+    return f"picture within {options.picture_ms} ms: {sum(drops.values())} reserved packets dropped; {heard.summary()}"
+
+
+def outcome(name: str, scene: Callable[[], str]) -> str:
+    """On a machine that stalls for long a scene may never get going, which must not cost the others' figures."""
+    try:
+        return scene()
+    except (AssertionError, RuntimeError, OSError) as error:
+        traceback.print_exc()
+        return f"{name}: FAILED, {' '.join(str(error).split())[:200]}"
+
+
+def ring_scenes(options: argparse.Namespace) -> str:
+    plant = running_ring.plant(1000 * options.stall_ms, options.mbps, 1000 * options.period_ms)
+    with cluster_on(plant, options.share_cores) as ring:
+        ring.run_chains(1000 * options.deadline_ms, wcet_us=3000, readmit=True)
+        hasten_programs(ring)
+        return "\n".join(outcome(scene.__name__, functools.partial(scene, ring, options))
+                         for scene in (flood, failures) if scene.__name__ in options.scenes)
 
 
 def main() -> None:
@@ -177,14 +231,10 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     summary = []
-    if on_ring := [scene for scene in (flood, failures) if scene.__name__ in options.scenes]:
-        plant = running_ring.plant(1000 * options.stall_ms, options.mbps, 1000 * options.period_ms)
-        with cluster_on(plant, options.share_cores) as ring:
-            ring.run_chains(1000 * options.deadline_ms, wcet_us=3000, readmit=True)
-            hasten_programs(ring)
-            summary += [scene(ring, options) for scene in on_ring]
+    if {"flood", "failures"} & set(options.scenes):
+        summary.append(outcome("ring", lambda: ring_scenes(options)))
     if "picture" in options.scenes:
-        summary.append(picture(options))
+        summary.append(outcome("picture", lambda: picture(options)))
     print(*summary, sep="\n")
 
 

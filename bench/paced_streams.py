@@ -16,6 +16,7 @@ from pathlib import Path
 
 BIN = os.environ.get("HOLLOWMERE_BIN", "build/bin/hollowmere")
 PERIOD_US = 100_000
+WARM_UP_S = 2  # the chains start, and their first frames pay for the pages of their memory
 # One process plays all cameras, or all sinks. They touch only the two ends of a frame.
 PROGRAM = """
 import hollowmere as hm, os, sys, threading, time
@@ -58,6 +59,22 @@ def carrier_seconds(cluster: Path) -> float:
     sys.exit("the server's carrier is not running")
 
 
+def stolen_seconds() -> float:
+    """The time for which a hypervisor has kept this process's cores waiting."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[8]) for row in rows if row[0] in own) / os.sysconf("SC_CLK_TCK")
+
+
+def await_programs(count: int, env: dict[str, str]) -> None:
+    for _ in range(300):
+        status = subprocess.run([BIN, "status", "-o", "json"], env=env, stdout=subprocess.PIPE).stdout
+        if sum(program["processes"] for program in json.loads(status)["programs"]) == count:
+            return
+        time.sleep(0.1)
+    sys.exit("the programs have not attached")
+
+
 def trial(streams: int, mbps: int, mtu: int, seconds: float, folder: Path) -> str:
     env = dict(os.environ, HOLLOWMERE_DIR=str(folder / "cluster"), PYTHONPATH=str(Path("sdk").resolve()))
     size, names = mbps * PERIOD_US // 8, [f"c{number}" for number in range(streams)]
@@ -75,11 +92,14 @@ def trial(streams: int, mbps: int, mtu: int, seconds: float, folder: Path) -> st
         with open(folder / "heard", "a") as log:
             for words in (["source", *names], ["stage", "ends"], ["stage", "ends"], ["sink", *names]):
                 programs.append(subprocess.Popen([sys.executable, "-B", "-c", PROGRAM, *words], env=env, stdout=log))
-        time.sleep(2)
-        command("apply", "-f", folder / "chains.json", "--timeout", "10s")
+        await_programs(2 * streams + 2, env)
+        command("apply", "-f", folder / "chains.json", "--no-wait")
+        time.sleep(WARM_UP_S)
+        stolen = stolen_seconds()
         began, used = time.monotonic(), carrier_seconds(folder / "cluster")
         time.sleep(seconds)
         ended, used = time.monotonic(), carrier_seconds(folder / "cluster") - used
+        stolen = stolen_seconds() - stolen
     finally:
         for program in programs:
             program.kill()
@@ -87,7 +107,7 @@ def trial(streams: int, mbps: int, mtu: int, seconds: float, folder: Path) -> st
         command("down")
     lines = [line.split() for line in (folder / "heard").read_text().splitlines()]
     heard = collections.Counter(word for when, word in lines if began <= float(when) < ended)
-    return f"{used / (ended - began):.0%} of a core, {dict(heard)}"
+    return f"{used / (ended - began):.0%} of a core, {dict(heard)}, {stolen:.2f} s stolen from its cores"
 
 
 def main() -> None:

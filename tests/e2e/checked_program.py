@@ -30,7 +30,8 @@ def main(directory, role, node, name):
         if role == "sink":
             intact = item.cause is not None or bytes(item.payload) == worked(frame(item.instance))
             print(json.dumps({"instance": item.instance, "cause": item.cause, "intact": intact, "skipped": item.skipped,
-                              "late_us": hollowmere.now_us() - item.deadline_us}), flush=True)
+                              "late_us": hollowmere.now_us() - item.deadline_us, "deadline_us": item.deadline_us}),
+                  flush=True)
         else:
             item.send(frame(item.instance) if role == "source" else worked(item.input))
 

@@ -10,6 +10,7 @@ UDP_SEGMENT, SO_SNDBUFFORCE = 103, 32
 PAYLOAD_BYTES, WIRE_BYTES = 1472, 1542
 PATIENCE_S = 120
 LONGEST_AWAKE_S = 3600
+PROBE_EVERY_S = 0.0005
 
 
 def flood(address: str, mbps: str, seconds: str, dscp: str) -> None:
@@ -55,6 +56,17 @@ def keep_awake(core: str) -> None:
     parent, end = os.getppid(), time.monotonic() + LONGEST_AWAKE_S
     while os.getppid() == parent and time.monotonic() < end:
         os.sched_yield()
+
+
+def log_stalls(core: str) -> None:
+    """It outranks every process, so only the hypervisor or the kernel can make it wake late."""
+    os.sched_setaffinity(0, {int(core)})
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(99))
+    parent, end = os.getppid(), time.monotonic() + LONGEST_AWAKE_S
+    while os.getppid() == parent and (slept := time.monotonic()) < end:
+        time.sleep(PROBE_EVERY_S)
+        if (woke := time.monotonic()) > slept + 2 * PROBE_EVERY_S:
+            os.write(1, f"{core} {(slept + PROBE_EVERY_S) * 1e6:.0f} {woke * 1e6:.0f}\n".encode())
 
 
 if __name__ == "__main__":

@@ -21,6 +21,7 @@ from typing import Any, Iterator
 CLONE_NEWNET = 0x40000000
 MANAGEMENT, ORDINARY = "198.19.0", "198.19.1"  # from the range that is set aside for tests of networks
 QUEUES = {"reserved": "21:", "ordinary": "23:"}  # the handles that the export gives them
+MOST_CORES = 8  # each is kept busy, and a virtual machine may not really have all of its own
 Plug = tuple[str, str]  # a node and one of its links
 
 
@@ -40,6 +41,7 @@ class Bed(contextlib.ExitStack):
         self.namespaces: dict[str, int] = {}
         self.nodes: dict[str, Any] = {}
         self.ports: dict[Plug, Any] = {}
+        self.cores = sorted(os.sched_getaffinity(0))
 
     def __enter__(self) -> Bed:
         """Raises PermissionError if this user may not make network namespaces."""
@@ -121,19 +123,28 @@ class Bed(contextlib.ExitStack):
         return self._load(host, "receive_file", address, megabytes)
 
     def give_switches_a_core(self) -> None:
-        """Keeps one of this thread's cores for the switches, and leaves the others to what it starts from now on.
+        """Keeps one of this thread's cores for the switches, and leaves seven at most to what it starts from now on.
 
         Otherwise Linux does a bridge's work on whichever core has sent it a packet. An agent then spends milliseconds
         in one call, forwarding other senders' packets, as it never would in front of a hardware switch.
+        All these cores are kept awake, since every port's shaper runs on timers.
         """
-        *others, core = cores = sorted(os.sched_getaffinity(0))
+        allowed = os.sched_getaffinity(0)
+        *others, core = self.cores = sorted(allowed)[-MOST_CORES:]
         mask = ",".join(f"{1 << core >> shift & 0xffffffff:x}" for shift in range(core // 32 * 32, -1, -32))
         for switch in self.named("switch"):
             self.shell(switch, "unshare --mount sh -ec 'mount -t sysfs sysfs /mnt; "
                                f"for cores in /mnt/class/net/*/queues/rx-*/rps_cpus; do echo {mask} > $cores; done'")
-        self._load("office", "keep_awake", core)
-        os.sched_setaffinity(0, others or cores)
-        self.callback(os.sched_setaffinity, 0, cores)
+        for each in self.cores:
+            self._load("office", "keep_awake", each)
+        os.sched_setaffinity(0, others or allowed)
+        self.callback(os.sched_setaffinity, 0, allowed)
+
+    def log_stalls(self, file: Path) -> None:
+        """Whenever one of its cores is held up, the file gets that core, and from when until when, in microseconds."""
+        with open(file, "ab") as log:
+            for core in self.cores:
+                self._load("office", "log_stalls", core, stdout=log)
 
     def cut(self, link: str) -> None:
         """Nothing passes any more, and neither end is told."""
@@ -222,5 +233,5 @@ class Bed(contextlib.ExitStack):
         self.shell(node, f"nft 'table netdev fault_{part.encode().hex()} {{ chain deaf {{ "
                          f"type filter hook ingress devices = {{ {devices} }} priority -500; policy drop; }}; }}'")
 
-    def _load(self, machine: str, *arguments: object) -> subprocess.Popen[bytes]:
-        return self.start(machine, sys.executable, "-B", Path(__file__).with_name("load.py"), *arguments)
+    def _load(self, machine: str, *arguments: object, **options: Any) -> subprocess.Popen[bytes]:
+        return self.start(machine, sys.executable, "-B", Path(__file__).with_name("load.py"), *arguments, **options)
