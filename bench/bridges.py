@@ -67,7 +67,7 @@ def cluster_on(plant: Json, shares_cores: bool) -> Iterator[RunningRing]:
         Path(folder, "plant.json").write_text(json.dumps(plant))
         with Bed(Path(folder, "plant.json"), BINARY) as bed:
             if not shares_cores:
-                bed.give_switches_a_core()
+                bed.give_switches_own_cores()
             bed.log_stalls(Path(folder, "stalls"))
             ring = RunningRing(bed, Path(folder))
             ring.up()
@@ -85,12 +85,21 @@ def word_for(line: Json) -> str:
     return str(line["cause"] or ("corrupt" if not line["intact"] else "late" if line["late_us"] > 0 else "on_time"))
 
 
+def forwarding_seconds(bed: Bed) -> list[float]:
+    """The time that each of its cores has spent in soft interrupts. A core that is full of those delays all classes."""
+    rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    return [int(rows[f"cpu{core}"][7]) / os.sysconf("SC_CLK_TCK") for core in bed.cores]
+
+
 class Heard:
     """What some chains' sinks have heard while an action lasted, and how their machine has stalled meanwhile."""
 
     def __init__(self, ring: RunningRing, chains: list[str], deadline_ms: int, action: Callable[[], object]):
         before, began_us = {chain: len(ring.heard(chain)) for chain in chains}, time.monotonic() * 1e6
+        forwarding_s = forwarding_seconds(ring.bed)
         action()
+        self.switch_load = max(after - first for first, after in zip(forwarding_s, forwarding_seconds(ring.bed))) / (
+            time.monotonic() - began_us / 1e6)
         self.lines = {chain: ring.heard(chain)[first:] for chain, first in before.items()}
         self.life_us = 1000 * deadline_ms
         logged = (map(int, line.split()) for line in (ring.folder / "stalls").read_text().split("\n")[:-1])
@@ -117,7 +126,8 @@ class Heard:
         every, calm = self.words(self.lines), self.words(self.lines, only_calm=True)
         return (f"{every['on_time']} of {every.total()} on time ({every['on_time'] / max(every.total(), 1):.3%}); "
                 f"calm periods: {calm['on_time']} of {calm.total()} on time, {calm['lost']} lost; "
-                f"longest stall of a core {self.longest_stall_us / 1000:.1f} ms")
+                f"longest stall of a core {self.longest_stall_us / 1000:.1f} ms; "
+                f"forwarding took {self.switch_load:.0%} of the busiest core")
 
 
 def report(scene: Json) -> Json:
@@ -226,7 +236,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenes", nargs="*", default=["flood", "failures", "picture"])
     parser.add_argument("--share-cores", action="store_true", help="leave the bridges' work on the senders' cores")
-    for name, default in [("mbps", 250), ("period-ms", 20), ("stall-ms", 5), ("deadline-ms", 80), ("seconds", 60),
+    for name, default in [("mbps", 100), ("period-ms", 50), ("stall-ms", 5), ("deadline-ms", 160), ("seconds", 60),
                           ("failures", 8), ("picture-ms", 60), ("mtu", 9000)]:
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()

@@ -80,7 +80,7 @@ class Ring(Site):
         self.folder = folder
         self.bed = cleanup.enter_context(Bed(self.file("plant.yaml"), binary))
         if SHRINK == 1:
-            self.bed.give_switches_a_core()
+            self.bed.give_switches_own_cores()
         self.cluster = Cluster(self.bed, folder).up()
         for chain, device in CAMERAS.items():
             hasten(self.start(device, sys.executable, "-B", HERE / "camera.py", chain, self.bed.address(device)), 30)

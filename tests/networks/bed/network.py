@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import itertools
 import json
 import os
 import subprocess
@@ -21,7 +22,7 @@ from typing import Any, Iterator
 CLONE_NEWNET = 0x40000000
 MANAGEMENT, ORDINARY = "198.19.0", "198.19.1"  # from the range that is set aside for tests of networks
 QUEUES = {"reserved": "21:", "ordinary": "23:"}  # the handles that the export gives them
-MOST_CORES = 8  # each is kept busy, and a virtual machine may not really have all of its own
+MOST_CORES = 12  # each is kept busy, and a virtual machine may not really have all of its own
 Plug = tuple[str, str]  # a node and one of its links
 
 
@@ -42,6 +43,7 @@ class Bed(contextlib.ExitStack):
         self.nodes: dict[str, Any] = {}
         self.ports: dict[Plug, Any] = {}
         self.cores = sorted(os.sched_getaffinity(0))
+        self.switch_cores: list[int] = []
 
     def __enter__(self) -> Bed:
         """Raises PermissionError if this user may not make network namespaces."""
@@ -122,22 +124,23 @@ class Bed(contextlib.ExitStack):
         self._load(f"pc@{switch}", "send_file", address, megabytes)
         return self._load(host, "receive_file", address, megabytes)
 
-    def give_switches_a_core(self) -> None:
-        """Keeps one of this thread's cores for the switches, and leaves seven at most to what it starts from now on.
+    def give_switches_own_cores(self) -> None:
+        """Keeps a third of this thread's cores for the switches, and leaves the rest to what it starts from now on.
 
         Otherwise Linux does a bridge's work on whichever core has sent it a packet. An agent then spends milliseconds
         in one call, forwarding other senders' packets, as it never would in front of a hardware switch.
         All these cores are kept awake, since every port's shaper runs on timers.
         """
         allowed = os.sched_getaffinity(0)
-        *others, core = self.cores = sorted(allowed)[-MOST_CORES:]
-        mask = ",".join(f"{1 << core >> shift & 0xffffffff:x}" for shift in range(core // 32 * 32, -1, -32))
-        for switch in self.named("switch"):
+        self.cores = sorted(allowed)[-MOST_CORES:]
+        self.switch_cores = self.cores[-max(1, len(self.cores) // 3):]
+        for switch, core in zip(self.named("switch"), itertools.cycle(self.switch_cores)):
+            mask = ",".join(f"{1 << core >> shift & 0xffffffff:x}" for shift in range(core // 32 * 32, -1, -32))
             self.shell(switch, "unshare --mount sh -ec 'mount -t sysfs sysfs /mnt; "
                                f"for cores in /mnt/class/net/*/queues/rx-*/rps_cpus; do echo {mask} > $cores; done'")
         for each in self.cores:
             self._load("office", "keep_awake", each)
-        os.sched_setaffinity(0, others or allowed)
+        os.sched_setaffinity(0, set(self.cores) - set(self.switch_cores) or allowed)
         self.callback(os.sched_setaffinity, 0, allowed)
 
     def log_stalls(self, file: Path) -> None:
