@@ -71,6 +71,7 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
   } else {
     index(entry, false);
     entry.holding = std::move(message.holding);
+    entry.protects |= message.protects;  // its version may have begun to run while it loads
     entry.is_withdrawn = false;
   }
   index(entry, true);

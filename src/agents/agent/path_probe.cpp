@@ -125,8 +125,11 @@ void PathProbe::pass(const Entry& entry, Probe probe, const Moment& now) {
 
     const HopIndex hop = branch.hops[probe.answer ? behind - 1 : behind];
     const ResourceIndex crossed = entry.hops()[hop].resource;
-    if (!probe.answer && entry.loaded_local(hop) > now.local)
-      return void(startups_.emplace(entry.loaded_local(hop), probe.grant, probe.place));
+    if (entry.loaded_local(hop) > now.local) {
+      // An answer finds a stage loading if its agent has restarted since the probe passed. The source will ask again.
+      if (!probe.answer) startups_.emplace(entry.loaded_local(hop), probe.grant, probe.place);
+      return;
+    }
     probe.answer ? --probe.place : ++probe.place;
     if (!is_link_resource(crossed)) continue;
     const auto is_here = [this](NodeIndex node) { return grants_.has_node(node); };
