@@ -176,6 +176,41 @@ TEST_P(Coincidences, ARetiredChainKeepsItsLastFrameIfItIsAddedAgainAtOnce) {
   EXPECT_EQ(missed("press"), 0);
 }
 
+TEST_P(Coincidences, AChainDoesNotStartWhileAStageThatItsProbeHasPassedLoadsAgain) {
+  Spec first = simulated_line("gauge", 0);
+  first.stages[0].program = "filter";
+  first.stages[0].startup_us = kSecond;
+  plant.admit(first);
+  Spec spec = first;
+  spec.id = "press";
+  spec.stages.push_back(spec.stages[0]);
+  spec.stages[1].program = "model";
+  spec.stages[1].on = {edge_of(1)};
+  spec.stages[1].startup_us = 600 * kMillisecond;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(100 * kMillisecond);
+  plant.breakdowns.inflict(Kind::kill, edge_of(0));
+  plant.run(20 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+TEST_P(Coincidences, ATimedSpecThatMovesShortlyBeforeItsInstantSendsNothingOnTheOldGrant) {
+  Spec spec = simulated_line("press", 0);
+  spec.stages[0].on = {edge_of(0), edge_of(1)};
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - 700 * kMillisecond);
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(0))}, Mode::draining}}});
+  plant.run(500 * kMillisecond);
+  EXPECT_EQ(plant.status("press")->grants.size(), 1);
+  plant.run(kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(missed("press"), 0);
+}
+
 TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFrame) {
   plant.start_model("old", edge_of(2));
   Spec spec = plant.line("press", "old", 2);

@@ -241,6 +241,13 @@ bool Outages::is_safe(const Chain& chain, NodeIndex sink) const {
         return awaits_the_turn(old, holding, record_.plant_now()) && !delivers(old, sink);
       };
       if (std::ranges::any_of(chain.grants, loses_its_turns)) return false;
+      // A move that its spec's end has overtaken leaves the last frames on the old grant.
+      const auto has_frames_alone = [&](const Holding& old) {
+        return old.generation == generation && !old.grant->is_fallback() && old.start_us < holding.start_us &&
+               record_.plant_now() < holding.start_us + latest_deadline_us(*old.spec) && !delivers(old, sink);
+      };
+      if (!is_due && holding.phase == Phase::draining && std::ranges::any_of(chain.grants, has_frames_alone))
+        return false;
       const Micros starts_us = std::max(holding.start_us, holding.from_us);
       const bool carries_all =
           !is_due ||

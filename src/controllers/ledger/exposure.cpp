@@ -7,13 +7,13 @@
 namespace hollowmere::ledger {
 namespace {
 
-// The draining grants of one spec, and their fallbacks.
+// The draining grants of one spec, and their fallbacks. One that was stopped before its first release carries nothing.
 std::vector<const Holding*> draining_family(const Version& version, Revision generation) {
   std::vector<const Holding*> family;
   for (const Holding& holding : version.grants) {
-    if (holding.phase == Phase::draining && holding.generation == generation &&
-        (!family.empty() || !holding.grant->is_fallback()))
-      family.push_back(&holding);
+    if (holding.phase != Phase::draining || holding.generation != generation) continue;
+    const bool is_unused = holding.start_us >= holding.stop_us && !holding.is_held;
+    if (holding.grant->is_fallback() ? !family.empty() : !is_unused) family.push_back(&holding);
   }
   return family;
 }

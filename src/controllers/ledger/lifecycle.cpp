@@ -125,7 +125,11 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
             {tables.time_us, roster.grants[0].holding->start_us, roster.grants[roster.kept - 1].holding->start_us});
         const Micros overlap_us = 2 * Cycles(*holding.grant).length_us() + notice_of_phase(holding, best);
         const bool is_unused = version.from_us > tables.time_us + overlap_us + kLeastNotice;
-        grants.push_back(drained_from(holding, is_unused ? tables.time_us : started + overlap_us));
+        // If the kept grants have the version's first frame, the old one only waits for its sources to hear of them.
+        const bool is_needless =
+            version.from_us > tables.time_us && started < version.from_us + Cycles(*holding.grant).length_us();
+        grants.push_back(
+            drained_from(holding, is_unused ? tables.time_us : (is_needless ? tables.time_us : started) + overlap_us));
         continue;
       }
     }
