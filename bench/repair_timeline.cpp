@@ -1,5 +1,6 @@
-// Shows where the time of one large failure goes. It runs a leader's repairs, its planner threads and its decider in
-// real time, with no network and no agents: verdicts come at their earliest, and a commit and a start take fixed times.
+// Shows where the time of one large failure goes. It runs a leader's repairs, its planner threads and its decider with
+// no network and no agents: verdicts come at their earliest, and a commit and a start take fixed times. Its clock moves
+// by each thread's processor time, as if each had a core, so a busy machine changes the result little.
 // The failure is the scenario's first, and the load is its puts at 0.
 //
 //   bench/failover/large_failures.py --write /tmp/cases
@@ -8,13 +9,13 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <condition_variable>
+#include <atomic>
+#include <cmath>
 #include <ctime>
 #include <deque>
 #include <filesystem>
 #include <fstream>
 #include <map>
-#include <mutex>
 #include <thread>
 
 #include "format/read.h"
@@ -29,7 +30,6 @@ namespace hollowmere {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr Duration kDetection = 47ms;
 constexpr Duration kCommit = 2ms;
@@ -42,47 +42,19 @@ double thread_ms() {
   return 1e3 * static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_nsec);
 }
 
-// Runs functions on one thread, each at its time, and adds up the processor time that they take.
-class Agenda {
- public:
-  void post(std::function<void()> work, Duration delay = {}) {
-    const std::scoped_lock lock(mutex_);
-    works_.emplace(Clock::now() + delay, std::move(work));
-    ++unfinished_;
-    changed_.notify_one();
-  }
-  // Waits until something is due, for 1 ms at most, and runs all that is due by then.
-  void run_due() {
-    std::unique_lock lock(mutex_);
-    changed_.wait_until(
-        lock, std::min(Clock::now() + 1ms, works_.empty() ? Clock::time_point::max() : works_.begin()->first));
-    for (const auto now = Clock::now(); !works_.empty() && works_.begin()->first <= now; --unfinished_) {
-      auto work = works_.extract(works_.begin());
-      lock.unlock();
-      charge(work.mapped());
-      lock.lock();
-    }
-  }
-  void charge(const std::function<void()>& work) {
+// One thread's account.
+struct Core {
+  // Gives the time at which work that comes at `now` is done.
+  Duration run(Duration now, const std::function<void()>& work) {
     const double began = thread_ms();
     work();
-    busy_ms += thread_ms() - began;
+    const double took_ms = thread_ms() - began;
+    busy_ms += took_ms;
+    return free_at = std::max(free_at, now) + Duration(std::lround(1e3 * took_ms));
   }
-  [[nodiscard]] bool is_idle() const { return unfinished_ == 0; }
 
-  std::atomic<double> busy_ms = 0;
-
- private:
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::multimap<Clock::time_point, std::function<void()>> works_;
-  std::atomic<std::size_t> unfinished_ = 0;
-};
-
-struct Thread : Agenda {
-  std::jthread thread{[this](const std::stop_token& stop) {
-    while (!stop.stop_requested()) run_due();
-  }};
+  Duration free_at{};
+  double busy_ms = 0;
 };
 
 std::string spread_of(std::vector<double> ms) {
@@ -100,33 +72,33 @@ class Leader final : ledger::CommandLog {
         pool_(planners),
         prints_rounds_(prints_rounds) {
     for (job_pool::WorkerIndex index = 0; index < job_pool::lanes_of_workers(planners).size(); ++index)
-      workers_.emplace_back(index);
+      workers_.push_back({job_pool::Worker(index)});
     pool_.on_new_ledger(ledger_);
     repairs_.reset(ledger_);
-    for (hand_out_tasks(); !std::ranges::all_of(workers_, &Agenda::is_idle, &Worker::thread);) own_.run_due();
-    for (Worker& worker : workers_) worker.thread.busy_ms = 0;
+    tasks_ = pool_.take_tasks(0);
+    run_tasks();
+    for (Worker& worker : workers_) worker.core = {};
   }
 
   void fail(const std::vector<PartIndex>& broken) {
-    failed_at_ = Clock::now();
     for (const auto& [condition, after] :
          {std::pair(Condition::suspect, kDetection), std::pair(Condition::down, timers::kDownAfter),
           std::pair(Condition::failed, timers::kFailAfter)}) {
       ledger::SetHealth set;
       for (const PartIndex part : repair::silenced_by(ledger_.plant(), broken))
         set.verdicts.push_back({part, condition, since_us_});
-      own_.post([this, set] { propose({set}, {}); }, after - elapsed());
+      events_.emplace(after, [this, set] { propose({set}, {}); });
     }
-    while (elapsed() < kLongestRun && (elapsed() < timers::kPromise || !out_.empty() || !repairs_.is_idle())) {
-      own_.run_due();
-      own_.charge([this] {
-        repairs_.work(ledger_, HostTime(elapsed()), true);
-        hand_out_tasks();
+    while (now_ < kLongestRun && (now_ < timers::kPromise || !out_.empty() || !repairs_.is_idle())) {
+      now_ = std::max(now_, std::min(now_ + 1ms, events_.empty() ? kLongestRun : events_.begin()->first));
+      now_ = own_.run(now_, [this] {
+        while (!events_.empty() && events_.begin()->first <= now_) events_.extract(events_.begin()).mapped()();
+        repairs_.work(ledger_, HostTime(now_), true);
+        tasks_ = pool_.take_tasks(now_.count());
       });
+      decide_proposals();
+      run_tasks();
     }
-    repairs_.reset(ledger_);
-    while (!own_.is_idle() || !deciding_.is_idle() || !std::ranges::all_of(workers_, &Agenda::is_idle, &Worker::thread))
-      own_.run_due();
   }
 
   void report() const {
@@ -142,7 +114,7 @@ class Leader final : ledger::CommandLog {
     for (const auto& [priority, count] : priorities) by_priority += fmt::format(" {}:{}", priority, count);
     std::string planners;
     for (std::size_t index = 0; index < pool_.width(job_pool::Lane::repair); ++index)
-      planners += fmt::format(" {:.0f}", workers_[index].thread.busy_ms.load());
+      planners += fmt::format(" {:.0f}", workers_[index].core.busy_ms);
     std::size_t lacking = 0;
     ledger_.tables().chains.for_each([&](const ChainPtr& chain) {
       lacking += chain && !chain->over() && (chain->protection_missing || chain->standby_missing) ? 1 : 0;
@@ -151,33 +123,21 @@ class Leader final : ledger::CommandLog {
                spread_of(revoked), out_.size(), lacking);
     fmt::print("revoked by priority:{}\n", by_priority);
     fmt::print("{} entries, done after {:.0f} ms; processor ms: controller {:.0f}, decider {:.0f}, planners{}\n",
-               rounds_, elapsed_ms(), own_.busy_ms.load(), deciding_.busy_ms.load(), planners);
+               rounds_, elapsed_ms(), own_.busy_ms, deciding_.busy_ms, planners);
   }
 
  private:
   struct Worker {
-    explicit Worker(job_pool::WorkerIndex index) : core(index) {}
-    job_pool::Worker core;
-    Thread thread;
+    job_pool::Worker planner;
+    Core core;
+    std::vector<job_pool::Finished> finished;
   };
 
-  [[nodiscard]] Duration elapsed() const { return std::chrono::duration_cast<Duration>(Clock::now() - failed_at_); }
-  [[nodiscard]] double elapsed_ms() const { return static_cast<double>(elapsed().count()) / 1e3; }
+  [[nodiscard]] double elapsed_ms() const { return static_cast<double>(now_.count()) / 1e3; }
 
   void propose(ledger::Command command, Done done) override {
     if (const auto* repair = std::get_if<ledger::Repair>(&command.action)) note_round(*repair);
-    deciding_.post([this, command = std::move(command), done = std::move(done)]() mutable {
-      const auto effects = std::make_shared<std::vector<ledger::Effects>>();
-      effects->push_back(decider_.advance(since_us_ + elapsed().count(), 0));
-      effects->push_back(decider_.decide(command));
-      own_.post(
-          [this, effects, done = std::move(done)] {
-            apply(effects->front());
-            const ledger::Outcome outcome = apply(effects->back());
-            if (done) done({ledger::CommitResult::applied, outcome});
-          },
-          kCommit);
-    });
+    proposals_.emplace_back(std::move(command), std::move(done));
   }
   void barrier(std::function<void()> done) override { done(); }
 
@@ -200,7 +160,7 @@ class Leader final : ledger::CommandLog {
     }
     const std::vector<PartIndex> parts = effects.rare ? effects.rare->parts : std::vector<PartIndex>();
     pool_.on_parts(parts);
-    repairs_.on_parts(ledger_, parts, HostTime(elapsed()));
+    repairs_.on_parts(ledger_, parts, HostTime(now_));
     return outcome;
   }
 
@@ -215,20 +175,49 @@ class Leader final : ledger::CommandLog {
     }
     for (const Holding& holding : chain.grants) {
       if (holding.phase != Phase::installing || !starting_.insert(holding.id).second) continue;
-      const Micros start_us = Cycles(*holding.grant).first_release(0, since_us_ + (elapsed() + kStart).count());
+      const Micros start_us = Cycles(*holding.grant).first_release(0, since_us_ + (now_ + kStart).count());
       const ledger::Started started{chain.id(), holding.id, start_us + holding.grant->release_us};
-      own_.post([this, started] { propose({started}, {}); }, kStart);
+      events_.emplace(now_ + kStart, [this, started] { propose({started}, {}); });
     }
   }
 
-  void hand_out_tasks() {
-    std::vector<std::vector<job_pool::Task>> tasks = pool_.take_tasks(elapsed().count());
-    for (std::size_t index = 0; index < tasks.size(); ++index) {
-      for (job_pool::Task& task : tasks[index]) {
-        workers_[index].thread.post([this, &worker = workers_[index].core, task = std::move(task)] {
-          if (const auto finished = worker.run(task)) own_.post([this, finished] { pool_.on_finished(*finished); });
-        });
-      }
+  void decide_proposals() {
+    for (auto& [command, done] : std::exchange(proposals_, {})) {
+      const auto effects = std::make_shared<std::vector<ledger::Effects>>();
+      const Duration decided_at = deciding_.run(now_, [&, &command = command] {
+        effects->push_back(decider_.advance(since_us_ + std::max(now_, deciding_.free_at).count(), 0));
+        effects->push_back(decider_.decide(command));
+      });
+      events_.emplace(decided_at + kCommit, [this, effects, done = std::move(done)] {
+        apply(effects->front());
+        const ledger::Outcome outcome = apply(effects->back());
+        if (done) done({ledger::CommitResult::applied, outcome});
+      });
+    }
+  }
+
+  // The jobs of one round share its groups out among them, so they must really run at once.
+  void run_tasks() {
+    const auto is_job = [](const job_pool::Task& task) { return std::holds_alternative<job_pool::task::Run>(task); };
+    std::atomic<std::ptrdiff_t> unready =
+        std::ranges::count_if(tasks_, [&](const auto& own) { return std::ranges::any_of(own, is_job); });
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 0; index < tasks_.size(); ++index) {
+      if (tasks_[index].empty()) continue;
+      threads.emplace_back([&, &worker = workers_[index], &own = tasks_[index]] {
+        for (job_pool::Task& task : own) {
+          if (is_job(task)) --unready;
+          while (is_job(task) && unready > 0) std::this_thread::yield();
+          worker.core.run(now_, [&] {
+            if (auto finished = worker.planner.run(std::move(task))) worker.finished.push_back(std::move(*finished));
+          });
+        }
+      });
+    }
+    threads.clear();
+    for (Worker& worker : workers_) {
+      for (job_pool::Finished& finished : std::exchange(worker.finished, {}))
+        events_.emplace(worker.core.free_at, [this, finished] { pool_.on_finished(finished); });
     }
   }
 
@@ -238,13 +227,16 @@ class Leader final : ledger::CommandLog {
   repair::Service repairs_{*this, pool_};
   const bool prints_rounds_;
   const Micros since_us_ = ledger_.tables().time_us;
-  Clock::time_point failed_at_ = Clock::now();
+  Duration now_{};  // since the failure, on the controller's thread
   absl::flat_hash_set<std::string> out_;
   absl::flat_hash_map<std::string, double> settled_ms_;
   absl::flat_hash_set<GrantId> starting_;
   std::size_t rounds_ = 0;
-  Agenda own_;
-  Thread deciding_;
+  std::multimap<Duration, std::function<void()>> events_;  // for the controller's thread
+  std::vector<std::pair<ledger::Command, Done>> proposals_;
+  std::vector<std::vector<job_pool::Task>> tasks_;  // by worker
+  Core own_;
+  Core deciding_;
   std::deque<Worker> workers_;
 };
 
