@@ -13,8 +13,10 @@ constexpr Micros kWatchEvery = 50 * kMillisecond;
 // A round may be lost on its way into the log, or be proposed twice.
 constexpr int kMostTries = 25;
 
-bool comes_before(const Spec& one, const Spec& other) {
-  return one.priority != other.priority ? one.priority > other.priority : one.deadline_us < other.deadline_us;
+// In a huge failure only the priorities count, as in the promise.
+bool comes_before(const Spec& one, const Spec& other, bool is_huge) {
+  return one.priority != other.priority || is_huge ? one.priority > other.priority
+                                                   : one.deadline_us < other.deadline_us;
 }
 
 }  // namespace
@@ -71,12 +73,12 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
   if (!chain.displacement || spec.stages.size() > 1 || !is_line(spec)) return;
   const ledger::Tables& tables = record_.tables();
   planner::Planner planner = job_pool::planner_for(tables);
+  const bool is_huge = action_of<ledger::Repair>(record_.cause())->basis == ledger::kAnyBasis;
   const auto has_place = [&] {
     return !std::holds_alternative<Refusal>(planner.plan(spec, {.alone = true, .explain = false}));
   };
   if (has_place()) {
-    if (action_of<ledger::Repair>(record_.cause())->basis == ledger::kAnyBasis)
-      return world_.count("excused: a revocation beside free room in a huge failure");
+    if (is_huge) return world_.count("excused: a revocation beside free room in a huge failure");
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
         tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))
@@ -96,7 +98,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
       const bool is_behind = holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
                              holding.repairs->cause == chain.displacement->cause &&
                              holding.repairs->since_us == chain.displacement->since_us &&
-                             comes_before(spec, *other->leading().spec);
+                             comes_before(spec, *other->leading().spec, is_huge);
       if (other->id() == chain.id() || (!is_newcomer && !is_behind)) continue;
       planner.release(*holding.grant);
       rivals.push_back(fmt::format("{} of {}", is_newcomer ? made_for->second : "the repair", other->id()));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "base/check.h"
 #include "ledger/hit.h"
@@ -22,6 +23,8 @@ constexpr std::size_t kQuickStages = 256;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
+// Nor is it if they are large graphs, whose explanations can take a tenth of a second each.
+constexpr std::size_t kMostWeightExplained = 64;
 // A search that uses all its effort takes some 5 ms, and an eighth of a huge failure's chains may need one. So the
 // effort is divided by one more for each so many chains. Down to a quarter, no more were revoked for that.
 constexpr std::int64_t kOutagesPerHaste = 1'500;
@@ -69,9 +72,6 @@ Duration patience_with_doubt(const ledger::Tables& tables, const Need& need) {
 bool can_wait_for_verdict(const Need& need) {
   return need.verdict == Condition::suspect && (need.kind == Need::carried || !need.version->has_frames);
 }
-
-// About how many plain chains take as long to plan. Each branch of a graph is a search, and may be tried many times.
-std::size_t weight_of(const Spec& spec) { return is_line(spec) ? 1 : 1 + 2 * spec.stages.size(); }
 
 // Whether the chain has got the task's grants, or has been revoked if it found none on its last chance.
 bool is_carried_out(const Task& task, const Chain* chain) {
@@ -290,7 +290,7 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
 
 // The repaired chains that take part in the final solve for these tasks. Those of earlier failures do not. One
 // failure's silences are dated apart by at most the agents' patience.
-std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks) {
+std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks, bool is_huge) {
   const ledger::Tables& tables = ledger.tables();
   Micros onset_us = kNever;
   for (const Task& task : tasks) {
@@ -302,6 +302,7 @@ std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<
     HitChain hit{ledger.find(id)};
     if (!hit.chain || !has_flagged_repair(tables, *hit.chain)) return true;
     if (hit.turn() <= tasks.front().turn()) return false;
+    if (is_huge && hit.turn().first == tasks.front().turn().first) return false;
     for (const Holding& holding : hit.chain->grants) {
       const std::optional<Displacement> failure = hit_by(tables, holding);
       if (failure && failure->since_us + micros(timers::kMostPatience) >= onset_us) hit.repairs.push_back(holding.id);
@@ -378,9 +379,11 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
     // The merge of a huge round does not keep to its order.
     if (options.is_huge && !tasks.empty() && tasks.front().turn().first != ledger::turn_of(*chain).first) break;
-    weight += weight_of(*chain->spec);
-    if (options.is_large && !tasks.empty() && weight > sizes_.large_round) break;
-    if (!options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages) break;
+    weight += weight_of(*tables.plant, *chain->spec);
+    const std::size_t most_weight = options.is_large ? sizes_.large_round : kLargestRound;
+    if (rank <= Class::carried && !tasks.empty() && weight > most_weight) break;
+    if (!options.is_large && !options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages)
+      break;
     if (rank == Class::explanation ? !chain->over() : !need) {
       ++next;
       remove(chain->id());
@@ -393,7 +396,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
   }
-  if (rank == Class::last_chance && !tasks.empty()) options.hit = hit_chains(ledger, tasks);
+  if (rank == Class::last_chance && !tasks.empty()) options.hit = hit_chains(ledger, tasks, options.is_huge);
   if (rank == Class::escape || rank == Class::protection) options.untried = await_untried(ledger, tasks, now);
   return tasks;
 }
@@ -420,19 +423,37 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   options.is_homecoming = is_homecoming_ && rank == Class::retry;
   if (rank == Class::explanation) options.opened = opened_;
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
+  const auto weigh = [&](const Task& task) { return weight_of(ledger.plant(), task.need.spec()); };
+  if (rank != Class::explanation &&
+      std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(), weigh) > kMostWeightExplained)
+    options.explains = false;
   options.are_chains_out = are_chains_out(tasks);
   rounds_.push_back({rank, now, counts_of(ledger.tables()), ledger.tables().revision});
   rounds_.back().was_homecoming = options.is_homecoming;
   return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
 }
 
-// The next round must know what this one leaves, and who is still to have a turn.
-void Queue::on_proposed(const Round& round) {
-  const auto is_settled = [](const Task& task) { return task.result != Result::untried && !task.promotes; };
+// The next round must know what this one leaves, and must not come before any chain that this one places.
+void Queue::on_proposed(const ledger::Ledger& ledger, const Round& round) {
   const auto preempts = [](const ledger::Repair::Item& item) { return !item.preempts.empty() || item.is_loser; };
-  if (round.is_large() && std::ranges::all_of(round.tasks(), is_settled) &&
-      std::ranges::none_of(round.command().items, preempts))
-    rounds_.back().may_be_followed_after = entries_.at(round.tasks().back().chain->id()).urgency;
+  if (!round.is_large() || std::ranges::any_of(round.tasks(), &Task::promotes) ||
+      std::ranges::any_of(round.command().items, preempts))
+    return;
+  Started& started = rounds_.back();
+  const Urgency& last = entries_.at(round.tasks().back().chain->id()).urgency;
+  // A huge failure keeps no order within a priority.
+  started.may_be_followed_after = round.is_huge() ? Urgency{started.rank, std::get<1>(last), INT32_MIN, ""} : last;
+  for (const Task& task : round.tasks()) {
+    if (task.result == Result::untried) put_back(ledger, task.chain->id());
+  }
+}
+
+void Queue::put_back(const ledger::Ledger& ledger, const std::string& id) {
+  Entry& entry = entries_.at(id);
+  entry.stage = Entry::Stage::due;
+  due_.insert(entry.urgency);
+  const ChainPtr chain = ledger.find(id);
+  chain ? on_change(ledger.tables(), *chain) : remove(id);
 }
 
 void Queue::park(const Task& task, const Started& round) {
@@ -465,6 +486,7 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
   const bool was_in_vain = ledger.tables().revision == started.revision && !started.parts_changed;
   bool is_as_planned = true;
   for (const Task& task : round.tasks()) {
+    if (task.result == Result::untried && started.may_be_followed_after) continue;
     const std::string& id = task.chain->id();
     const ChainPtr chain = ledger.find(id);
     Entry& entry = entries_.at(id);

@@ -54,7 +54,7 @@ class Queue {
   [[nodiscard]] std::shared_ptr<Round> next_round(const ledger::Ledger& ledger, HostTime now);
   // The newest round's command is on its way into the log. A round that next_round() gives before this one's on_round()
   // must be planned with Round::anticipate, and proposed only afterwards.
-  void on_proposed(const Round& round);
+  void on_proposed(const ledger::Ledger& ledger, const Round& round);
   // The oldest round's command has been applied, or never will be. `waits` is from the command's outcome. False if the
   // ledger has not taken all of it, so that a round which has counted on that should be planned again.
   bool on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
@@ -107,6 +107,7 @@ class Queue {
 
   void remove(const std::string& id);
   void park(const Task& task, const Started& round);
+  void put_back(const ledger::Ledger& ledger, const std::string& id);
   void rest(const std::string& id, HostTime until);
   [[nodiscard]] bool has_due() const;
   [[nodiscard]] bool may_begin_round() const;
@@ -115,7 +116,8 @@ class Queue {
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
-  [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks);
+  [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks,
+                                                 bool is_huge);
   [[nodiscard]] std::vector<UntriedChain> await_untried(const ledger::Ledger& ledger, std::span<const Task> tasks,
                                                         HostTime now);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
@@ -143,7 +145,8 @@ class Queue {
     Revision revision = 0;
     bool parts_changed = false;
     bool was_homecoming = false;
-    std::optional<Urgency> may_be_followed_after;  // by a round that is planned while this one is committed
+    // Set once it is proposed, if a round may be planned while it is committed. Its untried tasks are then due already.
+    std::optional<Urgency> may_be_followed_after;
   };
   std::deque<Started> rounds_;    // the oldest first
   std::size_t most_outages_ = 0;  // that have been due at once, since none was

@@ -11,6 +11,7 @@
 #include "ledger/hit.h"
 #include "model/protection.h"
 #include "model/timers.h"
+#include "planner/grant_search.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
 
@@ -24,6 +25,9 @@ using Result = Task::Result;
 constexpr std::size_t kMostShares = 6;
 // A large round has so many groups at most. It is a constant, so that the result does not depend on the threads.
 constexpr std::size_t kMostLargeGroups = 8;
+constexpr std::size_t kFewestLargeGroups = 3;
+// A share of fewer edge nodes packs worse: long jobs are spread over all nodes, and shut shorter periods out.
+constexpr std::size_t kFewestInAShare = 24;
 constexpr std::string_view kNoOtherPlace = ", and there is no other place";
 // Afterwards the plant says little of what a chain lacked when it was revoked.
 constexpr Micros kExplainWithin = 60 * kSecond;
@@ -81,7 +85,7 @@ planner::Plan plan_with_way_back(const ledger::Tables& tables, planner::Planner&
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin, const Round::Options& round = {}, Round::Share share = {}) {
+                       bool explain, GrantId& twin, const Round::Options& round = {}, Round::Hints hints = {}) {
   twin = 0;
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
@@ -92,14 +96,14 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   if (GrantPtr home = way_home(tables, planner, chain, need)) return job_pool::Grants{std::move(home)};
   const Spec& spec = need.spec();
   planner::PlanOptions options = options_for(tables, chain, need, explain);
-  options.effort_divisor = round.effort_divisor;
+  if (hints.is_hasty) options.effort_divisor = round.effort_divisor;
   // A graph has an outage's rights for its sink, but not for its protection.
   options.alone |= need.has_lost_a_sink && round.are_chains_out;
   // Groups that open a batch in the same gap would lose every draft that sits in it.
-  if (share.keeps_to_share || std::ranges::any_of(spec.stages, &Stage::can_be_batched)) {
-    options.shares = share.shares;
-    options.share = share.share;
-    options.keeps_to_share = share.keeps_to_share;
+  if (hints.keeps_to_share || std::ranges::any_of(spec.stages, &Stage::can_be_batched)) {
+    options.shares = hints.shares;
+    options.share = hints.share;
+    options.keeps_to_share = hints.keeps_to_share;
   }
   if (need.mends_a_graph()) {
     planner::Plan plan = regrow(tables, planner, *need.version, need, options);
@@ -162,11 +166,10 @@ RefusalPtr revocation_of(const Task& task) {
 }
 
 // The same for chains that would reach for the same seats, or else for the same gaps.
-// A plant without zones is one zone, which a large failure cannot afford.
-std::size_t rivals_of(const Plant& plant, const Spec& spec, bool is_large) {
+std::size_t rivals_of(const Plant& plant, const Spec& spec, bool by_switch) {
   const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
   if (stage != spec.stages.end()) return key_of_name(stage->program);
-  if (is_large && plant.nodes()[spec.source].zone.empty()) return plant.nodes().size() + plant.home(spec.source);
+  if (by_switch) return plant.home(spec.source);
   return plant.zone_of(spec.source);
 }
 
@@ -203,6 +206,13 @@ bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.
 
 }  // namespace
 
+// Each branch of a graph is a search, and each search reads every slot of the period on many nodes and links.
+std::size_t weight_of(const Plant& plant, const Spec& spec) {
+  constexpr std::size_t kSlotsPerWeight = 1'000;
+  if (is_line(spec)) return 1;
+  return std::max<std::size_t>(spec.stages.size(), 1) * (1 + spec.period_us / plant.timing().slot_us / kSlotsPerWeight);
+}
+
 bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
   return chain.state == State::revoked && (*chain.trouble)->message.ends_with(kNoOtherPlace) &&
          tables.time_us < chain.changed_us + kExplainWithin;
@@ -226,20 +236,13 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
       stale_(tasks_.size()),
       time_us_(tables.time_us),
       command_{.plant_version = tables.plant_version, .basis = options_.is_huge ? ledger::kAnyBasis : tables.reliefs} {
-  absl::flat_hash_map<std::size_t, std::size_t> numbers;
-  for (std::size_t index = 0; index < tasks_.size(); ++index) {
-    const Chain& chain = *tasks_[index].chain;
-    if (tasks_[index].only_explains()) {
-      tasks_[index].result = Result::no_room;
-      continue;
-    }
-    const std::size_t key = options_.sifts ? index : rivals_of(*tables.plant, *chain.spec, options_.is_large);
-    const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
-    if (is_new) groups_.emplace_back();
-    groups_[number->second].push_back(index);
+  group_tasks(*tables.plant, false);
+  if (options_.is_large) {
+    // Drafts of one zone collide more often, but that is still quicker than one thread for most of the work.
+    if (!groups_.empty() && tasks_.size() < kFewestLargeGroups * groups_.front().size())
+      group_tasks(*tables.plant, true);
+    fold(groups_, kMostLargeGroups);
   }
-  std::ranges::stable_sort(groups_, std::greater(), &std::vector<std::size_t>::size);
-  if (options_.is_large) fold(groups_, kMostLargeGroups);
   // Beside a zone with most of the work, drafting the others apart would gain little and have them planned twice.
   if (groups_.size() > 1 && width() == 1) {
     groups_.assign(1, std::vector<std::size_t>(tasks_.size()));
@@ -248,6 +251,22 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (const std::size_t index : groups_[group]) group_of_[index] = group;
   }
+}
+
+void Round::group_tasks(const Plant& plant, bool by_switch) {
+  groups_.clear();
+  absl::flat_hash_map<std::size_t, std::size_t> numbers;
+  for (std::size_t index = 0; index < tasks_.size(); ++index) {
+    if (tasks_[index].only_explains()) {
+      tasks_[index].result = Result::no_room;
+      continue;
+    }
+    const std::size_t key = options_.sifts ? index : rivals_of(plant, *tasks_[index].chain->spec, by_switch);
+    const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
+    if (is_new) groups_.emplace_back();
+    groups_[number->second].push_back(index);
+  }
+  std::ranges::stable_sort(groups_, std::greater(), &std::vector<std::size_t>::size);
 }
 
 std::size_t Round::width() const {
@@ -302,14 +321,14 @@ bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, M
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
-bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share) {
+bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Hints hints) {
   if (keep_draft(tables, trial, task, means)) return true;
   const std::size_t before = trial.mark();
   give_up_own(tables, trial, task, means == Means::last_resort);
   const std::vector<PartIndex> kept =
       means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
   for (const PartIndex part : kept) trial.planner().set_open(part, true);
-  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, share);
+  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, hints);
   if (!is_line(task.need.spec()))
     split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false), plan);
   for (const PartIndex part : kept) trial.planner().set_open(part, false);
@@ -322,7 +341,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
     const auto next = own != later.end() ? own + 1 : later.begin();
     if (next == later.end()) return false;
     Task other{task.chain, *next};
-    if (!place(tables, trial, other, means, share)) return false;
+    if (!place(tables, trial, other, means, hints)) return false;
     task = std::move(other);
     return true;
   }
@@ -414,8 +433,9 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
   const std::size_t shares = options_.sifts      ? 1
                              : options_.is_large ? groups_.size()
                                                  : std::min(groups_.size(), kMostShares);
-  const Share share{static_cast<std::uint32_t>(shares), static_cast<std::uint32_t>(group_of_[group.front()]),
-                    options_.is_large && shares > 1};
+  const std::size_t edge_nodes = workspace.planner.search().topology().edge_count();
+  const Hints hints{static_cast<std::uint32_t>(shares), static_cast<std::uint32_t>(group_of_[group.front()]),
+                    options_.is_large && shares > 1 && edge_nodes >= kFewestInAShare * shares, true};
   std::size_t refusals = 0;
   for (const std::size_t index : group) {
     Task& task = tasks_[index];
@@ -426,13 +446,16 @@ void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::s
       continue;
     }
     const Means means = task.need.has_last_resort() ? Means::last_resort : Means::usual;
-    // The search is a heuristic, and one that keeps to a share can miss what a plain one finds.
-    const bool placed = place(*workspace.view, trial, task, means, share) ||
-                        (share.keeps_to_share && !options_.is_huge && place(*workspace.view, trial, task, means));
+    // A hasty search, or one that keeps to a share, can miss what a plain one finds. A huge round has time for a plain
+    // one only as long as that has always helped.
+    const bool tries_again = is_line(task.need.spec()) && (hints.keeps_to_share || options_.effort_divisor > 1) &&
+                             (!options_.is_huge || refusals == 0);
+    const bool placed = place(*workspace.view, trial, task, means, hints) ||
+                        (tries_again && place(*workspace.view, trial, task, means));
     task.result = placed                                                    ? Result::placed
                   : awaits_a_part(*workspace.view, workspace.planner, task) ? Result::cut_off
                                                                             : Result::no_room;
-    refusals += placed ? 0 : 1;
+    refusals += placed ? 0 : refusals_in(*workspace.view->plant, task);
   }
 }
 

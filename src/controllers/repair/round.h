@@ -17,6 +17,9 @@
 
 namespace hollowmere::repair {
 
+// About how many plain chains take as long to plan.
+std::size_t weight_of(const Plant& plant, const Spec& spec);
+
 // What a round does for one chain.
 struct Task {
   enum class Result : std::uint8_t {
@@ -94,11 +97,12 @@ class Round {
     std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
   };
 
-  // As in planner::PlanOptions.
-  struct Share {
+  // How one search differs from a plain one. The first three are those of planner::PlanOptions.
+  struct Hints {
     std::uint32_t shares;
     std::uint32_t share;
     bool keeps_to_share;
+    bool is_hasty;  // Options::effort_divisor applies
   };
 
   Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
@@ -128,6 +132,10 @@ class Round {
   // parallel.
   static constexpr std::size_t kMostRefusals = 16;
 
+  // That of a large graph counts as several.
+  static std::size_t refusals_in(const Plant& plant, const Task& task) {
+    return 1 + weight_of(plant, task.need.spec()) / 8;
+  }
   [[nodiscard]] bool has_refused_enough(std::size_t refusals) const {
     return refusals >= kMostRefusals && !options_.is_huge;
   }
@@ -136,13 +144,14 @@ class Round {
 
   // Those of Options::hit that come after the task.
   [[nodiscard]] std::span<const HitChain> hit_behind(const Task& task) const;
+  void group_tasks(const Plant& plant, bool by_switch);
   [[nodiscard]] bool leave_out_cut_off(const ledger::Tables& tables, const std::vector<std::size_t>& group);
   void draft_huge_group(job_pool::Workspace& workspace, std::vector<std::size_t> group,
                         std::span<const PartIndex> opened);
   void draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group);
   void draft_in_free_room(job_pool::Workspace& workspace, Task& task);
   static bool keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
-  bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Share share = {});
+  bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Hints hints = {});
   [[nodiscard]] bool waits_for_home(job_pool::Workspace& workspace, const Task& task) const;
   static void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open);
   // Returns the tasks and the losers, in the order in which they have had their turns.

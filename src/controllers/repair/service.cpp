@@ -4,6 +4,7 @@
 
 #include "model/chain_diff.h"
 #include "model/timers.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::repair {
 
@@ -93,7 +94,11 @@ void Service::submit(std::function<void(job_pool::Workspace&)> step, std::size_t
   const auto work = [ahead, step = std::move(step)](job_pool::Workspace& workspace) {
     Trial trial(workspace.planner);
     if (ahead) ahead->anticipate(*workspace.view, trial);
+    // One chain's search for its protection can take long, and an outage must not wait for its end.
+    planner::Effort& effort = workspace.planner.search().effort();
+    effort.heed(&workspace.progress.abandoned);
     step(workspace);
+    effort.heed(nullptr);
     return job_pool::Grants();
   };
   ++run_->pending;
@@ -115,17 +120,17 @@ void Service::advance(const ledger::Ledger& ledger, HostTime now) {
     return submit([round](job_pool::Workspace& workspace) { round->merge(workspace); }, 0);
   }
   if (committing_ || (!is_abandoned && run_->is_early)) return;
-  if (!is_abandoned && !round->command().items.empty()) return propose();
+  if (!is_abandoned && !round->command().items.empty()) return propose(ledger);
   if (is_abandoned) round->discard();
   run_ = nullptr;
   queue_.on_round(ledger, *round, false, now);
 }
 
-void Service::propose() {
+void Service::propose(const ledger::Ledger& ledger) {
   committing_ = std::exchange(run_, nullptr);
   committing_->pending = 1;
   const Round& round = *committing_->round;
-  queue_.on_proposed(round);
+  queue_.on_proposed(ledger, round);
   job_pool::Grants grants;
   for (const ledger::Repair::Item& item : round.command().items)
     grants.insert(grants.end(), item.grants.begin(), item.grants.end());

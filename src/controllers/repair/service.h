@@ -51,7 +51,7 @@ class Service {
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
   void start(const std::shared_ptr<Round>& round);
   void submit(std::function<void(job_pool::Workspace&)> step, std::size_t thread);
-  void propose();
+  void propose(const ledger::Ledger& ledger);
   void advance(const ledger::Ledger& ledger, HostTime now);
 
   ledger::CommandLog& log_;

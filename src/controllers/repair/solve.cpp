@@ -22,7 +22,11 @@ class Round::Solve {
   }
 
   std::vector<Task*> run() {
-    if (round_.options_.is_huge) keep_drafts_first();
+    if (round_.options_.is_huge) {
+      begin_huge_round();
+    } else if (round_.options_.is_large && merge_out_of_order()) {
+      return std::move(order_);
+    }
     while (next_ < order_.size()) {
       if (const std::optional<std::size_t> first = use_free_room()) use_last_resort(*first);
     }
@@ -31,6 +35,10 @@ class Round::Solve {
   }
 
  private:
+  // Planning so many again takes about as long as a further round.
+  static constexpr int kManyCollisions = 48;
+  static constexpr int kFewCollisions = 8;
+
   [[nodiscard]] std::size_t index_of(const Task& task) const { return &task - round_.tasks_.data(); }
   [[nodiscard]] bool is_stale(const Task& task) const { return !task.is_loser && round_.stale_[index_of(task)]; }
 
@@ -50,16 +58,48 @@ class Round::Solve {
             !ledger::parts_to_stay_on(tables_, version).empty() || std::ranges::any_of(version.grants, is_kept));
   }
 
-  // A chain that is planned again in its turn takes the best room, which a later draft has too, and so on. The tasks of
-  // a huge round have one priority, so there the drafts that fit may come first.
-  void keep_drafts_first() {
+  // A chain that is planned again in its turn takes the best room, which a later draft has too, and so on. So a large
+  // round first books all the drafts that fit. Those tasks come first in the order now, and this gives the others.
+  std::vector<Task*> keep_drafts() {
     std::vector<Task*> rest;
     for (Task* task : std::exchange(order_, {})) {
       const bool is_kept = task->result == Result::placed && keep_draft(tables_, trial_, *task, Means::usual);
       (is_kept ? order_ : rest).push_back(task);
     }
+    return rest;
+  }
+
+  // Before the final verdict, the order matters only if a chain has lost its place to a later one and finds no other.
+  // False if so, or if it may matter anyway. The trial and the order are then as before.
+  bool merge_out_of_order() {
+    const auto needs_order = [](const Task* task) { return task->result == Result::untried || task->need.is_final(); };
+    if (std::ranges::any_of(order_, needs_order)) return false;
+    const std::vector<Task*> in_order = order_;
+    const std::size_t before = trial_.mark();
+    for (Task* task : keep_drafts()) {
+      order_.push_back(task);
+      if (task->result != Result::placed || round_.place(tables_, trial_, *task, Means::usual)) continue;
+      trial_.undo_to(before);
+      order_ = in_order;
+      return false;
+    }
+    return true;
+  }
+
+  // The tasks of a huge round have one priority, so they keep no order. If many drafts collide, all but a few are left
+  // to the next round, which plans them on all threads.
+  void begin_huge_round() {
+    const std::vector<Task*> rest = keep_drafts();
     next_ = order_.size();
-    order_.insert(order_.end(), rest.begin(), rest.end());
+    const auto has_collided = [](const Task* task) { return task->result == Result::placed && !task->lacks_free_room; };
+    const bool are_many = std::ranges::count_if(rest, has_collided) > kManyCollisions;
+    for (int collided = 0; Task * task : rest) {
+      if (are_many && has_collided(task) && ++collided > kFewCollisions) {
+        task->result = Result::untried;
+      } else {
+        order_.push_back(task);
+      }
+    }
   }
 
   // Releasing the hit chains' repairs is slow, so it is done once for each series of tasks that find no free room. This
@@ -101,14 +141,15 @@ class Round::Solve {
       task.result = Result::untried;
     } else if (round_.waits_for_home(workspace_, task)) {
       task.result = Result::no_room;
-    } else if (!task.lacks_free_room && round_.place(tables_, trial_, task, Means::usual)) {
+    } else if (!task.lacks_free_room &&
+               round_.place(tables_, trial_, task, Means::usual, {.is_hasty = refusals_ > 0})) {
       task.result = Result::placed;
     } else {
       const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(round_.options_.doubted, part); };
       const auto is_in_doubt = [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_doubted); };
       const bool waits = keeps_room_ || (task.may_wait && std::ranges::any_of(drafted, is_in_doubt));
       task.result = waits ? Result::in_doubt : Result::no_room;
-      ++refusals_;
+      refusals_ += refusals_in(*tables_.plant, task);
     }
     if (!task.is_loser && !drafted.empty() && (task.result != Result::placed || task.grants != drafted))
       upset_[round_.group_of_[index_of(task)]] = true;
@@ -128,7 +169,8 @@ class Round::Solve {
       Task& task = *order_[next_];
       for (; hit != all.end() && hit->turn() <= task.turn(); ++hit) has_loser |= !keeps_its_repairs(*hit);
       if (has_loser) break;
-      if (std::ranges::count(desperate_, &task) > 0 && round_.place(tables_, trial_, task, Means::last_resort))
+      if (std::ranges::count(desperate_, &task) > 0 &&
+          round_.place(tables_, trial_, task, Means::last_resort, {.is_hasty = true}))
         task.result = Result::placed;
     }
     set_open(workspace_, round_.options_.held, false);
