@@ -211,6 +211,21 @@ TEST_P(Coincidences, ATimedSpecThatMovesShortlyBeforeItsInstantSendsNothingOnThe
   EXPECT_EQ(missed("press"), 0);
 }
 
+TEST_P(Coincidences, ALostReportOfAStartIsNotRepeatedWhileAStageLoadsAgain) {
+  Spec spec = simulated_line("press", 0);
+  spec.stages[0].startup_us = 1'500 * kMillisecond;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(1'400 * kMillisecond);
+  plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  plant.run(200 * kMillisecond);
+  plant.breakdowns.inflict(Kind::kill, edge_of(0));
+  plant.run(20 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(missed("press"), 0);
+}
+
 TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFrame) {
   plant.start_model("old", edge_of(2));
   Spec spec = plant.line("press", "old", 2);

@@ -66,9 +66,13 @@ void PathProbe::repeat(const Entry& entry, Launch& launch, const Moment& now) {
   const Micros least = entry.in_flood ? kLongestPause : kFirstPause;
   // An election can lose a report, and a displaced chain's two seconds are running.
   const Micros report_every = entry.rescue ? kLongestPause : kReportEvery;
-  launch.pause_us = first_release_us ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
+  const bool reports = first_release_us && !launch.needs_answer;
+  launch.pause_us = reports ? report_every : std::clamp(2 * launch.pause_us, least, kLongestPause);
   schedule(entry.holding.id, launch, now.local + launch.pause_us);
-  if (first_release_us) {
+  if (reports) {
+    // If this report is lost, a stage's agent may restart before the next, and have to load its program again.
+    launch.needs_answer = startup_of(*entry.holding.spec) > 0;
+    launch.answers.clear();
     const protocol::Started started{entry.holding.spec->id, entry.holding.id, *first_release_us};
     // A controller must hear from all sources, whichever controllers their agents follow.
     return has_all_sources ? session_.send(started) : session_.send_to_all(started);
@@ -149,7 +153,8 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
     if (std::ranges::min(answers) != Answer::none) grants_.end_doubt(entry.holding.spec->id);
   }
   const auto found = launches_.find(entry.holding.id);
-  if (found == launches_.end() || found->second.first_release_us || branch >= found->second.answers.size()) return;
+  if (found == launches_.end() || branch >= found->second.answers.size()) return;
+  if (found->second.first_release_us && !found->second.needs_answer) return;
   if (entry.is_undecided) return;  // the next probe finds out when it may release
   // Its frames would go unmarked, which is better than nothing only for a chain that is out.
   if (entry.holding.awaits_room && !entry.rescue) return;
@@ -157,6 +162,7 @@ void PathProbe::start(const Entry& entry, std::size_t branch, Answer answer, con
   launch.answers[branch] = std::max(launch.answers[branch], answer);
   const Answer least = std::ranges::min(launch.answers);
   if (least == Answer::none) return;
+  if (std::exchange(launch.needs_answer, false)) return schedule(entry.holding.id, launch, now.local);
   const bool flowing = least == Answer::flowing;
   grants_.set_probed(entry.holding.id, now);
   // Outside its term nothing can flow, and the report says only that the path is ready.

@@ -41,6 +41,7 @@ class PathProbe {
     Micros next_local = 0;                   // when to repeat the probe, or the report of the start
     Micros pause_us = 0;
     std::optional<Micros> first_release_us;
+    bool needs_answer = false;  // before its start is reported once more
   };
 
   void schedule(GrantId grant, Launch& launch, Micros at_local);
