@@ -66,11 +66,10 @@ The seeds are of the long campaign, and most were not traced. Later commits may 
 
 | Bug | What breaks | Seeds |
 |---|---|---|
-| N620 | An overloaded agent seems late to its neighbours, whose hurried notices then keep it overloaded. | The runs that count "an overload that did not end by itself" |
 | N621 | A chain is revoked though it had a right to room. In one traced case its camera's switch was down, so no request waited for it, and the switch came back. | 51002092, 51006455, 51007099, 51010587, 51012943, 51017273, 51018130, 51022589 |
 | N622 | A retired chain does not get its room back after an abort. | 51011828, 51019096, 51022435, 51027674 |
 | N623 | A chain is not protected again on an empty plant, or gets repairs without end. | 51005711, 51015691, 51029935, 51008476, 51010614 |
 | N624 | A few cycles are lost or uncounted, a frame has no word, or a healthy chain is displaced. | 51002297, 51004168, 51006887, 51010681, 51014467, 51016015, 51016882, 51019919; `--haste` 53000679 and 53000691 |
 | N625 | A chain is changed although the request's condition did not hold, says the check. | 51012935 |
 
-K42, K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.
+N620, K42 and the traced seeds of N624 have been [mended since](lost-and-miscounted-cycles.md). K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.

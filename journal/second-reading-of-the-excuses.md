@@ -24,7 +24,7 @@ So "mended" means that a change is recorded and a test now demands the right out
 
 ## Checks that are weaker than the promises justify
 
-The worst come first.
+The worst come first. `note_overload`, `cover_of`, `goes_back` and `inherits_gap` have been [made stricter since](lost-and-miscounted-cycles.md#the-checks).
 
 | Check | What it lets pass | What would be right |
 |---|---|---|
