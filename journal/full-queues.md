@@ -69,12 +69,35 @@ where the forecast says that a port ahead needs 60% of its memory. A small plant
 **Shared memory.** The largest building of seed 2 then filled the 32 MB of its doors, and took no further chain, since even an idle port needs 3 kB. Each tree's traffic was spread over all racks. A port of 100 Gbit/s needs no memory
 for ten inputs of 10, and much for fifty. A route now pays for the memory that it adds. That building alone went from 1,476 to 1,946 of its 1,958 chains. A flat fee for each new input gave 1,937.
 
+## Chains in a hurry
+
+New seeds of `campus` then gave 95, 79 and 84%, so we tuned on the last two, and measured again on others. The hot trees alone had hidden a cause, since their servers were idle. On the whole campus,
+ports with a forecast of 700 µs had limits of 30 to 60, each set by one chain.
+
+- A fallback reached a reserve that lay early in the period, by sending at twice its twin's rate with no time for any queue. Now a chain keeps 70% of its time for sending while it has other places to try.
+- A chain that barely fitted one port cut its allowances at all ports, also on its result's way back. A PLC's cable with four small messages then refused all others. Now only the ports before the full one are cut.
+  We had built that once and dropped it, since it changed nothing on the hot trees.
+
+| Step | Seed 202, of 15,014 | Seed 203, of 15,464 | `rings` 202, whole load |
+|---|---|---|---|
+| Before | 11,863 | 13,002 | 1,123 |
+| Both; on `rings` all of the gain is the second's | 13,364 | 13,147 | 1,155 |
+| And 1.4 times the forecast, in place of a margin that falls with the root of the devices | 13,518 | 13,589 | 1,163 |
+| With 1.7 times | 13,209 | 12,903 | 1,164 |
+
+The margin costs about 3% where all cameras really are alike.
+
 ## What failed
 
 - **Fewer frames in a trunk's forecast.** With 0.6 of them, the steelworks with 512 kB fell to 88% on one seed. We first blamed the cards, and longer allowances there made it worse.
-- **Squeezing only the ports before the full one.** A chain that barely fits shortens all its allowances, also at ports that it shares with a whole building. Sparing those looked right, and changed nothing: 2,468 either way.
-- **A margin for trunks with few devices** gains nothing measurable between 0 and 2.5 standard deviations. We kept 0.7, since real devices differ more than these.
+- **Giving up the last of a chain's slack in smaller steps** changed no count.
+- **Shorter allowances in the steelworks' cards.** With 0.35 of the next port's memory in place of 0.45, one seed of four gained. With 0.28 all lost 5 to 14%, since the cards closed first.
+- **A higher fee for a sender's second trunk** changed the steelworks by about 1%, either way.
 
 ## What is left
+
+With 128 kB the busiest cell's uplinks still run out of memory, at 65% of their speed with 53 segments each. Their frames alone are 82 kB. On `campus` most ports that refuse are at 70 to 95% of their speed.
+
+Passive `rings` hold 9 to 11% fewer chains when they are planned together with their priorities than one by one, and 1% more with one priority. We have not looked at which chains put out which.
 
 With stalls of 4.3 ms in a period of 10, a sender has 5.7 ms for its message, so its rate is 1.75 times its mean. The busiest uplinks then run out of rate. No choice of queues helps that, while a rate counts at all times.

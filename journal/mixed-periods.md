@@ -71,7 +71,7 @@ difference, short of refusing a chain to keep room. Moving chains does: `--make-
 On eight further seeds, `rings` held 96.9 to 98.8% of the sorted order, and 98.0% in all.
 
 On passive switches nothing holds slots, and a sorted order gains nothing. With seed 101, `rooms` held 99.5% of the best, `campus` 99.2% and `rings` 93.7%. The best for `rings`
-was the run with 10,000 further changes, at 1,326 against 1,242. We guess that the first chains choose their allowances for queues badly while the ports are idle, and have not tested that.
+was the run with 10,000 further changes, at 1,326 against 1,242. We guess that the first chains choose their allowances for queues badly while the ports are idle, and [a forecast of the queues](full-queues.md) later closed part of that gap.
 
 ## What it costs
 
