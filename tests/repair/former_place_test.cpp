@@ -115,5 +115,18 @@ TEST_F(RepairTest, AChainWhoseOwnGrantIsInTheWayOfItsProtectionStepsAside) {
   EXPECT_FALSE(ledger.find("c")->protection_missing);
 }
 
+// A standby that was too close to its twin keeps its mark when it becomes the chain's only grant.
+TEST_F(RepairTest, AGrantThatWasOnceTooCloseGetsOneFallbackThatCounts) {
+  Spec spec = chain_spec("c");
+  spec.protection = Protection::edge;
+  const auto alone = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec, {.alone = true}));
+  const Put put{.spec = share(spec), .grants = {marked_too_close(*alone.front())}};
+  leader.apply({Decide{.steps = {put}, .plant_version = 1}});
+  start("c");
+  for (int round = 0; round < 5 && leader.plan(); ++round) leader.commit();
+  EXPECT_EQ(grants("c", true).size(), 1U);
+  EXPECT_FALSE(need_of(ledger.tables(), *ledger.find("c")));
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

@@ -301,7 +301,8 @@ void Ledger::add_grants(const Draft& chain, Version& version, const std::vector<
                               .grant = grant,
                               .twin = twin,
                               .checklist = checklist});
-    if (grant->is_too_close && twin != 0) version.grants.back().flaw = Flaw::too_close;
+    // A fallback is made from a copy of its twin, and so may have that one's mark.
+    if (grant->is_too_close && twin != 0 && !grant->is_fallback()) version.grants.back().flaw = Flaw::too_close;
     // A twin's `unavoidable` is copied from its grant's, and is as far out of date.
     const auto first = std::ranges::find(version.grants, twin, &Holding::id);
     if (first != version.grants.end() && !grant->is_fallback())

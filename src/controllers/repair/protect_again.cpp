@@ -220,7 +220,14 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
   planner::Plan beside =
       spec.protection == Protection::none ? Grants() : planner.plan(spec, {.protects = kept, .explain = explain});
   const auto* added = std::get_if<Grants>(&beside);
-  if (added != nullptr && added->empty()) added = nullptr;
+  // If the ledger does not count the fallbacks that it has, more of the same would be added without end.
+  const auto is_held = [&](const GrantPtr& grant) {
+    return std::ranges::any_of(version.grants, [&](const Holding& own) {
+      return own.twin == need.best->id && own.phase != Phase::draining && !gives_up(tables, need, own, false) &&
+             own.grant->covers == grant->covers && is_same_way(*own.grant, *grant);
+    });
+  };
+  if (added != nullptr && std::ranges::all_of(*added, is_held)) added = nullptr;
   const Exposure left = added != nullptr ? exposure_with(*tables.plant, spec, kept, *added) : Exposure{};
   if (need.lacks_standby || added == nullptr || !left.missing.empty()) {
     // A standby that is too close is better than none, but no better than another such.
