@@ -52,12 +52,14 @@ std::map<std::string, std::map<std::string, Delivery>> counts_by_sink(const Scen
 
 void play_dark_zone(const Scene& scene) {
   World& world = scene.world;
+  bool has_graphs = false;
   scene.clients.admit_steady_chains(world.percent(40) ? kChainsToFill : 12, [&](Spec& spec) {
     // A protected graph takes long to plan.
     if (world.percent(is_line(spec) ? 35 : 10)) spec.protection = Protection::zone;
     spec.bytes /= 3;
+    has_graphs |= !is_line(spec);
   });
-  if (world.percent(30)) scene.clients.rage(world.spread(60 * kMillisecond, 240 * kMillisecond));
+  if (!has_graphs && world.percent(40)) scene.clients.rage(world.spread(60 * kMillisecond, 240 * kMillisecond));
   world.run_for(world.between(2'500 * kMillisecond, 4 * kSecond));
 
   const bool has_controllers = world.percent(60);

@@ -16,6 +16,7 @@
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "model/timers.h"
+#include "model/zones.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -43,8 +44,13 @@ Holding drained_from(Holding holding, Micros stop_us) {
 // carrying until the chain would survive its parts without it, or until the verdict, which all those reports precede.
 // A program's death is reported whole, and its node may well serve the better grant's other stages.
 // The same holds for a torn graph and its twin.
-bool is_still_needed(const Version& version, const Holding& best, const Ranked& ranked) {
-  if (ranked.own_grade == Grade::failed) return false;
+// Among passive switches, the verdicts on one zone come far apart, and some of its parts are only `unwatched`
+// meanwhile.
+bool is_still_needed(const Tables& tables, const Version& version, const Holding& best, const Ranked& ranked) {
+  const auto is_unwatched = [&](PartIndex part) { return tables.health[part].condition == Condition::unwatched; };
+  const bool may_share_its_fate = ranked.fallback != nullptr && !zones_among(ranked.fallback->grant->covers).empty() &&
+                                  any_part(*tables.plant, *best.grant, is_unwatched);
+  if (ranked.own_grade == Grade::failed && !may_share_its_fate) return false;
   if (ranked.grade == Grade::torn && (ranked.holding->twin == best.id || best.twin == ranked.holding->id)) return true;
   return ranked.fallback != nullptr && !ranked.worst_program &&
          std::ranges::find_first_of(ranked.fallback->grant->covers, version.exposed) !=
@@ -114,7 +120,7 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
       }
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
-          !is_still_needed(version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
+          !is_still_needed(tables, version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
         if (holding.is_held && holding.stopped_us != kNever) continue;  // it has released nothing
         if (changes_a_host(*tables.plant, holding, best)) {
           grants.push_back(handed_over(tables, holding, best));

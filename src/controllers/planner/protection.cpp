@@ -28,13 +28,14 @@ using Parts = std::vector<PartIndex>;
 using Grants = std::vector<GrantPtr>;
 
 constexpr int kMostFirstGrants = 4;
+constexpr int kOtherPhases = 7;
 // One spare among so many like nodes on a switch costs less than the links to a spare elsewhere would.
 constexpr std::size_t kLargeBay = 24;
 // A fallback that starts about this late loses no cycle. A first grant gives up at most this share of the deadline for
 // that, and nothing if it would not come halfway.
 constexpr Micros kWantedLateness = 40 * kMillisecond;
 constexpr double kMostSpared = 0.4;
-constexpr std::int32_t kLeastSurvivalSteps = 8;
+constexpr std::int32_t kLeastSurvivalSteps = 4;
 constexpr std::int32_t kSurvivalSteps = 16;
 constexpr int kMostLaterStarts = 8;
 // For one first grant's trial bookings that fail. Past it, a way is tried only at its latest and its earliest start.
@@ -355,6 +356,27 @@ Plan plan_first(GrantSearch& search, const Spec& spec, SearchFilter filter, Deta
   return diagnose(search, spec, result, detail);
 }
 
+// A first grant takes the phase that suits its own room, and the other rooms may be full just then. So phases all
+// through the period are tried, if any way leads around the zone.
+std::optional<Grants> plan_in_other_phases(GrantSearch& search, const Spec& spec, Spec sooner, PartIndex zone,
+                                           SearchFilter filter) {
+  if (spec.release_us || !is_line(spec)) return std::nullopt;
+  {
+    const Marking banned(search.marks(), with_zones_as_nodes(search.plant(), std::array{zone}), kBanned);
+    search.allow_effort(spec);
+    if (search.any_route(spec, {}) == nullptr) return std::nullopt;
+  }
+  const std::int32_t slot_us = search.plant().timing().slot_us;
+  for (int phase = 1; phase <= kOtherPhases; ++phase) {
+    sooner.release_us = spec.period_us / slot_us * phase / (kOtherPhases + 1) * slot_us;
+    const Plan first = plan_first(search, sooner, filter, Detail::none);
+    if (std::holds_alternative<Refusal>(first)) continue;
+    Protector protector(search, spec, with_unavoidable(search, spec, std::get<Grants>(first)), 0);
+    if (!protector.run()) return protector.added();
+  }
+  return std::nullopt;
+}
+
 // The first grant leaves `spared_us` of the deadline for its fallbacks to start late. It can stand in the way of
 // its own protection, and then the next one keeps off the part that was not survived.
 Plan plan_sparing(GrantSearch& search, const Spec& spec, Micros spared_us, SearchFilter filter, Detail detail) {
@@ -366,13 +388,18 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, Micros spared_us, Searc
       const Marking marking(search.marks(), with_zones_as_nodes(search.plant(), penalized), kPenalized);
       return plan_first(search, sooner, filter, round == 0 ? detail : Detail::none);
     }();
-    if (std::holds_alternative<Refusal>(first)) return refusal ? std::move(*refusal) : std::move(first);
+    if (std::holds_alternative<Refusal>(first) && !refusal) return first;
+    if (std::holds_alternative<Refusal>(first)) break;
     Protector protector(search, spec, with_unavoidable(search, spec, std::get<Grants>(first)), 0);
     const std::optional<PartIndex> unsurvived = protector.run();
     if (!unsurvived) return protector.added();
     if (!refusal) refusal = no_other_way(search.plant(), *unsurvived);
     if (spec.standby || std::ranges::count(penalized, *unsurvived) > 0) break;
     penalized.push_back(*unsurvived);
+  }
+  if (is_zone_part(*refusal->part)) {
+    filter.wants_offer = false;
+    if (auto grants = plan_in_other_phases(search, spec, sooner, *refusal->part, filter)) return std::move(*grants);
   }
   return std::move(*refusal);
 }
