@@ -12,6 +12,7 @@ The seeds repeat only on the commits of their day. The scenes are in `tests/simu
 | Seed | Effect | Cause, and the rule now | Scene |
 |---|---|---|---|
 | 544 | An outage of 110 cycles was not counted. | The sink's agent was paused while an interrupting grant came and went. Only a graph's sink counted a duty that no grant had announced. Now every sink does. | `sinks_test` |
+| 961 | The same, for a duty that an abort gave back. | The sink took it for one that it had counted, since the generation was the same. It now compares their starts too. | `sinks_test`, which has run only with the fix |
 | 74000859 | The last two misses were not counted. | A second duty with no cycle was settled at once, and closed the account with the first. | `sinks_test` |
 | `--haste` 59 | `gap_us` said 0, and a cycle was lost. | The status of a changing chain left out the draining grants of the spec before the running one. | Yes |
 | `--haste` 75000253 | The same. | A grant that was stopped before its first release counted as a second way for the last frames. | None |

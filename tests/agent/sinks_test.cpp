@@ -86,6 +86,19 @@ TEST(EndedDuty, IsCountedToItsEndThoughTheOneAfterItHadNoCycle) {
   EXPECT_EQ(sinks.tallies(5 * kSecond, kNever).at(0).lost, 100);
 }
 
+// A changeover that retired the chain has taken its room, and was aborted while this agent was out of touch.
+TEST(ALateDuty, IsCountedWholeThoughAnEarlierOneOfItsVersionHasBeenClosed) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  sinks.end({"c", 1, kSecond});
+  sinks.sweep(2 * kSecond);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 3 * kSecond}}, 4 * kSecond);
+  sinks.end({"c", 1, 5 * kSecond});
+  EXPECT_EQ(sinks.tallies(6 * kSecond, kNever).at(0).lost, 300);
+}
+
 TEST(ALateEnd, TakesBackCyclesOfWhichEveryOtherWasGood) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   Sinks sinks;

@@ -148,13 +148,14 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   // No grant may have announced these cycles: a graph runs without a sink that it cannot reach, and a chain that
   // interrupts is due at once, though its grant may be gone again before this agent hears of it.
   const auto past = past_.find(account.row);
-  const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation;
+  const bool is_counted = past != past_.end() && past->second.generation >= message.duty.generation &&
+                          message.duty.from_us <= past->second.last_from_us;
   if (!is_counted && account.arrivals.size() < kMostRuns / 2)
-    account.watched_from_us = std::min(account.watched_from_us, watching_since_);
+    account.watched_from_us = std::min(account.watched_from_us, std::max(watching_since_, message.duty.from_us));
   // A table repeats recent duties, also those that have been counted to their end. A hosted sink may have come back
   // since, with frames of the same generation.
   const bool has_new_frames = !account.arrivals.empty() && message.duty.hosts.empty();
-  if (is_counted && !has_new_frames && message.duty.from_us <= past->second.last_from_us)
+  if (is_counted && !has_new_frames)
     account.watched_from_us = std::max(account.watched_from_us, std::min(past->second.closed_us, now));
   open(account, message.duty, now);
 }
