@@ -28,8 +28,8 @@ bool is_aborted(const ledger::Change& change) { return change.state >= ChangeSta
 // Whether its new specs are the ones that statuses show.
 bool is_shown(const ledger::Change& change) { return !change.at || change.state == ChangeState::trial; }
 
-bool has_source(const SpecPtr& old, const Source& source) {
-  return old && old->attached && std::ranges::count(sources_of(*old), source) > 0;
+bool has_source(const SpecPtr& old, const Spec& spec, const Source& source) {
+  return old && old->attached && old->params == spec.params && std::ranges::count(sources_of(*old), source) > 0;
 }
 
 bool has_sink(const SpecPtr& old, const Spec& spec, const Sink& sink) {
@@ -42,7 +42,7 @@ bool runs_stage(const Holding& old, const Stage& stage, ResourceIndex node) {
   for (const WalkedHop& job : jobs_of(*old.grant)) {
     const Stage& was = old.spec->stages[job.stage()];
     if (old.spec->attached && job.resource == node && was.program == stage.program && was.wcet_us == stage.wcet_us &&
-        was.out_bytes == stage.out_bytes)
+        was.out_bytes == stage.out_bytes && was.state_bytes == stage.state_bytes)
       return true;
   }
   return false;
@@ -258,7 +258,8 @@ bool ChangeRules::may_have_failed(const std::string& id, const Wish& wish) const
     if (program.role == Role::stage) return std::ranges::count(wish.spec->stages, program.name, &Stage::program) > 0;
     return std::ranges::any_of(sources_of(*wish.spec), [&](const Source& source) {
       return record_.tables().plant->nodes()[source.node].id == program.node &&
-             !(account.has_run && has_source(account.committed, source) && has_source(wish.before, source));
+             !(account.has_run && has_source(account.committed, *wish.spec, source) &&
+               has_source(wish.before, *wish.spec, source));
     });
   };
   std::map<attachment::Program, int> bad_answers;
@@ -316,7 +317,7 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
     world_.count("changed programs that had answered before their commit");
   };
   for (const Source& source : sources_of(*wish.spec)) {
-    if (!has_source(wish.before, source) && !has_source(account.committed, source))
+    if (!has_source(wish.before, *wish.spec, source) && !has_source(account.committed, *wish.spec, source))
       require_answer(Role::source, source.node, id);
   }
   for (const Sink& sink : sinks_of(*wish.spec)) {
@@ -331,7 +332,9 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
     return;
   for (const WalkedHop& job : jobs_of(*best->grant)) {
     const Stage& stage = wish.spec->stages[job.stage()];
-    const auto ran_it = [&](const Holding& old) { return runs_stage(old, stage, job.resource); };
+    const auto ran_it = [&](const Holding& old) {
+      return old.spec->params == wish.spec->params && runs_stage(old, stage, job.resource);
+    };
     if (std::ranges::none_of(account.proven, ran_it) && std::ranges::none_of(wish.proven, ran_it))
       require_answer(Role::stage, index_of_resource(job.resource), stage.program);
   }

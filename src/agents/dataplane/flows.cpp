@@ -162,7 +162,10 @@ void Flows::relate(Siblings& siblings) {
         const Message message = are_lines ? Message::none : flow->places[hop + 1].message;
         const Hop& own = flow->grant().hops[hop];
         const std::tuple key{own.resource, message, leg.seat == nullptr ? own.pacer : kind_of(*leg.seat)};
-        leg.shared = &siblings.shared.try_emplace(key, instances).first->second;
+        SharedSlots& shared = siblings.shared.try_emplace(key, instances).first->second;
+        // The key changes when a graph joins or leaves lines, and a frame may have passed on one grant already.
+        if (leg.shared != nullptr && leg.shared != &shared) shared = *leg.shared;
+        leg.shared = &shared;
       }
     }
   }
