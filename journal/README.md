@@ -69,6 +69,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [reserve-claims](reserve-claims.md): claims that travel ahead of a fallback's frames, and what no arbiter can know.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the design that replaced it.
+- [large-failures](large-failures.md): repairs that grow with the cores: the floor, what each change gave, and what is still too slow.
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.

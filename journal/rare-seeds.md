@@ -72,4 +72,4 @@ The seeds are of the long campaign, and most were not traced. Later commits may 
 | N624 | A few cycles are lost or uncounted, a frame has no word, or a healthy chain is displaced. | 51002297, 51004168, 51006887, 51010681, 51014467, 51016015, 51016882, 51019919; `--haste` 53000679 and 53000691 |
 | N625 | A chain is changed although the request's condition did not hold, says the check. | 51012935 |
 
-N620, K42 and the traced seeds of N624 have been [mended since](lost-and-miscounted-cycles.md). K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.
+[Five causes of N621 and N623](bugs/n621-n623-causes-found.md) have been found and mended. N620, K42 and the traced seeds of N624 have been [mended since](lost-and-miscounted-cycles.md). K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.
