@@ -37,6 +37,6 @@ Addresses are stated in the plant. Deriving them from a link's index was the fir
 ## The bed
 
 `tests/networks/bed` lays cables between network namespaces, and runs the exported scripts. It has no settings of its own for the plant's ports, so every test on it also tests the export.
-Links have 100 Mbit/s there, so that one core can overload them. The tests assert drops and states, and no times.
+Most links have 100 Mbit/s there, so that one core can overload them. The tests assert drops and states, and no times.
 
 It needs root. In a user namespace the kernel refuses the rules that change a packet's mark, and both trust and hosted devices need those.

@@ -42,10 +42,22 @@ What is left is time that the hypervisor takes from a running core, and the page
 Beside the flood, carriers had rounds of 1 to 5 ms with no page fault and no switch of context. The profile showed bridges and queues: Linux forwards a packet within its sender's call, and then goes on with whatever waits in those ports, which was the flood.
 The benchmark now steers all of the switches' work to one core of their own. That alone took it from 98.43% on time to 99.98%, in runs of 30 s. Turning off the bridges' calls to iptables had changed nothing.
 
+**That was one lucky run.** Later ones here had 99.7, 99.4 and, beside a profiler, 74%. On a second virtual machine, idle but short of its own host's time, three runs had 67, 88 and 70%, and dropped 930, 110 and 29 reserved packets.
+The 5 MB picture had 132, 133 and 145 of 150 there, with 610, 440 and 32 packets dropped. One of its failure scenes cost other chains 15 cycles, and one here cost them 6. We found two more faults of the bed:
+
+- **The switches' one core was full.** It spent 95% of its time in soft interrupts, a quarter of it apparently setting the shapers' timers, one for each packet. Packets wait for that core in one line, with no priority.
+  Links now have 100 Mbit/s instead of 250, which takes 50 to 62% of a core, and a larger machine gives each switch its own.
+- **A switch whose core stalls sends what has piled up at once,** which overflows the next queue. No rule of ours can prevent that. The picture's ports now have 512 kB instead of 128, which bears 4 ms of it.
+  All of the bed's cores are kept awake, and a probe on each records stalls, so that periods with and without them are counted apart.
+
+So the benchmark became lighter, and [its figures](../docs/figures.md#real-frames-on-linux-bridges) are for that. In one long run we traced both late pictures, of 700. Each lay in stalls that passed what the plant declares.
+The second machine's cores had waited 3 to 42 s for their host in each 100 s. We did not measure how much of its loss each cause made.
+
 ## 3. The pilot's own source wanted its packets in order
 
 Bridges that run on several cores reorder packets. The example's source then waited 100 ms for one that had come already, and lost the next frames too. It now puts each packet in its place, as a real camera's library does.
-Keeping the cores awake had made no difference here: 16 of 49 frames were on time during the file copy, and then 15 of 51. With the mend and the switches' own core, all 209 were.
+Keeping the cores awake had made no difference here: 16 of 49 frames were on time during the file copy, and then 15 of 51. Over half of the pictures came out of order.
+With the mend, 207 of 218 were on time, and with the switches' own core too, all 209.
 
 ## The roofline of a paced sender
 
