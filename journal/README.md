@@ -136,6 +136,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [heartbeats-by-relay](heartbeats-by-relay.md): why the site melted down on 109 machines.
 - [false-alarms-on-machines](false-alarms-on-machines.md): a wait that the whole plant learns.
 - [hosts-that-are-behind](hosts-that-are-behind.md): why a busy host displaced healthy chains.
+- [pinging-hosted-devices](pinging-hosted-devices.md): how a dead camera or PLC is noticed.
+- [changing-hosts](changing-hosts.md): one turn in each period, across two hosts.
 - [judging-passive-switches](judging-passive-switches.md): from silent ways to the failed part.
 - [cost-of-a-tick](cost-of-a-tick.md): the floor of an agent's processor time.
 

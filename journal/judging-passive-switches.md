@@ -22,7 +22,9 @@
 
 With `HOLLOWMERE_PLANTS=40` they pass: 2,400 plants for single failures, 320 for two at once, and 320 for two in a row. Pairs that kill most of a plant's agents are left out.
 
-## What is open
+## Two failures in a row
 
-- No keep-alive reaches a hosted device. On a ring whose switches have no agents, a cut makes the whole stretch of ring `doubted`, and no chain is sent round the other way.
-- A later failure can add a `doubted` or failed part that is sound, if one failure explains the silences as well as the two real ones.
+A later failure could get a sound part `failed`, if that part lay on the ways of both. But one failure silences all its ways at once. So ways whose silences began more than 100 ms apart
+are now judged apart, and `EveryTwoFailuresInARow` demands that nothing sound is ever called silent. Two failures at once can still look exactly like one of a third part. No observer could tell those apart.
+
+A cut among switches that have no agents is placed by [the hosts' pings](pinging-hosted-devices.md).

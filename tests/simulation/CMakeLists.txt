@@ -99,6 +99,23 @@ add_test(NAME simulation.dark_zone
 add_test(NAME simulation.zones
          COMMAND simulation --zones --with protection --runs ${scenes} --threads 4 --reach "gaps held against gap_us")
 set_tests_properties(simulation.dark_zone simulation.zones PROPERTIES PROCESSORS 4)
+add_test(NAME simulation.passive
+         COMMAND simulation --passive --runs ${scenes} --threads 4
+                 --reach "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
+                 "frames that followed one of another host" "marked parcels held against their bookings"
+                 "bookings close to the limit of a port's rate" "bookings close to the limit of a queue's time"
+                 "bookings close to the limit of a switch's memory" "chains revoked" "gaps held against gap_us")
+add_test(NAME simulation.passive_two_seconds
+         COMMAND simulation --passive --drills --runs 100 --threads 4
+                 --reach "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
+                 "fault: link_one_way" "chains revoked" "chains checked two seconds after their path failed")
+add_test(NAME simulation.passive_haste
+         COMMAND simulation --passive --haste --runs 40 --threads 4 --reach "gaps held against gap_us")
+add_test(NAME simulation.passive_bad_links
+         COMMAND simulation --passive --bad-links --runs 40 --threads 4 --reach "chains that left a bad link"
+                 "fault: a hosted device or its cable")
+set_tests_properties(simulation.passive simulation.passive_two_seconds simulation.passive_haste
+                     simulation.passive_bad_links PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 --threads 4)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice --threads 4)
 set_tests_properties(simulation.bad_links simulation.regions simulation.clocks simulation.attrition
@@ -129,6 +146,10 @@ if(NOT SANITIZE)
   plant_bug(thin_reserve model/reserve.cpp "sums[slot] + amount" "std::max(std::int64_t{sums[slot]}, amount)"
             "overbooks the reserve" --with protection full_plant)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
+  plant_bug(endless_memory model/queues.cpp "fill.switch_memory_bytes > node.buffer_bytes" "false"
+            "overbooks the switch's memory" --passive --with full_plant)
+  plant_bug(long_queue model/queues.cpp "fill.stay_us > fill.allowed_us" "fill.stay_us > 2 * fill.allowed_us"
+            "overbooks the queue's time" --passive --with full_plant)
   plant_bug(forgotten_spec ledger/need.cpp "need = need_of_version(tables, *one)"
             "need = one->is_candidate ? need_of_version(tables, *one) : std::nullopt" "the spec that has the frames"
             --waiting-moves)

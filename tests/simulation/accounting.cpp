@@ -108,6 +108,7 @@ class Accounting {
                excuses(has_stand_in(log, heard[sink.node], sent), "a frame of a former camera that heard late") ||
                excuses(may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent),
                        "a frame of a camera that was out of phase") ||
+               has_heard_other_host(log, heard[sink.node], sent) ||
                was_sink_broken(sink.node, sent.at - kLongestWait, until);
       };
       const auto is_due_to_retire = [&](const Chain& chain) {
@@ -153,19 +154,29 @@ class Accounting {
     return is_broken(sink) || (plant_.is_hosted(sink) && had_status(from, until, has_broken_host));
   }
 
-  // A host that is out of touch keeps to its table. And a repair does not wait for the old host to stop, which is N891.
+  [[nodiscard]] bool has_heard_other_host(const Programs::Log& log, const Heard& heard, const Frame& sent) const {
+    return std::ranges::any_of(log.sent, [&](const Frame& other) {
+      return other.node == sent.node && other.agent != sent.agent && heard.contains(other.instance_us) &&
+             std::abs(other.instance_us - sent.instance_us) < sent.period_us && may_have_two_hosts(sent, other);
+    });
+  }
+
+  // A host that is out of touch keeps to its table. And neither a repair nor an interruption waits for the old host,
+  // which is N891.
   [[nodiscard]] bool may_have_two_hosts(const Frame& one, const Frame& other) const {
     const auto is_out_of_touch = [&](const Frame& frame) {
       return breakdowns_.last_in_touch(frame.agent, frame.at) < frame.at;
     };
     const auto is_out = [](const Chain& chain) {
-      return chain.leading().state == State::displaced || std::ranges::any_of(chain.grants, [](const Holding& holding) {
+      const bool is_interrupted = chain.duty && !chain.leading().has_run && chain.leading().is_held;
+      return is_interrupted || chain.leading().state == State::displaced ||
+             std::ranges::any_of(chain.grants, [](const Holding& holding) {
                return holding.repairs && holding.phase == Phase::installing && !holding.is_held;
              });
     };
     const auto [from, until] = std::minmax(one.at, other.at);
     return excuses(is_out_of_touch(one) || is_out_of_touch(other), "a device's former host that was out of touch") ||
-           excuses(had_status(from - kLongestWait, until, is_out), "a device on two hosts during a repair");
+           excuses(had_status(from - kLongestWait, until, is_out), "a device on two hosts during an outage");
   }
 
   template <class Test>

@@ -182,7 +182,8 @@ Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Program& program) {
     return nullptr;
   const Programs::State was = agents_.programs.state_of(program);
   agents_.programs.set(program, sickened(kind, was.processes));
-  return &begin({kind, &agents_.host_of(node), {}, {node_part(node)}, nullptr, program, was});
+  Agents::Host& place = plant_->is_hosted(node) ? agents_.stand_in_for(node) : agents_.host_of(node);
+  return &begin({kind, &place, {}, {node_part(node)}, nullptr, program, was});
 }
 
 void Breakdowns::stall(Agents::Host& host, Micros duration) {
@@ -351,7 +352,8 @@ void Breakdowns::mend(Breakdown& breakdown) {
 
 // Without a majority the ledger cannot hear that the part is back, and may yet act on what it heard before.
 bool Breakdowns::is_cleared(const Breakdown& breakdown) const {
-  const bool serves = breakdown.fault.if_crossed || (breakdown.host->core && breakdown.host->core->serving());
+  const bool serves =
+      !has_own_agent(*plant_, breakdown.host->node) || (breakdown.host->core && breakdown.host->core->serving());
   if (!breakdown.mended || !serves || world_.now() - no_majority_at_ <= kAftermath) return false;
   // Once the clock has been put right and its links have seen so, doubt of them needs another cause.
   if (const Micros set_at = breakdown.host->clock_set_at;

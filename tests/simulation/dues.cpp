@@ -45,7 +45,8 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
   if (!before.duty) return;
   // A duty that passes to another host leaves no cycle out.
   const bool goes_on = after.duty && after.duty->generation == before.duty->generation &&
-                       after.duty->hosts != before.duty->hosts && after.duty->from_us == after.duty_ended_us;
+                       after.duty->hosts != before.duty->hosts &&
+                       std::abs(after.duty->from_us - after.duty_ended_us) < after.duty->period_us;
   world.require(goes_on || after.duty_ended_us >= earliest_end(before, after), "the duty of {} ends too early, at {}",
                 after.id(), after.duty_ended_us);
   for (const Duty& duty : duties_of(*before.duty)) {

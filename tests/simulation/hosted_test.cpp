@@ -6,6 +6,7 @@
 
 #include "model/hosted.h"
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -78,6 +79,38 @@ TEST_P(Hosted, ADrainOfTheHostGivesTheCameraAndThePlcOneTurnInEachPeriod) {
     EXPECT_EQ(*cycles.rbegin() - *cycles.begin() + 1, std::ssize(cycles));
     EXPECT_NE(frames->front().agent, frames->back().agent);
   }
+}
+
+TEST_P(Hosted, ThePlcHearsItsResultsInOrderWhenTheNewHostIsQuicker) {
+  for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
+  Spec spec = plant.line("c", "m");
+  spec.deadline_us = 150'000;
+  spec.stages[0].wcet_us = 15'000;
+  spec.stages.resize(3, spec.stages[0]);
+  plant.admit(spec);
+  plant.run(500 * kMillisecond);
+  const NodeIndex former = sink_host(*plant.status("c")->duty);
+  spec.stages.clear();
+  spec.deadline_us = 20'000;
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(former)}, Mode::cordoned}}});
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(2 * kSecond);
+  ASSERT_NE(sink_host(*plant.status("c")->duty), former);
+  expected_failure("N890",
+                   std::ranges::is_sorted(plant.agents.programs.log_of("c").heard, {}, &Programs::Frame::instance_us));
+}
+
+TEST_P(Hosted, AHostWithAWrongClockStopsTriggeringTheCameraWhenAnotherTakesOver) {
+  const Spec spec = admit(true);
+  const NodeIndex former = cameras_host();
+  plant.breakdowns.inflict(Kind::skew, former);
+  plant.run(1'500 * kMillisecond);
+  ASSERT_NE(cameras_host(), former);
+  const std::vector<Programs::Frame>& sent = plant.agents.programs.log_of("c").sent;
+  std::set<std::int64_t> cycles;
+  for (const Programs::Frame& frame : sent) cycles.insert(frame.instance_us / spec.period_us);
+  EXPECT_LE(sent.size() - cycles.size(), 8);  // until the repair's first result
+  expected_failure("N891", cycles.size() == sent.size());
 }
 
 TEST_P(Hosted, AHostThatWasPausedTakesBackTheCyclesThatAnotherHasCounted) {

@@ -193,6 +193,8 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (monitor.take_news()) session.note_news();
     if (devices.take_news()) session.note_news();
+    for (const std::string& parts : devices.take_newly_watched())
+      output_.remarks.push_back(fmt::format("The device beyond {} answers pings, and is watched from now on.", parts));
     if (session.heartbeat_due(host_time(now_.local))) {
       session.report(reports(), host_time(now_.local),
                      clock_.known() ? std::optional(plant_time(now_.plant)) : std::nullopt);

@@ -1,5 +1,7 @@
 #include "agent/device_watch.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <algorithm>
 
 #include "model/probes.h"
@@ -35,6 +37,7 @@ void DeviceWatch::watch(std::span<const protocol::WayView> ways, std::span<const
     if (auto old = known.extract(view.name); old && old.mapped().device_ip == device_ip)
       stretches_.insert(std::move(old));
     Stretch& stretch = stretches_[view.name];
+    stretch.parts = fmt::to_string(fmt::join(view.ids, " "));
     stretch.host = view.other_end(*view.device);
     stretch.way = is_from_b ? reversed(view.way) : view.way;
     stretch.port = link_resource(links[index], is_from_b);
@@ -89,7 +92,8 @@ void DeviceWatch::take(Stretch& stretch, const Echo& echo, Micros round_trip_us,
   const bool is_slow = round_trip_us > kSlowRoundTrip;
   stretch.slow_in_a_row = is_slow ? std::min(stretch.slow_in_a_row + 1, kSlowToDegrade) : 0;
   stretch.answers_in_a_row = lost > 0 || is_slow ? 0 : std::min(stretch.answers_in_a_row + 1, kAnswersForTrust);
-  stretch.is_trusted |= stretch.answers_in_a_row == kAnswersForTrust;
+  if (stretch.answers_in_a_row == kAnswersForTrust && !std::exchange(stretch.is_trusted, true))
+    newly_watched_.push_back(stretch.parts);
   if (!stretch.is_trusted || (lost == 0 && !is_slow)) return;
 
   std::erase_if(stretch.losses, [&](std::int64_t number) { return number < echo.number - kPingsForLosses; });

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -31,11 +32,14 @@ class DeviceWatch {
 
   // Adds a report for each stretch that is not known to work.
   void report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const;
+  // For the operator's log: the stretches whose real devices have come to be watched since the last call.
+  std::vector<std::string> take_newly_watched() { return std::exchange(newly_watched_, {}); }
   // Whether a stretch has changed its state since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
  private:
   struct Stretch {
+    std::string parts;  // the ids of its links and switches
     NodeIndex host = 0;
     Way way;                 // these two lead from the host to the device
     ResourceIndex port = 0;  // as the dataplane knows it
@@ -60,6 +64,7 @@ class DeviceWatch {
   bool has_real_devices_;
   dataplane::Dataplane& dataplane_;
   absl::btree_map<protocol::LinkName, Stretch> stretches_;
+  std::vector<std::string> newly_watched_;
   bool has_news_ = false;
 };
 

@@ -195,8 +195,14 @@ void LinkMonitor::judge(const Moment& now) {
   if (has_backlog()) return;
   for (const PortIndex port : active_) {
     std::optional<LinkSession>& session = sessions_[port];
-    if (!session || !is_judged(port)) continue;
+    if (!session) continue;
     const Micros due = session->due(shared_);
+    if (!is_judged(port)) {
+      // The far end may have closed a way that nothing uses. A new grant must not inherit that silence.
+      if (due <= time.awake || session->state() == LinkState::starting || session->state() == LinkState::silent)
+        session = new_session(ports_[port], time, timers::kMostPatience);
+      continue;
+    }
     if (due > time.awake) {
       if (due < awake_ + shared_.tick_us) next_look_ = std::min(next_look_, tick_local_ + due - awake_);
     } else if (session->due_local(shared_) > now.local) {

@@ -24,8 +24,13 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   term.source = holding.spec->source;
   // A sink's other hosts hear of grants that lack it, and of repairs that may never run. They tell it nothing of those.
   if (way.is_hosted && term.grants.empty() && !term.has_duty) term.hosted_from_us = kNever;
-  if (way.reaches_sink && !holding.is_repair && !holding.grant->is_fallback())
-    term.hosted_from_us = std::min(term.hosted_from_us, now);
+  if (way.reaches_sink && !holding.is_held && !holding.grant->is_fallback()) {
+    if (holding.from_us > now) {
+      term.hosted_from_us = std::min(term.hosted_from_us, holding.from_us);
+    } else if (term.hosted_from_us == kNever && !holding.is_repair) {
+      term.hosted_from_us = term.grants.contains(holding.id) ? holding.from_us : now;
+    }
+  }
   const bool has_begun = term.from_us <= now && term.from_us < term.until_us;
   if (holding.from_us != 0 && !holding.is_held && (!has_begun || term.from_us > holding.from_us))
     term.from_us = holding.from_us;
@@ -175,7 +180,10 @@ std::optional<Forecast::Frame> Forecast::unchanged(const Frame& last, Micros fro
 
 bool Forecast::is_past_its_term(const Frame& frame) const {
   const auto found = terms_.find(frame.generation);
-  return found != terms_.end() && !found->second.ended_us && frame.name_us >= found->second.until_us;
+  if (found == terms_.end()) return false;
+  const Term& term = found->second;
+  // Without the duty, this host may no longer be the one that serves the sink.
+  return !term.ended_us && frame.name_us >= term.until_us && (term.has_duty || !term.way.is_hosted);
 }
 
 Forecast::Chances Forecast::chances_of(const Frame& frame) const {

@@ -214,8 +214,8 @@ class Script {
     std::vector<std::string> rules;
     for (const PortSetup& card : setup_.ports) {
       if (card.marked_destinations.empty()) continue;
-      rules.push_back(
-          fmt::format("ip daddr {} ip dscp set {}", nft_set(card.marked_destinations, ip_text), packets_.dscp));
+      rules.push_back(fmt::format("ip daddr {} ip protocol != icmp ip dscp set {}",
+                                  nft_set(card.marked_destinations, ip_text), packets_.dscp));
     }
     if (method_.pinning == Pinning::vlans) {  // a VLAN's interface takes the PCP from a packet's priority
       rules.push_back(fmt::format("meta priority set ip dscp map {{ {} : 0:{}, {} : 0:{} }}", packets_.dscp,
@@ -224,6 +224,10 @@ class Script {
     add("");
     add("# The agent marks its own packets. This marks what programs send to the devices that this node hosts.");
     add_rules("ip", "output", rules);
+    if (std::ranges::any_of(setup_.ports, [](const PortSetup& card) { return !card.marked_destinations.empty(); })) {
+      add("# The agent pings those devices, and runs without privileges.");
+      add("sysctl -qw net.ipv4.ping_group_range='0 65534' || true");
+    }
     add("# Only the interface that has an address answers ARP for it, since its MAC address stands for its tree.");
     add("sysctl -qw net.ipv4.conf.all.arp_ignore=1");
     for (std::size_t card = 0; card < setup_.ports.size(); ++card) {

@@ -138,7 +138,13 @@ void check_pacers(const Plant& plant, const Chain& chain, Audit& audit) {
     if (holding.phase == Phase::active && *holding.spec == *chain.spec) present.push_back(holding.grant.get());
   }
   const auto flowing = std::ranges::count(present, false, &Grant::is_fallback);
-  if (flowing == 0 || flowing > (has_twin(*chain.spec) ? 2 : 1)) return;
+  // Nor does it if the ledger knows of twins, and these two are none: one is then about to replace the other.
+  const auto is_alone = [&](const Holding& one) {
+    return one.twin == 0 && std::ranges::count(present, one.grant.get()) > 0;
+  };
+  const bool are_strangers = std::ranges::count_if(chain.grants, is_alone) > 1 &&
+                             std::ranges::any_of(chain.grants, [](const Holding& one) { return one.twin != 0; });
+  if (flowing == 0 || flowing > (has_twin(*chain.spec) ? 2 : 1) || are_strangers) return;
   for (const Grant* grant : present) {
     if (const auto fault = pacer_fault(plant, *grant, *present.front()))
       audit.faults.push_back(fmt::format("{}: {}", chain.id(), *fault));

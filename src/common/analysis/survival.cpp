@@ -99,8 +99,12 @@ std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) 
   std::ranges::stable_partition(grants, [&](const Grant* grant) { return grant->without == chain.without; });
   std::vector<PartIndex> parts = exposure_of(plant, *chain.spec, grants).missing;
   std::erase_if(parts, [&](PartIndex part) {
+    // While a device gets another stretch, it may still be on the old one.
+    const auto has_none = [&](const Grant* grant) {
+      return !has_way_around(plant, *chain.spec, part, stretches_of(plant, *grant));
+    };
     return !is_named_by(chain.spec->protection, plant, part) ||
-           !has_way_around(plant, *chain.spec, part, stretches_of(plant, *grants.front()));
+           std::ranges::any_of(std::span(grants).first(plant.has_segments() ? grants.size() : 1), has_none);
   });
   return parts;
 }

@@ -143,7 +143,8 @@ class Inquiry {
 
   // When a part is mended, its ways are heard again one by one. Those that are last must not condemn another part. So a
   // silence counts only from the last time that anything on its way became healthy.
-  [[nodiscard]] PlantTime last_recovery(const std::array<NodeIndex, 2>& ends, std::span<const PartIndex> parts) const {
+  [[nodiscard]] PlantTime last_recovery(const std::array<NodeIndex, 2>& ends, std::span<const PartIndex> parts,
+                                        Duration before_a_return = {}) const {
     PlantTime last = plant_time(-kNever);
     const auto consider = [&](PartIndex part, bool is_back) {
       if (present_[part].condition == Condition::healthy) last = std::max(last, present(part).since);
@@ -151,11 +152,18 @@ class Inquiry {
     };
     for (const auto& [end, cable] : {std::pair(ends[0], parts.front()), std::pair(ends[1], parts.back())})
       consider(node_part(end), !lost_.contains(end) && !plant_.is_hosted(end) && !is_silent(present_[cable].condition));
+    last -= before_a_return;
     for (const PartIndex part : parts) consider(part, views_.contains(part) && views_.at(part).is_cleared);
     return last;
   }
   [[nodiscard]] PlantTime silent_since(const KnownWay& way) const {
     return std::max(words_.of(way).since, last_recovery(way.ends, way.parts));
+  }
+
+  // The date for a silence that has outlasted the return of one of its agents. As on a cable, it is taken to have
+  // lasted through the end of that agent's stall.
+  [[nodiscard]] PlantTime date_of(const KnownWay& way) const {
+    return std::max(words_.of(way).since, last_recovery(way.ends, way.parts, timers::kMostPatience));
   }
 
   // What an earlier failure explains says nothing about a new one.
@@ -225,9 +233,12 @@ class Inquiry {
     const auto ways = culprit.ways | std::views::transform([&](std::size_t index) { return all_ways[index]; });
     const View& view = views_.at(culprit.parts.front());
     PlantTime since = view.last_crossed;
+    PlantTime date = since;
     for (const KnownWay* way : ways) {
       // A new grant's way is silent from when it was opened, and may never have worked.
-      if (way->settled_uses > 0 || since == plant_time(-kNever)) since = std::max(since, silent_since(*way));
+      if (way->settled_uses == 0 && since != plant_time(-kNever)) continue;
+      since = std::max(since, silent_since(*way));
+      date = std::max(date, date_of(*way));
     }
     // While the ways of a failure come back, those that are left may happen to point at another part. So a new verdict
     // needs a way that nothing else explains yet.
@@ -241,14 +252,14 @@ class Inquiry {
         });
     if (!is_due && !std::ranges::all_of(culprit.parts, [&](PartIndex part) { return is_blamed(part); })) return false;
     for (const PartIndex part : culprit.parts) {
-      if (is_due && culprit.is_certain()) out_.parts[part] = aged(present(part), since, view.said);
-      if (!culprit.is_certain() && !is_blamed(part)) out_.parts[part] = {Condition::doubted, since};
+      if (is_due && culprit.is_certain()) out_.parts[part] = aged(present(part), date, view.said);
+      if (!culprit.is_certain() && !is_blamed(part)) out_.parts[part] = {Condition::doubted, date};
     }
     if (culprit.is_certain() || !culprit.is_needed) return true;
     // Whichever of these parts has failed, it has cut the stretches that pass them all.
     for (const KnownWay* way : words_.ways().on(culprit.parts.front())) {
       const auto is_on_it = [&](PartIndex part) { return std::ranges::count(way->parts, part) > 0; };
-      if (std::ranges::all_of(culprit.parts, is_on_it)) surely_cut_[way] = {WayWord::broken, since, view.said};
+      if (std::ranges::all_of(culprit.parts, is_on_it)) surely_cut_[way] = {WayWord::broken, date, view.said};
     }
     return true;
   }
@@ -373,7 +384,7 @@ class Inquiry {
     if (cut != surely_cut_.end()) return aged(was, word.since, word.said);
     const PlantTime since = silent_since(way);
     const bool is_due = worst == Condition::doubted ? words_.is_ripe(since) : word.said - since >= kUnexplainedAfter;
-    return is_due ? aged(was, since, word.said) : was;
+    return is_due ? aged(was, date_of(way), word.said) : was;
   }
 
   // Nobody will say how its silence ends, and a chain that has given up its grant may be waiting for the verdict.

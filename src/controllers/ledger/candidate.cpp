@@ -27,9 +27,17 @@ bool switches(const Candidate& candidate) {
 }
 
 // Then the old sources can go on until the new ones have confirmed, and late news costs no cycle.
-bool has_only_new_sources(const Version& old, const Candidate& candidate) {
+// A simulated camera on another host counts as new. A real one must not be triggered from both.
+bool has_only_new_sources(const Plant& plant, const Version& old, const Candidate& candidate) {
+  const auto keeps_its_host = [&](NodeIndex source) {
+    const Version& next = *candidate.version;
+    return !plant.is_hosted(source) || old.spec->attached || next.spec->attached || old.grants.empty() ||
+           next.grants.empty() ||
+           source_host(plant, *old.grants.front().grant, source) ==
+               source_host(plant, *next.grants.front().grant, source);
+  };
   const auto is_old = [&](const Source& one) {
-    return std::ranges::count(senders_of(*old.spec), one.node, &Source::node) > 0;
+    return std::ranges::count(senders_of(*old.spec), one.node, &Source::node) > 0 && keeps_its_host(one.node);
   };
   return candidate.version && !candidate.overlaps && !candidate.at && !old.over() &&
          std::ranges::none_of(senders_of(*candidate.version->spec), is_old);
@@ -93,13 +101,13 @@ void give_frames(const Tables& tables, Version& version) {
     version.displacement->delay_us = tables.time_us - version.displacement->since_us;
 }
 
-void arm(const Version& committed, Candidate& candidate, Micros instant_us) {
+void arm(const Plant& plant, const Version& committed, Candidate& candidate, Micros instant_us) {
   if (!switches(candidate) || (candidate.from_us != 0 && !candidate.at)) return;
   const Spec& old = committed.over() && candidate.version ? *candidate.version->spec : *committed.spec;
   // A timed instant starts a hyperperiod. Only a frame rate's cycle may have begun by then, and is still the old one's.
   const bool is_aligned = candidate.at ? !(old.attached && old.rate) || committed.over() : candidate.overlaps;
   candidate.from_us = is_aligned ? instant_us : Cycles(old).first_release(0, instant_us);
-  candidate.awaits_new_sources = has_only_new_sources(committed, candidate);
+  candidate.awaits_new_sources = has_only_new_sources(plant, committed, candidate);
   if (!candidate.version || candidate.overlaps) return;
   candidate.version->is_held = false;
   candidate.version->from_us = candidate.from_us;
@@ -181,9 +189,9 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
   // A join lacks the frames of a camera that hears late, so each gets the time to leave a controller that lags.
   const bool hear_together =
       candidate.version && old.is_releasing() && (senders_of(spec).size() > 1 || senders_of(*old.spec).size() > 1);
-  const Micros more_us = hear_together                          ? kLeastNotice - kTimeToHear
-                         : has_only_new_sources(old, candidate) ? kTimeToHear
-                                                                : 0;
+  const Micros more_us = hear_together                                         ? kLeastNotice - kTimeToHear
+                         : has_only_new_sources(*tables.plant, old, candidate) ? kTimeToHear
+                                                                               : 0;
   return next_instant(tables, *old.spec, spec, std::max(more_us, beginning_of(old) - tables.time_us));
 }
 
@@ -206,7 +214,7 @@ void follow(const Tables& tables, Draft& chain, const Change& change) {
   std::optional<Candidate>& candidate = *place_in(chain, change.id);
   std::tie(candidate->state, candidate->at) = std::tie(change.state, change.at);
   if (change.state == ChangeState::armed) {
-    arm(chain.committed, *candidate, change.instant_us);
+    arm(*tables.plant, chain.committed, *candidate, change.instant_us);
   } else if (change.state == ChangeState::trial && &candidate == &chain.timed) {
     chain.immediate = std::exchange(chain.timed, std::nullopt);
     chain.failed_change.reset();
@@ -224,7 +232,8 @@ void align_timed_change(const Tables& tables, Draft& chain) {
   if (!chain.timed || chain.timed->state != ChangeState::armed) return;
   const Micros instant_us = chain.timed->at->plant_us;
   const Version& last = chain.immediate && chain.immediate->version ? *chain.immediate->version : chain.committed;
-  if (tables.time_us + kTimeToHear + lead_of(*last.spec) < instant_us) arm(last, *chain.timed, instant_us);
+  if (tables.time_us + kTimeToHear + lead_of(*last.spec) < instant_us)
+    arm(*tables.plant, last, *chain.timed, instant_us);
 }
 
 bool is_time_to_switch(const Tables& tables, const Draft& chain) {

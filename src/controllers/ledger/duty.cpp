@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/host_handover.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/timers.h"
@@ -52,6 +53,9 @@ void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, 
   static const Grant kNoGrant;
   const Holding* carrier = carrier_of(version);
   if (carrier == nullptr && best != version.grants.end()) carrier = &*best;
+  if (const Holding* old = carrier != nullptr ? predecessor_of(plant, version, *carrier) : nullptr;
+      old != nullptr && old->stop_us > from_us)
+    carrier = old;
   chain.duty->hosts = hosts_of_sinks(plant, spec, carrier != nullptr ? *carrier->grant : kNoGrant, {});
   if (!has_graph_form(spec)) return;
   const Sinks sinks = sinks_of(spec);
@@ -65,16 +69,20 @@ void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version
   if (carrier == nullptr || carrier->generation != duty.generation) return;
   std::vector<SinkHost> hosts = hosts_of_sinks(plant, *version.spec, *carrier->grant, duty.hosts);
   if (hosts == duty.hosts) return;
+  duty.hosts = std::move(hosts);
+  // Each host counts the frames of its own side of the instant, at their own phase.
+  if (const Holding* old = predecessor_of(plant, version, *carrier); old != nullptr && old->stop_us > duty.from_us) {
+    chain.duty_ended_us = Cycles(duty).first_release(old->grant->release_us, old->stop_us);
+    duty.from_us = Cycles(duty).first_release(carrier->grant->release_us, old->stop_us);
+    return;
+  }
   // In a simulated chain's drain both hosts get the next cycle.
   std::int64_t cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us)) + 1;
-  if (carrier->from_us > now_us) {
-    cycle = cycles_ended_by(duty, carrier->from_us - 1) + 1;  // ledger/host_handover.h has named that instant
-  } else if (carrier->repairs && carrier->phase == Phase::active) {
+  if (carrier->repairs && carrier->phase == Phase::active) {
     // A repair's frames count from its first, as far as the old host cannot have counted those cycles as missed yet.
     cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us - micros(timers::kMaxLag)));
   }
   duty.from_us = chain.duty_ended_us = Cycles(duty).after(duty.from_us, std::max<std::int64_t>(cycle, 1));
-  duty.hosts = std::move(hosts);
 }
 
 void end_duty(ChainRecord& chain, Micros until_us) {

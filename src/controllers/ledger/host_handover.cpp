@@ -36,14 +36,29 @@ Holding handed_over(const Tables& tables, Holding old, const Holding& next) {
   return old;
 }
 
-Micros handover_to(const Plant& plant, const Version& version, const Holding& holding) {
-  Micros from_us = 0;
-  if (!plant.has_segments()) return from_us;
+const Holding* predecessor_of(const Plant& plant, const Version& version, const Holding& holding) {
+  const Holding* last = nullptr;
   for (const Holding& old : version.grants) {
-    if (old.phase == Phase::draining && old.until_us == old.stop_us && changes_a_host(plant, old, holding))
-      from_us = std::max(from_us, old.stop_us);
+    if (old.phase == Phase::draining && old.until_us == old.stop_us &&
+        (last == nullptr || old.stop_us > last->stop_us) && changes_a_host(plant, old, holding))
+      last = &old;
   }
-  return from_us;
+  return last;
+}
+
+Micros handover_to(const Tables& tables, const Version& version, const Holding& holding) {
+  if (!tables.plant->has_segments() || !holding.spec->attached) return 0;
+  if (const Holding* old = predecessor_of(*tables.plant, version, holding)) return old->stop_us;
+  // The instant stands when the old grant has gone, or the new host would take the earlier cycles for missed.
+  return holding.from_us <= tables.time_us ? holding.from_us : 0;
+}
+
+Micros handover_from(const Plant& plant, const Version& version, const Holding& draining) {
+  for (const Holding& next : version.grants) {
+    if (next.phase != Phase::active || next.is_held || !changes_a_host(plant, draining, next)) continue;
+    if (const Holding* last = predecessor_of(plant, version, next)) return last->stop_us;
+  }
+  return kNever;
 }
 
 }  // namespace hollowmere::ledger

@@ -18,7 +18,11 @@ bool awaits_its_hosts(const Tables& tables, const Version& version, const Holdin
 // Lets the old grant drain, so that it ends where `next` begins. If that runs already, it ends at once.
 Holding handed_over(const Tables& tables, Holding old, const Holding& next);
 
-// The instant at which the grants through other hosts hand over to this one, or 0.
-Micros handover_to(const Plant& plant, const Version& version, const Holding& holding);
+// The grant through other hosts that ends where this one begins. Null if there is none, or none any more.
+const Holding* predecessor_of(const Plant& plant, const Version& version, const Holding& holding);
+// The instant before which it must not begin for that reason, or 0.
+Micros handover_to(const Tables& tables, const Version& version, const Holding& holding);
+// The instant at which another host takes over from a grant that was draining already, or never.
+Micros handover_from(const Plant& plant, const Version& version, const Holding& draining);
 
 }  // namespace hollowmere::ledger

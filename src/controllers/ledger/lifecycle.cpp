@@ -109,6 +109,10 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
     if (index >= roster.kept && !stands_by_a_repair(tables, roster, ranked)) {
       if (ranked.own_grade == Grade::failed && !ranked.delivers() && (roster.delivers() || is_relieved)) continue;
       const Holding& best = *roster.grants[0].holding;
+      // Its host may be well, and must stop serving the device beside the new one.
+      if (!ranked.delivers() && ranked.active() && roster.grants[0].delivers() &&
+          changes_a_host(*tables.plant, holding, best))
+        continue;
       const bool is_awaited =
           !is_relieved &&
           (may_end_outage(roster, ranked) ||

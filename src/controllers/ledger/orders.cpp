@@ -26,11 +26,13 @@ void give_terms(const Tables& tables, Draft& chain) {
   for (Version* version : chain.all_versions()) {
     for (Holding& holding : version->grants) {
       if (holding.phase != Phase::draining) {
-        holding.from_us = std::max(version->from_us, handover_to(*tables.plant, *version, holding));
+        holding.from_us = std::max(version->from_us, handover_to(tables, *version, holding));
         holding.is_held = version->is_held || awaits_its_hosts(tables, *version, holding);
         std::tie(holding.until_us, holding.is_candidate) = std::tie(version->until_us, version->is_candidate);
       } else if (version->until_us != 0 && version->until_us < end_of_term(holding)) {
         holding.until_us = version->until_us;
+      } else if (const Micros end_us = handover_from(*tables.plant, *version, holding); end_us < end_of_term(holding)) {
+        holding.until_us = end_us;
       }
     }
   }
