@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/hosted.h"
 #include "model/remnant.h"
 
 namespace hollowmere::ledger {
@@ -20,9 +21,11 @@ bool has_failing_program(const Tables& tables, const Holding& holding, const Wal
   if (!hop.is_job() && !hop.after().empty()) return false;
   const NodeIndex node = tables.plant->from(hop.resource);
   if (has_failed_its_trial(holding, hop, node)) return true;
+  std::optional<NodeIndex> host;
+  if (tables.plant->is_hosted(node)) host = source_host(*tables.plant, *holding.grant, node);
   const AttachedProgram* program = hop.is_job()
                                        ? tables.programs->find(node, ProgramRole::stage, program_key(spec, hop.stage()))
-                                       : tables.programs->find(node, ProgramRole::source, key_of_name(spec.id));
+                                       : tables.programs->find(node, ProgramRole::source, key_of_name(spec.id), host);
   const ChainStage job{holding.grant->chain, static_cast<std::uint8_t>(hop.is_job() ? hop.stage() + 1 : 0)};
   return program != nullptr && std::ranges::count(program->failing, job) > 0;
 }
