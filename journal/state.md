@@ -59,8 +59,20 @@ Params are a part of the spec, which every agent on the path has. So they take n
 
 The picture's time travels as an offset from the release, in each parcel's head. That is 1 byte for a chain that has none, and 4 for most others. It is a difference on one host's clock, so it needs no agreement between clocks beyond the plant's.
 
+## What it costs
+
+[The figures](../docs/figures.md#state-and-params) are from a machine that others were using. Only a state of 64 KiB stands out from the noise, with about 0.5 ms a frame in both agents together, and
+parsing 4 kB of params, with about 70 us in Python. A chain that uses none of it took 562 to 1,016 us in six runs, and 605 to 1,025 in six runs of the build before, which took turns with them.
+So a cost below about a fifth would not have shown. By the code, such a chain pays one byte in each parcel, 72 in each turn's record, and a look at its stages.
+
+## What the simulation found
+
+In 700 new seeds with `--states --with attached`, with 343,811 results held against the one before, no count repeated and no state was lost. Three seeds failed otherwise.
+In two the checker did not know that new params make a source a changed program. The third was [N970](bugs/n970-shared-slots-forgotten.md). Among the first 150, one showed that a graph which had lost a sink
+got its standby back before a later chain got its only path. Neither bug needs state, which only makes graphs more common.
+
 ## What is not done
 
-- The state is lost if the sink's machine boots again. The chain's only sink is gone then too, but it is one failure and not two. A second keeper would need to have each state before the sink is told, which adds a round trip to every frame.
+- The state is lost if the sink's machine boots again ([N971](bugs/n971-state-lost-in-a-boot.md)). The chain's only sink is gone then too, but it is one failure and not two. A second keeper would need to have each state before the sink is told, which adds a round trip to every frame.
 - For the same reason a stage with state may lead to only one sink, on only one host.
 - A chain whose declared jitter makes the loop longer than its period is refused, though its hosts may really be quick enough.

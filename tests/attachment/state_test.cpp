@@ -7,7 +7,7 @@
 namespace hollowmere::attachment {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 
 const Program kTracker{Role::stage, "edge", "track"};
 const Program kCamera{Role::source, "hall/cam", "c1"};
@@ -30,7 +30,7 @@ class WithState : public testing::Test, public Rig {
 TEST_F(WithState, ATurnReadsItsParamsAndItsStateAndKeepsTheNext) {
   hm_program& tracker = attach(kTracker);
   Turn turn = plain_turn();
-  turn.params = Buffer::copy_of({"[1]", 4});
+  turn.params = Buffer::copy_of("[1]\0"sv);
   turn.state = Buffer::copy_of("old");
   turn.state_bytes = 5;
   turn.state_since = plant_time(10);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -20,7 +21,9 @@ class Tracker : public ::testing::TestWithParam<std::uint64_t> {
       for (const char* model : {"detect0", "track0", "other0"}) plant.start_model(model, edge_of(cell));
     }
   }
-  void TearDown() override { plant.agents.programs.states.require_one_line(plant.record); }
+  void TearDown() override {
+    if (keeps_its_state) plant.agents.programs.states.require_one_line(plant.record);
+  }
 
   // Its deadline is four periods, so several frames are on their way at any time.
   [[nodiscard]] Spec line(std::string tracker = "track0") const {
@@ -68,6 +71,7 @@ class Tracker : public ::testing::TestWithParam<std::uint64_t> {
   }
 
   Script plant{GetParam()};
+  bool keeps_its_state = true;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Tracker, ::testing::Values(1, 2, 3));
@@ -137,6 +141,27 @@ TEST_P(Tracker, OutlastsTheSinksAgentAndARevocation) {
   plant.breakdowns.heal();
   plant.run(10 * kSecond);
   EXPECT_TRUE(counts_without_a_break());
+}
+
+TEST_P(Tracker, OutlastsABootOfTheSinksMachine) {
+  keeps_its_state = false;
+  Spec spec = line();
+  spec.readmit = true;
+  start(spec);
+  plant.breakdowns.inflict(Kind::kill, switch_of(0));
+  plant.agents.programs.states.empty_shelves();
+  plant.run(3 * kSecond);
+  const Micros booted_us = plant.record.plant_now();
+  std::optional<PlantTime> told_since;
+  plant.agents.programs.on_result = [&](const attachment::Result& result) {
+    if (result.state_since) told_since = result.state_since;
+  };
+  plant.breakdowns.heal();
+  plant.run(10 * kSecond);
+  ASSERT_TRUE(told_since);
+  const bool goes_on = counts_without_a_break();
+  EXPECT_EQ(*told_since > plant_time(booted_us), !goes_on) << "the sink must be told if the state began anew";
+  expected_failure("N971", goes_on);
 }
 
 TEST_P(Tracker, HasMissedNothingWhileTheLineWasStopped) {

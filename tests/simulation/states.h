@@ -48,6 +48,10 @@ class States {
   void hear(const attachment::Program& sink, const attachment::Result& result, Past past);
   // What an agent keeps for the sink outlasts its process.
   std::unique_ptr<carrier::Shelf> shelf_for(NodeIndex agent, const attachment::Program& sink);
+  // As when those agents' machines boot again.
+  void empty_shelves() {
+    for (auto& [owner, bytes] : shelves_) bytes.clear();
+  }
 
   // Each sink has heard one line of states for each program, which has begun anew only for a reason, and with its
   // knowledge. So no count has come twice.
