@@ -16,6 +16,7 @@ from __future__ import annotations
 import argparse
 import json
 import resource
+import subprocess
 import sys
 import tempfile
 import time
@@ -26,10 +27,10 @@ from pathlib import Path
 
 from trial import Json, harness
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "planner"))
-import batched_outages  # noqa: E402
-import plants  # noqa: E402
+# Importing `trial` has put bench/ on the path.
+import batched_outages
 
+PLANTS = Path(__file__).parents[1] / "planner/plants.py"
 FAILS_AT_MS = 4_000
 ENDS_AT_MS = 7_000
 REST_S = 8  # a load stalls the agents, and for some seconds after a stall they are slower to report a silence
@@ -54,7 +55,7 @@ def first_edges(count: int) -> Callable[[list[Json]], list[Json]]:
 
 SITE = ("--edge-nodes", 10_000, "--changes-per-second", 200)
 CASES = {
-    "room": Case(lambda folder: plants.rooms(1, 1).save(folder),
+    "room": Case(lambda folder: subprocess.check_output([sys.executable, "-B", PLANTS, "rooms", folder, "1"]),
                  lambda nodes: [node for node in nodes if node["zone"] == "east"], 16, 0.1),
     "halls-67": Case(generated(*SITE), first_edges(1_200), 16, 0.01),
     "halls-90": Case(generated(*SITE, "--chains", 102_000), first_edges(1_000), 16, 0.01, with_leader=True),

@@ -14,4 +14,4 @@ The seeds that first showed these bugs now have other runs, and pass. Fresh seed
 
 Seed 74001949 looked like a graph that stayed without its sink beside free room. The check was wrong: during a trial it planned the old spec.
 
-Before the last cause was mended, 1,500 mixes with protection, standbys, `readmit` and a full plant showed neither bug. Afterwards, nor did 900 with protection, standbys, drains and graphs, or a campaign of `--haste`.
+Before the last cause was mended, 1,500 mixes with protection, standbys, `readmit` and a full plant showed neither bug. Afterwards, nor did 289 with protection, standbys, drains and graphs, or 2,195 of `--haste`.
