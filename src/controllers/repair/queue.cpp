@@ -385,7 +385,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     if (!options.is_large && !options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages)
       break;
     if (rank == Class::explanation ? !chain->over() : !need) {
-      ++next;
+      next = due_.erase(next);  // `remove` would do that too, and leave no iterator of the tree valid
       remove(chain->id());
       continue;
     }
