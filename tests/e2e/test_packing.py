@@ -105,12 +105,15 @@ class TriggeredCameras(Offline):
 class Survival(Offline):
     def test_a_survival_time_that_no_place_can_keep_is_impossible(self):
         plant, (loop,) = case("survival-out-of-reach")
-        for survival_us in (30_000, 40_000):
+        loop |= {"period_us": 2_000, "deadline_us": 2_000}
+        self.assertEqual(self.refused(plant, [loop | {"survival_us": 6_000}]), [])
+        for survival_us in (2_000, 5_999):
             (refusal,) = self.schedule(plant, [loop | {"survival_us": survival_us}])["refusals"]
             self.assertEqual(refusal["reason"], "impossible")
-            self.assertIn("the best survival time on offer is 50000 us", refusal["message"])
+            self.assertIn("the best survival time on offer is 6000 us", refusal["message"])
         self.assertEqual(self.refused(plant, [loop | {"standby": True}]), [])
 
     def test_a_fallback_starts_late_by_a_part_of_a_period_to_keep_it(self):
         plant, (loop,) = case("survival-out-of-reach")
-        self.assertEqual(self.refused(plant, [loop | {"survival_us": 50_000}]), [])
+        for survival_us in (5_000, 30_000):
+            self.assertEqual(self.refused(plant, [loop | {"survival_us": survival_us}]), [])

@@ -73,7 +73,7 @@ class PageTest(harness.TestCase):
         browser.open(f"{cluster.urls[0]}/#token={cluster.read_token}")
         browser.wait_text("#verdict", "All is well")
         browser.type("#search input", "safe" + ENTER)
-        for words in ("Second copy", "Fallback for edge-", "Exposed tocell, cam-1, plc-1"):
+        for words in ("Second copy", "Fallback for edge-", f"Exposed tozone {MARKUP}, cell, cam-1, plc-1"):
             browser.wait_text("#detail", words)
         browser.wait_text("#figures", "1protected")
         browser.wait_text("#zones", "reserve")

@@ -313,6 +313,7 @@ TEST_F(Protected, ADrainHandsOverOnlyOnceTheNewFallbackIsReady) {
 
 TEST_F(RepairTest, TheGapCountsTheLastFramesOfASpecThatHadNoProtection) {
   run_on(kEdgeA, "c", 5);
+  leader.pass(kSecond);  // so that it has frames
   Spec spec = chain_spec("c");
   spec.protection = Protection::edge;
   spec.survival_us = 35'000;
@@ -364,6 +365,7 @@ TEST_F(RepairTest, ItCountsThoseOnAPartThatOnlyTheOldSpecCouldNotAvoid) {
   Spec spec = chain_spec("c");
   spec.protection = Protection::edge;
   for (const std::vector<NodeIndex>& nodes : {std::vector{kEdgeA}, {kEdgeB, kEdgeC}}) {
+    leader.pass(kSecond);  // so that the first spec has frames
     spec.stages[0].on = nodes;
     const auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
     leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
