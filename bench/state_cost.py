@@ -72,9 +72,10 @@ def measure(cluster: Any, state_bytes: int, params: object, says_taken: bool) ->
         start(SINK)
         pid = start(STAGE, state_bytes, params is not None)
         stage: dict[str, Any] = {"program": "model", "wcet_us": 1_000, "out_bytes": 64}
-        spec: dict[str, Any] = {"id": "c", "attached": True, "source": "cam", "sink": "plc", "bytes": 1_000, "deadline_us": PERIOD_US,
-                "stages": [{**stage, "state_bytes": state_bytes} if state_bytes else stage],
-                **({} if params is None else {"params": params})}
+        spec: dict[str, Any] = {
+            "id": "c", "attached": True, "source": "cam", "sink": "plc", "bytes": 1_000, "deadline_us": PERIOD_US,
+            "stages": [{**stage, "state_bytes": state_bytes} if state_bytes else stage],
+            **({} if params is None else {"params": params})}
         harness.wait_for(lambda: cluster.request("PUT", "/v1/chains/c?wait=running", spec).status == 200, "the chain")
         before = spent()
         time.sleep(SECONDS)

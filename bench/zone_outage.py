@@ -37,7 +37,8 @@ def period_us(spec: Json) -> float:
 
 def ask_for_zones(events: list[Json], fields: Json) -> set[str]:
     """Changes the puts in place, and gives the ids of the chains that ask."""
-    first = sorted((event["chain"] for event in events if event["at_ms"] == 0), key=lambda spec: -spec["priority"])
+    first = [event["chain"] for event in events if event["at_ms"] == 0]
+    first.sort(key=lambda spec: -int(spec["priority"]))
     asking = {spec["id"] for spec in first[:len(first) // 3]}
     for event in events:
         if event["op"] == "put" and event["chain"]["id"] in asking:
@@ -60,7 +61,7 @@ def report_losses(statuses: list[Json], before: dict[str, Json], after: dict[str
         outages[status["spec"]["labels"]["kind"], round(out_us / 1000, 1)] += 1
         if out_us > status["gap_us"] + period / 2:
             over_gap += 1
-            causes += Counter(after[status["id"]]["missed"]) - Counter(before[status["id"]]["missed"])
+            causes += Counter[str](after[status["id"]]["missed"]) - Counter[str](before[status["id"]]["missed"])
         over_aim += out_us > max(WATCHDOG_US, period)
     print(f"  {len(statuses)} protected chains there: {over_gap} over gap_us {dict(causes)}, {over_aim} over the aim;"
           + ",".join(f" {count} {kind} out for {ms} ms" for (kind, ms), count in sorted(outages.items())), flush=True)

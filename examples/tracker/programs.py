@@ -47,8 +47,9 @@ def plc() -> None:
     for result in hollowmere.sink("plc", "strip"):
         heard = {"encoder": result.instance // result.period_us, "cause": result.cause}
         if not result.cause:
-            heard.update(json.loads(bytes(result.payload)), state_reset=result.state_reset,
-                         age_us=hollowmere.now_us() - result.taken_us)
+            heard.update(json.loads(bytes(result.payload)), state_reset=result.state_reset)
+            if result.taken_us is not None:
+                heard["age_us"] = hollowmere.now_us() - result.taken_us
         print(json.dumps(heard), flush=True)
 
 
