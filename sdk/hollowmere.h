@@ -147,6 +147,10 @@ struct hm_origin_record {
 struct hm_program {
   char problem[HM_TEXT_BYTES]; /* why it is not attached; empty while it is */
   int socket;                  /* to poll for input; -1 between agents. Call hm_next() every 50 ms in any case */
+  /* You may set these after hm_open(). They get the memory in which all inputs lie: `pin` at each attaching, before the
+   * program counts as ready, and `unpin` before that memory is unmapped. */
+  void (*pin)(const void* memory, size_t bytes);
+  void (*unpin)(const void* memory);
   /* The rest is private. */
   char path[4096];
   struct hm_attach_record attach;
@@ -218,6 +222,7 @@ static inline void hm_close(struct hm_program* self) {
   self->socket = -1;
   self->taken = self->ended = 0;
   memset(&self->next_answer, 0, sizeof self->next_answer);
+  if (self->unpin && self->memory[0] && self->memory[1] && self->attached_by == getpid()) self->unpin(self->memory[0]);
   for (int i = 0; i < 2; ++i) {
     if (self->memory[i]) munmap(self->memory[i], self->memory_bytes[i]);
     self->memory[i] = NULL;
@@ -353,6 +358,7 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
   if (self->memory[0] && self->memory[1]) {
     const struct hm_answer_record ready = {HM_READY, 0, 0, 0};
     self->problem[0] = 0;
+    if (self->pin) self->pin(self->memory[0], self->memory_bytes[0]);
     hm_send_(self, ready);
   } else {
     hm_give_up_(self, "cannot map the shared memory");

@@ -8,6 +8,7 @@ Times are microseconds on the monotonic clock, as now_us() gives them. hollowmer
 from __future__ import annotations
 
 import array
+import contextlib
 import fcntl
 import functools
 import json
@@ -20,9 +21,9 @@ import struct
 import time
 import traceback
 import weakref
-from typing import Any, Callable, Generic, Iterator, NamedTuple, TypeVar
+from typing import Any, Callable, Collection, ContextManager, Generic, Iterator, NamedTuple, TypeVar
 
-__all__ = ["Program", "Result", "Turn", "now_us", "sink", "source", "stage"]
+__all__ = ["Program", "Result", "Turn", "now_us", "send_batch", "sink", "source", "stage"]
 
 _SOURCE, _STAGE, _SINK = 1, 2, 3
 _ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT = range(1, 8)
@@ -42,6 +43,8 @@ _AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
 _OLDEST_FRAME_US, _NEWEST_FRAME_US = 1800 * 10**6, 10**6  # a camera's own clock may be a little ahead
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
+_Pin = Callable[[memoryview], ContextManager[object]]
+_pinned_by_parent: list[object] = []  # kept, since a generator that is dropped runs its `finally`
 _log = logging.getLogger("hollowmere")
 
 
@@ -84,12 +87,13 @@ class _Record(NamedTuple):
 class _Connection:
     """One stay with one agent. Its memory stays mapped for as long as any view of it lives."""
 
-    def __init__(self, path: str, attach: bytes):
+    def __init__(self, path: str, attach: bytes, pin: _Pin):
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.poller = select.poll()
         self.poller.register(self.socket, select.POLLIN)
         self.node = _text(_ATTACH_RECORD.unpack(attach)[4])
         self.memory: list[memoryview] = []
+        self.pin, self.pinned, self.pid = pin, contextlib.ExitStack(), os.getpid()
         self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
         try:
             # A socket's address holds only 108 bytes, so the file is named through a descriptor.
@@ -122,11 +126,23 @@ class _Connection:
                 return record
             self.memory = [_map(files[0], mmap.PROT_READ), _map(files[1], mmap.PROT_READ | mmap.PROT_WRITE)]
             fcntl.fcntl(files[1], _ADD_SEALS, _SEAL_FUTURE_WRITE)
+            try:
+                self.pinned.enter_context(self.pin(self.memory[0]))
+            except BaseException:
+                self.socket.shutdown(socket.SHUT_RDWR)  # so a program that asks again attaches anew
+                raise
             self.socket.send(_ANSWER_RECORD.pack(_READY, 0, 0, 0), socket.MSG_NOSIGNAL)
             return None
         finally:
             for file in files:
                 os.close(file)
+
+    def close(self) -> None:
+        self.socket.close()
+        if self.pid == os.getpid():
+            self.pinned.close()
+        else:
+            _pinned_by_parent.append(self.pinned)
 
     def input_at(self, offset: int, length: int) -> memoryview:
         return self.memory[0][offset:offset + length]
@@ -270,6 +286,14 @@ class Turn(_Instance):
         self._connection.answer(self._number, _HAD_NOTHING, kept=self._kept)
 
 
+def send_batch(batch: Collection[Turn], rows: Collection[Any]) -> None:
+    """Ends each turn with its row of an array, or of a list of buffers. If their numbers differ, nothing is sent."""
+    if len(rows) != len(batch):
+        raise ValueError(f"{len(rows)} rows cannot answer a batch of {len(batch)} frames")
+    for turn, row in zip(batch, rows):
+        turn.send(row)
+
+
 class Result(_Instance):
     """What a sink hears of one period. `payload` is good until the next result is asked for."""
     deadline_us: int
@@ -322,7 +346,7 @@ class Program(Generic[_Item]):
     """An endless series of turns or results, for one thread at a time. Asking for the first says that it is ready."""
 
     def __init__(self, item: Callable[[_Connection, _Record], _Item], role: int, node: str, name: str,
-                 directory: str | os.PathLike[str] | None):
+                 directory: str | os.PathLike[str] | None, pin: _Pin = contextlib.nullcontext):
         if max(len(node.encode()), len(name.encode())) > 255:
             raise ValueError("a name is longer than 255 bytes")
         folder = directory or os.environ.get("HOLLOWMERE_DIR") or "/run/hollowmere-agent"
@@ -332,6 +356,7 @@ class Program(Generic[_Item]):
         self._item: Callable[[_Connection, _Record], _Item] = item
         self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, _DETAILS, node.encode(), name.encode())
         self._connection: _Connection | None = None
+        self._pin = pin
         self._retry_at = 0.0
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
@@ -366,7 +391,7 @@ class Program(Generic[_Item]):
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
-                    self._connection = _Connection(self.path, self._attach)
+                    self._connection = _Connection(self.path, self._attach, self._pin)
                 if not self._connection:
                     time.sleep(max(0, min(self._retry_at, end) - time.monotonic()))
                 elif self._connection.poller.poll(max(0, end - time.monotonic()) * 1000):
@@ -416,9 +441,9 @@ class Program(Generic[_Item]):
 
     def close(self) -> None:
         """Leaves the agent. A later next() attaches again."""
-        if self._connection:
-            self._connection.socket.close()
-        self._connection = None
+        connection, self._connection = self._connection, None
+        if connection:
+            connection.close()
 
     def _give_up(self, problem: str) -> None:
         if problem != self.problem:
@@ -443,8 +468,12 @@ def source(device: str, chain: str, directory: str | os.PathLike[str] | None = N
     return Program(Turn, _SOURCE, device, chain, directory)
 
 
-def stage(node: str, program: str, directory: str | os.PathLike[str] | None = None) -> Program[Turn]:
-    return Program(Turn, _STAGE, node, program, directory)
+def stage(node: str, program: str, directory: str | os.PathLike[str] | None = None,
+          pin: _Pin = contextlib.nullcontext) -> Program[Turn]:
+    """`pin` gets the memory in which all inputs will lie, and gives a context manager.
+
+    That is entered at each attaching, before the program counts as ready, and left when it leaves the agent."""
+    return Program(Turn, _STAGE, node, program, directory, pin)
 
 
 def sink(device: str, chain: str, directory: str | os.PathLike[str] | None = None) -> Program[Result]:

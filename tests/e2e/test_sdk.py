@@ -1,4 +1,5 @@
 """The header and the Python module, in the surroundings that programs have."""
+import contextlib
 import ctypes
 import fcntl
 import grp
@@ -51,6 +52,51 @@ import hollowmere, itertools, time
 for result in itertools.islice(hollowmere.sink("plc-1", "c"), 20):
     print(result.cause or "ok", result.instance, result.skipped)
     time.sleep(2 * result.period_us / 1e6)
+"""
+# Both attach twice, and each time take one frame and fork a child that leaves.
+PINNING_C_STAGE = r"""
+#include <hollowmere.h>
+#include <sys/wait.h>
+static const char *start, *end;
+static void pin(const void* memory, size_t bytes) { start = memory, end = start + bytes, puts("pin"); }
+static void unpin(const void* memory) { puts(memory == start ? "unpin" : "other"); }
+int main(void) {
+  struct hm_program stage;
+  struct hm_turn turn;
+  setbuf(stdout, NULL);
+  hm_open(&stage, HM_STAGE, "edge-1", "model", NULL);
+  stage.pin = pin, stage.unpin = unpin;
+  for (int left = 2; left > 0 && hm_next(&stage, &turn, -1); --left) {
+    if (fork() == 0) hm_close(&stage), _exit(0);
+    wait(NULL);
+    puts(start <= (const char*)turn.input && (const char*)turn.input < end ? "inside" : "outside");
+    hm_done(&stage, 0);
+    hm_close(&stage);
+  }
+}
+"""
+PINNING_PYTHON_STAGE = """
+import contextlib, gc, hollowmere, os
+@contextlib.contextmanager
+def pin(memory):
+    global pinned
+    pinned = memory.obj
+    print("pin")
+    try:
+        yield
+    finally:
+        print("unpin")
+stage = hollowmere.stage("edge-1", "model", pin=pin)
+for _ in range(2):
+    turn = stage.next()
+    if os.fork() == 0:
+        del turn
+        gc.collect()
+        os._exit(0)
+    os.wait()
+    print("inside" if turn.input.obj is pinned else "outside")
+    turn.done(0)
+    stage.close()
 """
 SOURCE = "import hollowmere\nfor turn in hollowmere.source('cam-1', 'c'): turn.send(b'x')"
 
@@ -164,6 +210,40 @@ class SdkTest(harness.TestCase):
                     turn.send(array)
                 return any(not one.cause and one.payload == payload for one in iter(lambda: sink.next(0), None))
             wait_for(arrives, f"{payload!r} to arrive")
+
+    def test_a_stage_pins_its_input_for_each_stay_and_no_child_unpins_it(self):
+        self.spawn(sys.executable, "-B", "-c", SOURCE)
+        stages = [{"program": "model", "wcet_us": 10_000, "out_bytes": 1, "on": ["edge-1"]}]
+        for argv in ([sys.executable, "-Buc", PINNING_PYTHON_STAGE], [self.compile(PINNING_C_STAGE)]):
+            stage = self.spawn(*argv, stdout=subprocess.PIPE, text=True)
+            wait_for(lambda: self.processes("model"), "it to attach")
+            self.cluster.put(harness.chain("c", attached=True, stages=stages, deadline_us=1_000_000, readmit=True))
+            output, _ = stage.communicate(timeout=harness.PATIENCE_S)
+            self.cluster.cli("retire", "c")
+            wait_for(lambda: not self.processes("model"), "it to go")
+            with self.subTest(argv[0]):
+                self.assertEqual(output.split(), ["pin", "inside", "unpin"] * 2)
+
+    def test_a_stage_is_not_ready_while_it_pins_and_may_try_again_after_an_error(self):
+        ready = []
+
+        def pin(_):
+            time.sleep(0.5)
+            ready.append(self.processes("model"))
+            if len(ready) == 1:
+                raise OSError("no memory to lock")
+            return contextlib.nullcontext()
+        stage = hollowmere.stage("edge-1", "model", self.cluster.dir, pin=pin)
+        self.addCleanup(stage.close)
+        self.assertRaisesRegex(OSError, "no memory to lock", stage.next, harness.PATIENCE_S)
+        wait_for(lambda: stage.next(0.05) or self.processes("model"), "it to attach")
+        self.assertEqual(ready, [0, 0])
+
+    def test_a_batch_is_answered_only_with_one_row_for_each_frame(self):
+        batch = [mock.Mock(), mock.Mock()]
+        self.assertRaisesRegex(ValueError, "batch of 2", hollowmere.send_batch, batch, [b"too few"])
+        hollowmere.send_batch(batch, [b"a", b"b"])
+        self.assertEqual([turn.mock_calls for turn in batch], [[mock.call.send(b"a")], [mock.call.send(b"b")]])
 
     def test_a_bad_length_leaves_the_turn_open(self):
         source, sink = self.attach("source", "cam-1", "c"), self.attach("sink", "plc-1", "c")
