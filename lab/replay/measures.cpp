@@ -20,10 +20,9 @@ Delivery counted_between(const Recording::DeliverySample& before, const Delivery
   const auto earlier = before.chains.find(after.id);
   if (earlier == before.chains.end() || earlier->second.cycles() > after.cycles()) return after;
   Delivery added = after;
-  for (const auto count :
-       {&Delivery::on_time, &Delivery::jitter, &Delivery::no_grant, &Delivery::host_lag, &Delivery::lost}) {
-    added.*count -= std::min(added.*count, earlier->second.*count);
-  }
+  const auto subtract = [&](const auto count) { added.*count -= std::min(added.*count, earlier->second.*count); };
+  subtract(&Delivery::on_time);
+  for (const MissCause& cause : kMissCauses) subtract(cause.count);
   added.longest_gap_cycles = std::min(added.longest_gap_cycles, added.cycles() - added.on_time);
   return added;
 }

@@ -111,6 +111,7 @@ class Programs(harness.TestCase):
         self.assertNotIn(("node", "broken_profile"), self.problems())
         explained = cluster.cli("explain", "c").stdout
         self.assertRegex(explained, "Worse than declared.*run time of reverse on edge-1")
+        self.assertRegex(explained, r"(?m)^  reverse on edge-1  ")
         self.assertRegex(explained, r"jitter cam-1 -> cell .* quick: p99 100, p99.9 100")
         metrics = cluster.request("GET", "/metrics").body.decode()
         for series in ('jitter_seconds{kind="link",profile="quick",rank="0.99"}', 'program_processes{role="stage"} 1',

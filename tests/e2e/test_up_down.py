@@ -35,6 +35,18 @@ class UpTest(harness.TestCase):
             self.assertNotIn(cluster.token, Path(process["log"]).read_text())
             self.assertEqual(os.getsid(process["pid"]), process["pid"])
 
+    def test_takes_its_directory_from_the_environment_and_leaves_no_controller_catching_up(self):
+        cluster = self.start(agents=1)
+        for _ in range(8):
+            cluster.down()
+            run("up", env={**os.environ, "HOLLOWMERE_DIR": str(cluster.dir)})
+            self.assertNotIn("catching up", cluster.cli("status", expect=None).stdout)
+
+    def test_a_bare_address_on_loopback_means_https_to_a_client_with_an_authority(self):
+        cluster = self.start(controllers=1, agents=1, tls=True)
+        run("get", "--endpoints", cluster.urls[0].removeprefix("https://"), "--ca-file", cluster.manifest["ca"],
+            "--request-timeout", "10s", env={**os.environ, "HOLLOWMERE_TOKEN": cluster.token})
+
     def test_every_admitted_chain_is_there_after_down_and_up(self):
         cluster = self.start()
         before = [cluster.put(chain(f"c{i}"), wait="running") for i in range(5)]

@@ -69,6 +69,18 @@ TEST_F(Report, EachFaultGetsItsOwnOutage) {
   EXPECT_EQ(at("/false_alarms/chains_displaced"), 0);
 }
 
+TEST_F(Report, AProgramsEarlierMissesAreNotPartOfTheOutage) {
+  fault(Event::Op::fail, kEdge1, 1000);
+  recording_.timelines["a"] = {on(kEdge1, 0), on(kEdge1, 1050, State::displaced), on(kEdge2, 1060)};
+  Delivery counts{.id = "a", .on_time = 50, .longest_gap_cycles = 12};
+  counts.absent = counts.overran = counts.failed = counts.too_large = 3;
+  sample(500, {counts});
+  counts.on_time += 498;
+  counts.lost += 2;
+  sample(5500, {counts});
+  EXPECT_EQ(at("/faults/0/outage_ms/max"), 20.0);
+}
+
 TEST_F(Report, AFalseAlarmOnTheNewPathIsNotPartOfTheOutage) {
   fault(Event::Op::fail, kEdge1, 1000);
   recording_.timelines["a"] = {on(kEdge1, 0), on(kEdge1, 1050, State::displaced), on(kEdge2, 1060),

@@ -39,6 +39,12 @@ std::string hop_name(const json::value& hop) {
                            text_of(hop, "node"));
 }
 
+// A job without a name of its own goes by its program, so that two jobs on one node can be told apart.
+std::string row_name(const json::value& hop) {
+  const bool is_named = field_of(hop, "name").is_string() || field_of(hop, "program").is_null();
+  return is_named ? hop_name(hop) : fmt::format("{} {}", text_of(hop, "program"), hop_name(hop));
+}
+
 // A graph's own "hops" are only those of one path.
 const json::array& all_hops_of(const json::value& grant) {
   return client::list_of(grant, field_of(grant, "graph").is_array() ? "graph" : "hops");
@@ -72,7 +78,8 @@ void print_timings(const json::value& grant) {
   for (const json::value& hop : all_hops_of(grant)) {
     const json::value& run_time = field_of(hop, "run_time");
     add(fmt::format("run time of {} {}", text_of(run_time, "program"), hop_name(hop)), run_time);
-    add("jitter " + hop_name(hop), field_of(hop, "jitter"));
+    add(fmt::format("jitter {}{}", row_name(hop) == hop_name(hop) ? "" : "after ", row_name(hop)),
+        field_of(hop, "jitter"));
   }
   if (is_empty) return;
   print_line("");
@@ -106,7 +113,7 @@ void print_path(const json::value& path, const std::string& source) {
     const std::int64_t service = integer_of(hop, "service_us");
     const std::array times{integer_of(hop, "wait_us"), link ? service : 0, link ? 0 : service,
                            integer_of(hop, "delay_us"), integer_of(hop, "jitter_us")};
-    std::vector<std::string> row{hop_name(hop)};
+    std::vector<std::string> row{row_name(hop)};
     for (std::size_t i = 0; i < times.size(); ++i) {
       row.push_back(times[i] == 0 ? "-" : std::to_string(times[i]));
       totals[i] += times[i];

@@ -33,8 +33,8 @@ int report(const Arguments& arguments, const server::Seeded& seeded, std::string
                 {"revision", seeded.revision},
                 {"chains", seeded.chains}});
   } else {
-    say("{} holds cluster {}, epoch {}, with {} chains.", arguments.text("--data-dir"), cluster, seeded.lineage.epoch,
-        seeded.chains);
+    say("{} holds cluster {}, epoch {}, with {}.", arguments.text("--data-dir"), cluster, seeded.lineage.epoch,
+        counted(seeded.chains, "chain"));
     print_line(next_step);
   }
   if (seeded.lacks_revocations) {

@@ -13,10 +13,10 @@ namespace {
 namespace fs = std::filesystem;
 using client::text_of;
 
-std::vector<client::Endpoint> read_endpoints(const std::string& list) {
+std::vector<client::Endpoint> read_endpoints(const std::string& list, bool has_authority) {
   std::vector<client::Endpoint> endpoints;
   for (const absl::string_view url : absl::StrSplit(list, absl::ByAnyChar(", "), absl::SkipEmpty())) {
-    const client::Endpoint& endpoint = endpoints.emplace_back(client::Endpoint::parse(std::string(url)));
+    const client::Endpoint& endpoint = endpoints.emplace_back(client::Endpoint::parse(std::string(url), has_authority));
     if (endpoint.tls || endpoint.address.loopback()) continue;
     throw InputError(fmt::format("{} would send the token in the clear: use https", endpoint.url()));
   }
@@ -43,7 +43,6 @@ void read_credentials(const Arguments& arguments, Target& target) {
     throw InputError(
         fmt::format("HOLLOWMERE_TOKEN and {} give different tokens; unset it, or give --token-file", option));
   }
-  if (settings.token.empty()) throw InputError("no token: give --credentials or --token-file, or set HOLLOWMERE_TOKEN");
   if (!named) settings.ca_file = environment("HOLLOWMERE_CA_FILE");
   if (!directory.empty() && fs::exists(directory / net::kAuthorityFile))
     settings.ca_file = directory / net::kAuthorityFile;
@@ -79,11 +78,13 @@ Target target_of(const Arguments& arguments) {
   const std::string urls = named ? arguments.text("--endpoints") : environment("HOLLOWMERE_ENDPOINTS");
   Target target;
   if (!dir.empty()) target.settings = target.local.emplace(cluster::Manifest::load(dir)).client_settings();
-  if (!urls.empty()) target.settings.endpoints = read_endpoints(urls);
+  if (target.local || !urls.empty()) read_credentials(arguments, target);
+  if (!urls.empty()) target.settings.endpoints = read_endpoints(urls, !target.settings.ca_file.empty());
   if (target.settings.endpoints.empty()) {
     throw InputError("which cluster? Give --dir or --endpoints, or set HOLLOWMERE_DIR or HOLLOWMERE_ENDPOINTS");
   }
-  read_credentials(arguments, target);
+  if (target.settings.token.empty())
+    throw InputError("no token: give --credentials or --token-file, or set HOLLOWMERE_TOKEN");
   target.settings.patience_us = arguments.duration("--request-timeout");
   target.settings.wait_for_controllers = false;
   if (arguments.takes("--message")) target.settings.message = arguments.text("--message");

@@ -85,15 +85,15 @@ void print_for_a_program(const Offline::Tally& tally, const Summary& summary) {
 
 void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
   constexpr std::size_t kShown = 5;
-  say("Admitted {} of {} puts, refused {}, retired {}. The plant now holds {} chains.", tally.admitted, tally.puts,
-      tally.refused.size(), tally.retired, summary.held);
+  say("Admitted {} of {}, refused {}, retired {}. The plant now holds {}.", tally.admitted, counted(tally.puts, "put"),
+      tally.refused.size(), tally.retired, counted(summary.held, "chain"));
   for (const auto& [reason, count] : summary.reasons) say("  {}: {}", reason, count);
   if (tally.admitted_until_full) say("Admitted before the 30th refusal: {}.", *tally.admitted_until_full);
   if (tally.moved > 0) say("Moved {} to make room.", counted(tally.moved, "chain"));
   if (tally.merged > 0) say("Moved {} to merge batches.", counted(tally.merged, "chain"));
   if (tally.healed > 0) say("Made {} to heal the plant after failures.", counted(tally.healed, "move"));
   if (tally.displaced > 0) {
-    say("Failures displaced {} chains: {} were re-placed and {} revoked.", tally.displaced,
+    say("Failures displaced {}: {} re-placed and {} revoked.", counted(tally.displaced, "chain"),
         tally.displaced - tally.revoked, tally.revoked);
   }
   say("Planning with proof took {} us on average, {} us at p99 and {} us at most.", summary.mean_us, summary.p99_us,

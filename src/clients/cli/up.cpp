@@ -7,10 +7,17 @@
 namespace hollowmere::cli {
 namespace {
 
+std::string directory_of(const Arguments& arguments) {
+  std::string dir = arguments.has("--dir") ? arguments.text("--dir") : environment("HOLLOWMERE_DIR");
+  if (dir.empty()) throw InputError("which cluster? Give --dir, or set HOLLOWMERE_DIR");
+  return dir;
+}
+
 int up(const Arguments& arguments) {
   client::catch_interrupts();
   const Micros began = monotonic_now();
   cluster::UpOptions options = up_options(arguments);
+  options.dir = directory_of(arguments);
   options.plant_file = arguments.text("PLANT");
   options.backup = arguments.text("--backup");
   options.timeout_us = arguments.duration("--timeout");
@@ -35,8 +42,7 @@ int up(const Arguments& arguments) {
 }
 
 int down(const Arguments& arguments) {
-  const std::string dir = arguments.has("--dir") ? arguments.text("--dir") : environment("HOLLOWMERE_DIR");
-  if (dir.empty()) throw InputError("which cluster? Give --dir, or set HOLLOWMERE_DIR");
+  const std::string dir = directory_of(arguments);
   const std::size_t stopped = cluster::down(dir);
   if (arguments.json()) {
     print_json(boost::json::object{{"stopped", stopped}});
@@ -51,7 +57,7 @@ const Registration kUp({
     "up",
     "Start a whole cluster on loopback, or resume one, and wait until it is ready",
     {{"PLANT", "The plant's file; a cluster that resumes keeps its own, and a backup has one"},
-     {"--dir", "Where it keeps its data, logs and cluster.json", Option::required},
+     {"--dir", "Where it keeps its data, logs and cluster.json [$HOLLOWMERE_DIR]"},
      {"--controllers", "1, 3 or 5 [default: 3]"},
      {"--agents", "Agent processes [default: one for each edge node and switch, if the machine can carry that]"},
      {"--traffic", "The share of chains that carry simulated frames [default: 1]"},

@@ -186,7 +186,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
 
 }  // namespace
 
-Endpoint Endpoint::parse(std::string_view url) {
+Endpoint Endpoint::parse(std::string_view url, bool has_authority) {
   std::string_view rest = url;
   const bool plain = rest.starts_with("http://");
   const bool tls = rest.starts_with("https://");
@@ -200,7 +200,7 @@ Endpoint Endpoint::parse(std::string_view url) {
     throw wrong();
   }
   if (address.port == 0) throw wrong();
-  return {tls || (!plain && !address.loopback()), address};
+  return {tls || (!plain && (has_authority || !address.loopback())), address};
 }
 
 struct Loop::State {

@@ -16,8 +16,8 @@ struct Endpoint {
   bool tls = false;
   net::Address address;
 
-  // Without a scheme, loopback means http and any other host https. Throws InputError.
-  static Endpoint parse(std::string_view url);
+  // Without a scheme it is https, except on loopback for a client that has no authority. Throws InputError.
+  static Endpoint parse(std::string_view url, bool has_authority = false);
   [[nodiscard]] std::string url() const { return (tls ? "https://" : "http://") + address.text(); }
 };
 

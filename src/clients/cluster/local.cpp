@@ -47,6 +47,9 @@ std::string unreadiness(const client::Response& response, bool with_agents) {
   const json::value view = client::body_of(response);
   if (client::flag_of(view, "quarantined")) return "it has not caught up with the others";
   if (client::field_of(view, "leader").is_null()) return "it knows of no leader";
+  for (const json::value& problem : client::list_of(view, "attention")) {
+    if (client::text_of(problem, "kind") == "quarantined") return "it has not heard that all others have caught up";
+  }
   if (!with_agents || client::flag_of(view, "ready")) return "";
   for (const json::value& part : client::list_of(view, "parts")) {
     const std::string node = client::text_of(part, "node");
