@@ -2,6 +2,7 @@
 
 Each file has one design decision: the problem, the options that were tried with their numbers, and what failed. The files are not kept up to
 date, so [the manual](../README.md#documentation) has the last word on what the product does today. A page that a later one supersedes says so at its top.
+"The contract" in these pages is what the manual has as [the promises](../docs/promises.md) and [the rules of grants](../docs/model.md).
 
 Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
 [Known issues](../docs/known-issues.md) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
@@ -73,8 +74,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
-- [zones](zones.md): a zone as one more part that can fail, and who gets the reserve when it does.
-- [short-gaps](short-gaps.md): pulses, frames that are made up for, and what a gap within a watchdog costs.
+- [zones](zones.md): a zone as one more part that can fail, and gaps within a PLC's watchdog.
 - [one-kind-of-twin](one-kind-of-twin.md): a missing standby as missing protection.
 - [keep-alives-first](keep-alives-first.md): why a busy agent collapsed, and long verdicts that changed the leader.
 - [switch-over](switch-over.md): switching to a fallback without a controller; link-notices supersedes its notices.
@@ -144,6 +144,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 ## Using and running it
 
 - [engineers-day](engineers-day.md): a mill engineer's seven jobs from the manual alone, and the manual's new order.
+- [newcomers-line](newcomers-line.md): a line on ordinary switches from the manual of 0.5.0 alone, and what was rewritten.
 - [reading-files](reading-files.md): strict readers that name the place of a mistake.
 - [misread-input](misread-input.md): selectors, sheets, labels, pruning and times that were read as something else.
 - [client](client.md): telling a silent controller from a slow one.
