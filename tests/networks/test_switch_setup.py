@@ -102,6 +102,10 @@ class Export(harness.TestCase):
                                     ("to-cam-1", {"mac": None}, 'needs its "mac"'),
                                     ("to-cam-1", {"mac": "02:00:00:00:00:15"}, "02:00:00:00:00:15"),
                                     ("to-edge-2", {"address": "198.18.1.11/24"}, "198.18.1.11"),
+                                    ("to-cam-1", {"mac": "01:00:5e:00:00:01"}, "a group's address"),
+                                    ("to-edge-3", {"address": "198.18.0.255/24"}, "first or last of its subnet"),
+                                    ("to-edge-3", {"address": "223.255.255.9/24"}, "on tree 1 is 224.0.0.9/24"),
+                                    ("to-cam-1", {"address": "198.18.1.99/24"}, "shares no subnet with the 198.18.0"),
                                     ("r1", {"a_port": "r3"}, "has another link on the port"),
                                     ("r1", {"a_port": "Gi1/0/3"}, '"a_port"'),
                                     ("r1", {"a_port": "a;b"}, '"a_port"')]:

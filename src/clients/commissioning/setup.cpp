@@ -150,11 +150,13 @@ class SetupBuilder {
   std::size_t entries_ = 0;
 };
 
+std::uint32_t subnet_mask(std::int32_t prefix_bits) { return ~(UINT32_MAX >> prefix_bits); }
+
 // One route to each subnet replaces its entries on the trunk that has most of them. That leaves a switch at the edge of
 // a large plant a few hundred routes instead of a hundred thousand.
 void merge_routes(const Plant& plant, NodeSetup& setup) {
   const auto subnet_of = [](const TreeAddress& address) {
-    return std::pair(address.ip & ~(UINT32_MAX >> address.prefix_bits), address.prefix_bits);
+    return std::pair(address.ip & subnet_mask(address.prefix_bits), address.prefix_bits);
   };
   using Subnet = std::pair<std::uint32_t, std::int32_t>;
   std::map<Subnet, std::map<std::string, std::size_t>> counts;  // by the port's name, which breaks ties
@@ -180,6 +182,35 @@ void require_fields(const Plant& plant, const Plant::Port& port) {
   if (!plant.is_hosted(port.to)) return;
   if (link.mac.empty()) fail("mac", R"(is a hosted device, so this link needs its "mac")");
   if (plant.trees().of(port.link).count() != 1) fail("trees", "is a hosted device, so this link must be in one tree");
+  if (std::stoi(link.mac, nullptr, 16) % 2 != 0)
+    fail("mac", fmt::format("cannot have {}, a group's address", link.mac));
+}
+
+// `last` leads to the card that has the address.
+void require_usable(const Plant& plant, ResourceIndex last, const TreeAddress& address) {
+  const auto fail = [&](std::string_view problem) {
+    throw InputError(
+        fmt::format("link {}: its address on tree {} is {}/{}, which {}", quote(plant.part_id(part_of(last))),
+                    address.tree, ip_text(address.ip), address.prefix_bits, problem),
+        "address");
+  };
+  const std::uint32_t mask = subnet_mask(address.prefix_bits);
+  if ((address.ip & ~mask) == 0 || (address.ip | mask) == UINT32_MAX) fail("is the first or last of its subnet");
+  if (const std::uint32_t first = address.ip >> 24; first == 0 || first == 127 || first >= 224)
+    fail("no network card can have");
+  // Neither has a route to any other subnet.
+  for (const NodeIndex host : plant.nodes()[address.node].hosts) {
+    for (const Way& way : ways_between(plant, host, address.node)) {
+      const LinkIndex card = index_of_resource(way.first);
+      const std::optional<std::uint32_t> ip = address_on(plant, card, way.tree);
+      if (way.last != last || !ip) continue;
+      const std::int32_t bits = plant.links()[card].address.value_or(CardAddress{}).prefix_bits;
+      if (((*ip ^ address.ip) & (mask | subnet_mask(bits))) != 0) {
+        fail(fmt::format("shares no subnet with the {}/{} of its host {}", ip_text(*ip), bits,
+                         quote(plant.nodes()[host].id)));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -203,6 +234,7 @@ void require_addresses(const Plant& plant) {
                                      text, destination.tree),
                          "address");
       }
+      require_usable(plant, last, address);
     }
   });
 }
