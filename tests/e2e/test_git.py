@@ -82,6 +82,14 @@ class Git(harness.TestCase):
         self.assertEqual(self.specs(cluster), before)
         self.assertIn("labels.line default -> 5", cluster.cli("apply", "-f", file, "-l", "line=5").stdout)
 
+    def test_changed_params_are_shown_as_they_are(self):
+        cluster = self.start(controllers=1)
+        cluster.put(harness.chain("a", params={"zones": [{"x": 1}], "grade": 7, "old": "x" * 99}))
+        file = self.write("a.json", harness.chain("a", params={"zones": [{"x": 1}, {"x": 2}], "grade": "7"}))
+        shown = cluster.cli("plan", "-f", file, expect=None).stdout.replace(" ", "")
+        for difference in ('params.grade7->"7"', 'params.zones[{"x":1}]->[{"x":1},{"x":2}]', "old(101bytes)->none"):
+            self.assertIn(difference, shown)
+
     def test_a_chain_is_pruned_only_if_its_successor_is_admitted(self):
         cluster = self.start(harness.plant(edges=1, lanes=1), controllers=1)
         for spec in (on_line("old", "4", 6000), on_line("other", "3", 2000)):

@@ -59,6 +59,13 @@ std::string shown(const json::value& value) {
   return '[' + some_of(items) + ']';
 }
 
+// Params are any JSON, and have no defaults.
+std::string shown_param(const json::value& value) {
+  constexpr std::size_t kLongest = 60;
+  const std::string text = json_text(value);
+  return value.is_null() ? "none" : text.size() <= kLongest ? text : fmt::format("({} bytes)", text.size());
+}
+
 // Names each value that differs by its path, which the only stage needs none of.
 void add_differences(std::vector<std::string>& out, const std::string& path, const json::value& before,
                      const json::value& after) {
@@ -77,7 +84,8 @@ void add_differences(std::vector<std::string>& out, const std::string& path, con
       add_differences(out, is_only_stage ? "" : fmt::format("{}[{}]", path, index), before.at(index), after.at(index));
     }
   } else {
-    out.push_back(fmt::format("{} {} -> {}", path, shown(before), shown(after)));
+    const auto show = path.starts_with("params") ? shown_param : shown;
+    out.push_back(fmt::format("{} {} -> {}", path, show(before), show(after)));
   }
 }
 
