@@ -36,6 +36,7 @@ struct camera {
   int64_t exposure_us;
   guint64 last_id; /* of the last picture that was taken from the stream, or 0 */
   uint32_t pace_kbps;
+  int is_running;
 };
 
 static volatile sig_atomic_t is_stopping;
@@ -131,8 +132,6 @@ static struct camera open_camera(const struct options* options) {
    */
   g_object_set(camera.stream, "socket-buffer", ARV_GV_STREAM_SOCKET_BUFFER_AUTO, NULL);
   for (int index = 0; index < BUFFERS; ++index) arv_stream_push_buffer(camera.stream, arv_buffer_new(bytes, NULL));
-  arv_camera_start_acquisition(camera.control, &error);
-  if (error) quit(LOST_CAMERA, "cannot start the camera: %s", error->message);
   fprintf(stderr, "hollowmere-gige-source: the camera at %s sends pictures of %u bytes\n", options->camera, bytes);
   return camera;
 }
@@ -147,6 +146,15 @@ static void keep_pace(struct camera* camera, uint32_t pace_kbps, int64_t link_mb
   if (error) quit(LOST_CAMERA, "cannot set the camera's packet delay: %s", error->message);
   fprintf(stderr, "hollowmere-gige-source: the packet delay is now %" G_GINT64_FORMAT " ns\n", delay_ns);
   camera->pace_kbps = pace_kbps;
+}
+
+/* The switches give all of a hosted camera's packets priority, so it must send none while no room is booked for it. */
+static void set_running(struct camera* camera, int is_running) {
+  if (is_running == camera->is_running) return;
+  GError* error = NULL;
+  (is_running ? arv_camera_start_acquisition : arv_camera_stop_acquisition)(camera->control, &error);
+  if (error) quit(LOST_CAMERA, "cannot %s the camera: %s", is_running ? "start" : "stop", error->message);
+  camera->is_running = is_running;
 }
 
 static void discard_waiting_pictures(struct camera* camera) {
@@ -223,12 +231,14 @@ int main(int count, char** arguments) {
   while (!is_stopping && !has_lost_control) {
     if (!hm_next(&source, &turn, 100)) {
       if (source.problem[0]) complain(source.problem);
+      if (hm_now_us() > next_release_by_us) set_running(&camera, 0);
       continue;
     }
     keep_pace(&camera, turn.pace_kbps, options.link_mbps);
     /* After a break in the turns, the pictures that wait are as old as that. */
     if (turn.release_us > next_release_by_us) discard_waiting_pictures(&camera);
     next_release_by_us = turn.release_us + 2 * turn.period_us;
+    set_running(&camera, 1);
     sleep_until(turn.release_us - options.lead_us);
     (options.triggers ? send_triggered : send_waiting)(&source, &turn, &camera);
   }

@@ -1,6 +1,7 @@
 /* A sink that writes each period's result to a PLC's OPC UA server, with open62541. docs/devices.md is the guide.
  *
  * It ends when a write fails, so that no result counts as delivered which the PLC never got. systemd starts it again.
+ * A PLC with several hosts has a copy on each. They know of each other only by the PLC's counter.
  */
 #include <getopt.h>
 #include <hollowmere.h>
@@ -33,7 +34,7 @@ static const char usage[] =
 
 enum { LOST_SERVER = 1, BAD_INPUT = 2 };
 enum { MOST_VALUES = 256 };
-enum { ANSWER_WITHIN_MS = 2000, SILENT_AFTER_PERIODS = 3, LEAST_SILENCE_MS = 100 };
+enum { ANSWER_WITHIN_MS = 2000, SILENT_AFTER_PERIODS = 3, LEAST_SILENCE_MS = 100, WATCH_AT_FIRST_MS = 300 };
 
 struct options {
   const char *node, *chain, *server, *certificate, *key, *trust, *uri, *user;
@@ -46,7 +47,8 @@ struct plc {
   UA_Client* client;
   UA_WriteValue writes[MOST_VALUES + 2]; /* each has its variable's own type and size */
   size_t result_bytes;                   /* that the values take, apart from a ByteString */
-  uint64_t counter;
+  uint64_t counter;                      /* as last read or written */
+  int is_spare;                          /* another copy has written since this one last got a word in time */
 };
 
 static volatile sig_atomic_t is_stopping;
@@ -174,9 +176,19 @@ static void look_up_variables(struct plc* plc, const struct options* options) {
       plc->result_bytes += bytes_of(value);
     }
   }
-  /* Going on from the PLC's own count, a restart never repeats a number. */
   const UA_Variant* counter = &plc->writes[options->values + 1].value.value;
   memcpy(&plc->counter, counter->data, bytes_of(counter));
+}
+
+static void read_counter(struct plc* plc, const struct options* options) {
+  const UA_WriteValue* own = &plc->writes[options->values + 1];
+  UA_Variant value;
+  const UA_StatusCode status = UA_Client_readValueAttribute(plc->client, own->nodeId, &value);
+  if (status != UA_STATUSCODE_GOOD) quit(LOST_SERVER, "has lost %s: %s", options->server, UA_StatusCode_name(status));
+  if (!UA_Variant_hasScalarType(&value, own->value.value.type)) quit(LOST_SERVER, "the counter has another type now");
+  plc->is_spare |= memcmp(&plc->counter, value.data, bytes_of(&value)) != 0;
+  memcpy(&plc->counter, value.data, bytes_of(&value));
+  UA_Variant_clear(&value);
 }
 
 /* Without a result, which is NULL, all values become zero, so that no old verdict stays. */
@@ -220,6 +232,20 @@ static void write_all(struct plc* plc, const struct options* options, uint64_t c
   UA_WriteResponse_clear(&response);
 }
 
+/* Silence, and a cause that comes long after its period, may only mean that another host has the chain. */
+static void write_unless_spare(struct plc* plc, const struct options* options, uint64_t cause) {
+  read_counter(plc, options);
+  if (!plc->is_spare) write_all(plc, options, cause, NULL, 0);
+}
+
+static void write_word(struct plc* plc, const struct options* options, const struct hm_turn* result) {
+  if (result->cause != HM_OK && hm_now_us() > result->finish_by_us + result->period_us)
+    return write_unless_spare(plc, options, result->cause);
+  read_counter(plc, options);
+  plc->is_spare = 0;
+  write_all(plc, options, result->cause, result->input, result->input_length);
+}
+
 int main(int count, char** arguments) {
   const struct options options = read_options(count, arguments);
   static struct hm_program sink;
@@ -229,24 +255,25 @@ int main(int count, char** arguments) {
   look_up_variables(&plc, &options);
   signal(SIGTERM, stop);
   signal(SIGINT, stop);
-  write_all(&plc, &options, HM_LOST, NULL, 0);
+  poll(NULL, 0, WATCH_AT_FIRST_MS);
+  write_unless_spare(&plc, &options, HM_LOST);
   struct hm_turn result;
   int64_t patience_us = LEAST_SILENCE_MS * 1000, silent_at_us = hm_now_us() + patience_us;
   while (!is_stopping) {
     if (hm_next(&sink, &result, LEAST_SILENCE_MS / 2)) {
-      write_all(&plc, &options, result.cause, result.input, result.input_length);
+      write_word(&plc, &options, &result);
       patience_us = SILENT_AFTER_PERIODS * result.period_us;
       if (patience_us < LEAST_SILENCE_MS * 1000) patience_us = LEAST_SILENCE_MS * 1000;
       silent_at_us = hm_now_us() + patience_us;
     } else if (hm_now_us() >= silent_at_us) {
       /* A sink hears nothing while its own agent is down, or its chain has ended. */
       if (sink.problem[0]) complain(sink.problem);
-      write_all(&plc, &options, HM_LOST, NULL, 0);
+      write_unless_spare(&plc, &options, HM_LOST);
       silent_at_us = hm_now_us() + patience_us;
     }
     /* This renews the session's keys when they are due. */
     UA_Client_run_iterate(plc.client, 0);
   }
-  write_all(&plc, &options, HM_ABSENT, NULL, 0);
+  write_unless_spare(&plc, &options, HM_ABSENT);
   UA_Client_delete(plc.client);
 }

@@ -86,6 +86,20 @@ class GigeSource(bench.Bench):
         booked = self.cluster.get("/v1/chains/c/explain")["grants"][0]["hops"][0]["packet_delay_ns"]
         self.assertAlmostEqual(int(delay), booked, delta=booked / 100)
 
+    def test_the_camera_sends_only_while_its_chain_has_room_booked(self):
+        self.start_fake()
+        self.cluster = self.start(bench.plant(), controllers=1, agents=1)
+        self.spawn("sink", sys.executable, "-c", SINK)
+        self.source("--set", "AcquisitionFrameRate=6")
+        wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == 2, "the programs")
+        self.assertNotIn("started", self.lines("fake"))
+        for _ in range(2):
+            before = "".join(self.lines("sink")).count('"cause": null')
+            self.cluster.put(bench.chain(SIDE * SIDE))
+            self.heard(None, before + 6)
+            self.cluster.call("DELETE", "/v1/chains/c")
+            wait_for(lambda: self.lines("fake")[-1] == "stopped", "the camera to stop")
+
     def test_pictures_that_are_too_large_are_called_so(self):
         self.run_chain("--set", "AcquisitionFrameRate=6", size=100)
         self.assertIn("cam-1", [word["hop"] for word in self.heard("too_large", 2)])

@@ -73,8 +73,19 @@ class OpcuaSink(bench.Bench):
         self.sink()
         self.await_cause(OK)
         self.cluster.kill(self.cluster.agent("cell"))
-        self.await_cause(LOST, 3)
+        self.await_cause(LOST, 4)
         self.assertEqual([write["Counter"] for write in self.writes()][:20], list(range(1, 21)))
+
+    def test_a_spare_keeps_quiet_beside_the_sink_in_use_and_goes_on_with_its_counter(self):
+        sink = self.run_chain()
+        self.sink()
+        before = len(self.writes())
+        self.await_cause(OK, 10)
+        self.assertLessEqual(sum(write["Cause"] == LOST for write in self.writes()[before:]), 1)
+        sink.kill()
+        self.await_cause(OK, 4)
+        counters = [write["Counter"] for write in self.writes()]
+        self.assertEqual(counters, list(range(1, len(counters) + 1)))
 
     def test_without_its_server_it_ends_and_the_chain_needs_attention(self):
         sink = self.run_chain()
