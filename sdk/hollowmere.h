@@ -133,7 +133,9 @@ struct hm_agent_record {
   uint64_t hop_offset, hop_length;     /* of a result: a text in the input memory, unless its length is 0 */
   uint64_t params_offset, params_length, state_offset, state_length; /* in the input memory */
   uint64_t keep_offset, keep_capacity;                               /* in the output memory */
-  int64_t taken_us, state_since; /* 0 for none. The second is the instance with which the state last began anew */
+  /* 0 for none. The second is the instance with which the state last began anew. Results have that until a sink has
+   * answered one of them in time. */
+  int64_t taken_us, state_since;
   uint32_t missed, pace_kbps;
 };
 
@@ -158,7 +160,7 @@ struct hm_program {
   int taken, ended; /* of those */
   int took_late;
   struct hm_long_answer_record next_answer; /* what is known of it so far */
-  int64_t knows_states_until;               /* a sink has been told of each reset up to this instance */
+  int64_t last_reset, told_reset;           /* the instances of those that a sink has got, and has been told of */
   int64_t back_by_us;                       /* a sink that keeps up asks for its next result by then; or 0 */
   int slow_for; /* so many more results, it counts that the sink has taken longer than a period */
   pid_t attached_by;
@@ -391,10 +393,10 @@ static inline void hm_receive_(struct hm_program* self) {
 /* A sink may not get the first result of a new state, so it is told with the first payload that it does get. */
 static inline int hm_is_reset_(struct hm_program* self, const struct hm_agent_record* record, enum hm_cause cause) {
   if (record->kind != HM_RESULT) return record->keep_capacity > 0 && record->state_since == record->instance;
-  if (self->knows_states_until == 0) self->knows_states_until = record->instance - 1;
+  if (record->state_since != 0) self->last_reset = record->state_since;
   if (cause != HM_OK) return 0;
-  const int is_reset = record->state_since > self->knows_states_until;
-  self->knows_states_until = record->instance;
+  const int is_reset = self->last_reset != self->told_reset;
+  self->told_reset = self->last_reset;
   return is_reset;
 }
 

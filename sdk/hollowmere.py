@@ -305,7 +305,7 @@ class Result(_Instance):
     made_by: list[tuple[str, str]]  # the program and the node of each stage that it has passed
     program: str | None  # the last of those, which made the payload or is at fault
     node: str | None
-    state_reset: bool  # a stage's state has begun anew since the last payload that this program got
+    state_reset: bool  # a stage's state has begun anew since the last payload that any program of this sink got
 
     def __init__(self, connection: _Connection, record: _Record):
         super().__init__(record)
@@ -360,7 +360,7 @@ class Program(Generic[_Item]):
         self._retry_at = 0.0
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
-        self._knows_states_until: int | None = None  # a sink has been told of each reset up to this instance
+        self._last_reset = self._told_reset = 0  # the instances of those that a sink has got, and has been told of
         _programs.add(self)
 
     def __iter__(self) -> Iterator[_Item]:
@@ -414,11 +414,9 @@ class Program(Generic[_Item]):
 
     def _tell_of_reset(self, result: Result) -> None:
         """A sink may not get the first result of a new state, so it is told with the first payload that it does get."""
-        if self._knows_states_until is None:
-            self._knows_states_until = result.instance - 1
+        self._last_reset = result._state_since or self._last_reset
         if not result.cause:
-            result.state_reset = result._state_since > self._knows_states_until
-            self._knows_states_until = result.instance
+            result.state_reset, self._told_reset = self._last_reset != self._told_reset, self._last_reset
 
     def _is_too_slow(self) -> bool:
         """Whether a sink has taken longer than a period again. After a single pause it catches up by itself."""

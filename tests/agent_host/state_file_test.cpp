@@ -12,44 +12,79 @@ namespace fs = std::filesystem;
 
 const attachment::Program kPlc{attachment::Role::sink, "plc", "strip"};
 
-class StateFiles : public testing::Test {
+class Shelves : public testing::Test {
  protected:
-  StateFiles() { CHECK(mkdtemp(folder.data()) != nullptr); }
-  ~StateFiles() override { fs::remove_all(folder); }
+  Shelves() { CHECK(mkdtemp(folder.data()) != nullptr && mkdtemp(disk.data()) != nullptr); }
+  ~Shelves() override {
+    fs::remove_all(folder);
+    fs::remove_all(disk);
+  }
 
   [[nodiscard]] fs::path only_file() const { return fs::directory_iterator(folder)->path(); }
+  void boot() const { std::fstream(only_file()) << "its boot"; }
+  // Each of these two is the whole life of an agent.
+  void write(std::string_view bytes) const { StateFiles(folder, disk).open(kPlc)->write(bytes); }
+  [[nodiscard]] std::string read() const { return StateFiles(folder, disk).open(kPlc)->read(); }
 
   std::string folder = fs::temp_directory_path() / "hollowmere-test-XXXXXX";
+  std::string disk = folder;
 };
 
-TEST_F(StateFiles, HoldTheLastWriteForTheSameSinkOfTheSameChain) {
+TEST_F(Shelves, HoldTheLastWriteForTheSameSinkOfTheSameChain) {
+  const StateFiles files(folder, "");
   for (const std::string& bytes : {std::string("short"), std::string(200'000, 'x'), std::string("short again")}) {
-    open_state_file(folder, kPlc)->write(bytes);
-    EXPECT_EQ(open_state_file(folder, kPlc)->read(), bytes);
+    files.open(kPlc)->write(bytes);
+    EXPECT_EQ(files.open(kPlc)->read(), bytes);
   }
-  EXPECT_EQ(open_state_file(folder, {kPlc.role, "plc", "other"})->read(), "");
+  EXPECT_EQ(files.open({kPlc.role, "plc", "other"})->read(), "");
 }
 
-TEST_F(StateFiles, AreNotBelievedAfterABoot) {
-  open_state_file(folder, kPlc)->write("old");
-  std::fstream(only_file()) << "its boot";
-  EXPECT_EQ(open_state_file(folder, kPlc)->read(), "");
+TEST_F(Shelves, OutlastBootsAfterAnOrderlyStop) {
+  write("kept");
+  boot();
+  { const StateFiles without_a_grant(folder, disk); }
+  fs::remove(only_file());
+  EXPECT_EQ(read(), "kept");
 }
 
-TEST_F(StateFiles, AreRemovedWhenOldAndNotInUse) {
-  auto shelf = open_state_file(folder, kPlc);
+TEST_F(Shelves, AreNotBelievedAfterALossOfPower) {
+  write("older");
+  const StateFiles never_stopped(folder, disk);
+  never_stopped.open(kPlc)->write("old");
+  boot();
+  EXPECT_EQ(read(), "");
+}
+
+TEST_F(Shelves, AreNotTakenFromADamagedCopy) {
+  write("kept");
+  std::ofstream(fs::directory_iterator(disk)->path(), std::ios::app) << "!";
+  boot();
+  EXPECT_EQ(read(), "");
+}
+
+TEST_F(Shelves, OfAnotherAgentAreNotCopied) {
+  StateFiles(folder, "").open(kPlc)->write("another's");
+  { const StateFiles files(folder, disk); }
+  EXPECT_TRUE(fs::is_empty(disk));
+}
+
+TEST_F(Shelves, AreRemovedWhenLongOutOfUse) {
+  auto shelf = StateFiles(folder, "").open(kPlc);
   const auto is_kept_after = [&](std::chrono::days age) {
     fs::last_write_time(only_file(), fs::file_time_type::clock::now() - age);
-    remove_old_state_files(folder);
+    const StateFiles files(folder, "");
     return !fs::is_empty(folder);
   };
-  ASSERT_TRUE(is_kept_after(std::chrono::days(8)));
+  ASSERT_TRUE(is_kept_after(std::chrono::days(91)));
+  fs::copy(only_file(), disk + "/as a killed agent leaves it");
   shelf.reset();
-  ASSERT_TRUE(is_kept_after(std::chrono::days(6)));
-  EXPECT_FALSE(is_kept_after(std::chrono::days(8)));
+  fs::rename(disk + "/as a killed agent leaves it", only_file());
+  ASSERT_TRUE(is_kept_after(std::chrono::days(91)));
+  ASSERT_TRUE(is_kept_after(std::chrono::days(89)));
+  EXPECT_FALSE(is_kept_after(std::chrono::days(91)));
 }
 
-TEST_F(StateFiles, AreDoneWithoutIfTheFolderIsGone) { EXPECT_EQ(open_state_file(folder + "/gone", kPlc), nullptr); }
+TEST_F(Shelves, AreDoneWithoutIfTheFolderIsGone) { EXPECT_EQ(StateFiles(folder + "/gone", "").open(kPlc), nullptr); }
 
 }  // namespace
 }  // namespace hollowmere::agent_host

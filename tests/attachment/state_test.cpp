@@ -92,10 +92,12 @@ TEST_F(WithState, ASinkIsToldOfAResetOnceAndWithTheFirstPayloadThatItGets) {
     CHECK(hm_next(&plc, &result, 0) == 1);
     return result.state_reset != 0;
   };
-  EXPECT_FALSE(is_told(100, 10)) << "the state is older than this program";
+  EXPECT_FALSE(is_told(100, 0));
   EXPECT_FALSE(is_told(110, 110, Cause::late));
   EXPECT_TRUE(is_told(120, 110));
   EXPECT_FALSE(is_told(130, 110));
+  EXPECT_FALSE(is_told(140, 0));
+  EXPECT_TRUE(is_told(20, 10)) << "a new cluster has an earlier time";
 }
 
 }  // namespace

@@ -99,6 +99,9 @@ class Counter(harness.TestCase):
         self.counters[node] = (self.spawn(self.folder / "counter", node, "count") if node == "edge-2"
                                else self.python(PYTHON_COUNTER, node, "count"))
 
+    def start_sink(self):
+        self.sink = self.python(SINK, stdout=self.enterContext(self.log.open("a")))
+
     def run_chain(self, spec, layout=None):
         self.cluster, self.counters, self.log = self.start(layout or plant(), agents=5), {}, self.folder / "heard"
         subprocess.run(["c++", f"-I{ROOT / 'sdk'}", "-o", self.folder / "counter", "-x", "c++", "-"], input=C_COUNTER,
@@ -106,7 +109,7 @@ class Counter(harness.TestCase):
         for node in EDGES:
             self.start_counter(node)
         self.python(CAMERA)
-        self.python(SINK, stdout=self.enterContext(self.log.open("w")))
+        self.start_sink()
         wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == 5, "the programs")
         self.cluster.put(spec, wait="running")
 
@@ -201,6 +204,48 @@ class Counter(harness.TestCase):
         self.assertEqual(other.stdout.readline(), "a state of 65544 bytes does not fit: state_bytes is 65536\n")
         self.check_counts(resets=1)
         self.assertIn("too_large", [line["cause"] for line in self.heard()])
+
+    def replace_keeper(self, meanwhile, how=signal.SIGKILL):
+        """Ends the sink's agent, and starts it again after the chain has been revoked."""
+        agent = self.cluster.agent("sw")
+        os.kill(agent["pid"], how)
+        wait_for(lambda: not harness.alive(agent["pid"]), "the agent to end")
+        self.cluster.wait_state("c", "revoked")
+        meanwhile(*(self.cluster.dir / "programs").glob("*.state"))
+        self.cluster.restart(agent)
+
+    def test_through_a_crash_after_a_year_and_an_orderly_boot_of_the_sinks_machine(self):
+        self.run_chain(chain())
+        manifest = self.cluster.manifest
+        keeper, = (agent for agent in manifest["agents"] if "sw" in agent["nodes"])
+        keeper["argv"] += ["--data-dir", str(self.folder)]
+        (self.cluster.dir / "cluster.json").write_text(json.dumps(manifest))
+        self.replace_keeper(lambda file: os.utime(file, (0, file.stat().st_mtime - 365 * 86_400)))
+        self.settled_node()
+        self.replace_keeper(Path.unlink, signal.SIGTERM)
+        self.check_counts()
+
+    def test_a_sink_that_attaches_after_a_reset_is_told_of_it_and_the_next_one_is_not(self):
+        self.run_chain(chain())
+        self.settled_node()
+        self.sink.kill()
+        self.replace_keeper(Path.unlink)
+        wait_for(lambda: self.cluster.status("c").get("untested") == ["plc-1"], "results that nobody takes")
+        for resets in (1, 0):
+            first = len(self.heard())
+            self.start_sink()
+            self.settled_node()
+            self.sink.kill()
+            self.sink.wait()
+            self.assertEqual(sum(line["reset"] for line in self.heard()[first:]), resets)
+
+    def test_a_machine_that_comes_back_after_a_spare_does_not_bring_its_old_state(self):
+        self.run_chain(chain())
+        self.settled_node()
+        self.replace_keeper(lambda file: file.rename(self.folder / "first machine"))
+        self.settled_node()
+        self.replace_keeper((self.folder / "first machine").rename)
+        self.check_counts(resets=2)
 
 
 class Booked(Planned):

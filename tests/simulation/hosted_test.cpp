@@ -127,6 +127,22 @@ TEST_P(Hosted, AHostThatWasPausedTakesBackTheCyclesThatAnotherHasCounted) {
   EXPECT_NEAR(counted, (until_us - from_us) / spec.period_us, 1);
 }
 
+TEST_P(Hosted, AHostThatWasPausedDoesNotTellThePlcThatAnothersResultsWereLost) {
+  admit(true);
+  const NodeIndex former = sink_host(*plant.status("c")->duty);
+  plant.breakdowns.inflict(Kind::pause, former);
+  plant.run(3 * kSecond);
+  ASSERT_NE(sink_host(*plant.status("c")->duty), former);
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  const Micros served_us = log.heard.back().instance_us;
+  const std::size_t before = log.heard.size();
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_EQ(std::ranges::count_if(std::span(log.heard).subspan(before),
+                                  [&](const Programs::Frame& frame) { return frame.instance_us <= served_us; }),
+            0);
+}
+
 TEST_P(Hosted, RestoringAPartWithoutAnAgentEndsNoAgentsCut) {
   plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
   for (const NodeIndex node : {switch_of(0), camera_of(0)}) plant.breakdowns.inflict(Kind::silence_node, node);

@@ -60,7 +60,7 @@ class AgentProcess {
         payloads_(loop_, {options.listen.host, options.payload_port}),
         socket_(loop_, options.listen, options.advertise, options.controllers, keys_, payloads_.port()),
         carrier_(loop_, payloads_, keys_, socket_.contact(), {net::random_number(), options.injects_jitter},
-                 options.programs),
+                 options.programs, options.data_dir),
         agent_(completed(options, socket_.contact()), monotonic_now()) {
     if (!options.fault_socket.empty()) {
       faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });

@@ -70,12 +70,8 @@ struct Mailbox {
 class Runner final : private carrier::Host {
  public:
   Runner(const carrier::Settings& settings, Mailbox& mailbox, PayloadSocket& socket, Attachments* programs,
-         std::filesystem::path folder)
-      : mailbox_(mailbox),
-        socket_(socket),
-        programs_(programs),
-        folder_(std::move(folder)),
-        carrier_(settings, *this) {}
+         const StateFiles* states)
+      : mailbox_(mailbox), socket_(socket), programs_(programs), states_(states), carrier_(settings, *this) {}
 
   void run() {
     for (Ready ready{.orders = true}; !mailbox_.stopping; ready = wait()) {
@@ -202,13 +198,13 @@ class Runner final : private carrier::Host {
     programs_->deliver(sink, std::move(result), host_time(monotonic_now()));
   }
   std::unique_ptr<carrier::Shelf> shelf_for(const attachment::Program& sink) override {
-    return programs_ == nullptr ? nullptr : open_state_file(folder_, sink);
+    return states_ == nullptr ? nullptr : states_->open(sink);
   }
 
   Mailbox& mailbox_;
   PayloadSocket& socket_;
-  Attachments* programs_;         // null if none can attach
-  std::filesystem::path folder_;  // of the programs' socket
+  Attachments* programs_;     // null if none can attach
+  const StateFiles* states_;  // likewise
   attachment::Events unanswered_;
   std::deque<carrier::Order> orders_;
   bool has_mail_ = false;
@@ -223,12 +219,11 @@ class Runner final : private carrier::Host {
 class CarrierThread::State : public std::enable_shared_from_this<State> {
  public:
   State(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
-        const carrier::Settings& settings, const attachment::Settings& programs)
+        const carrier::Settings& settings, const attachment::Settings& programs, const std::filesystem::path& data_dir)
       : socket_(socket), keys_(keys), contact_(std::move(contact)), settings_(settings), watcher_(loop.context()) {
     if (programs.socket.empty()) return;
     programs_.emplace(programs);
-    folder_ = std::filesystem::absolute(programs.socket).parent_path();
-    remove_old_state_files(folder_);
+    states_.emplace(std::filesystem::absolute(programs.socket).parent_path(), data_dir);
   }
 
   void watch_for_programs() {
@@ -301,7 +296,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     pthread_setname_np(pthread_self(), "carrier");
     socket_.open(keys_, contact_);
     log(Level::info, "carrier_started", {{"real_time_priority", ask_for_exact_timers()}});
-    Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr, folder_).run();
+    Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr, states_ ? &*states_ : nullptr).run();
   } catch (const std::exception&) {
     const std::lock_guard lock(mailbox_->mutex);
     mailbox_->failure = std::current_exception();
@@ -312,7 +307,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   std::string contact_;
   carrier::Settings settings_;
   std::optional<Attachments> programs_;
-  std::filesystem::path folder_;  // of their socket
+  std::optional<StateFiles> states_;
   boost::asio::posix::stream_descriptor watcher_;
   // These three until the thread starts.
   carrier::SetClock clock_;
@@ -323,8 +318,9 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
 };
 
 CarrierThread::CarrierThread(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
-                             const carrier::Settings& settings, const attachment::Settings& programs)
-    : state_(std::make_shared<State>(loop, socket, keys, std::move(contact), settings, programs)) {
+                             const carrier::Settings& settings, const attachment::Settings& programs,
+                             const std::filesystem::path& data_dir)
+    : state_(std::make_shared<State>(loop, socket, keys, std::move(contact), settings, programs, data_dir)) {
   state_->watch_for_programs();
 }
 CarrierThread::~CarrierThread() = default;

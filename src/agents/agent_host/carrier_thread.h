@@ -20,9 +20,10 @@ class CarrierThread {
     std::uint32_t packets_overflowed = 0;
   };
 
-  // All calls are for the loop's thread. Throws if programs cannot be listened for.
+  // All calls are for the loop's thread. Throws if programs cannot be listened for. `data_dir` is for StateFiles.
   CarrierThread(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
-                const carrier::Settings& settings, const attachment::Settings& programs);
+                const carrier::Settings& settings, const attachment::Settings& programs,
+                const std::filesystem::path& data_dir);
   ~CarrierThread();
 
   void give(std::vector<carrier::Order> orders);

@@ -11,6 +11,8 @@
 #include <system_error>
 
 #include "base/descriptor.h"
+#include "base/error.h"
+#include "base/files.h"
 #include "base/log.h"
 #include "model/state.h"
 
@@ -20,7 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kExtension = ".state";
-constexpr auto kKeptFor = std::chrono::days(7);
+constexpr std::string_view kCopyExtension = ".saved";
+constexpr auto kKeptFor = std::chrono::days(90);  // longer than a plant's yearly shutdown
 constexpr std::size_t kMostBytes = kMaxGraphStages * (kMaxStateBytes + kStateHeadBytes);
 
 // A write goes to the copy that is not the present one. So a process that is killed in the middle leaves a whole one.
@@ -32,6 +35,9 @@ struct Layout {
 
   // After a loss of power a file on a disk may be older than what the sink has heard.
   std::uint64_t boot;
+  std::uint64_t owner;
+  // A write to mapped memory need not change the file's time, so that time tells nothing of a file that was left open.
+  std::uint32_t is_open;
   std::atomic<std::uint32_t> present;
   std::array<Copy, 2> copies;
 };
@@ -49,17 +55,18 @@ int set_size(const Descriptor& file) {
   return posix_fallocate(file.get(), 0, offsetof(Layout, copies) + offsetof(Layout::Copy, bytes));
 }
 
-void warn(const fs::path& path, int error) {
+void warn(const fs::path& path, int error, std::string_view occasion = "this agent restarts") {
   log(Level::warning, "state_not_saved",
       {{"file", path.string()},
        {"cause", std::generic_category().message(error)},
-       {"effect", "the chain's state begins anew if this agent restarts"}});
+       {"effect", fmt::format("the chain's state begins anew if {}", occasion)}});
 }
 
 class StateFile final : public carrier::Shelf {
  public:
   StateFile(fs::path path, Descriptor file, Layout* layout)
       : path_(std::move(path)), file_(std::move(file)), layout_(layout) {
+    layout_->is_open = 1;
     const std::uint64_t boot = this_boot();
     if (layout_->boot == boot) return;
     layout_->present = 0;
@@ -67,8 +74,9 @@ class StateFile final : public carrier::Shelf {
     layout_->boot = boot;
   }
   ~StateFile() override {
-    munmap(layout_, sizeof *layout_);
     futimens(file_.get(), nullptr);
+    layout_->is_open = 0;
+    munmap(layout_, sizeof *layout_);
   }
   StateFile(const StateFile&) = delete;
   StateFile& operator=(const StateFile&) = delete;
@@ -111,32 +119,112 @@ class StateFile final : public carrier::Shelf {
   bool has_warned_ = false;
 };
 
-}  // namespace
-
-std::unique_ptr<carrier::Shelf> open_state_file(const fs::path& folder, const attachment::Program& sink) {
-  fs::path path = folder / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), kExtension);
+std::unique_ptr<StateFile> open_file(fs::path path, std::uint64_t owner) {
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
   int error = file ? set_size(file) : errno;
   if (error == 0) {
     flock(file.get(), LOCK_SH | LOCK_NB);  // tells other agents on this machine that it is in use
     void* memory = mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-    if (memory != MAP_FAILED)
-      return std::make_unique<StateFile>(std::move(path), std::move(file), static_cast<Layout*>(memory));
+    if (memory != MAP_FAILED) {
+      auto* layout = static_cast<Layout*>(memory);
+      layout->owner = owner;
+      return std::make_unique<StateFile>(std::move(path), std::move(file), layout);
+    }
     error = errno;
   }
   warn(path, error);
   return nullptr;
 }
 
-void remove_old_state_files(const fs::path& folder) {
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-    if (entry.path().extension() != kExtension ||
-        entry.last_write_time(error) > fs::file_time_type::clock::now() - kKeptFor)
-      continue;
-    const Descriptor file(open(entry.path().c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-    if (file && flock(file.get(), LOCK_EX | LOCK_NB) == 0) fs::remove(entry.path(), error);
+std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
+  std::vector<fs::path> files;
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    if (entry.path().extension() == extension) files.push_back(entry.path());
   }
+  return files;
+}
+
+// One that no agent has open.
+struct IdleFile {
+  fs::path path;
+  std::uint64_t owner = 0;
+  fs::file_time_type used;
+};
+
+std::vector<IdleFile> idle_files_in(const fs::path& folder) {
+  std::vector<IdleFile> files;
+  for (const fs::path& path : files_in(folder, kExtension)) {
+    const Descriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+    std::uint64_t owner = 0;
+    std::uint32_t is_open = 0;
+    if (!file || flock(file.get(), LOCK_EX | LOCK_NB) != 0 ||
+        pread(file.get(), &owner, sizeof owner, offsetof(Layout, owner)) < 0 ||
+        pread(file.get(), &is_open, sizeof is_open, offsetof(Layout, is_open)) < 0)
+      continue;
+    // Its agent has died, so its time of rest begins with this write.
+    if (std::exchange(is_open, 0) != 0 && pwrite(file.get(), &is_open, sizeof is_open, offsetof(Layout, is_open)) < 0)
+      continue;
+    std::error_code error;
+    const fs::file_time_type used = fs::last_write_time(path, error);
+    if (!error) files.push_back({path, owner, used});
+  }
+  return files;
+}
+
+// Starts a copy on the disk.
+std::string checksum_of(std::string_view bytes) { return fmt::format("{:016x}", key_of_name(bytes)); }
+
+}  // namespace
+
+StateFiles::StateFiles(fs::path folder, const fs::path& data_dir) : folder_(std::move(folder)) {
+  if (!data_dir.empty()) {
+    if (!fs::is_directory(data_dir) || access(data_dir.c_str(), R_OK | W_OK | X_OK) != 0)
+      throw InputError(fmt::format("--data-dir: {} is no directory that this user may write", data_dir.string()));
+    data_dir_ = fs::canonical(data_dir);
+    owner_ = key_of_name(data_dir_.string());
+    for (const fs::path& copy : files_in(data_dir_, kCopyExtension)) take_back(copy);
+  }
+  std::error_code ignored;
+  for (const IdleFile& file : idle_files_in(folder_)) {
+    if (file.used < fs::file_time_type::clock::now() - kKeptFor) fs::remove(file.path, ignored);
+  }
+}
+
+// The copy must be gone for good before the sink hears a later state, which a loss of power would then take back.
+void StateFiles::take_back(const fs::path& copy) const {
+  std::ifstream in(copy, std::ios::binary);
+  const std::string content{std::istreambuf_iterator<char>(in), {}};
+  const std::string_view bytes = std::string_view(content).substr(std::min(content.size(), checksum_of("").size()));
+  const fs::path path = folder_ / copy.filename().replace_extension(kExtension);
+  if (!content.starts_with(checksum_of(bytes))) {
+    log(Level::warning, "state_damaged", {{"file", copy.string()}});
+  } else if (const auto shelf = open_file(path, owner_); shelf && shelf->read().empty()) {
+    shelf->write(bytes);
+  }
+  std::error_code ignored;
+  fs::last_write_time(path, fs::last_write_time(copy), ignored);
+  remove_file(copy);
+}
+
+StateFiles::~StateFiles() {
+  if (data_dir_.empty()) return;
+  for (const IdleFile& file : idle_files_in(folder_)) {
+    auto shelf = file.owner == owner_ ? open_file(file.path, owner_) : nullptr;
+    if (!shelf) continue;
+    const std::string bytes = shelf->read();
+    const fs::path copy = data_dir_ / file.path.filename().replace_extension(kCopyExtension);
+    try {
+      replace_file(copy, checksum_of(bytes) + bytes, S_IRUSR | S_IWUSR);
+      fs::last_write_time(copy, file.used);
+    } catch (const std::system_error& error) {
+      warn(copy, error.code().value(), "this machine boots");
+    }
+  }
+}
+
+std::unique_ptr<carrier::Shelf> StateFiles::open(const attachment::Program& sink) const {
+  return open_file(folder_ / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), kExtension), owner_);
 }
 
 }  // namespace hollowmere::agent_host

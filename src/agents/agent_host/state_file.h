@@ -7,12 +7,28 @@
 
 namespace hollowmere::agent_host {
 
-// A shelf in the folder of the programs' sockets, which is in memory under the packaged unit. The file is mapped, so a
-// write is a copy and no system call. What it holds outlasts the agent's process, but not the machine's next boot.
-// Null, with a warning in the log, if the file cannot be had.
-std::unique_ptr<carrier::Shelf> open_state_file(const std::filesystem::path& folder, const attachment::Program& sink);
+// The shelves of one agent. Each is a file in the folder of the programs' sockets, which is in memory under the
+// packaged unit. It is mapped, so a write is a copy and no system call. It outlasts the agent's process, but not a
+// boot. So between an orderly stop and the next start, and only then, there is a copy on the disk.
+class StateFiles {
+ public:
+  // Takes back the copies in `data_dir`, which may be empty for none. Deletes the files that no agent has had open for
+  // 90 days, which are those of chains that have ended. Throws if `data_dir` cannot be used.
+  StateFiles(std::filesystem::path folder, const std::filesystem::path& data_dir);
+  // Makes the copies. All of its shelves must have ended.
+  ~StateFiles();
+  StateFiles(const StateFiles&) = delete;
+  StateFiles& operator=(const StateFiles&) = delete;
 
-// Deletes the files that no agent has had open for a week, which are those of chains that have ended.
-void remove_old_state_files(const std::filesystem::path& folder);
+  // Null, with a warning in the log, if the file cannot be had.
+  [[nodiscard]] std::unique_ptr<carrier::Shelf> open(const attachment::Program& sink) const;
+
+ private:
+  void take_back(const std::filesystem::path& copy) const;
+
+  std::filesystem::path folder_;
+  std::filesystem::path data_dir_;
+  std::uint64_t owner_ = 0;  // marks its files, since several agents may share the folder
+};
 
 }  // namespace hollowmere::agent_host

@@ -110,7 +110,7 @@ struct Result {
   std::string hop;              // on which its frame was dropped, if that is known
   // These two are only for a payload.
   std::optional<HostTime> taken;         // as in Turn
-  std::optional<PlantTime> state_since;  // as in Turn; of several stages with state, the latest
+  std::optional<PlantTime> state_since;  // of the last state to begin anew, until a program has taken that news
 };
 
 // Whether a sink has taken a result by its deadline.

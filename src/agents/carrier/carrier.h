@@ -107,7 +107,10 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
     Content content = Content::frame;
   };
 
-  void set_time(Micros now) { now_ = {now, now + clock_.offset_us}; }
+  void set_time(Micros now) {
+    now_ = {now, now + clock_.offset_us};
+    outlets_.note_time(now_);
+  }
   void take(const SetClock& clock);
   void take(const protocol::Slice& slice);
   void take(const dataplane::Fault& fault);

@@ -6,13 +6,47 @@
 #include "model/state.h"
 
 namespace hollowmere::carrier {
+namespace {
+
+// What a shelf holds before the states.
+struct ShelfHead {
+  std::optional<Micros> untold_reset_us;
+  Micros life = 0;
+  GrantId newest_grant = 0;
+  TAGS(untold_reset_us = 1, life = 2, newest_grant = 3);
+};
+
+}  // namespace
 
 Keeper::Keeper(std::unique_ptr<Shelf> shelf) : shelf_(std::move(shelf)) {
+  const std::string bytes = shelf_ ? shelf_->read() : "";
   try {
-    if (shelf_) kept_ = decode<StageStates>(shelf_->read());
+    Decoder decoder(bytes);
+    const auto head = decoder.get<ShelfHead>();
+    kept_ = decoder.get<StageStates>();
+    untold_reset_us_ = head.untold_reset_us;
+    life_ = head.life;
+    newest_grants_[life_] = head.newest_grant;
   } catch (const DecodeError&) {
     // The shelf is empty. The next turn and the sink are told that the state begins anew.
   }
+}
+
+void Keeper::save() {
+  if (shelf_) shelf_->write(encode(ShelfHead{untold_reset_us_, life_, newest_grants_[life_]}) + encode(kept_));
+}
+
+void Keeper::note_grant(const protocol::HoldingView& holding) {
+  GrantId& newest = newest_grants_[holding.stateful_since_us];
+  if (holding.stateful_since_us == life_ && holding.served_grant > newest) kept_.clear();
+  newest = std::max({newest, holding.id, holding.served_grant});
+  save();
+}
+
+void Keeper::note_told(Micros reset_us) {
+  if (untold_reset_us_ != reset_us) return;
+  untold_reset_us_.reset();
+  save();
 }
 
 const StageState* Keeper::usable(const protocol::HoldingView& holding, std::uint64_t key) const {
@@ -55,8 +89,12 @@ void Keeper::keep(const protocol::HoldingView& holding, const StageStates& state
     if (find_state(states, state.key) == nullptr && usable(holding, state.key) != nullptr)
       ++next.emplace_back(state).skipped;
   }
+  for (const StageState& state : states) {
+    if (state.parent == 0) untold_reset_us_ = state.since_us;
+  }
   kept_ = std::move(next);
-  if (shelf_) shelf_->write(encode(kept_));
+  life_ = holding.stateful_since_us;
+  save();
 }
 
 }  // namespace hollowmere::carrier

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "carrier/host.h"
@@ -14,6 +15,9 @@ class Keeper {
   // Goes on with what an earlier process has left on the shelf. Without a shelf, the states end with this object.
   explicit Keeper(std::unique_ptr<Shelf> shelf);
 
+  // For each grant that is installed here. It forgets its states if the chain has run without it since they were kept.
+  void note_grant(const protocol::HoldingView& holding);
+
   // The payload of the message in which it sends the states back.
   [[nodiscard]] attachment::Buffer to_return(const protocol::HoldingView& holding, hollowmere::Message message) const;
 
@@ -25,12 +29,21 @@ class Keeper {
   // The sink is being told a result or a skip with these states, which continue. It forgets those that the spec lacks.
   void keep(const protocol::HoldingView& holding, const StageStates& states);
 
+  // The instance with which a state has last begun anew, until a program of the sink has taken a payload that says so.
+  [[nodiscard]] std::optional<Micros> untold_reset_us() const { return untold_reset_us_; }
+  void note_told(Micros reset_us);
+
  private:
+  void save();
   // Null if it has none that the spec's stage with that key can take.
   [[nodiscard]] const StageState* usable(const protocol::HoldingView& holding, std::uint64_t key) const;
 
   std::unique_ptr<Shelf> shelf_;
   StageStates kept_;
+  std::optional<Micros> untold_reset_us_;
+  // A life of the chain goes by its `stateful_since_us`. The grants of two can overlap, and their ids can come again.
+  Micros life_ = 0;                          // of the kept states
+  std::map<Micros, GrantId> newest_grants_;  // by life
 };
 
 }  // namespace hollowmere::carrier

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "carrier/drop_notes.h"
+#include "model/timers.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::carrier {
@@ -136,6 +137,7 @@ void Outlets::install(const Flow& flow, const Moment& now) {
     if (!outlet.keeper && is_state_return(*flow.holding.spec, sent_by(sink)))
       outlet.keeper.emplace(
           host_.shelf_for({attachment::Role::sink, fabric_.node(sink)->spec.id, flow.holding.spec->id}));
+    if (outlet.keeper) outlet.keeper->note_grant(flow.holding);
     wake(outlet, now.plant);
   }
 }
@@ -154,6 +156,7 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
 void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   Outlet& outlet = outlet_of({begin.chain, begin.duty.sink});
   outlet.forecast.begin(begin);
+  outlet.may_be_replaced = false;
   wake(outlet, now.plant);
 }
 
@@ -240,6 +243,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // Until a spec's source has sent something, there is nothing to tell.
   if (outcome.fate == Fate::absent && message.culprit() == 0 && !outlet.forecast.has_begun(generation)) return;
   outlet.forecast.hear(frame);
+  outlet.may_be_replaced &= now.plant > frame.deadline_us;
   const bool is_alive = message.is_alive();
   // Its grant has a later phase than the picture, for whose own release the chain has no way.
   const bool is_stale = is_alive && now.plant > frame.deadline_us;
@@ -310,6 +314,10 @@ void Outlets::on_taken(const attachment::Taken& taken) {
     seen.kind = taken.has_died               ? Observation::bad
                 : seen.fate == Fate::on_time ? Observation::good
                                              : Observation::excused;
+  }
+  if (receipt.reset && receipt.fate == Fate::on_time) {
+    const auto outlet = outlets_.find(receipt.reset->first);
+    if (outlet != outlets_.end() && outlet->second.keeper) outlet->second.keeper->note_told(receipt.reset->second);
   }
   count(receipt);
 }
@@ -396,7 +404,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const auto& [chain, sink] = *outlet.key;
   const Forecast::Frame& frame = word.frame;
   const dataplane::SimulatedNode* node = fabric_.node(sink);
-  const bool is_told = node != nullptr && !node->silent && is_news(outlet, word, now);
+  const bool is_told = node != nullptr && !node->silent && !outlet.may_be_replaced && is_news(outlet, word, now);
   if (is_told && word.holding && word.message.is_alive()) pass_keeper(*outlet.keeper, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
@@ -412,8 +420,10 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const std::optional<HostTime> taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt;
   if (taken) report_.ages.push_back({chain, sink, frame.deadline_us - frame.name_us, now.local - micros(*taken)});
   std::optional<PlantTime> state_since;
-  if (has_payload && !word.states.empty())
-    state_since = plant_time(std::ranges::max_element(word.states, {}, &StageState::since_us)->since_us);
+  if (const auto reset_us = has_payload && !word.states.empty() ? outlet.keeper->untold_reset_us() : std::nullopt) {
+    state_since = plant_time(*reset_us);
+    word.receipt->reset.emplace(*outlet.key, *reset_us);
+  }
   host_.deliver({attachment::Role::sink, node->spec.id, chain},
                 {.instance = {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)},
                  .deadline = on_host(frame.deadline_us, now),
@@ -425,6 +435,14 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                  .hop = std::move(word.hop),
                  .taken = taken,
                  .state_since = state_since});
+}
+
+void Outlets::note_time(const Moment& now) {
+  for (const auto& [at_us, key] : timers_) {
+    if (at_us >= now.plant - micros(timers::kDownAfter)) break;
+    const dataplane::SimulatedNode* sink = fabric_.node(key.second);
+    outlets_.at(key).may_be_replaced |= sink != nullptr && sink->spec.hosts.size() > 1;
+  }
 }
 
 void Outlets::poll(const Moment& now) {

@@ -39,6 +39,8 @@ class Outlets {
   [[nodiscard]] std::optional<attachment::Buffer> states_to_return(const Flow& flow, std::size_t place) const;
   void on_taken(const attachment::Taken& taken);
 
+  // Call it whenever the clock has been read, before all else.
+  void note_time(const Moment& now);
   void poll(const Moment& now);
   // In plant time.
   [[nodiscard]] Micros next_poll() const { return timers_.empty() ? kNever : timers_.begin()->first; }
@@ -53,6 +55,7 @@ class Outlets {
     std::optional<Fate> fate;
     std::optional<Observation> subject;  // names the sink's entry of a checklist, if it was given a real result
     std::vector<Outcome> copies;         // that wait for it
+    std::optional<std::pair<Key, Micros>> reset;  // its outlet, and the reset of a state that it tells of
   };
   using ReceiptPtr = std::shared_ptr<Receipt>;
 
@@ -89,6 +92,9 @@ class Outlets {
     BroughtInputs brought;
     std::optional<Keeper> keeper;  // once a spec has had a stage with state for this sink
     Micros timer_us = kNever;
+    // This agent has been stalled for so long that another host may have told the sink the results which are missing
+    // here. It tells of no missing frame until one comes in time again, or the ledger confirms its duty.
+    bool may_be_replaced = false;
   };
 
   // When the sink is to hear its next word: of a frame that has not come, or else of the first that waits.

@@ -42,7 +42,8 @@ int run_agent(const Arguments& arguments) {
       .controllers = net::parse_addresses(arguments.text("--controllers"), net::kClusterPort),
       .credentials = arguments.text("--credentials"),
       .fault_socket = arguments.text("--fault-socket"),
-      .programs = {arguments.text("--program-socket"), arguments.text("--program-group")}};
+      .programs = {arguments.text("--program-socket"), arguments.text("--program-group")},
+      .data_dir = arguments.text("--data-dir")};
   if (arguments.has("--advertise")) options.advertise = net::parse_address(arguments.text("--advertise"), 0);
   options.listen =
       arguments.has("--listen") ? net::parse_address(arguments.text("--listen"), 0) : default_listen(options);
@@ -77,6 +78,7 @@ const Registration kAgent({
      {"--program-socket",
       "A Unix socket for sources, stages and sinks; each node gets a link to it in the same folder"},
      {"--program-group", "A group whose members may use that socket [default: only the agent's user]"},
+     {"--data-dir", "A directory of its own, in which it leaves the stages' states when it stops, for after a boot"},
      {"--payload-port", "The UDP port for attached chains' frames; 0 picks a free one", Option::optional, "0"},
      {"--inject-jitter", "Add the plant's delays and jitter to the real ones of attached chains", Option::flag},
      {"--fault-socket", "A Unix socket through which `replay` can simulate faults"},

@@ -35,4 +35,10 @@ void replace_file(const std::filesystem::path& file, std::string_view content, m
   throw std::system_error(cause, std::generic_category(), "cannot write " + file.string());
 }
 
+void remove_file(const std::filesystem::path& file) {
+  if (unlink(file.c_str()) == 0 && sync_folder_of(file)) return;
+  const int cause = errno;
+  throw std::system_error(cause, std::generic_category(), "cannot remove " + file.string());
+}
+
 }  // namespace hollowmere

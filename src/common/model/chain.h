@@ -294,10 +294,13 @@ struct ChainRecord {
   // The plant time at which it first had a stage with state since it was last retired, or 0. Its states are kept under
   // this number, so a new chain with the same id does not inherit them.
   Micros stateful_since_us = 0;
+  // Since then, the newest grant that has brought a result and has passed all keepers of states. A keeper that has
+  // never had that grant was replaced meanwhile, so the sink has heard later states than its own.
+  GrantId served_grant = 0;
 
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
-       is_successor = 110, stateful_since_us = 160);
+       is_successor = 110, stateful_since_us = 160, served_grant = 161);
 };
 
 // What a status has only while its chain is in an open change.

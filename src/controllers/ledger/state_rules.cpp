@@ -45,6 +45,14 @@ std::optional<std::string> harm_of(const Plant& plant, const Version& old, const
   return std::nullopt;
 }
 
+bool passes_all_keepers(const Holding& holding) {
+  const Sources senders = senders_of(*holding.spec);
+  return std::ranges::none_of(senders, [&](const Source& one) {
+    return is_state_return(*holding.spec, sent_by(one.node)) &&
+           std::ranges::count(holding.grant->without, one.node) > 0;
+  });
+}
+
 }  // namespace
 
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step) {
@@ -70,8 +78,16 @@ void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) 
   bool is_new = before == nullptr || (before->state == State::retired && !before->versions);
   for (const Version* version : chain.all_versions()) {
     if (version->state == State::retired) continue;
-    if (std::exchange(is_new, false)) chain.stateful_since_us = 0;
+    if (std::exchange(is_new, false)) {
+      chain.stateful_since_us = 0;
+      chain.served_grant = 0;
+    }
     if (chain.stateful_since_us == 0 && has_state(*version->spec)) chain.stateful_since_us = tables.time_us;
+    if (chain.stateful_since_us == 0) continue;
+    for (const Holding& holding : version->grants) {
+      if (holding.checklist.has_result && passes_all_keepers(holding))
+        chain.served_grant = std::max(chain.served_grant, holding.id);
+    }
   }
 }
 
