@@ -66,10 +66,13 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [agents-herd](agents-herd.md): when a follower's agents all move at once.
 - [health](health.md): health as one function of the heartbeats, which replaced the earlier judge.
 - [roll-call](roll-call.md): why a pause or restart of the controllers is no evidence, and counts that never fall.
+- [judging-passive-switches](judging-passive-switches.md): from silent ways to the failed part.
+- [pinging-hosted-devices](pinging-hosted-devices.md): how a dead camera or PLC is noticed.
+- [changing-hosts](changing-hosts.md): one turn in each period, across two hosts.
 - [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
 - [reserve-claims](reserve-claims.md): claims that travel ahead of a fallback's frames, and what no arbiter can know.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
-- [repairs](repairs.md): repairs that preempt: the design that replaced it.
+- [repairs](repairs.md): repairs that preempt: the second design, partly superseded by final-solve.
 - [large-failures](large-failures.md): repairs that grow with the cores: the floor, what each change gave, and what is still too slow.
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
@@ -107,7 +110,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [store](store.md): a plain file against SQLite.
 - [bad-disks](bad-disks.md): failed syncs and unreadable blocks.
 - [formats](formats.md): stored formats that can grow.
-- [rolling-upgrade](rolling-upgrade.md): when the feature version rises, and what keeps old entries' meaning.
+- [rolling-upgrade](rolling-upgrade.md): when the feature version rises, and what keeps old entries' meaning; partly superseded by the next two.
 - [converter](converter.md): how the data of 0.4.0 and earlier opens, with none of their rules in the ledger.
 - [effects-log](effects-log.md): why the log holds effects and no commands, and what that costs.
 - [revoked-tokens](revoked-tokens.md): a token at a controller that has not heard of its revocation.
@@ -117,7 +120,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 ## Speed and scale
 
 - [tree-by-process](tree-by-process.md): folders by process, indexes with types of their own, one capacity rule, and why `src/` did not shrink.
-- [many-agents](many-agents.md): 15,000 agents: the line for handshakes, readiness, tables that resume, and heartbeats that did not get cheaper.
+- [many-agents](many-agents.md): thousands of agents: the line for handshakes, readiness, tables that resume, and heartbeats that did not get cheaper.
 - [controller-shell](controller-shell.md): the controller's threads and connections.
 - [planner-lanes](planner-lanes.md): keeping every search off the thread that applies the log.
 - [http-server](http-server.md): who waits for whom in the HTTP server.
@@ -136,9 +139,6 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [heartbeats-by-relay](heartbeats-by-relay.md): why the site melted down on 109 machines.
 - [false-alarms-on-machines](false-alarms-on-machines.md): a wait that the whole plant learns.
 - [hosts-that-are-behind](hosts-that-are-behind.md): why a busy host displaced healthy chains.
-- [pinging-hosted-devices](pinging-hosted-devices.md): how a dead camera or PLC is noticed.
-- [changing-hosts](changing-hosts.md): one turn in each period, across two hosts.
-- [judging-passive-switches](judging-passive-switches.md): from silent ways to the failed part.
 - [cost-of-a-tick](cost-of-a-tick.md): the floor of an agent's processor time.
 
 ## Using and running it
@@ -182,7 +182,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.
 - [false-alarms-after-the-fixes](false-alarms-after-the-fixes.md): ten minutes of 0.4.0 beside 0.3.0, with no fault.
 - [cost-of-the-fixes](cost-of-the-fixes.md): `bench` on 0.3.0 and 0.4.0, alternately.
-- [campaigns-of-the-last-round](campaigns-of-the-last-round.md): new seeds after the fixes, the excuses' counts, and faults that were seen once.
+- [campaigns-of-the-last-round](campaigns-of-the-last-round.md): new seeds after the fixes of 0.4.0, the excuses' counts, and faults that were seen once.
 - [last-checks](last-checks.md): what the last testers found from N321 on, what held, the checks that were changed, and leads.
 - [retests-of-the-late-fixes](retests-of-the-late-fixes.md): how often a fix caused a new bug, the checks that were changed, and leads.
 - [running-passive-plants](running-passive-plants.md): ways as links, hosted devices, and the seeds that fail.

@@ -22,14 +22,13 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | p99 at 20,000 changes a second with 1,000 agents: 67 to 119 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
 | p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured since 0.2.0 | 5 ms | [Figures](../docs/figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| `src/` has grown from 62,000 lines to 77,000. What is left is mechanisms, and not repetition. | 57,000 | [tree-by-process](tree-by-process.md#size) |
+| `src/` has grown from 62,000 lines to 77,000, and in 0.5.0 to 110,000. | 57,000 | [tree-by-process](tree-by-process.md#size) |
 
 ## Limits of the design
 
 - Healing's homecoming ends after 2.5 s, which slow programs can pass, and it seeks room for only eight chains ([healing](healing.md#open)).
 - Two programs' turns on one lane can overlap if the host starts the first late: 4 of 16,342 and 12 of 12,492 did at normal priority, and none at real-time priority ([every-frame](every-frame.md#changes-on-full-nodes)).
 - The log goes before event streams only in the host's own queue, and only if that heeds priorities ([overload](overload.md#a-full-link)).
-- Plants with passive switches can be planned but not run ([segments](segments.md#left-for-the-agents)).
 - A fork costs a guard that it need not ([graphs](graphs.md#planning-a-series-of-lines)).
 - Nothing shows that an idle program has recovered, and one sick process of two on a node is not named ([sick-programs](sick-programs.md#whose-fault-is-a-failed-frame)).
 - Headers are booked at their worst, 11.4%, where 4.2% could do. Whoever can read a link can copy the mark that filters a flood ([real-hosts](real-hosts.md#headers)).
@@ -50,9 +49,8 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 
 | Where | What |
 |---|---|
-| `feed::protects` | It spells out `asks_for_protection`, and should call it. |
 | `Calls::call` | Each call of a stage allocates `Seating::lengths`, also without a batch. |
 | `has_seat_without_process`, `is_replaced` | The first books and releases an attached plan's seats, and may plan again, where the search should price the call itself. The second computes one exposure again for each part. |
 | `delivery::Checkpoint` | It also carries the learned wait for alarms, which is not a count. |
-| `kUnsettledFor`, `kKeepEdited`, `Put::saw_timed`, `is_of_former_camera` | Two timers and two special cases, for which no simpler rule has been found. |
+| `kUnsettledFor`, `kKeepEdited`, `is_of_former_camera` | Two timers and a special case, for which no simpler rule has been found. |
 | `changes_test.cpp`, `delivery_test.cpp`, `real_frames_test.cpp` in `tests/agent` | The first should give up its rig and its timed changes, the second its restarts, and the third its links' health and its fallbacks. |

@@ -1,5 +1,7 @@
 # Protection and timed changes, when features meet
 
+[one-change](one-change.md) supersedes its life cycle of timed changes.
+
 ## The problem
 
 An outside check found five broken promises, each between two features, and a review found one log entry that aborted every controller.

@@ -1,5 +1,7 @@
 # The upgrade, one process at a time
 
+[effects-log](effects-log.md) and [converter](converter.md) supersede how old entries keep their meaning.
+
 ## The problem
 
 The manual of 0.2.0 promised it, but no rule read the feature version, and nothing had ever mixed two builds. Two commits had changed replay
