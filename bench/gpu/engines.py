@@ -7,6 +7,7 @@ import functools
 import mmap
 import os
 import random
+import threading
 import time
 from typing import Protocol, Sequence
 
@@ -27,6 +28,7 @@ class Engine(Protocol):
 class Sleeper:
     """Stands in for a GPU, with made-up times. One call in 50 takes `slow_us` longer."""
     TIMES_US = {LIGHT: (600, 45), MEDIUM: (1300, 420), HEAVY: (2200, 1000)}  # the first frame, and each further one
+    device = threading.Lock()  # models take turns, or the batcher would have a GPU for each
 
     def __init__(self, model: Model, slow_us: int = 0):
         self.first_us, self.further_us = self.TIMES_US[model]
@@ -38,7 +40,9 @@ class Sleeper:
 
     def run(self, frames: Sequence[int]) -> bytes:
         self.calls += 1
-        time.sleep((self.first_us + self.further_us * (len(frames) - 1) + self.slow_us * (self.calls % 50 == 0)) / 1e6)
+        takes_us = self.first_us + self.further_us * (len(frames) - 1) + self.slow_us * (self.calls % 50 == 0)
+        with self.device:
+            time.sleep(takes_us / 1e6)
         return b"".join(ctypes.string_at(frame, RESULT_BYTES) for frame in frames)
 
 

@@ -120,11 +120,15 @@ def cameras(rig: Rig, name: str, seconds: int) -> None:
         if holds(lambda span: rig.batcher(case, units, span, delay_us), seconds, system="batcher"):
             held["batcher"] = units * sum(case.values())
             break
+    tried = []
     for margin, most in CAUTION:
         plans = [fullest(case, medians_us, margin, seats) for seats in (2, 4, 8, 12, 16) if seats <= most]
         plan = max(plans, key=lambda one: one.units)
-        if plan.units and holds(lambda span: rig.hollowmere(plan, span), seconds, system="hollowmere", margin=margin,
-                                seats=max(map(len, plan.wcet_us.values())), node_us=plan.jitter_us["node"]):
+        if not plan.units or plan in tried:
+            continue
+        tried.append(plan)
+        if holds(lambda span: rig.hollowmere(plan, span), seconds, system="hollowmere", margin=margin,
+                 seats=max(map(len, plan.wcet_us.values())), node_us=plan.jitter_us["node"]):
             held["hollowmere"] = plan.units * sum(case.values())
             break
     show(case=name, limit=int(limit) * sum(case.values()), held=held)
