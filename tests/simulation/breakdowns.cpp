@@ -262,6 +262,11 @@ Breakdowns::Breakdown* Breakdowns::cut_one_way(LinkIndex link) {
   Agents::Host* to = &agents_.host_of(plant_->links()[link].b);
   if (from == to || is_broken(*from) || is_broken(*to)) return nullptr;
   if (world_.percent(50)) std::swap(from, to);
+  if (has_way(*from, *to)) {
+    const Fault fault{
+        .kind = Fault::Kind::impair, .links = {plant_->links()[link].id}, .loss = 1, .only_from = from->node};
+    return agents_.inject(*from, fault) ? &begin({Kind::one_way, from, fault, {link_part(link)}}) : nullptr;
+  }
   agents_.impair(*from, *to, {.loss = 1});
   return &begin({Kind::one_way, from, {}, links_between(*from, *to), to});
 }
@@ -275,7 +280,7 @@ Breakdowns::Breakdown* Breakdowns::impair(LinkIndex link, const Agents::Impairme
                       {Fault::Kind::impair, {}, {plant_->links()[link].id}, 0, impairment.loss, impairment.delay_us},
                       {link_part(link)}};
   if (is_broken(near) || is_broken(far)) return nullptr;
-  if (injected || &near == &far) {
+  if (injected || &near == &far || has_way(near, far)) {
     if (!agents_.inject(near, breakdown.fault)) return nullptr;
   } else {
     breakdown.other = &far;

@@ -127,6 +127,8 @@ class Breakdowns {
   Breakdown* sicken(Kind kind, const attachment::Program& program);
   void mend_after(Breakdown* breakdown, Micros lasts);
   Breakdown* cut_one_way(LinkIndex link);
+  // Whether passive switches join them too. To lose their datagrams would then break more than their cables.
+  [[nodiscard]] bool has_way(const Agents::Host& one, const Agents::Host& other) const;
   NodeIndex victim_near(NodeIndex node, Kind kind);
   // For a part that runs no agent, or a link of one.
   Breakdown* break_network(Kind kind, PartIndex part, const Agents::Impairment& impairment = {});

@@ -2,6 +2,7 @@
 
 #include "model/hosted.h"
 #include "model/probes.h"
+#include "model/ways.h"
 #include "simulation/breakdowns.h"
 
 namespace hollowmere::simulation {
@@ -40,6 +41,15 @@ Breakdowns::Breakdown* Breakdowns::break_network(Kind kind, PartIndex part, cons
                : is_link_part(part)    ? "fault: a link of a segment"
                                        : "fault: a passive switch");
   return &begin({kind, &place, fault, {part}});
+}
+
+bool Breakdowns::has_way(const Agents::Host& one, const Agents::Host& other) const {
+  for (NodeIndex a = 0; plant_->has_segments() && a < plant_->nodes().size(); ++a) {
+    for (NodeIndex b = 0; is_in(a, one) && b < plant_->nodes().size(); ++b) {
+      if (is_in(b, other) && !ways_between(*plant_, a, b).empty()) return true;
+    }
+  }
+  return false;
 }
 
 bool Breakdowns::stops(const Breakdown& breakdown, const Holding& holding) const {

@@ -29,6 +29,11 @@ Layout Contest::plant(World& world) {
   return layout;
 }
 
+void Contest::spare_the_devices(Layout& layout) {
+  for (Node& node : layout.nodes)
+    std::erase_if(node.hosts, [](NodeIndex host) { return host == kDoomed || host == kRefuge; });
+}
+
 Spec Contest::lane_filler(std::string id, std::uint8_t priority, std::vector<NodeIndex> on) {
   Spec spec = *modest_spec(std::move(id), clients_.next_serial());
   spec.priority = priority;

@@ -13,6 +13,8 @@ class Contest {
       : world_(world), record_(record), clients_(clients), breakdowns_(breakdowns), drill_(drill) {}
 
   static Layout plant(World& world);
+  // The two edge nodes of the contest are cordoned in turn, so no device may depend on them as its hosts.
+  static void spare_the_devices(Layout& layout);
   void run();
 
  private:

@@ -321,7 +321,9 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
   Layout layout = plant_for(world, mix, kind);
   if (choice.zone_seed) layout = with_zones(std::move(layout), *choice.zone_seed);
   mix.has_zones = choice.zone_seed.has_value();
-  Run run(world, mix, members, choice.passive_seed ? with_passive_switches(layout, *choice.passive_seed) : layout);
+  if (choice.passive_seed) layout = with_passive_switches(std::move(layout), *choice.passive_seed);
+  if (kind == Kind::contest) Contest::spare_the_devices(layout);
+  Run run(world, mix, members, layout);
   run.start(choice.repair_sizes);
   kind == Kind::mix ? run.storm() : run.drill(kind);
   run.heal();

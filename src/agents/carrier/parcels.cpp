@@ -78,7 +78,8 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
   }
   for (Message& message : messages) {
     const Flow* own = flow_at_place(message.label.frame);
-    if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr && !is_lost_on(*entry))
+    if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr &&
+        (entry->is_one_way || !is_lost_on(*entry)))
       cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);
   }
 }

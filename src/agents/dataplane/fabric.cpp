@@ -209,7 +209,10 @@ void Fabric::inject(const Fault& fault) {
   const std::vector<SimulatedNode*> nodes = named(nodes_, fault.nodes, node_id, "node", is_switch);
   const std::vector<Port*> ports = named(ports_, fault.links, link_id, "link", is_on_a_way);
   const auto impair_links = [&](double loss, Micros delay_us) {
-    for (Port* port : ports) impair(*port, loss, delay_us);
+    for (Port* port : ports) {
+      impair(*port, loss, delay_us);
+      port->is_one_way = fault.only_from.has_value();
+    }
     for (const NamedPart& part : parts) impaired_parts_[part] = {loss, delay_us, fault.only_from};
     for (Port* port : port_order_) {
       if (port->way) impair_way(*port);

@@ -35,6 +35,7 @@ struct Port {
   ResourceIndex out = 0;    // the direction that leaves it
   bool impaired = false;    // by `loss` or `delay_us`; at both ends, if both are here
   bool frames_lag = false;  // since the last keep-alive, a simulated frame has come too late for the rest of its way
+  bool is_one_way = false;  // a cable is impaired only in the direction that leaves here
   double loss = 0;
   Micros delay_us = 0;
   protocol::LinkName name = 0;
@@ -82,7 +83,7 @@ class Fabric {
   // network, so a way that is only impaired is so where a record leaves.
   template <class Record>
   bool lets_in(Port& port, const Record& record, Micros now) {
-    return !port.impaired || (port.way && port.loss < 1) || passes(port, record, true, now);
+    return !port.impaired || port.is_one_way || (port.way && port.loss < 1) || passes(port, record, true, now);
   }
   // As Dataplane's call of the same name.
   std::optional<Micros> round_trip(ResourceIndex stretch);

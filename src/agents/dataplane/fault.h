@@ -28,7 +28,7 @@ struct Fault {
   Micros delay_us = 0;
   // Names that are not known here are taken for parts of a passive network, which a later way may cross.
   bool if_crossed = false;
-  // The links of such a network are impaired only in the direction that leaves this node.
+  // The links are impaired only in the direction that leaves this node.
   std::optional<NodeIndex> only_from;
 };
 
