@@ -20,6 +20,8 @@ constexpr Micros kTick = micros(timers::kTick);
 constexpr Micros kRenewEvery = micros(timers::kMaxLag) / 4;
 // The claims of one failure have reached all their hops by then, unless a host stalls.
 constexpr Micros kClaimsSpreadIn = 5 * kTick;
+// A zone has many witnesses, and some may wait for a stall to pass while others switch at once.
+constexpr Micros kZonesClaimsSpreadIn = kClaimsSpreadIn + micros(timers::kMaxLag) / 4;
 
 using protocol::Bypass;
 
@@ -143,25 +145,39 @@ void ReserveArbiter::note_loss(const Flow& fallback, const Flow::Held& held) {
 
 bool ReserveArbiter::may_be_overruled(const Flow& fallback, const Flow::Held& held, Micros now_us) {
   const Claim& claim = claim_of(fallback, held);
-  return claim.bypass.reserve != Bypass::for_node && !claim.defect.ended &&
-         std::abs(now_us - claim.defect.from_us) < kClaimsSpreadIn;
+  const Micros age_us = std::abs(now_us - claim.defect.from_us);
+  if (claim.defect.ended || age_us >= kZonesClaimsSpreadIn) return false;
+  if (claim.bypass.reserve != Bypass::for_node && age_us < kClaimsSpreadIn) return true;
+  const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
+  return std::ranges::any_of(fallback.holding.twins_zones, [&](PartIndex zone) {
+    if (std::ranges::count(fallback.grant().covers, zone) > 0) return false;
+    list_flows();
+    return resources_[index].covered_zones.contains(zone);
+  });
 }
 
 bool ReserveArbiter::is_outranked(const Flow& fallback, const Flow::Held& held) {
   return claim_of(fallback, held).outranked;
 }
 
-const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) {
-  if (std::exchange(version_, flows_.version()) != version_) {
-    for (auto& [each, resource] : resources_) resource.grants.clear(), resource.booked.clear();
-    for (const Flow* flow : flows_.all()) {
-      for (std::size_t hop = 0; is_booked(*flow) && hop < flow->hops(); ++hop) {
-        if (flow->legs[hop].node == nullptr) continue;
-        std::vector<const Flow*>& grants = resources_[flow->grant().hops[hop].resource].grants;
-        if (grants.empty() || grants.back() != flow) grants.push_back(flow);
-      }
+void ReserveArbiter::list_flows() {
+  if (std::exchange(version_, flows_.version()) == flows_.version()) return;
+  for (auto& [each, resource] : resources_)
+    resource.grants.clear(), resource.booked.clear(), resource.covered_zones.clear();
+  for (const Flow* flow : flows_.all()) {
+    const std::span<const PartIndex> zones = zones_among(flow->grant().covers);
+    for (std::size_t hop = 0; (is_booked(*flow) || !zones.empty()) && hop < flow->hops(); ++hop) {
+      if (flow->legs[hop].node == nullptr) continue;
+      Resource& resource = resources_[flow->grant().hops[hop].resource];
+      resource.covered_zones.insert(zones.begin(), zones.end());
+      if (is_booked(*flow) && (resource.grants.empty() || resource.grants.back() != flow))
+        resource.grants.push_back(flow);
     }
   }
+}
+
+const std::vector<std::int64_t>& ReserveArbiter::booked_on(ResourceIndex index) {
+  list_flows();
   Resource& resource = resources_[index];
   if (!resource.booked.empty()) return resource.booked;
   resource.booked.resize(hyperperiod());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 #include <algorithm>
 #include <cstdint>
@@ -31,7 +32,8 @@ class ReserveArbiter {
   void claim(const Flow& fallback, const Flow::Held& held);
   // The news of a dropped frame has reached its hop. A fallback that was outranked before it needs nothing here.
   void note_loss(const Flow& fallback, const Flow::Held& held);
-  // Whether its silence is so new that the claims of the fallbacks around the far node may still be on their way.
+  // Whether its silence is so new that the claims of the fallbacks around the far node, or around a zone that its twin
+  // passes, may still be on their way.
   [[nodiscard]] bool may_be_overruled(const Flow& fallback, const Flow::Held& held, Micros now_us);
   bool admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
   // Whether the frame that was just refused lost to a higher rank, and not to a lower one that came first.
@@ -75,8 +77,9 @@ class ReserveArbiter {
 
   struct Resource {
     std::vector<const Flow*> grants;
-    std::vector<std::int64_t> booked;  // by them, in each slot of the hyperperiod; empty until it is needed
-    Batches batches;                   // of their seats
+    absl::flat_hash_set<PartIndex> covered_zones;  // by the fallbacks that have a hop here
+    std::vector<std::int64_t> booked;              // by them, in each slot of the hyperperiod; empty until it is needed
+    Batches batches;                               // of their seats
     absl::node_hash_map<GrantId, Claim> claims;
     // Those that may need a stretch of the hyperperiod, so that a frame meets only the few around its own slots.
     std::vector<std::vector<Claim*>> by_stretch;
@@ -98,11 +101,13 @@ class ReserveArbiter {
   Claim& claim_of(const Flow& fallback, const Flow::Held& held);
   void update(Claim& claim, ResourceIndex index);
   [[nodiscard]] std::int32_t hyperperiod() const;
+  // Brings each resource up to date with the flows.
+  void list_flows();
   const std::vector<std::int64_t>& booked_on(ResourceIndex index);
 
   Flows& flows_;
   const Timing& timing_;
-  std::uint64_t version_ = 0;   // of the flows, for `grants` and `booked`
+  std::uint64_t version_ = 0;   // of the flows, for `grants`, `covered_zones` and `booked`
   std::uint64_t searches_ = 0;  // for rivals
   absl::flat_hash_map<ResourceIndex, Resource> resources_;
 };
