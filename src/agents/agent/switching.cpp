@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/timers.h"
+#include "model/zones.h"
 
 namespace hollowmere::agent {
 
@@ -18,6 +19,8 @@ std::vector<PartIndex> parts_within(const GrantTable::Entry& entry, HopIndex hop
   if (!entry.hops()[hop].is_paced()) return {part_of(entry.hops()[hop].resource)};
   return entry.ways[std::ranges::count_if(std::span(entry.hops()).first(hop), &Hop::is_paced)].parts;
 }
+
+bool covers_a_zone(const GrantTable::Entry* fallback) { return !zones_among(fallback->holding.grant->covers).empty(); }
 
 }  // namespace
 
@@ -75,7 +78,9 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
       // One that is still loading, or is being replaced, may have a counterpart further upstream.
       // And a graph's may be kept at further places.
       const bool is_replaced = fallback->holding.phase == Phase::draining && entry_.holding.phase != Phase::draining;
-      found |= fallback->holding.phase != Phase::installing && !is_replaced && keepings.size() == 1;
+      // If the whole zone is lost, only the zone's fallback has reserve.
+      const bool is_lesser = !covers_a_zone(fallback) && std::ranges::any_of(ways, covers_a_zone, &Way::fallback);
+      found |= fallback->holding.phase != Phase::installing && !is_replaced && !is_lesser && keepings.size() == 1;
     }
     return found;
   };
