@@ -131,24 +131,34 @@ class SteadyLoads {
   CarryLoads carried_;
 };
 
-// A second grant is known to go with the first only where the chain has no more of them than it asks for.
+// Whether the second of these grants flows beside the first for good, and is not about to replace it or be replaced.
+// A file does not say so. There it is known only where the chain has no more grants than it asks for.
+bool are_twins(const Chain& chain, std::span<const Holding* const> flowing) {
+  if (!has_twin(*chain.spec) || flowing.size() != 2) return false;
+  if (flowing[0]->twin == flowing[1]->id || flowing[1]->twin == flowing[0]->id) return true;
+  return std::ranges::none_of(chain.grants,
+                              [](const Holding& one) { return one.twin != 0 || one.repairs || one.superseded; });
+}
+
 void check_pacers(const Plant& plant, const Chain& chain, Audit& audit) {
-  std::vector<const Grant*> present;
-  for (const Holding& holding : chain.grants) {
-    if (holding.phase == Phase::active && *holding.spec == *chain.spec) present.push_back(holding.grant.get());
-  }
-  const auto flowing = std::ranges::count(present, false, &Grant::is_fallback);
-  // Nor does it if the ledger knows of twins, and these two are none: one is then about to replace the other.
-  const auto is_alone = [&](const Holding& one) {
-    return one.twin == 0 && std::ranges::count(present, one.grant.get()) > 0;
-  };
-  const bool are_strangers = std::ranges::count_if(chain.grants, is_alone) > 1 &&
-                             std::ranges::any_of(chain.grants, [](const Holding& one) { return one.twin != 0; });
-  if (flowing == 0 || flowing > (has_twin(*chain.spec) ? 2 : 1) || are_strangers) return;
-  for (const Grant* grant : present) {
-    if (const auto fault = pacer_fault(plant, *grant, *present.front()))
+  const auto check = [&](const Holding& one, const Holding& twin) {
+    if (const auto fault = pacer_fault(plant, *one.grant, *twin.grant))
       audit.faults.push_back(fmt::format("{}: {}", chain.id(), *fault));
+  };
+  std::vector<const Holding*> flowing;
+  std::vector<const Holding*> fallbacks;
+  for (const Holding& holding : chain.grants) {
+    if (holding.phase == Phase::active && *holding.spec == *chain.spec)
+      (holding.grant->is_fallback() ? fallbacks : flowing).push_back(&holding);
   }
+  for (const Holding* holding : flowing) {
+    check(*holding, *holding);
+    for (const Holding* fallback : fallbacks) {
+      if (fallback->twin == holding->id || (fallback->twin == 0 && holding == flowing.front()))
+        check(*fallback, *holding);
+    }
+  }
+  if (are_twins(chain, flowing)) check(*flowing[1], *flowing[0]);
 }
 
 void check_memory(const Plant& plant, std::span<const Grant* const> grants, Audit& audit) {
