@@ -213,7 +213,12 @@ void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold,
   if (before.duty && (!after.duty || after.duty->generation != before.duty->generation ||
                       after.duty->from_us != before.duty->from_us)) {
     Ends sinks;
-    for (const Duty& duty : duties_of(*before.duty)) sinks.push_back(sink_host(duty));
+    for (const Duty& duty : duties_of(*before.duty)) {
+      sinks.push_back(sink_host(duty));
+      // It ends before it was to pass to that host, so the former host has to stop sooner too.
+      if (after.duty_ended_us < duty.from_us && plant_->has_part(node_part(duty.sink)))
+        std::ranges::copy(plant_->nodes()[duty.sink].hosts, std::back_inserter(sinks));
+    }
     tell_hosts(sinks, end, hold, now);
   }
   if (!after.duty) return;
