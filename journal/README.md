@@ -97,6 +97,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [programs-in-the-ledger](programs-in-the-ledger.md): treating a program's death as a silence.
 - [sick-programs](sick-programs.md): a stage that fails every frame, and a sink that hangs.
 - [crashing-programs](crashing-programs.md): frames that kill a model, crash loops, chains without results, and slow sinks.
+- [a-real-gpu](a-real-gpu.md): why no GPU is measured yet, a plain batcher beside us, and pinning.
 - [real-batches](real-batches.md): handing a batch to a real program, and what it gains on a CPU.
 - [measured-against-declared](measured-against-declared.md): when real delays contradict a profile.
 - [pair-keys](pair-keys.md): keys for each pair of agents.

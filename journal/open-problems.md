@@ -37,7 +37,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 
 ## Not tested
 
-- Batches have run on no GPU, and the warning of real-time throttling has never fired.
+- Batches and pinning have run on [no GPU](a-real-gpu.md), and the warning of real-time throttling has never fired.
 - The simulation has no HTTP server and no programs' sockets, so its rules for a hung process are a second copy. Only a scene finds the entry that aborted 0.2.0 ([coming-to-rest](coming-to-rest.md#the-entry-that-aborted-020)).
 - Making room, large changeovers and sick controllers [were measured](overload.md#measured) on one machine only.
 - The outside checker cannot keep up with the site, and does not measure its relay's stalls ([outside-check-4](outside-check-4.md#not-tested)).

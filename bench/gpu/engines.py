@@ -58,16 +58,13 @@ def pool() -> list[int]:
     return [ctypes.addressof(pool_memory()) + number * HEAVY.frame_bytes for number in range(POOL_FRAMES)]
 
 
-def time_calls(engine: Engine, size: int, seconds: float, gap_s: float = 0) -> list[int]:
-    """Microseconds from before the first copy in until the results are in the host's memory."""
+def time_calls(engine: Engine, size: int, seconds: float) -> list[int]:
     engine.enter()
     times, places, end = [], pool(), time.monotonic() + seconds
     while time.monotonic() < end:
         frames, began_us = random.sample(places, size), now_us()
         engine.run(frames)
         times.append(now_us() - began_us)
-        if gap_s:
-            time.sleep(gap_s)
     return times
 
 

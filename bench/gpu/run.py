@@ -1,25 +1,18 @@
 #!/usr/bin/python3
-"""One GPU under Hollowmere and under a plain batcher. Prints a line of JSON for each trial.
+"""A stage that sleeps in place of a GPU, under Hollowmere and under a plain batcher. Prints JSON for each trial.
 
 It needs NumPy, a C compiler, `hollowmere` on PATH and sdk/ on PYTHONPATH. Run it as root, for real-time priority.
-`--gpu` needs PyTorch and torchvision with CUDA, and 16 cores. Without it a stage sleeps for made-up times.
 """
 from __future__ import annotations
 
 import argparse
-import contextlib
-import functools
-import gc
-import itertools
 import json
-import multiprocessing
-import os
 import tempfile
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
-from typing import Any, Callable, ContextManager
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Callable
 
-from engines import POOL_FRAMES, Engine, Sleeper, pool, summary, time_calls
-from plants import CASES, HEAVY, LIGHT, MEDIUM, MOST_FRAMES, UPLINK_MBPS, Model, Plan, fullest
+from engines import Engine, Sleeper, summary, time_calls
+from plants import CASES, MEDIUM, MOST_FRAMES, UPLINK_MBPS, Plan, fullest
 from trials import Outcome, Rig
 
 SIZES = range(1, MOST_FRAMES + 1)
@@ -27,69 +20,10 @@ SIZES = range(1, MOST_FRAMES + 1)
 CAUTION = ((5, 16), (20, 16), (20, 8), (45, 8), (45, 4), (80, 4), (150, 4), (150, 2))
 LOADS = (1.0, 0.95, 0.9, 0.85, 0.8, 0.72, 0.64, 0.55, 0.45, 0.3)  # of what full batches or the uplink could take
 SCREEN_S = 2
-STAGE_CORES = (14, 12, 15, 13)
-
-
-@functools.cache
-def engine(gpu: bool, model: Model, lane: int, sizes: range = SIZES) -> Engine:
-    if not gpu:
-        return Sleeper(model)
-    from graphs import Graphs
-    made = Graphs(model, sizes, STAGE_CORES[lane])
-    gc.freeze()  # or a full collection would walk all of PyTorch within a turn
-    return made
-
-
-def pin(gpu: bool, address: int, size: int, read_only: bool) -> ContextManager[None]:
-    if not gpu:
-        return contextlib.nullcontext()
-    from graphs import pinned
-    return pinned(address, size, read_only)
-
-
-def pin_pool(gpu: bool) -> ContextManager[None]:
-    return pin(gpu, pool()[0], POOL_FRAMES * HEAVY.frame_bytes, False)
 
 
 def show(**row: Any) -> None:
     print(json.dumps(row), flush=True)
-
-
-def timed(runner: Engine, size: int, seconds: float, gap_s: float = 0) -> dict[str, int]:
-    with ThreadPoolExecutor(1) as thread:
-        return summary(thread.submit(time_calls, runner, size, seconds, gap_s).result())
-
-
-def curves(gpu: bool, rig: Rig, seconds: float) -> None:
-    for model, runner in rig.engines.items():
-        for size in 1, 16:
-            show(curve=model.name, frames=size, pinned=False, **timed(runner, size, seconds / 2))
-        with pin_pool(gpu):
-            for size in 1, 2, 4, 8, 16:
-                show(curve=model.name, frames=size, pinned=True, **timed(runner, size, seconds))
-            show(curve=model.name, frames=1, pinned=True, idle_ms=20, **timed(runner, 1, seconds / 2, 0.02))
-
-
-def neighbour(gpu: bool, model: Model, lane: int, size: int, seconds: float) -> None:
-    time_calls(engine(gpu, model, lane, range(size, size + 1)), size, seconds)
-
-
-def lanes(gpu: bool, rig: Rig, seconds: float) -> None:
-    """One medium frame at a time, beside neighbours that never rest."""
-    kinds: dict[str, Callable[[], Executor]] = {
-        "streams": lambda: ThreadPoolExecutor(1),
-        "processes": lambda: ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))}
-    for kind, make in kinds.items():
-        with pin_pool(gpu), make() as first, make() as second, make() as third:
-            for (model, size), number in itertools.product([(MEDIUM, 1), (HEAVY, 4)], [1, 3]):
-                others = [functools.partial(other.submit, neighbour, gpu, model, lane, size)
-                          for lane, other in enumerate([first, second, third][:number], 1)]
-                for start in others:
-                    start(0).result()
-                busy = [start(seconds + 0.1) for start in others]
-                show(lanes=kind, others=number, of=model.name, frames=size, **timed(rig.engines[MEDIUM], 1, seconds))
-                for other in busy:
-                    other.result()
 
 
 def worst_share(outcomes: dict[str, Outcome], **label: Any) -> float:
@@ -104,7 +38,8 @@ def holds(trial: Callable[[int], dict[str, Outcome]], seconds: int, **label: Any
 
 
 def rising_medians(runner: Engine) -> list[int]:
-    medians_us = [timed(runner, size, 0.1)["p50"] for size in SIZES]
+    with ThreadPoolExecutor(1) as thread:  # so that this one keeps its priority
+        medians_us = [summary(thread.submit(time_calls, runner, size, 0.1).result())["p50"] for size in SIZES]
     return [max(medians_us[:size]) for size in SIZES]
 
 
@@ -134,11 +69,11 @@ def cameras(rig: Rig, name: str, seconds: int) -> None:
     show(case=name, limit=int(limit) * sum(case.values()), held=held)
 
 
-def slow_calls(rig: Rig, seconds: int) -> None:
-    """Four cameras on a lane that is 70% idle, always with the sleeping stage."""
+def slow_calls(folder: str, seconds: int) -> None:
+    """Four cameras on a lane that is 70% idle."""
     case = CASES["medium"]
     for slow_us in 0, 6000:
-        sleepy = Rig(rig.folder, {MEDIUM: Sleeper(MEDIUM, slow_us)}, rig.pin)
+        sleepy = Rig(folder, {MEDIUM: Sleeper(MEDIUM, slow_us)})
         for node_us in 2000, 18_000:
             plan = Plan(case, 4, {MEDIUM: [1800]}, {"wire": 2000, "uplink": 2000, "node": node_us})
             worst_share(sleepy.hollowmere(plan, seconds), system="hollowmere", slow_us=slow_us, node_us=node_us)
@@ -147,23 +82,15 @@ def slow_calls(rig: Rig, seconds: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("questions", nargs="+", choices=["curves", "lanes", "slow-calls", *CASES])
-    parser.add_argument("--gpu", action="store_true")
+    parser.add_argument("questions", nargs="+", choices=["slow-calls", *CASES])
     parser.add_argument("--seconds", type=int, default=20, choices=range(1, 121), metavar="1..120", help="of a trial")
     options = parser.parse_args()
-    engines = {model: engine(options.gpu, model, int(model == LIGHT)) for model in (LIGHT, MEDIUM, HEAVY)}
-    if options.gpu:
-        os.sched_setaffinity(0, os.sched_getaffinity(0) - set(STAGE_CORES))
     with tempfile.TemporaryDirectory(prefix="hollowmere-gpu-") as folder:
-        rig = Rig(folder, engines, functools.partial(pin, options.gpu))
         for question in options.questions:
             if question in CASES:
-                with pin_pool(options.gpu):
-                    cameras(rig, question, options.seconds)
-            elif question == "slow-calls":
-                slow_calls(rig, options.seconds)
+                cameras(Rig(folder, {model: Sleeper(model) for model in CASES[question]}), question, options.seconds)
             else:
-                {"curves": curves, "lanes": lanes}[question](options.gpu, rig, options.seconds / 5)
+                slow_calls(folder, options.seconds)
 
 
 if __name__ == "__main__":

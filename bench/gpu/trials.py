@@ -14,7 +14,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Callable, ContextManager, Iterator, NamedTuple
+from typing import Any, Callable, Iterator, NamedTuple
 
 import hollowmere
 import numpy
@@ -23,8 +23,6 @@ from plants import MOST_FRAMES, RESULT_BYTES, Case, Model, Plan, cameras_of, com
 
 HERE = Path(__file__).resolve().parent
 WARM_UP_S = 3
-PINNED_BYTES = 256 << 20
-Pin = Callable[[int, int, bool], ContextManager[None]]  # of an address, a size, and whether it is read-only
 
 
 class Outcome(NamedTuple):
@@ -61,8 +59,8 @@ def count(lines: list[str], cameras: dict[str, Model], from_us: int, seconds: in
 
 
 class Rig:
-    def __init__(self, folder: str, engines: dict[Model, Engine], pin: Pin):
-        self.folder, self.engines, self.pin = folder, engines, pin
+    def __init__(self, folder: str, engines: dict[Model, Engine]):
+        self.folder, self.engines = folder, engines
         for name, kind in ("cameras", "-pie"), ("batcher", "-shared"):
             subprocess.run(["cc", "-O2", "-pthread", "-fPIC", kind, f"-I{HERE.parents[1]}/sdk", f"{HERE}/{name}.c",
                             "-o", f"{folder}/{name}"], check=True)
@@ -94,8 +92,7 @@ class Rig:
     def hollowmere(self, plan: Plan, seconds: int) -> dict[str, Outcome]:
         def serve(model: Model, engine: Engine, over: threading.Event) -> None:
             engine.enter()
-            stage = hollowmere.stage("edge", model.name, pin=lambda all: self.pin(address(all), PINNED_BYTES, True))
-            with contextlib.closing(stage):
+            with contextlib.closing(hollowmere.stage("edge", model.name)) as stage:
                 while not over.is_set():
                     if batch := stage.next_batch(0.05):
                         results = engine.run([address(turn.input) for turn in batch])
