@@ -98,6 +98,24 @@ TEST_P(Fallbacks, NorIsANewGrantOfAProtectedChain) {
   EXPECT_EQ(rig.started.back().grant, 2U);
 }
 
+TEST_P(Fallbacks, OneCarriesThoughOnlyTheSecondCopyOfItsGrantHasAnswered) {
+  const Way way = protected_way(1, "c");
+  Way unanswered = way;
+  unanswered.startup_us = 10 * kSecond;
+  rig.send(unanswered.install(rig.plant_time()));
+  Install copy = way.install(rig.plant_time());
+  copy.holding.twin = std::exchange(copy.holding.id, 2);
+  rig.send(copy);
+  rig.send(fallback_for(way, 4));
+  rig.run(100 * kMs);
+  ASSERT_EQ(rig.started.size(), 2);
+  rig.send(way.duty(rig.started.back().first_release_us));
+  silence("edge1", kSecond);
+  EXPECT_NEAR(switched(), 104, 3);
+  EXPECT_GT(rig.delivery().on_time, 140);
+  EXPECT_EQ(missed(rig.delivery()), 0);
+}
+
 TEST_P(Fallbacks, OneThatIsInstalledWhileItsPartIsSilentCarriesAtOnce) {
   const Way way = protected_way(1, "c");
   rig.admit(way);

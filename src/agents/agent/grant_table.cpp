@@ -166,10 +166,18 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
 
 void GrantTable::set_probed(GrantId grant, const Moment& now) {
   Entry& entry = entries_.at(grant);
-  if (!std::exchange(entry.is_probed, true)) follow_phase(entry, now);
+  if (std::exchange(entry.is_probed, true)) return;
+  follow_phase(entry, now);
+  const auto twin = entries_.find(entry.holding.twin);
+  if (twin == entries_.end() || twin->second.is_probed || !twin->second.holding.awaits_report()) return;
+  const bool is_fallback = entry.holding.grant->is_fallback();
+  twin->second.has_probed_fallback |= is_fallback;
+  twin->second.has_probed_copy |= !is_fallback && !entry.holding.spec->standby;
+  follow_phase(twin->second, now);
 }
 
 // A new grant's source waits for its probe. A displaced chain is out anyway, so its frames cannot be too early.
+// Nor can those that a second copy carries already, and a fallback gets only the frames that leave on its own twin.
 void GrantTable::follow_phase(const Entry& entry, const Moment& now) {
   if (!is_source(entry) || entry.is_undecided || entry.is_withdrawn) return;
   const protocol::HoldingView& holding = entry.holding;
@@ -181,7 +189,7 @@ void GrantTable::follow_phase(const Entry& entry, const Moment& now) {
     // An instant may have come nearer since the source reported its first release.
     dataplane_.start(holding.id,
                      entry.release_from(std::max(now.plant + 1, holding.from_us != 0 ? 0 : holding.start_us)));
-  } else if (entry.rescue || entry.is_probed) {
+  } else if (entry.rescue || entry.is_probed || (entry.has_probed_copy && entry.has_probed_fallback)) {
     dataplane_.start(holding.id, entry.release_from(now.plant));
   }
 }

@@ -37,11 +37,13 @@ class GrantTable {
 
     std::vector<Load> loads;
     protocol::Branches branches;
-    Term term;                  // that a source here keeps to
-    Term ordered;               // the holding's, when that was worked out
-    Micros pause_us = kNever;   // see OrderedGrant
-    bool is_undecided = false;  // its chain's order has changed in this batch
-    bool is_probed = false;     // its sources here have found its path ready
+    Term term;                     // that a source here keeps to
+    Term ordered;                  // the holding's, when that was worked out
+    Micros pause_us = kNever;      // see OrderedGrant
+    bool is_undecided = false;     // its chain's order has changed in this batch
+    bool is_probed = false;        // its sources here have found its path ready
+    bool has_probed_copy = false;  // and so have those of its second copy, or of one of its fallbacks
+    bool has_probed_fallback = false;
     bool is_withdrawn = false;
   };
 
