@@ -63,8 +63,8 @@ These three took a failed path for a healthy one, and now let more pass:
 
 | Bug | What is known |
 |---|---|
-| N850 | In seed 71004834 an agent restarted, took its clock from one slow answer, and lost the controllers. It was 5.8 ms behind its neighbours, so real frames were late for half a second. The keep-alives show that lead, and an agent could correct its first clock by them. That was not built. |
-| N851 | In `--haste` 75001991 a node died after a new protected chain's fallback had answered its probe, and before its twin had. The source sends nothing on a grant that has not answered, so the fallback had no frame to carry, and the chain waited for a repair. |
+| N850 | In seed 71004834 an agent restarted, took its clock from one slow answer, and lost the controllers. It was 5.8 ms behind its neighbours, so real frames were late for half a second. The keep-alives show that lead, and an agent could correct its first clock by them. It has been [mended since](bugs/n850-first-clock-from-a-slow-answer.md). |
+| N851 | In `--haste` 75001991 a node died after a new protected chain's fallback had answered its probe, and before its twin had. The source sends nothing on a grant that has not answered, so the fallback had no frame to carry, and the chain waited for a repair. It has been [mended since](bugs/n851-fallback-without-frames.md). |
 | K44 | If the old spec's last result comes more than a period after the new spec's deadline, then one turn in each period, results in order and results on time cannot all hold. Only a refusal would avoid it, and programs for 0.4.0 make such puts. Where the new phase is free, the planner could shorten the wait by up to a period. |
 | K11 | Two cameras that cannot hear of each other send two frames for one cycle, and a sink hears once for each cycle. Its two excuses stay, and were used 60 times in 5,197 seeds. |
 | N75, N292 | Nothing was tried. |

@@ -275,6 +275,42 @@ TEST(Session, ReadsNoMoreFromAConnectionOnWhichAFrameMakesNoSense) {
   }
 }
 
+// The agent of the first edge node restarts. Its only news of the time takes so long, and then it is cut off.
+void restart_with_slow_welcome(Rig& rig, Micros delay_us) {
+  Rig::Process& process = rig.at(kEdge1);
+  rig.run(50 * kMs);
+  rig.restart(kEdge1);
+  while (!process.connected) rig.run(1);
+  process.paused = true;
+  rig.run(delay_us);
+  process.paused = false;
+  rig.answers = [&](std::uint32_t, const protocol::Hello& hello) { return &hello != &process.hello; };
+}
+
+Micros lead_of_edge1(Rig& rig) {
+  const std::vector<LinkMeasurement> links = rig.at(kSw1).agent->links(rig.now());
+  return std::ranges::find(links, "l1", &LinkMeasurement::first)->second.offset_us;
+}
+
+TEST(PlantTime, AClockFromASlowAnswerIsCorrectedByTheNeighbours) {
+  for (const Micros delay_us : {6 * kMs, 60 * kMs, 150 * kMs}) {
+    Rig rig;
+    restart_with_slow_welcome(rig, delay_us);
+    rig.run(100 * kMs);
+    EXPECT_NEAR(lead_of_edge1(rig), 0, kMs / 2) << delay_us;
+    EXPECT_EQ(rig.links_in(kSw1, LinkState::silent).size(), 0);
+  }
+}
+
+TEST(PlantTime, ButNotByOneWhoseClockIsAheadOfAllThatTheAnswerAllows) {
+  Rig rig;
+  restart_with_slow_welcome(rig, 6 * kMs);
+  rig.fault(kSw2, {Fault::Kind::cut});
+  rig.step_clock(kSw2, 30 * kMs);
+  rig.run(100 * kMs);
+  EXPECT_NEAR(lead_of_edge1(rig), 0, kMs / 2);
+}
+
 TEST(PlantTime, IgnoresSlowAnswersAndRunsBackwardsOnlyInAStep) {
   PlantClock clock;
   EXPECT_FALSE(clock.correct({1'000, 501'000}, 1'000));

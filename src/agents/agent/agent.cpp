@@ -160,6 +160,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   Output poll() {
+    if (clock_.is_behind_neighbours()) follow_clock(clock_.catch_up(now_.local));
     grants.end_batch(now_);
     for (protocol::AskConfirm& ask : std::exchange(to_confirm_, {})) {
       // A change is `aborted` once its sources have confirmed, and no frame must be taken for it after that.
@@ -242,6 +243,7 @@ class Agent::Parts final : private dataplane::Listener {
   void on_keep_alive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive,
                      const dataplane::Arrival& arrival) override {
     monitor.receive(port, keep_alive, arrival, now_);
+    if (is_instant(keep_alive.sent_us)) clock_.note_stamp(keep_alive.sent_us, arrival.local);
     if (keep_alive.deaf_ms > 0 && dataplane.protects_real_frames()) next_defect_ = now_.local;
   }
 
@@ -353,13 +355,19 @@ class Agent::Parts final : private dataplane::Listener {
     take(*ack.clock);
   }
 
-  void take(const protocol::Welcome& welcome) { take(welcome.clock); }
+  void take(const protocol::Welcome& welcome) {
+    const bool is_first = !clock_.known();
+    take(welcome.clock);
+    if (is_first) clock_.note_not_before(welcome.clock, micros(session.chosen_at()));
+  }
 
   void take(const protocol::Clock& message) {
     require(message.is_valid(), "the time is out of range");
-    const Micros before = now_.plant;
-    const bool stepped = clock_.correct(message, now_.local, session.current());
-    now_.plant = clock_.at(now_.local);
+    follow_clock(clock_.correct(message, now_.local, session.current()));
+  }
+
+  void follow_clock(bool stepped) {
+    const Micros before = std::exchange(now_.plant, clock_.at(now_.local));
     tell_time(stepped);
     if (!stepped) return;
     output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));

@@ -23,16 +23,38 @@ class PlantClock {
 
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local, bool is_same_speaker = false) {
-    const Micros offset = follower_.follow(offset_, clock, local, is_same_speaker);
+    if (clock.echo_local_us) note_not_before(clock, *clock.echo_local_us);
+    return set(follower_.follow(offset_, clock, local, is_same_speaker), local);
+  }
+
+  // The controller has read its clock no earlier than that.
+  void note_not_before(const protocol::Clock& clock, Micros asked_local) { most_ = clock.plant_us - asked_local; }
+
+  // A slow answer leaves this clock behind by as long as it took. A neighbour's stamp that arrives before its own time
+  // shows that. It is believed only as far as a controller's last answer allows, so no wrong clock spreads.
+  void note_stamp(Micros sent_us, Micros arrived_local) {
+    if (sent_us - arrived_local <= most_) shown_ = std::max(shown_, sent_us - arrived_local);
+  }
+  [[nodiscard]] bool is_behind_neighbours() const { return offset_ && shown_ > *offset_ + kUsualError; }
+  // Returns whether it has stepped.
+  bool catch_up(Micros local) { return set(shown_, local); }
+
+ private:
+  // What quick answers leave between two agents' clocks.
+  static constexpr Micros kUsualError = kMillisecond;
+
+  bool set(Micros offset, Micros local) {
     const bool stepped = offset_ && std::abs(offset - *offset_) > kStep;
     if (stepped || !offset_) latest_ = local + offset;
     offset_ = offset;
+    shown_ = -kNever;
     return stepped;
   }
 
- private:
   protocol::ClockFollower follower_;
   std::optional<Micros> offset_;
+  Micros most_ = -kNever;   // that the offset can be, by the last answer
+  Micros shown_ = -kNever;  // the least that it can be, by the neighbours' stamps since then
   Micros latest_ = 0;
 };
 

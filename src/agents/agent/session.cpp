@@ -212,7 +212,9 @@ void Session::choose(HostTime now) {
   const HostTime due = *outbid_since_ + (served ? stretched(timers::kRebalanceAfter) : for_followers);
   leaving_ = own_ && now >= due;
   // A keep-alive with the warning leaves first.
-  if (now >= due + (own_ ? 2 * Duration(settings_.tick_us) : Duration::zero())) subscribe(best);
+  if (now < due + (own_ ? 2 * Duration(settings_.tick_us) : Duration::zero())) return;
+  chosen_at_ = now;
+  subscribe(best);
 }
 
 std::uint8_t Session::rank_of(std::uint32_t controller) const {

@@ -24,6 +24,8 @@ class Session {
   [[nodiscard]] bool is_served() const { return served_ && !cut_; }
   // That controller has also answered its last heartbeat.
   [[nodiscard]] bool is_answered() const { return is_served() && own_ && !lines_[*own_].asked; }
+  // When it turned to that controller, whose Welcome cannot be older.
+  [[nodiscard]] HostTime chosen_at() const { return chosen_at_; }
   // It is changing controller.
   [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
   // It has lost all controllers, and stands in line at one. So do all agents on its host, which will then be busy.
@@ -108,6 +110,7 @@ class Session {
   bool leaving_ = false;                  // it subscribes elsewhere within two ticks
   bool served_ = false;                   // its own controller's offer stood at the last poll
   std::optional<HostTime> outbid_since_;  // another has had a better one since then
+  HostTime chosen_at_ = kLongAgo;
   HostTime next_beat_ = kLongAgo;
   HostTime next_news_ = kLongAgo;  // when a heartbeat is due out of turn
 };
