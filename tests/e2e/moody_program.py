@@ -3,7 +3,7 @@
     moody_program.py FOLDER source|stage|sink NODE NAME
 
 A stage gives up on frames that begin with "bad", and one named "broken" on all.
-It crashes on the frame "kills", and hangs on "jams".
+It crashes on the frame "kills" or with that among the params, and hangs on "jams".
 The sink prints a JSON line for each period.
 """
 import json
@@ -32,7 +32,7 @@ for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
               flush=True)
     elif mood() in ("fails", f"fails {item.chain}") or name == "broken" or bytes(item.input).startswith(b"bad"):
         item.fail()
-    elif mood() == "crashes" or item.input == b"kills":
+    elif mood() == "crashes" or item.input == b"kills" or (role == "stage" and item.params.get("kills")):
         sys.exit(1)
     elif mood() == "quits":
         item.fail()

@@ -73,6 +73,15 @@ class CrashingPrograms(harness.TestCase):
     def test_nor_do_frames_that_hang_it(self):
         self.check_that_others_survive("jams", edges=2, copies=1)
 
+    def test_a_recipe_that_crashes_the_model_leaves_its_other_copy_to_the_old_recipe(self):
+        self.begin(2, [1])
+        recipe = {**self.cluster.status("c0")["spec"], "params": {"kills": True}}
+        refusal = self.cluster.put(recipe, wait="running", expect=409)
+        self.assertEqual(self.copies(), 1)
+        self.assertIn("its last copy is kept for the old spec", refusal["message"])
+        wait_for(lambda: self.next_causes("c0", 3) == [None] * 3, "the old recipe's results")
+        self.assertEqual(self.copies(), 1)
+
     def test_they_are_kept_from_an_only_copy_that_is_restarted(self):
         self.begin(1, [1, 1], supervised=True)
         self.set_mood("cam-1", "kills c0")

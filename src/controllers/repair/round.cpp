@@ -12,6 +12,7 @@
 #include "model/protection.h"
 #include "model/timers.h"
 #include "planner/grant_search.h"
+#include "repair/last_copy.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
 
@@ -90,6 +91,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
   }
+  if (std::optional<Refusal> why = last_copy_kept(*tables.programs, chain, need)) return std::move(*why);
   if (may_go_home(need)) {
     if (job_pool::Grants home = free_home(tables, planner, *need.version); !home.empty()) return home;
   }
