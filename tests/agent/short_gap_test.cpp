@@ -116,6 +116,19 @@ TEST(ShortGap, ALastPulseThatIsLostLeavesNoLastingSilence) {
   EXPECT_EQ(pulses.missed_at(), kNever);
 }
 
+TEST(ShortGap, AnEndThatIsNotHeardIsToldSoAndThenGetsOnePulseATick) {
+  Pulses pulses;
+  pulses.receive({.sequence = 1, .next_us = 2'000}, 0, 0, 0);
+  std::vector<Micros> sent_ms;
+  for (Micros now = 0; now <= 36'000; now += 1'000) {
+    if (now == 33'000) pulses.receive({.sequence = 2, .next_us = 2'000}, now, now, now);
+    if (!pulses.must_send(2'000, now)) continue;
+    EXPECT_EQ(pulses.send(2'000, now / 10'000 * 10'000 + 10'000, now, now).overdue_us > 0, now > 6'000 && now < 33'000);
+    sent_ms.push_back(now / 1'000);
+  }
+  EXPECT_EQ(sent_ms, (std::vector<Micros>{0, 2, 4, 6, 8, 10, 20, 30, 33, 34, 36}));
+}
+
 // Its two neighbours' keep-alives come at different times, so it misses one of them first. Both are alive.
 TEST(ShortGap, ANodeThatGoesDeafStartsNoFallbackAroundItsNeighbour) {
   for (Micros at_us = 0; at_us < kPeriod; at_us += 500) {

@@ -13,9 +13,14 @@ constexpr Micros kMargin = micros(timers::kSwitchMargin);
 
 bool Pulses::is_behind(Micros now) const { return now - kMargin > next_send_; }
 
+// An end that is not heard has been told so by then. If it is only behind, each further pulse would keep it behind.
+Micros Pulses::pace(Micros wanted_us, Micros now) const {
+  return wanted_us != 0 && now - kMargin >= due_ ? micros(timers::kTick) : wanted_us;
+}
+
 protocol::Pulse Pulses::send(Micros every_us, Micros next_tick, Micros read_until, Micros now) {
   if (is_behind(now)) resumed_ = now;
-  every_us_ = every_us;
+  every_us_ = every_us = pace(every_us, now);
   next_send_ = every_us == 0 ? kNever : now + 1 + ((next_tick - now - 1) % every_us + every_us) % every_us;
   const Micros overdue_us = read_until > due_ ? std::min<Micros>(now - due_, UINT16_MAX) : 0;
   return {.sequence = ++sequence_,

@@ -23,7 +23,9 @@ class Pulses {
   // When this end must send the next, or never.
   [[nodiscard]] Micros next_send() const { return next_send_; }
   // Whether it must send one now, if they are to follow each other by `every_us`. Zero asks for none.
-  [[nodiscard]] bool must_send(Micros every_us, Micros now) const { return now >= next_send_ || every_us != every_us_; }
+  [[nodiscard]] bool must_send(Micros every_us, Micros now) const {
+    return now >= next_send_ || pace(every_us, now) != every_us_;
+  }
   // They fall on the agent's `next_tick` and whole intervals before it. All that came up to `read_until` has been read.
   protocol::Pulse send(Micros every_us, Micros next_tick, Micros read_until, Micros now);
 
@@ -40,6 +42,7 @@ class Pulses {
 
  private:
   [[nodiscard]] bool is_behind(Micros now) const;
+  [[nodiscard]] Micros pace(Micros wanted_us, Micros now) const;
 
   Micros every_us_ = 0;
   Micros next_send_ = kNever;
