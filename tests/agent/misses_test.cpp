@@ -137,6 +137,17 @@ TEST_F(RealMisses, ASinkThatIsAwayTakesOneRecordHoweverLong) {
   EXPECT_THAT(rig.misses.at(Rig::address_of(rig.at(kPlc))).drops, SizeIs(1));
 }
 
+// As when a former camera overruns its last frame in the cycle in which the new one's result is late at the sink.
+TEST_F(RealMisses, ASinkThatHadAResultIsNamedBeforeTheDropOfAnotherCopy) {
+  carriers.has_sink = false;
+  delivery::Testimony testimony;
+  protocol::Drop other = *misses_in(rig, testimony).at(0).drop;
+  other.mishap = Mishap::source;
+  other.due_us = -1;
+  testimony.answers.begin()->second.drops.push_back(other);
+  EXPECT_EQ(delivery::list_misses(testimony, rig.plant()).misses.at(0).drop->mishap, Mishap::sink);
+}
+
 TEST_F(RealMisses, ADroppedCopyIsNoMissIfAnotherCameInTime) {
   start(attached({.id = 2, .edge = kEdge2}).install(0));
   victim_us = (rig.plant_time() / kPeriod + 5) * kPeriod;

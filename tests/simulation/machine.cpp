@@ -145,7 +145,7 @@ void Machine::deliver(const Program& sink, attachment::Result result) {
   }
   const bool is_late = process_.now() > micros(result.deadline);
   events_.taken.push_back({result.tag, ready(sink) == 0 ? Cause::absent : is_late ? Cause::overran : Cause::none});
-  if (ready(sink) > 0) programs_.hear(sink, node_, result);
+  if (ready(sink) > 0) programs_.hear(sink, node_, result, is_late);
 }
 
 void Machine::wake(Micros at) {

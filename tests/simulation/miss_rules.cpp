@@ -65,7 +65,8 @@ class MissRules {
     }
   }
 
-  // A hosted sink has a process on each host, and only one of those hosts counts.
+  // A hosted sink has a process on each host, and only one of those hosts counts. Another copy that comes too
+  // late does not save the cycle.
   void require_no_result(const delivery::Miss& miss) const {
     const Drop& drop = *miss.drop;
     std::map<Micros, bool> has_heard_a_cause;  // by instance
@@ -73,7 +74,7 @@ class MissRules {
       const bool is_listed = heard.instance_us >= std::max(miss.first_release_us, drop.first_release_us) &&
                              heard.instance_us <= std::min(miss.last_release_us, drop.last_release_us);
       if (is_listed && heard.node == plant_.nodes()[miss.sink].id)
-        has_heard_a_cause[heard.instance_us] |= heard.cause != Cause::none;
+        has_heard_a_cause[heard.instance_us] |= heard.cause != Cause::none || heard.is_late;
     }
     for (const auto& [instance_us, is_missed] : has_heard_a_cause) {
       world_.require(is_missed, "frame {} of {} is listed as dropped, but {} got its result", instance_us, id_,

@@ -183,7 +183,7 @@ void Programs::work(const Program& program, const attachment::Turn& turn, attach
   if (on_work) on_work(program, turn, done);
 }
 
-void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Result& result) {
+void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Result& result, bool is_late) {
   const attachment::Instance& instance = result.instance;
   const bool is_result = result.cause == attachment::Cause::none;
   world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
@@ -193,7 +193,7 @@ void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Resu
   if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
                                          is_result ? mark_of(world_, result.payload, instance).trail : 0, result.cause,
-                                         0, agent});
+                                         0, agent, is_late});
 }
 
 }  // namespace hollowmere::simulation

@@ -45,6 +45,7 @@ class Programs {
     attachment::Cause cause = attachment::Cause::none;
     std::int32_t bytes = 0;  // that a source may send
     NodeIndex agent = 0;     // a hosted device has a process of its program on each host
+    bool is_late = false;    // its sink was told after the deadline
   };
   // How a turn ended, or that a sink took a result.
   struct Answer {
@@ -82,7 +83,7 @@ class Programs {
                  attachment::Cause end);
   // Fills in what a source or a stage has made.
   void work(const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done);
-  void hear(const attachment::Program& sink, NodeIndex agent, const attachment::Result& result);
+  void hear(const attachment::Program& sink, NodeIndex agent, const attachment::Result& result, bool is_late);
   // The last model that a result has passed, or else its camera.
   [[nodiscard]] const std::string& maker_of(const Frame& result) const { return makers_.at(result.trail); }
   [[nodiscard]] const Log& log_of(const std::string& chain) const;

@@ -42,9 +42,11 @@ bool may_explain(const Drop& drop, const MissedCycles& run) {
 }
 
 // Of the drops that may explain a miss, the greatest does so best. A join lacks an input because of an earlier drop.
+// If one copy has reached the sink, it does not matter what became of the others.
 auto merit_of(const Drop& drop, const MissedCycles& run) {
-  return std::tuple(drop.mishap != protocol::Mishap::input_missing, (drop.sinks >> run.sink_index & 1) != 0, drop.fate,
-                    drop.came_us.has_value(), -drop.due_us.value_or(0));
+  return std::tuple(drop.mishap == protocol::Mishap::sink, drop.mishap != protocol::Mishap::input_missing,
+                    (drop.sinks >> run.sink_index & 1) != 0, drop.fate, drop.came_us.has_value(),
+                    -drop.due_us.value_or(0));
 }
 
 // Finds the drops of a cycle. A record may cover many.
