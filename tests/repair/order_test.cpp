@@ -86,6 +86,22 @@ TEST_F(Order, ARepairThatIsMadeAfterAnAbsenceOfTheControllersStillGivesWay) {
   EXPECT_EQ(state("low"), State::revoked);
 }
 
+// A version gets its frames, or a part its verdict, just after the first round that follows the absence.
+TEST_F(Order, ARepairThatIsMadeAfterItsTwoSecondsGivesWayThoughItsVerdictWasFinal) {
+  run(spec_of("high", {kEdgeA, kEdgeC}, 9));
+  run(spec_of("low", {kEdgeB, kEdgeC}, 0));
+  const Micros since_us = ledger.tables().time_us;
+  leader.pass(3 * kSecond);
+  judge(kEdgeB, Condition::down, since_us);
+  leader.pass(2 * kSecond);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) {
+    judge(edge, Condition::failed, since_us);
+    leader.mend();
+  }
+  EXPECT_NE(state("high"), State::revoked);
+  EXPECT_EQ(state("low"), State::revoked);
+}
+
 TEST_F(Order, AChainThatItsFallbackCarriesLeavesTheSpareToOneThatIsOut) {
   run_protected(spec_of("low", {kEdgeA, kEdgeB, kEdgeD}, 0));
   Spec reserved = spec_of("other", {kWide, kEdgeB}, 5);

@@ -38,9 +38,10 @@ bool awaits_its_successor(const Draft& chain) {
 }
 
 // A verdict that is so late shows that no controller was working. The flag of a repair that is made now must last until
-// that verdict has come, or a higher priority could be revoked for its room.
-void excuse_absence(const Tables& tables, Displacement& failure) {
-  if (tables.time_us > failure.began_us() + micros(timers::kLastRepair))
+// all chains of that failure have had their last try, or a higher priority could be revoked for its room. After the
+// final verdict a chain may have waited for a place in doubt, so only the end of its two seconds shows an absence.
+void excuse_absence(const Tables& tables, Displacement& failure, bool is_final) {
+  if (tables.time_us > failure.began_us() + (is_final ? micros(timers::kPromise) : micros(timers::kLastRepair)))
     failure.delay_us = tables.time_us - micros(timers::kFailAfter) - failure.since_us;
 }
 
@@ -234,7 +235,7 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
       need.best != nullptr && (is_flagged(tables_, *need.best) || need.best->phase == Phase::installing);
   for (Holding& added : std::span(version.grants).last(item.grants.size())) {
     added.repairs = ends_outage ? need.version->displacement : inherits ? need.best->repairs : std::nullopt;
-    if (ends_outage && added.repairs && !need.is_final()) excuse_absence(tables_, *added.repairs);
+    if (ends_outage && added.repairs) excuse_absence(tables_, *added.repairs, need.is_final());
     added.is_flagged =
         added.repairs && !added.grant->is_fallback() && (ends_outage ? can_give_way : need.best->is_flagged);
   }
