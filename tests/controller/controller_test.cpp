@@ -113,6 +113,16 @@ class Controllers : public ::testing::Test {
   std::vector<std::tuple<replica::Member, replica::Member, std::string>> delayed;
 };
 
+// Without it a restart goes by the wall time in the ledger, which is that of one leader's clock.
+TEST_F(Controllers, EachSavesHowItsWallClockStandsAsSoonAsItKnows) {
+  pass(500 * kMillisecond);
+  for (const auto& member : members) {
+    const auto notes = member->poll(now, 1'000 * kSecond).notes;
+    EXPECT_TRUE(notes && notes->wall_lead_us);
+    EXPECT_FALSE(member->poll(now + kMillisecond, 1'000 * kSecond).notes);
+  }
+}
+
 TEST_F(Controllers, OneThatHearsNoOtherDoesNotGoOnNamingItsLastLeader) {
   const auto leader_after = [&](Micros deaf_us) {
     now += deaf_us;

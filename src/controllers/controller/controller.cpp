@@ -162,6 +162,8 @@ class Controller::Parts final : private admission::Context {
       groomer.tend(*standing.ledger, standing.now, standing.leading(), repairs.is_idle() && !is_alarmed());
       admissions.work();
       if (standing.serving()) reads.work();
+      // Until that is on the disk, a restart would go by the ledger's wall time, which is one leader's alone.
+      if (monitor.wall_lead_us() && !std::exchange(has_noted_wall_lead_, true)) deliveries.save_soon();
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
       inquiries.poll(standing.now);
       free_drained();
@@ -470,6 +472,7 @@ class Controller::Parts final : private admission::Context {
   Micros last_gossip_ = kNever;
   bool freeing_ = false;
   bool has_retimed_ = false;
+  bool has_noted_wall_lead_ = false;
 };
 
 Controller::Controller(const Settings& settings, delivery::Checkpoint notes)

@@ -106,7 +106,7 @@ void Collector::keep_for(std::uint32_t member, std::uint64_t query, bool to_disk
   const auto known = std::ranges::find(unsaved_, member, &Unsaved::member);
   if (known != unsaved_.end() && known->query == query) return;
   (known != unsaved_.end() ? *known : unsaved_.emplace_back()) = {member, query};
-  next_checkpoint_ = -kNever;
+  save_soon();
 }
 
 void Collector::on_saved(Micros polled) {

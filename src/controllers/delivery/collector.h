@@ -55,6 +55,8 @@ class Collector {
 
   // Gives a checkpoint when it is time to save one, and otherwise null.
   std::shared_ptr<Checkpoint> poll(const ledger::Tables& tables, bool serving, Micros now, Micros plant_us);
+  // At the next poll.
+  void save_soon() { next_checkpoint_ = -kNever; }
   // The one from the poll at that time is on the disk.
   void on_saved(Micros polled);
   [[nodiscard]] std::shared_ptr<Checkpoint> checkpoint() const;
