@@ -5,6 +5,8 @@
 #include "fixture.h"
 #include "ledger/turns.h"
 
+#include "ledger/orders.h"
+
 namespace hollowmere::repair {
 namespace {
 
@@ -44,6 +46,17 @@ class TurnsInAMove : public RepairTest {
 
   Chain chain;
 };
+
+// One that is cut off goes on taking its pictures for the old phase, and the status must not hide that.
+TEST_F(TurnsInAMove, ACameraMustConfirmThatItsTurnHasPassed) {
+  ledger::Tables tables = ledger::genesis(ledger.tables().plant, 1);
+  ledger::Draft draft(chain);
+  give_orders(tables, &chain, draft);
+  ASSERT_TRUE(draft.unconfirmed.empty());
+  draft.committed.grants[0].yields_turn = true;
+  give_orders(tables, &chain, draft);
+  EXPECT_EQ(draft.unconfirmed, std::vector{chain.spec->source});
+}
 
 TEST_F(TurnsInAMove, TheOldPhaseYieldsOnlyWhileNoneOfItsGrantsDelivers) {
   EXPECT_THAT(yielding(), IsEmpty());

@@ -241,5 +241,64 @@ TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFr
   EXPECT_EQ(plant.status("press")->state, State::running);
 }
 
+TEST_P(Coincidences, AGrantThatJoinsAfterAnAbortWaitsForTheWayBackToo) {
+  for (const NodeIndex cell : {0, 2}) plant.start_model("old", edge_of(cell));
+  plant.start_model("new", edge_of(1));
+  plant.admit(plant.line("press", "old"));
+  Spec spec = plant.line("press", "new");
+  spec.source = camera_of(1);
+  const ChangeId change = plant.put(spec).changes.at(0);
+  await_instant("press");
+  const Micros instant_us = plant.status("press")->committed().until_us;
+  plant.run(instant_us - plant.record.plant_now() - 50 * kMillisecond - shift());
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(0))}, Mode::draining}}});
+  const Micros back_us = plant.status("press")->from_us;
+  ASSERT_GT(back_us, instant_us);
+  plant.run(kSecond);
+  for (const Programs::Frame& frame : plant.agents.programs.log_of("press").sent) {
+    const bool is_between = frame.instance_us >= instant_us && frame.instance_us < back_us;
+    EXPECT_EQ(frame.node, is_between ? "cam1" : "cam0") << frame.instance_us;
+  }
+}
+
+TEST_P(Coincidences, ARetireNamesAnUnheardCameraThatItsGraphHasLeftOut) {
+  plant.start_model("old", edge_of(0));
+  Spec spec = plant.line("press", "old");
+  spec.other_sources = {{camera_of(1), spec.bytes}};
+  spec.stages[0].name = "fuse";
+  spec.stages[0].from = {sent_by(camera_of(0)), sent_by(camera_of(1))};
+  spec.stages[0].min_inputs = 1;
+  plant.admit(spec);
+  plant.start_model("old", edge_of(2));
+  plant.breakdowns.inflict(Kind::kill, edge_of(0));
+  plant.breakdowns.cut_off_hall(1, 10 * kSecond);
+  for (const Plant::Port& port : plant.plant->ports(switch_of(1))) {
+    if (port.to == switch_of(0) || port.to == switch_of(2))
+      plant.breakdowns.inflict(Kind::silence_link, port.to, port.link);
+  }
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("press")->grants.size(), 1U);
+  ASSERT_THAT(plant.status("press")->grants[0].grant->without, testing::ElementsAre(camera_of(1)));
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(kSecond);
+  EXPECT_THAT(plant.status("press")->unconfirmed, testing::ElementsAre(camera_of(1)));
+}
+
+// Only the new spec's fallback leaves the hall, and so passes a neighbour that has heard of the instant.
+TEST_P(Coincidences, ACameraDoesNotStopForWhatItIsToldOfAFallbackAlone) {
+  plant.start_model("old", edge_of(0));
+  for (const NodeIndex cell : {0, 1}) plant.start_model("new", edge_of(cell));
+  plant.admit(plant.line("press", "old"));
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    if (!change.after->unconfirmed.empty() && plant.breakdowns.all().empty())
+      plant.breakdowns.cut_off_hall(0, 2 * kSecond);
+  });
+  Spec spec = plant.line("press", "new");
+  spec.protection = Protection::edge;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  EXPECT_EQ(plant.hears("press", 5 * kSecond), (Words{"old", "new"}));
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

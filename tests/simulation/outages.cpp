@@ -130,6 +130,11 @@ bool leaves_its_change(const Chain& before, const Chain& after) {
 std::optional<Micros> diverges_from(const Chain& before, const Chain& after) {
   if (before.timed && before.next().is_armed && !(after.timed && after.next().is_armed))
     return before.next().at.plant_us;
+  const auto loses_the_turn = [&](const Holding& one) {
+    const auto was = std::ranges::find(before.grants, one.id, &Holding::id);
+    return one.yields_turn && was != before.grants.end() && !was->yields_turn;
+  };
+  if (std::ranges::any_of(after.grants, loses_the_turn)) return after.changed_us;
   const Candidate* own = before.immediate();
   if (leaves_its_change(before, after) && own->from_us != 0) return own->from_us;
   // The other cameras of a graph switch without it.

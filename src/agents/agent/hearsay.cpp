@@ -26,8 +26,11 @@ bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
          std::ranges::none_of(grants.of_chain(entry.holding.grant->chain), had_source);
 }
 
-// A successor may pass no neighbour that can tell of it, and the source would then never begin it.
+// A successor may pass no neighbour that can tell of it, and the source would then never begin it. Its fallback's
+// instant ends the old version too, though a fallback releases nothing.
 bool would_leave_a_gap(const protocol::Terms& answer, const GrantTable::Entry& entry, const GrantTable& grants) {
+  const GrantTable::Entry* twin = entry.holding.grant->is_fallback() ? grants.find(entry.holding.twin) : nullptr;
+  if (twin != nullptr && twin->holding.is_held && !answer.is_held && grants.is_source(*twin)) return true;
   return answer.until_us != 0 && !answer.stop_us && grants.has_held_grant_unknown_to_neighbours(entry.holding.spec->id);
 }
 

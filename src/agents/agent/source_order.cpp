@@ -71,17 +71,22 @@ bool hands_over(const OrderedGrant& old, const OrderedGrant& next, Micros now_us
          old.ordered.until_us <= std::max(next.ordered.from_us, fixed_until(old, now_us));
 }
 
-// Where a grant begins that has not. That can put off the end of the version before it.
+// One of the same version and order that has begun, or null.
+const OrderedGrant* forerunner_of(const OrderedGrant& grant, std::span<const OrderedGrant> all, Micros now_us) {
+  const auto found = std::ranges::find_if(all, [&](const OrderedGrant& other) {
+    return other.holding->generation == grant.holding->generation && other.ordered == grant.ordered &&
+           has_begun(other, now_us);
+  });
+  return found != all.end() ? &*found : nullptr;
+}
+
+// Where a version begins that has not. That can put off the end of the version before it.
 Micros find_start(const OrderedGrant& grant, std::span<OrderedGrant> all, Micros now_us) {
   const Micros named_us = grant.ordered.from_us;
   const Cycles cycles = cycles_of(grant);
   const OrderedGrant* last = nullptr;
   bool has_other_version = false;
   for (const OrderedGrant& other : all) {
-    // A grant that joins a version begins where its source has switched.
-    if (other.holding->generation == grant.holding->generation && other.ordered == grant.ordered &&
-        has_begun(other, now_us))
-      return other.kept.from_us;
     has_other_version |= other.holding->generation != grant.holding->generation;
     if (hands_over(other, grant, now_us) && (last == nullptr || other.kept.until_us > last->kept.until_us))
       last = &other;
@@ -144,9 +149,13 @@ void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
              old.kept.until_us > grant.ordered.from_us;
     };
     if (grant.kept != kNoTerm || grant.ordered.is_empty() || std::ranges::any_of(grants, goes_on_instead)) continue;
-    const Term term{find_start(grant, grants, now_us), grant.ordered.until_us};
+    // A grant that joins a version begins where its source has switched, and pauses where that does.
+    const OrderedGrant* joined = forerunner_of(grant, grants, now_us);
+    const Term term{joined != nullptr ? joined->kept.from_us : find_start(grant, grants, now_us),
+                    grant.ordered.until_us};
     if (term.is_empty()) continue;
     grant.kept = term;
+    if (joined != nullptr) grant.pause_us = std::min(grant.pause_us, joined->pause_us);
     if (grant.pause_us >= grant.ordered.from_us) grant.pause_us = kNever;
   }
 }

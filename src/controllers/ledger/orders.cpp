@@ -54,14 +54,18 @@ void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chai
 }
 
 // A source that is not heard has not heard either that its chain has lost its grants, and may be running on with its
-// hall. So it is named when a client ends that version.
+// hall. So it is named when a client ends that version. The same holds for a real camera that its graph is without.
 void ask_unheard_sources(const Tables& tables, const Chain& before, Draft& chain) {
   const Version& was = before.committed();
   const bool has_ended = chain.committed.state == State::retired || chain.committed.spec_revision != was.spec_revision;
-  if (!has_ended || (was.state != State::revoked && was.state != State::displaced)) return;
+  const bool is_edit = !chain.committed.over() && chain.committed.generation == was.generation;
+  const bool was_out = was.state == State::revoked || was.state == State::displaced;
+  if (!has_ended || (!was_out && (is_edit || !was.spec->attached))) return;
   // It takes a while to find that an agent is out of touch.
-  const bool is_recent = was.state == State::displaced || tables.time_us < before.changed_us + micros(timers::kPromise);
+  const bool is_recent =
+      was.state == State::displaced || (was_out && tables.time_us < before.changed_us + micros(timers::kPromise));
   for (const Source& source : sources_of(*was.spec)) {
+    if (!was_out && std::ranges::count(was.without, source.node) == 0) continue;
     for (const NodeIndex node : possible_hosts(*tables.plant, source.node)) {
       const Condition condition = tables.health[node_part(node)].condition;
       if (is_silent(condition) || is_out_of_touch(condition) || (is_recent && was.spec->attached))
@@ -86,7 +90,7 @@ void ask_for_confirmation(const Tables& tables, const Chain& before, Draft& chai
     Holding* is = chain.find_grant(was.id).holding;
     if (is == nullptr) {
       if (is_cut_off(was, chain)) ask_sources(tables, was, chain);
-    } else if (was.is_held != is->is_held ||
+    } else if (was.is_held != is->is_held || (is->yields_turn && !was.yields_turn) ||
                (!is->is_held && (was.from_us != is->from_us || end_of_term(was) != end_of_term(*is)))) {
       ask_sources(tables, *is, chain);
       is->stopped_us = kNever;
