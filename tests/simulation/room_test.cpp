@@ -53,6 +53,46 @@ TEST_P(Coincidences, ACorrectionThatInterruptsKeepsAChainThatItsChangeWasAdding)
   EXPECT_EQ(plant.status("gauge")->state, State::running);
 }
 
+TEST_P(Coincidences, APutThatInterruptsTakesNoRoomThatAnAbortHasLeftOwedToAnother) {
+  plant.start_model("new", edge_of(0));
+  Spec press = simulated_line("press", 0);
+  press.stages[0].wcet_us = press.period_us * 9 / 10;
+  plant.admit(press);
+  plant.stop_line(camera_of(0));
+  const ChangeId change =
+      plant.changeover({ledger::Retire{"press"}, plant.step(plant.line("saw", "new"))}).changes.at(0);
+  plant.run(kSecond);
+  plant.controllers.call(*plant.controllers.group.leader(), controller::Write{{ledger::Cancel{.change = change}}},
+                         [](const auto&) {});
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(change) >= ChangeState::aborting; }));
+  ledger::Put again = plant.step(plant.line("saw", "new"));
+  again.interrupt = true;
+  EXPECT_TRUE(plant.ask(controller::Write{{ledger::Decide{{again}}}}).refusal);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+}
+
+// The record audits each revision. The old spec has all of its ends, and what is left of the new one needs no edge
+// node.
+TEST_P(Coincidences, AWaitingGraphIsAuditedForItsOwnEnds) {
+  plant.start_model("old", edge_of(0));
+  for (const NodeIndex cell : {1, 2}) plant.start_model("new", edge_of(cell));
+  Spec spec = plant.line("press", "old");
+  spec.stages.clear();
+  plant.admit(spec);
+  spec = plant.line("press", "new");
+  spec.protection = Protection::edge;
+  spec.other_sinks = {{plc_of(1), sent_by(camera_of(0))}};
+  Spec slow = simulated_line("slow", 0);
+  slow.stages[0].startup_us = 20 * kSecond;
+  ASSERT_FALSE(plant.changeover({plant.step(spec), plant.step(slow)}).refusal);
+  for (const NodeIndex cell : {1, 2}) {
+    plant.run(2 * kSecond);
+    plant.breakdowns.inflict(Kind::kill, edge_of(cell));
+  }
+  EXPECT_NO_THROW(plant.run(2 * kSecond));
+}
+
 TEST_P(Coincidences, ARepeatedPutCostsTheNextRequestNoRoom) {
   Spec spec = simulated_line("press", 0);
   spec.stages[0].wcet_us = spec.period_us * 4 / 10;

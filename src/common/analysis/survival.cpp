@@ -95,8 +95,11 @@ std::vector<PartIndex> unsurvived_parts(const Plant& plant, const Chain& chain) 
   std::vector<const Grant*> grants;
   grants.reserve(present.size());
   for (const Grant& grant : present) grants.push_back(&grant);
-  // While a graph takes an end back, it is judged for the ends that it has so far.
-  std::ranges::stable_partition(grants, [&](const Grant* grant) { return grant->without == chain.without; });
+  // While a graph takes an end back, it is judged for the ends that it has so far. While a new spec waits, the
+  // status names those that the old one lacks.
+  const Candidate* next = chain.immediate();
+  const std::vector<NodeIndex>& without = next != nullptr && next->version ? next->version->without : chain.without;
+  std::ranges::stable_partition(grants, [&](const Grant* grant) { return grant->without == without; });
   std::vector<PartIndex> parts = exposure_of(plant, *chain.spec, grants).missing;
   std::erase_if(parts, [&](PartIndex part) {
     // While a device gets another stretch, it may still be on the old one.

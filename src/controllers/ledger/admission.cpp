@@ -1,5 +1,6 @@
 // Whether a client's request can take effect.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <algorithm>
@@ -61,6 +62,32 @@ bool can_wait(const Wish& wish, const Outcome& objection) {
   return wish.put != nullptr && wish.put->may_wait && objection.refusal && objection.refusal == wish.put->refusal &&
          (*objection.refusal)->reason != Reason::impossible &&
          (!wish.chain || (wish.chain->over() && !wish.chain->versions));
+}
+
+// After an abort, a candidate's draining grants hold the room that is owed to the chains which its change had retired.
+// Only a request that names those too may take it.
+std::vector<GrantPtr> not_owed(std::vector<GrantPtr> grants, const Ledger& ledger, const auto& with_old_room,
+                               const Wishes& wishes) {
+  if (grants.empty() || with_old_room.empty()) return grants;
+  absl::flat_hash_map<std::string_view, const Chain*> named;
+  for (const Wish& wish : wishes) {
+    if (wish.chain) named.emplace(wish.chain->id(), wish.chain.get());
+  }
+  absl::flat_hash_set<ChangeId> aborted;
+  absl::flat_hash_set<GrantPtr> owed;
+  for (const std::string& id : with_old_room) {
+    const ChainPtr chain = ledger.find(id);
+    const ChangePtr change = chain->immediate() == nullptr ? ledger.find_change((*chain->old_room)->change) : nullptr;
+    if (!change || named.contains(id) || !aborted.insert(change->id).second) continue;
+    for (const std::string& name : change->chains) {
+      if (!named.contains(name)) continue;
+      for (const Holding& holding : named.at(name)->grants) {
+        if (holding.is_candidate && holding.phase == Phase::draining) owed.insert(holding.grant);
+      }
+    }
+  }
+  std::erase_if(grants, [&](const GrantPtr& grant) { return owed.contains(grant); });
+  return grants;
 }
 
 }  // namespace
@@ -174,7 +201,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
 }
 
 std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
-  return reusable_by(decide, wishes_of(*this, decide), true);
+  const Wishes wishes = wishes_of(*this, decide);
+  return not_owed(reusable_by(decide, wishes, true), *this, with_old_room_, wishes);
 }
 
 // Books the grants, and gives the reusable ones that must make way for them at once. Those stay booked until their
@@ -183,7 +211,8 @@ std::optional<Ledger::Grants> Ledger::make_room(const Decide& decide, const Wish
                                                 const std::vector<GrantPtr>& grants) {
   if (book_all(grants)) return Grants();
   for (const bool interrupts : {false, true}) {
-    const std::vector<GrantPtr> yielding = reusable_by(decide, wishes, interrupts);
+    const std::vector<GrantPtr> yielding =
+        not_owed(reusable_by(decide, wishes, interrupts), *this, with_old_room_, wishes);
     if (yielding.empty() || !book_instead(grants, yielding)) continue;
     absl::flat_hash_set<ResourceIndex> contested;
     for (const GrantPtr& grant : grants) {
