@@ -1,5 +1,6 @@
 // The room that is kept during a changeover's trial, in case that is taken back.
 
+#include "ledger/old_room.h"
 #include "admission/plant_change.h"
 #include "bench.h"
 #include "support/obedient_agents.h"
@@ -265,6 +266,29 @@ TEST_F(KeptRate, AcrossAPassiveSwitch) {
   ASSERT_TRUE(ledger.find("old")->grants.empty());
   EXPECT_FALSE(admits({{sending("thief", 400, kEdgeC)}}));
   EXPECT_TRUE(runs_after_a_cancel());
+}
+
+// The old grant's proof allows for no frame ahead of its own, and the others' for any number.
+TEST_F(KeptRate, NoNewcomerLengthensAQueueThatIsTooLongForTheOldGrantAlready) {
+  std::vector<GrantPtr> grants;
+  Occupancy occupancy(ledger.tables().plant);
+  for (const std::string id : {"old", "new", "thief"}) {
+    Grant grant = *grants_for(*sending(id, 10, kEdgeA).spec).at(0);
+    grant.hops.resize(2);
+    for (Hop& hop : grant.hops) hop.queue_us = kMaxQueueUs;
+    for (std::uint16_t& queue_us = grant.hops[0].queue_us = id == "old" ? 1 : kMaxQueueUs;; ++queue_us) {
+      const bool fits = occupancy.book(std::make_shared<const Grant>(grant));
+      occupancy.release(grant);
+      if (fits) break;
+      ASSERT_LT(queue_us, kMaxQueueUs);
+    }
+    grants.push_back(std::make_shared<const Grant>(grant));
+  }
+  ASSERT_TRUE(occupancy.book(grants[1]));
+  OldRoom room{1, {grants[0]}};
+  ledger::work_out_rests(occupancy, ledger.plant(), {&room, 1}, {&grants[1], 1});
+  for (const GrantPtr& rest : room.rest) EXPECT_TRUE(occupancy.book(rest));
+  EXPECT_FALSE(occupancy.book(grants[2]));
 }
 
 TEST_F(KeptRoom, LetsARetiredChainComeBack) { EXPECT_TRUE(is_taken_back(false)); }

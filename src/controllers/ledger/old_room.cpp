@@ -65,19 +65,26 @@ void keep_slots(Level& held, Level needed, ResourceIndex resource, const Timing&
 }
 
 // Queues do not add up as slots do. So at each port this keeps as much of the segment's rate as fits, and books that.
+// If the queue is then longer than the segment's proof allows, the rest allows just that, so nobody makes it longer
+// still.
 void keep_segment(Occupancy& occupancy, const Grant& old, const Segment& segment, OldRoom& room) {
   Grant rest{.period_us = old.period_us, .hops = {segment.hops.begin(), segment.hops.end()}, .chain = next_key(room)};
   for (Hop& hop : rest.hops) hop.runs.front().amount = 0;
   for (Hop& hop : rest.hops) {
-    const auto fits = [&](std::int32_t rate) {
+    const auto fits = [&](std::int32_t rate, std::int32_t queue_us) {
       hop.runs.front().amount = rate;
+      hop.queue_us = static_cast<std::uint16_t>(queue_us);
       const bool is_within = occupancy.book(std::make_shared<const Grant>(rest));
       occupancy.release(rest);
       return is_within;
     };
-    if (fits(segment.run().amount)) continue;
+    const auto stays = std::views::iota(std::int32_t{hop.queue_us}, std::int32_t{kMaxQueueUs});
+    if (fits(segment.run().amount, hop.queue_us)) continue;
     const auto rates = std::views::iota(1, segment.run().amount + 1);
-    hop.runs.front().amount = *std::ranges::partition_point(rates, fits) - 1;
+    const std::int32_t rate =
+        *std::ranges::partition_point(rates, [&](std::int32_t one) { return fits(one, kMaxQueueUs); }) - 1;
+    const auto is_too_short = [&](std::int32_t stay_us) { return rate > 0 && !fits(rate, stay_us); };
+    fits(rate, *std::ranges::partition_point(stays, is_too_short));
   }
   occupancy.book(room.rest.emplace_back(std::make_shared<const Grant>(std::move(rest))));
 }
