@@ -14,7 +14,7 @@ It did not try systemd, the package, `check-network`, or a model beside the live
 | Stumble | What was done |
 |---|---|
 | One cut trunk would revoke the only chain of an empty ring, and `what-if` blamed room or time. A hosted device is in one tree, which stood in a table cell, without its consequence. | The page says to give each device a host on its own switch. With that, `what-if` finds a way around every trunk. |
-| A mistyped recipe crashed the detector. The repair took the spec on trial to the other copy, which crashed too, and the chain was revoked. The page said only that such a recipe is taken back. | Reported as a bug. The page says to call `fail()`. |
+| A mistyped recipe crashed the detector. The repair took the spec on trial to the other copy, which crashed too, and the chain was revoked. The page said only that such a recipe is taken back. | Mended as [N1130](bugs/n1130-trial-kills-the-last-copy.md). The page says to call `fail()`. |
 | `replay` gave an outage of 1,200 ms for one of 100 ms. | [N1160](bugs/n1160-replay-counts-old-misses.md) |
 | Four commands answered poorly. | [N1161 to N1164](bugs/n1161-first-commands.md) |
 | Nothing said how to start a device's program on its second host under `up`. Two pages said that it runs "on the machine of its first switch", which an ordinary switch does not have. | A table of where each program runs. |
@@ -22,7 +22,7 @@ It did not try systemd, the package, `check-network`, or a model beside the live
 | An example gave a node with a GPU four lanes. | One GPU is one lane, wherever lanes are introduced. |
 | A new recipe is reported as `moved`, and took 1.1 s to switch, against "under a second". | The pages define a move, and give chains with state their extra second. |
 | The simplest camera, which stamps its picture as soon as its turn comes, makes `status` say `too_old`. | The page says why, and to wait for the release. |
-| Eight pages began with a table or a command, and showed no output. | Each begins with its model, and has output from a real run. |
+| Many pages began with a table or a command, or showed no output. | Those got their model, and output from a real run. The pages on devices, batches, upgrading and promises got no output. |
 
 ## The changelog
 
