@@ -592,5 +592,19 @@ TEST_F(Verdicts, ARestartDoesNotEndTheSilenceTowardsANeighbourThatIsOutOfTouch) 
   EXPECT_EQ(link(ring_link(0)), Condition::failed);
 }
 
+TEST_F(Verdicts, NorDoesARestartDuringARollCall) {
+  out_of_touch = {sw(0)};
+  pass(2s);
+  dead[sw(1)] = now;
+  pass(500ms);
+  evidence.call_roll(now);
+  dead.clear();
+  says[{sw(1), ring_link(0)}] = LinkState::starting;
+  pass(300ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::down);
+  pass(110ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::failed);
+}
+
 }  // namespace
 }  // namespace hollowmere::health

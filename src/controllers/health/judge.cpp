@@ -184,10 +184,9 @@ class Evaluation {
     const Link& ends = plant_.links()[link];
     for (const auto& [end, other] : {std::pair(ends.a, ends.b), std::pair(ends.b, ends.a)}) {
       const Verdict silence = is_silent(was.condition) ? was : present(node_part(end));
-      if (!is_silent(silence.condition) || !is_starting(end, link) || !is_informed() || !evidence_.of(other).exists() ||
-          is_heard(other))
+      if (!is_silent(silence.condition) || !is_starting(end, link) || !evidence_.of(other).exists() || is_heard(other))
         continue;
-      if (!is_out_of_touch(present(node_part(other)).condition)) return silence;
+      if (!is_informed() || !is_out_of_touch(present(node_part(other)).condition)) return silence;
       return {std::max(silence.condition, condition_after(evidence_.of(end).sent() - silence.since)), silence.since};
     }
     return was;
