@@ -26,7 +26,9 @@ def _proof_faults(proof, status):
 
 
 def _pacer_faults(plant, cabling, status):
-    """A pacer must rest between two runs. A fallback's runs replace only those that lead to a node which it covers."""
+    """A pacer must rest between two runs. A fallback's runs replace only those that lead to a node which it covers.
+
+    Two specs never release the same instance, so each is judged by itself."""
     by_id = defaultdict(list)
     for fallback in fallbacks(status):
         by_id[fallback["id"]].append(fallback)
@@ -39,7 +41,8 @@ def _pacer_faults(plant, cabling, status):
                 if "links" in hop and cabling.stops(hop)[-1] not in dead:
                     first, count, rate = hop["runs"][0]
                     rest = -(-cabling.frames(spec, hop, message)[1] // rate)
-                    busy[hop["from"], message, hop["pacer"], period].add((first % period, count + rest, *hop["links"]))
+                    pacer = hop["from"], message, hop["pacer"], json.dumps(spec, sort_keys=True), period
+                    busy[pacer].add((first % period, count + rest, *hop["links"]))
         for (sender, *_, period), runs in busy.items():
             starts = sorted(run[0] for run in runs)
             if any(sum(run[:2]) > following for run, following in zip(sorted(runs), [*starts[1:], starts[0] + period])):
