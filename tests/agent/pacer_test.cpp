@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/marking.h"
+#include "carrier/pacers.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 
@@ -99,6 +100,36 @@ TEST_F(Marks, EndBeforeTheSenderCanHaveFailedAndComeBackOnlyWithAController) {
     EXPECT_LT(run(micros(timers::kFailAfter), true, false, is_stalled), micros(timers::kFailAfter) - 100'000);
     EXPECT_EQ(run(kSecond, false, false), 0);
   }
+}
+
+struct IdleHost final : Host {
+  void send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
+            std::span<const std::byte> /*payload*/) override {}
+  Micros flush() override { return 0; }
+  attachment::Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return {}; }
+  void call(const attachment::Program& /*program*/, attachment::Turn /*turn*/) override {}
+  void deliver(const attachment::Program& /*sink*/, attachment::Result /*result*/) override {}
+};
+
+// The successor only names the frame that the first grant sends.
+TEST(Pacers, ASuccessorOnTheFirstWayGivesItsPacerBackToTheFirstGrant) {
+  IdleHost host;
+  Pacers pacers(host);
+  dataplane::Port port{.way = protocol::WayView{.a = 0, .b = 1}};
+  Flow flow{.places = {{}, {}}, .legs = {{.port = &port}}, .deadline_us = 1'000, .path = {0, 1}};
+  flow.holding.grant = std::make_shared<const Grant>(Grant{.hops = {Hop{}}});
+  flow.siblings = std::make_shared<dataplane::Siblings>();
+  const auto frame_on = [&](GrantId grant, ResourceIndex way) {
+    port.out = way;
+    return protocol::Frame{.grant = grant};
+  };
+  pacers.claim(flow, frame_on(1, 10), {});
+  pacers.claim(flow, frame_on(2, 20), {});
+  EXPECT_TRUE(pacers.is_taken_from(flow, frame_on(1, 10)));
+  pacers.claim(flow, frame_on(3, 10), {});
+  EXPECT_FALSE(pacers.is_taken_from(flow, frame_on(1, 10)));
+  EXPECT_TRUE(pacers.is_taken_from(flow, frame_on(2, 20)));
+  EXPECT_FALSE(pacers.is_taken_from(flow, frame_on(3, 10)));
 }
 
 }  // namespace

@@ -152,5 +152,19 @@ TEST_P(PacedWithHosts, ACamerasProgramMayAnswerOnlyWhenThePictureHasCrossedItsSt
   EXPECT_EQ(plant.marked_frames.unmarked("c"), 0);
 }
 
+// The silent way to the dead sink starts the fallback, though the edge node works.
+TEST_P(Paced, AProtectedGraphThatLosesASinkGoesOnForTheOther) {
+  Spec spec = plant.line("c", "m");
+  spec.deadline_us = 100'000;
+  spec.protection = Protection::edge;
+  spec.sink_from = made_by(0);
+  spec.other_sinks = {{plc_of(1), made_by(0)}};
+  plant.admit(spec);
+  plant.run(kSecond);
+  ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, plc_of(1)), nullptr);
+  EXPECT_EQ(plant.hears("c", 3 * kSecond, plc_of(0)), Words{"m"});
+  EXPECT_THAT(plant.status("c")->grants, ::testing::Each(::testing::Field(&Holding::phase, Phase::active)));
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

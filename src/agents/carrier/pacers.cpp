@@ -39,9 +39,12 @@ void Pacers::claim(const Flow& flow, const protocol::Frame& frame, const Moment&
 }
 
 bool Pacers::is_taken_from(const Flow& flow, const protocol::Frame& frame) {
-  return std::ranges::any_of(of(flow, frame.hop).claims, [&](const Shared::Claim& one) {
-    return one.release_us == frame.release_us && one.grant > frame.grant && one.way != flow.legs[frame.hop].port->out;
-  });
+  const Shared::Claim* newest = nullptr;
+  for (const Shared::Claim& one : of(flow, frame.hop).claims) {
+    if (one.release_us == frame.release_us && one.grant > (newest != nullptr ? newest->grant : frame.grant))
+      newest = &one;
+  }
+  return newest != nullptr && newest->way != flow.legs[frame.hop].port->out;
 }
 
 void Pacers::sweep(const Moment& now) {

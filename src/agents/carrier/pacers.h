@@ -40,8 +40,9 @@ class Pacers {
   // Has the host send what it holds, and tells the pacers when that was. Call it before any other work.
   void flush();
 
-  // Two grants may have the same instance for one pacer, but for different ways. Then the newer grant has the pacer:
-  // it is the other's fallback or its successor. Each frame names its hop.
+  // Grants may have the same instance for one pacer, but for different ways. The newest of them is the others' fallback
+  // or successor, so its way has the pacer. All grants on that way send, since one may only name another's frame.
+  // Each frame names its hop.
   void claim(const Flow& flow, const protocol::Frame& frame, const Moment& now);
   bool is_taken_from(const Flow& flow, const protocol::Frame& frame);
 

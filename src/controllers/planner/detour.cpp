@@ -20,9 +20,9 @@ namespace {
 
 constexpr std::size_t kMostSpares = 3;
 
-// In a fully protected graph, a cut link can start some branches of an edge node's fallback, while the link's own
-// fallback still needs the segments that those would stop.
-bool takes_pacers(const Spec& spec) { return is_line(spec) || spec.protection != Protection::full; }
+// A graph's fallback can start while its twin still works: for a dead sink, or at only one of a join's senders. It
+// must then stop none of the twin's segments.
+bool takes_pacers(const Spec& spec) { return is_line(spec); }
 
 // Whether the twin has the hop on a way to one of the parts. Only there does the notice of a failure pass.
 bool leads_to_any(const Plant& plant, const Grant& twin, const Hop& hop, Message message,
