@@ -285,6 +285,26 @@ TEST_P(Coincidences, ARetireNamesAnUnheardCameraThatItsGraphHasLeftOut) {
   EXPECT_THAT(plant.status("press")->unconfirmed, testing::ElementsAre(camera_of(1)));
 }
 
+TEST_P(Coincidences, ASpecOnTrialIsNotProtectedByAFallbackThatIsStillLoading) {
+  plant.start_model("old", edge_of(0));
+  for (const NodeIndex cell : {0, 1, 2}) plant.start_model("new", edge_of(cell));
+  plant.admit(plant.line("press", "old"));
+  plant.stop_line(camera_of(0));
+  Spec spec = plant.line("press", "new");
+  spec.protection = Protection::edge;
+  spec.stages[0].startup_us = 3 * kSecond;
+  const ChangeId change = plant.put(spec).changes.at(0);
+  plant.run(4 * kSecond);
+  const GrantPtr fallback = plant.status("press")->grants.at(1).grant;
+  ASSERT_TRUE(fallback->is_fallback());
+  plant.breakdowns.inflict(Kind::kill, fallback->programs.at(0).node);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  EXPECT_TRUE(plant.status("press")->protection_missing);
+  plant.run(3 * kSecond);
+  EXPECT_FALSE(plant.status("press")->protection_missing);
+}
+
 // Only the new spec's fallback leaves the hall, and so passes a neighbour that has heard of the instant.
 TEST_P(Coincidences, ACameraDoesNotStopForWhatItIsToldOfAFallbackAlone) {
   plant.start_model("old", edge_of(0));

@@ -348,9 +348,16 @@ std::vector<GrantPtr> staying_grants(const Version& version) {
   return grants;
 }
 
+// Its sinks expect its frames, so a grant that has yet to start is no protection. In a trial, and on the way back from
+// one, they do so before it has run.
+bool is_relied_on(const Version& version, const Roster& roster) {
+  return is_in_service(version) || (version.has_frames && !version.is_held && !is_idle(version) && roster.delivers() &&
+                                    (version.is_candidate || version.from_us != 0));
+}
+
 bool lacks_its_standby(const Version& version, const Roster& roster) {
   return version.spec->standby && (roster.kept < 2 || roster.grants[1].holding->flaw != Flaw::none ||
-                                   (is_in_service(version) && !roster.complete()));
+                                   (is_relied_on(version, roster) && !roster.complete()));
 }
 
 // A second copy or a fallback leaves a part that is being drained once the chain is protected without it.
@@ -435,7 +442,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
       version.trouble.reset();
       explain_lost_sink(tables, roster, version);
     }
-    if (is_protected(version)) add_exposure(tables, version, roster, is_in_service(version), version);
+    if (is_protected(version)) add_exposure(tables, version, roster, is_relied_on(version, roster), version);
     if (was_protected && version.protection_missing) version.former_grants = staying_grants(version);
     version.standby_missing = lacks_its_standby(version, roster);
     keep_grants(tables, version, roster, grants);
