@@ -100,14 +100,16 @@ Micros overlaps_until(const Chain& chain, const Holding& old) {
   return old.stop_us - notice_us;
 }
 
-// Nor does the new grant stand in for the old one, until the frames that were taken for that have arrived.
+// Nor does the new grant stand in for the old one, until the frames that were taken for that have arrived. A camera
+// that has not confirmed the old grant's end may still be taking them.
 bool awaits_the_turn(const Holding& old, const Holding& next, Micros now_us) {
   if (old.generation != next.generation || old.grant->is_fallback()) return false;
   const Micros notice_us = notice_of_phase(old, next);
   if (old.phase != Phase::draining)
     return notice_us != 0 && old.phase == Phase::active && next.phase == Phase::installing;
   const Micros passes_us = old.stop_us - notice_us + kTimeToHear;
-  return next.phase == Phase::active && notice_us != 0 && now_us <= passes_us + latest_deadline_us(*old.spec);
+  return next.phase == Phase::active && notice_us != 0 &&
+         (now_us <= passes_us + latest_deadline_us(*old.spec) || old.stopped_us == kNever);
 }
 
 bool has_any(const std::vector<PartIndex>& parts, const std::vector<PartIndex>& wanted) {
