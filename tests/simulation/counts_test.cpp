@@ -305,6 +305,24 @@ TEST_P(Coincidences, ASpecOnTrialIsNotProtectedByAFallbackThatIsStillLoading) {
   EXPECT_FALSE(plant.status("press")->protection_missing);
 }
 
+TEST_P(Coincidences, AnAbortedSpecKeepsItsLastFramesIfAChangeoverThenTakesItsChainsRoom) {
+  plant.start_model("new", edge_of(1));
+  plant.start_model("next", edge_of(0));
+  Spec press = simulated_line("press", 0);
+  press.stages[0].wcet_us = press.period_us * 9 / 10;
+  plant.admit(press);
+  plant.stop_line(camera_of(0));
+  const ledger::Put saw = plant.step(plant.line("saw", "next"));
+  const ChangeId change = plant.put(plant.line("press", "new")).changes.at(0);
+  plant.run(kSecond + shift());
+  plant.controllers.call(*plant.controllers.group.leader(), controller::Write{{ledger::Cancel{.change = change}}},
+                         [](const auto&) {});
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(change) >= ChangeState::aborting; }));
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}, saw}).refusal);
+  plant.run(kSecond);
+  EXPECT_EQ(missed("press"), 0);
+}
+
 // Only the new spec's fallback leaves the hall, and so passes a neighbour that has heard of the instant.
 TEST_P(Coincidences, ACameraDoesNotStopForWhatItIsToldOfAFallbackAlone) {
   plant.start_model("old", edge_of(0));

@@ -169,7 +169,8 @@ class Ledger::Decision {
       if (!is_carried_over) place_in(chain) = candidate(Candidate::retire);
       if (is_in_the_way(wish)) {
         if (!chain.immediate->has_switched) {
-          chain.immediate->from_us = tables_.time_us;
+          // After an abort, the frames of that spec are due until the way back.
+          chain.immediate->from_us = std::max(tables_.time_us, chain.committed.from_us);
           pass_frames(tables_, chain);
         }
         // The room may be only the last frames of a version that is over already.
