@@ -93,6 +93,22 @@ TEST_P(Coincidences, AWaitingGraphIsAuditedForItsOwnEnds) {
   EXPECT_NO_THROW(plant.run(2 * kSecond));
 }
 
+// Its free bytes would do for the chain many times over, but all lie in every second of its periods.
+TEST_P(Coincidences, ALinkThatIsMoreThanHalfFullIsScarceEvenForASmallChain) {
+  Spec press = simulated_line("press", 1);
+  press.period_us /= 2;
+  ledger::Scarcity scarcity;
+  scarcity.count(*plant.plant, press, 1);
+  const auto& ports = plant.plant->ports(switch_of(0));
+  const ResourceIndex link = link_resource(std::ranges::find(ports, switch_of(2), &Plant::Port::to)->link, false);
+  Occupancy occupancy(plant.plant);
+  EXPECT_FALSE(scarcity.is_scarce(plant.record.tables(), occupancy, link));
+  const std::int32_t slots = press.period_us / plant.plant->timing().slot_us + 1;
+  const Hop hop{link, {{0, slots, plant.plant->capacity(link)}}};
+  ASSERT_TRUE(occupancy.book(std::make_shared<const Grant>(Grant{.period_us = 2 * press.period_us, .hops = {hop}})));
+  EXPECT_TRUE(scarcity.is_scarce(plant.record.tables(), occupancy, link));
+}
+
 TEST_P(Coincidences, ARepeatedPutCostsTheNextRequestNoRoom) {
   Spec spec = simulated_line("press", 0);
   spec.stages[0].wcet_us = spec.period_us * 4 / 10;

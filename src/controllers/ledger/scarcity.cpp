@@ -121,10 +121,9 @@ bool Scarcity::is_link_scarce(const Plant& plant, const Occupancy& occupancy, Re
   // Close to its ends a chain has little choice of slots.
   if (bytes_at_.contains(ends[0]) || bytes_at_.contains(ends[1])) return true;
   const std::int64_t free = free_on(plant, occupancy, link);
-  if (free < kSlack * sizes_.rbegin()->first) return true;
-  if (kSlack * free >= std::int64_t{plant.capacity(link)} * plant.timing().slots()) return false;
-  std::int64_t nearby = 0;  // each chain counts at both its ends, which is the slack
-  return walk_outward(plant, ends[0], [&](NodeIndex at) { return (nearby += amount_at(bytes_at_, at)) > free; });
+  // On a link that is more than half full, no slot need be free in all periods of even the smallest chain.
+  return free < kSlack * sizes_.rbegin()->first ||
+         kSlack * free < std::int64_t{plant.capacity(link)} * plant.timing().slots();
 }
 
 }  // namespace hollowmere::ledger
