@@ -172,7 +172,8 @@ TEST(MissesOfLargeFrames, ALostPartNamesItsLink) {
                 grant.hops[1].runs = {{8, 2, 1'500}, {12, 2, 1'500}};
               }));
   works.rig.run(100 * kMs);
-  works.carriers.delays = [lost = false](const Carriers::Sent& sent) mutable {
+  bool lost = false;
+  works.carriers.delays = [&](const Carriers::Sent& sent) {
     const bool is_it = sent.to == std::to_string(kEdge1) && sent.head.offset > 0 && !std::exchange(lost, true);
     return is_it ? std::vector<Micros>{} : std::vector<Micros>{0};
   };
@@ -182,6 +183,13 @@ TEST(MissesOfLargeFrames, ALostPartNamesItsLink) {
   ASSERT_NE(all[0].drop, nullptr);
   EXPECT_EQ(all[0].drop->mishap, Mishap::incomplete);
   EXPECT_EQ(all[0].drop->hop, (HopEnds{kSw1, kEdge1}));
+
+  for (lost = false; !lost;) works.rig.run(kMs);
+  works.rig.run(2 * kMs);
+  works.carriers.core_at(kEdge1).on_overflow(works.rig.now());
+  const std::vector<Miss> later = misses_in(works.rig, testimony);
+  ASSERT_THAT(later, SizeIs(2));
+  EXPECT_EQ(later[1].drop->mishap, Mishap::overloaded) << "the link is not to blame for the host's overflow";
 }
 
 TEST(SimulatedMisses, EachCountedMissIsListedWithALinkThatWasLateAlsoAfterTheChainHasEnded) {

@@ -163,6 +163,17 @@ class Misses(Line):
                          r"\|1\|python\|overran\|edge-1\|[\d.]+ ms\|[\d.]+ ms\|surface")
         self.assertEqual(browser.errors(), [])
 
+    def test_a_chain_that_has_never_had_a_result_shows_where_its_frames_end(self):
+        self.cluster = self.start(plant(False), controllers=1, agents=3)
+        self.spawn("source", SDK, sys.executable, "-c", SOURCE)
+        self.spawn("stage", SDK, sys.executable, "-c", STAGE)
+        wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == 2, "the programs")
+        self.cluster.put({"id": "c", "attached": True, "source": "cam-1", "sink": "python", "bytes": 5000,
+                          "deadline_us": 400_000, "stages": [{"program": "surface", "wcet_us": 2000, "out_bytes": 1}]})
+        miss = wait_for(lambda: [one for one in self.misses()["misses"] if one["cycles"] > 3], "its misses")[0]
+        self.assertEqual((miss["sink"], miss["cause"], miss["message"]),
+                         ("python", "too_large", "surface sent more than its spec allows"))
+
     def test_across_a_passive_switch_with_hosted_devices(self):
         self.start_line(passive=True, controllers=1)
         self.check_overrun()

@@ -230,7 +230,7 @@ Micros Carrier::next_step() const {
 void Carrier::sweep() {
   forwarder_.sweep(now_);
   for (const Frame& frame : inbox_.sweep(now_.plant)) {
-    if (const Flow* flow = flow_at_place(frame)) drop_notes_.note_incomplete(*flow, frame);
+    if (const Flow* flow = flow_at_place(frame)) drop_notes_.note_incomplete(*flow, frame, overflow_us_);
   }
   calls_.sweep(now_.plant);
   pacers_.sweep(now_);

@@ -143,12 +143,14 @@ std::vector<Outage> failures_of(const Call& call, const ledger::Tables& tables, 
   });
 }
 
-void answer(Call& call, const Spec& spec, const Wanted& wanted, const controller::Reply& reply) {
+void answer(Call& call, const Chain& chain, const Wanted& wanted, const controller::Reply& reply) {
+  const Spec& spec = *chain.spec;
   const ledger::Tables& tables = *reply.view;
   const Instant now = present_of(tables, tables.time_us);
   const Setting setting{*tables.plant, now.wall_us - now.plant_us, failures_of(call, tables, spec.id)};
+  const delivery::Testimony testimony = delivery::with_uncounted_misses(*reply.testimony, setting.plant, chain);
   const delivery::MissList list =
-      delivery::list_misses(*reply.testimony, setting.plant, filter_for(wanted, spec, setting.wall_lead_us));
+      delivery::list_misses(testimony, setting.plant, filter_for(wanted, spec, setting.wall_lead_us));
   call.answer(json([&](Object& out) {
     out.add("id", spec.id)
         .objects("misses", list.misses, [&](Object& entry, const Miss& miss) { add_miss(entry, setting, miss); })
@@ -170,9 +172,9 @@ void list_misses(Call& call) {
     wanted.instance_us = *instance;
   }
   call.ask(controller::ReadChain{chain_id(call)}, [wanted](Call& call, controller::Reply& read) {
-    const SpecPtr spec = read.results.at(0).status->spec;
-    call.ask(controller::ReadMisses{spec->id},
-             [spec, wanted](Call& call, controller::Reply& reply) { answer(call, *spec, wanted, reply); });
+    const ChainPtr chain = read.results.at(0).status;
+    call.ask(controller::ReadMisses{chain->id()},
+             [chain, wanted](Call& call, controller::Reply& reply) { answer(call, *chain, wanted, reply); });
   });
 }
 

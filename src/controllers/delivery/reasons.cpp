@@ -33,6 +33,16 @@ bool makes_sense(const Drop& drop, const Plant& plant) {
          is_instant(drop.due_us.value_or(0)) && is_instant(drop.came_us.value_or(0));
 }
 
+std::vector<const Drop*> sensible_drops(const Testimony& testimony, const Plant& plant) {
+  std::vector<const Drop*> drops;
+  for (const auto& [address, answer] : testimony.answers) {
+    for (const Drop& drop : answer.drops) {
+      if (makes_sense(drop, plant)) drops.push_back(&drop);
+    }
+  }
+  return drops;
+}
+
 // A sink counts the best fate of a frame's copies. If the news of a drop came late or never, it counts `host_lag` or
 // `lost`, whatever the drop's own fate.
 bool may_explain(const Drop& drop, const MissedCycles& run) {
@@ -52,12 +62,7 @@ auto merit_of(const Drop& drop, const MissedCycles& run) {
 // Finds the drops of a cycle. A record may cover many.
 class DropIndex {
  public:
-  DropIndex(const Testimony& testimony, const Plant& plant) {
-    for (const auto& [address, answer] : testimony.answers) {
-      for (const Drop& drop : answer.drops) {
-        if (makes_sense(drop, plant)) drops_.push_back(&drop);
-      }
-    }
+  DropIndex(const Testimony& testimony, const Plant& plant) : drops_(sensible_drops(testimony, plant)) {
     std::ranges::stable_sort(drops_, {}, &Drop::last_release_us);
     earliest_from_.resize(drops_.size() + 1, kNever);
     for (std::size_t index = drops_.size(); index-- > 0;)
@@ -153,6 +158,30 @@ MissList list_misses(const Testimony& testimony, const Plant& plant, const MissF
   }
   std::ranges::sort(list.misses, {}, [](const Miss& miss) { return std::pair(miss.first_release_us, miss.sink); });
   return list;
+}
+
+Testimony with_uncounted_misses(Testimony testimony, const Plant& plant, const Chain& chain) {
+  if (chain.duty) return testimony;
+  std::vector<const Drop*> drops = sensible_drops(testimony, plant);
+  std::erase_if(drops, [&](const Drop* drop) {
+    return drop->first_release_us < chain.duty_ended_us || drop->fate == Fate::no_grant;
+  });
+  std::ranges::stable_sort(drops, {}, &Drop::first_release_us);
+  const Spec& spec = *chain.spec;
+  const Cycles cycles(spec);
+  for (std::uint8_t index = 0; const Sink& sink : sinks_of(spec)) {
+    Micros unlisted_us = -kNever;
+    for (const Drop* drop : drops) {
+      if ((drop->sinks >> index & 1) == 0 || drop->last_release_us < unlisted_us) continue;
+      const Micros first_us = std::max(drop->first_release_us, unlisted_us);
+      const std::int64_t count = cycles.containing(drop->last_release_us) - cycles.containing(first_us) + 1;
+      testimony.answers.begin()->second.missed.push_back(
+          {drop->chain, sink.node, index, spec.period_us, spec.rate, first_us, count, drop->fate});
+      unlisted_us = cycles.after(first_us, count);
+    }
+    ++index;
+  }
+  return testimony;
 }
 
 std::vector<NodeIndex> unanswered_nodes(const Testimony& testimony, const ledger::Tables& tables) {

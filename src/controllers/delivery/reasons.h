@@ -34,6 +34,10 @@ struct MissFilter {
 // It leaves out the records that make no sense in this plant. Too slow for the thread that applies the log.
 MissList list_misses(const Testimony& testimony, const Plant& plant, const MissFilter& filter = {});
 
+// No sink counts the cycles of a chain that has yet to run. This adds a miss for each one in which an agent has dropped
+// its frame.
+Testimony with_uncounted_misses(Testimony testimony, const Plant& plant, const Chain& chain);
+
 // The first node of each registered agent that has not answered, ascending.
 std::vector<NodeIndex> unanswered_nodes(const Testimony& testimony, const ledger::Tables& tables);
 
