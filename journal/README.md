@@ -176,6 +176,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [outside-check-3](outside-check-3.md): the same for graphs, batches and sick programs together.
 - [one-checker](one-checker.md): one record and one set of rules for all outside checks, and what a stall may excuse.
 - [outside-check-4](outside-check-4.md): everything together, through an upgrade and on separate machines.
+- [checking-real-frames](checking-real-frames.md): state, params, misses, hosted devices and overload, tried as a user.
 - [checking-the-life-cycle](checking-the-life-cycle.md): the rules of changes in the history checker, scenes as a user, and a second reading of the replaced tests.
 - [second-reading-of-the-excuses](second-reading-of-the-excuses.md): closed bugs that were listed again, and checks that let more pass than the promises do.
 - [repeated-real-faults](repeated-real-faults.md): one real test run hundreds of times, and the dozen rare faults that it showed.

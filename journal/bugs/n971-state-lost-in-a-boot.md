@@ -1,8 +1,8 @@
-# N971: a state is lost when its sink's machine boots
+# N971: a state is lost when its sink's machine loses power
 
-Open. Known from [the design](../state.md).
+Open for a loss of power, a crash of the machine and its replacement. An orderly reboot is mended. Known from [the design](../state.md); [the options](../checking-real-frames.md#n971).
 
-**Symptom.** After the machine of a sink's agent has booted again, the chain's stages begin with empty states. The turn and the sink are told. But a state should be lost only in a double failure.
+**Symptom.** After the machine of a sink's agent has booted again without an orderly stop, the chain's stages begin with empty states. The turn and the sink are told. But a state should be lost only in a double failure.
 
 **Cause.** That agent is the state's only keeper. Its file outlasts the process, and is neither synced nor believed after a boot, since an older state would repeat what the sink has heard.
 

@@ -1,0 +1,11 @@
+# N1046: `explain --misses` is empty or blames a link
+
+Mended. Found by [a check from outside](../checking-real-frames.md).
+
+**Symptom.** A new chain's sink had heard 3,000 times `late`, and no agent remembered a miss. Beside it, frames that an overloaded host had dropped were put down to a lossy link.
+
+**Cause.** Cycles are counted only once a chain has run. And an overflow was blamed only if a later parcel of the same frame came.
+
+**Fix.** For a chain that has yet to run, each dropped frame is listed. A frame that is incomplete after an overflow names the agent. Its sink still counts it as `lost`.
+
+**Test.** `test_a_chain_that_has_never_had_a_result_shows_where_its_frames_end`, and the incomplete frame in `tests/agent/misses_test.cpp`.
