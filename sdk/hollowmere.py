@@ -13,6 +13,7 @@ import fcntl
 import functools
 import json
 import logging
+import marshal
 import mmap
 import os
 import select
@@ -193,6 +194,12 @@ def _copy(data: memoryview, room: memoryview) -> None:
         room[:data.nbytes] = data.cast("B") if data.c_contiguous else data.tobytes()
 
 
+@functools.lru_cache(maxsize=256)
+def _parsed_once(params: bytes) -> bytes:
+    """Each turn needs a copy of its own, which is much quicker to make from this form than from JSON."""
+    return marshal.dumps(json.loads(params))
+
+
 def _text(field: bytes) -> str:
     return field.partition(b"\0")[0].decode()
 
@@ -248,7 +255,7 @@ class Turn(_Instance):
     @functools.cached_property
     def params(self) -> Any:
         """The `params` of this frame's spec, or an empty dict."""
-        return json.loads(self._params)
+        return marshal.loads(_parsed_once(self._params))
 
     def keep(self, data: Any) -> None:
         """Leaves a copy of any buffer as the next turn's state. Call it before the turn ends, also by skip().
