@@ -184,7 +184,8 @@ TEST(MissesOfLargeFrames, ALostPartNamesItsLink) {
   EXPECT_EQ(all[0].drop->mishap, Mishap::incomplete);
   EXPECT_EQ(all[0].drop->hop, (HopEnds{kSw1, kEdge1}));
 
-  for (lost = false; !lost;) works.rig.run(kMs);
+  lost = false;
+  for (int step = 0; step < 20 && !lost; ++step) works.rig.run(kMs);
   works.rig.run(2 * kMs);
   works.carriers.core_at(kEdge1).on_overflow(works.rig.now());
   const std::vector<Miss> later = misses_in(works.rig, testimony);
