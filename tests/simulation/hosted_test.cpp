@@ -65,6 +65,33 @@ TEST_P(Hosted, ADeadDeviceOrItsCutCableRevokesItsChainsUntilItAnswersAgain) {
   }
 }
 
+TEST(HostedPlc, HearsNoResultOnBothHostsAfterAShortPauseOfOne) {
+  int repairs = 0;
+  for (Micros pause_us = 100 * kMillisecond; pause_us <= 400 * kMillisecond; pause_us += 20 * kMillisecond) {
+    Script plant(1, [](Layout& layout) {
+      host_first_cell(layout);
+      layout.nodes[camera_of(0)].hosts = {edge_of(2)};
+    });
+    plant.start_model("m", edge_of(2));
+    Spec spec = plant.line("c", "m");
+    spec.deadline_us = 250'000;
+    plant.admit(spec);
+    plant.run(300 * kMillisecond);
+    plant.breakdowns.inflict(Kind::pause, sink_host(*plant.status("c")->duty));
+    plant.run(pause_us);
+    plant.breakdowns.heal();
+    plant.run(kSecond);
+    const std::vector<Programs::Frame>& heard = plant.agents.programs.log_of("c").heard;
+    repairs += heard.front().agent != heard.back().agent ? 1 : 0;
+    std::set<std::int64_t> cycles;
+    const auto is_repeated = [&](const Programs::Frame& frame) {
+      return frame.cause == attachment::Cause::none && !cycles.insert(frame.instance_us / spec.period_us).second;
+    };
+    EXPECT_EQ(std::ranges::count_if(heard, is_repeated), 0) << "after a pause of " << pause_us << " us";
+  }
+  EXPECT_GT(repairs, 0);
+}
+
 TEST_P(Hosted, ADrainOfTheHostGivesTheCameraAndThePlcOneTurnInEachPeriod) {
   const Spec spec = admit(true);
   const NodeIndex former = cameras_host();

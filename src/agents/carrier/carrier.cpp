@@ -91,6 +91,22 @@ bool is_of_former_camera(const Flow& flow, Micros release_us) {
          });
 }
 
+// Two hosts of one sink would each tell it the result. So a frame that a repair takes to another host goes only there.
+bool goes_to_other_host(const dataplane::Flows& flows, const Flow& flow, Micros release_us) {
+  const auto is_hosted = [](const auto& sink) { return sink.first != sink.second; };
+  if (std::ranges::none_of(flow.sink_hosts, is_hosted)) return false;
+  const auto is_moved = [&](const auto& sink) {
+    return std::ranges::any_of(flow.sink_hosts,
+                               [&](const auto& own) { return own.first == sink.first && own != sink; });
+  };
+  return std::ranges::any_of(flows.all(), [&](const Flow* repair) {
+    return repair->holding.is_repair && repair->holding.generation == flow.holding.generation &&
+           repair->holding.id > flow.holding.id && std::ranges::any_of(repair->sink_hosts, is_moved) &&
+           releases(*repair,
+                    Cycles(flow).first_release(repair->release_us, Instance(Cycles(flow), release_us).start_us));
+  });
+}
+
 // Where the program of a source has its frame: at the source's own place, or at the end of its stretch.
 std::size_t place_of_program(const Flow& flow, std::size_t source) {
   const auto& next = flow.places[source].next;
@@ -157,6 +173,10 @@ void Carrier::take(const protocol::Install& install) {
   if (has_taken_over(flow) && !flow.sources.empty()) {
     for (Flow* other : flows_.all())
       other->has_own_turns &= other->holding.generation != flow.holding.generation || other->holding.id > grant;
+  }
+  flow.sink_hosts.clear();
+  for (std::size_t place = 0; place < flow.places.size(); ++place) {
+    if (flow.places[place].is_sink()) flow.sink_hosts.emplace_back(flow.path[place], install.host_of(place));
   }
   flow.is_rescue |= install.rescue;
   flow.has_own_turns = (flow.has_own_turns || install.rescue) && !flow.holding.yields_turn;
@@ -382,7 +402,7 @@ void Carrier::run(Depart task) {
   if (now_.plant > task.until_us) shedder_.note_loss(Shedder::timers, now_.local);
   if (task.sent == 0) {
     // Its source has had the turn, so the sink is told.
-    if (leg.inputs == 0 ? frame.release_us >= flow->stop_us
+    if (leg.inputs == 0 ? frame.release_us >= flow->stop_us || goes_to_other_host(flows_, *flow, frame.release_us)
                         : leg.shared != nullptr && is_of_former_camera(*flow, frame.release_us)) {
       task.message.drop(Fate::no_grant);
       return pass_news(*flow, std::move(task.message));
