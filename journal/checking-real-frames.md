@@ -29,6 +29,7 @@ The random faults found nothing in the state's own protocol. Most bugs came from
 | [N1045](bugs/n1045-camera-without-a-grant.md) | The GigE source let its camera send with no room booked. |
 | [N1046](bugs/n1046-misses-without-reasons.md) | `explain --misses` was empty for a chain that had never run, and blamed a link for a host. |
 | [N1047](bugs/n1047-unusable-addresses.md) | Unusable addresses were exported, and changed params were garbled. |
+| [N1048](bugs/n1048-result-on-two-hosts.md) | A PLC heard one result on both of its hosts. |
 
 N712 was mended and had a test already, but was still listed.
 
