@@ -85,6 +85,15 @@ TEST_F(OpenOutages, AFormerCameraThatMissesItsEndIsNamedAndSoonStops) {
   EXPECT_TRUE(all_are_good());
 }
 
+TEST_F(OpenOutages, ItsLastFramesAreToldByTheirOwnNames) {
+  spec.release_us = 0;
+  begin();
+  spec.source = kPlc;
+  spec.release_us = 250;
+  put_unheard_by(kCam);
+  expected_failure("K11", each_frame_is_told());
+}
+
 TEST_F(OpenOutages, ANewGraphWhoseCameraHearsLateTellsOfEachFrameAndCountsNoMiss) {
   add_camera(0);
   put_unheard_by(kPlc);
@@ -137,11 +146,13 @@ class DevicePasses : public OpenOutages {
 TEST_F(DevicePasses, AFewFramesAreLostIfItsNewAgentHearsAPeriodLater) {
   pass_with_a_lag_of(kPeriod);
   EXPECT_LE(frames_lost(), 2);
+  expected_failure("N75", frames_lost() == 0);
 }
 
 TEST_F(DevicePasses, TheInterruptionEndsAsSoonAsThatAgentHears) {
   pass_with_a_lag_of(2 * kSecond);
   EXPECT_LE(frames_lost(), 2 * kSecond / kPeriod + 1);
+  expected_failure("N292", frames_lost() <= 2);
 }
 
 class OpenSwitches : public OpenOutages {

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "fallbacks.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -579,20 +580,23 @@ TEST_P(Reserve, AFalseSwitchLeavesItToARealFailureAsSoonAsItsLinkIsHeard) {
 // A link under priority 9 fails together with a cable elsewhere, under priority 0. Their fallbacks want one slot.
 class TwoFailures : public Reserve {
  protected:
-  std::uint64_t missed_by_the_higher(bool has_rival, std::vector<PartIndex> rival_covers) {
+  std::uint64_t missed_by_the_higher(bool has_rival, std::vector<PartIndex> rival_covers, Micros apart_us = 0,
+                                     std::int32_t late = 4) {
     rig = Rig();
     rig.run(50 * kMs);
     Way high = protected_way(1, "c", 0, 9);
     high.sink = kSw2;
     Way low = protected_way(2, "d", 250, 0);
     low.edge = kEdge2;
-    protect(high, fallback_for(high, 4, 0, link_part(2)));
-    Install rival = fallback_for(low, 4, has_rival ? 0 : 2'000);
+    protect(high, fallback_for(high, late, 0, link_part(2)));
+    Install rival = fallback_for(low, late, has_rival ? 0 : 2'000);
     Grant grant = *rival.holding.grant;
     grant.covers = std::move(rival_covers);
     rival.holding.grant = std::make_shared<Grant>(grant);
     protect(low, rival);
-    rig.fault(kSw2, {.links = {"l2", "l5"}});
+    rig.fault(kSw2, {.links = {"l5"}});
+    rig.run(apart_us);
+    rig.fault(kSw2, {.links = {"l2"}});
     rig.run(1'300 * kMs);
     EXPECT_GT(switched(), 220);
     return missed(rig.delivery("c"));
@@ -610,6 +614,13 @@ TEST_P(TwoFailures, AndKeepsItIfItPassesALiveNodeThatTheRivalCovers) {
   ASSERT_EQ(missed_by_the_higher(false, {node_part(kSw2), node_part(kPlc)}), 0);
   const std::uint64_t lost = missed_by_the_higher(true, {node_part(kSw2), node_part(kPlc)});
   EXPECT_EQ(lost, 0);
+}
+
+TEST_P(TwoFailures, AndGetsItAtOnceIfItsOwnFailureIsTheSecond) {
+  const std::uint64_t alone = missed_by_the_higher(false, {node_part(kPlc)}, 200 * kMs, 1);
+  const std::uint64_t lost = missed_by_the_higher(true, {node_part(kPlc)}, 200 * kMs, 1);
+  EXPECT_LE(lost, alone + 5);
+  expected_failure("K40", lost == alone);
 }
 
 TEST_P(Reserve, ASimulatedFallbackLeavesItToARealOneOfAHigherPriority) {
