@@ -59,7 +59,7 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchTakesItsGraphsNewPhase) {
   EXPECT_TRUE(each_frame_is_told());
 }
 
-TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineAreOnTime) {
+TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLastOldOne) {
   run_us = 4'000;
   spec = spec_of("c");
   spec.release_us = 9'000;
@@ -73,9 +73,15 @@ TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineAreOnTime) {
   ASSERT_TRUE(put(spec));
   run(kSecond);
   ASSERT_EQ(ledger.find("c")->state, State::running);
-  expected_failure("K44", std::ranges::all_of(heard("c"), [&](const Carriers::Heard& result) {
-                     return result.programs.size() == 2 || result.at_us <= result.instance_us + spec.deadline_us;
-                   }));
+  Micros last_old_us = 0;
+  std::size_t held_back = 0;
+  for (const Carriers::Heard& result : heard("c")) {
+    if (result.programs.size() == 2) last_old_us = result.at_us;
+    if (result.programs.size() == 2 || result.at_us <= result.instance_us + spec.deadline_us) continue;
+    EXPECT_EQ(result.at_us, last_old_us);
+    ++held_back;
+  }
+  EXPECT_EQ(held_back, 1);
 }
 
 TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {

@@ -51,6 +51,25 @@ class Line(harness.TestCase):
         return {status["id"]: status["spec"] for status in statuses if status["state"] != "retired"}
 
 
+class ShorterDeadlines(Line):
+    def test_plan_and_apply_say_how_many_results_can_wait_for_the_old_spec(self):
+        def most_late(command, spec, expect):
+            done = self.cluster.cli_json(command, "-f", self.write("weld.json", spec), expect=expect)
+            return done["results"][0].get("most_late_results", 0)
+        self.assertEqual(most_late("plan", {**weld("better"), "deadline_us": 500_000}, 1), 0)
+        quick = {**weld("good"), "stages": [], "deadline_us": 100_000}
+        most = most_late("plan", quick, 1)
+        self.assertIn(most, (3, 4))  # the old path takes about 300 ms, and a period 50 ms
+        self.assertIn(f"up to {most} can miss", self.cluster.cli("apply", "-f", self.folder / "weld.json").stderr)
+        self.assertEqual(most_late("apply", weld("good"), 0), 0)
+
+        def held_back():
+            misses = self.cluster.get("/v1/chains/weld/misses")["misses"]
+            return sum(miss["cycles"] for miss in misses if miss["reason"] == "held_back")
+        wait_for(held_back, "the late results to be listed, with no blame on the sink")
+        self.assertLessEqual(held_back(), most)
+
+
 class FailedTrials(Line):
     def test_nothing_is_pruned_before_the_trial_has_passed(self):
         grants = [grant["id"] for grant in self.cluster.status("old")["grants"]]

@@ -10,6 +10,8 @@ using attachment::Role;
 using protocol::Drop;
 using protocol::Mishap;
 
+bool was_handed_over(const Drop& drop) { return drop.mishap == Mishap::sink || drop.mishap == Mishap::held_back; }
+
 // Of one chain.
 class MissRules {
  public:
@@ -32,7 +34,7 @@ class MissRules {
                    "the frame {} of {} is called late, but came at {} and was due at {}", drop.first_release_us, id_,
                    drop.came_us.value_or(0), drop.due_us.value_or(0));
     if (drop.mishap == Mishap::source || drop.mishap == Mishap::stage) require_program_at_fault(drop);
-    if (drop.mishap != Mishap::sink) require_no_result(miss);
+    if (!was_handed_over(drop)) require_no_result(miss);
   }
 
  private:
@@ -42,7 +44,7 @@ class MissRules {
              (!drop.link || (is_link_resource(hop.resource) && index_of_resource(hop.resource) == *drop.link));
     };
     const auto reaches = [&](const Hop& hop) { return plant_.to(hop.resource) == drop.hop.to; };
-    if (drop.mishap == Mishap::sink) return std::ranges::any_of(grant.hops, reaches);
+    if (was_handed_over(drop)) return std::ranges::any_of(grant.hops, reaches);
     return std::ranges::any_of(grant.hops, leaves) &&
            (drop.hop.from == drop.hop.to || std::ranges::any_of(grant.hops, reaches));
   }

@@ -85,16 +85,19 @@ void DropNotes::note_incomplete(const Flow& flow, protocol::Frame frame, Micros 
   report_.drops.push_back({std::move(drop), Cycles(flow).length_us()});
 }
 
-Dropped dropped_by_sink(const Outcome& outcome) {
+Dropped dropped_by_sink(const Outcome& outcome, Micros told_us) {
   const bool is_late = outcome.fate == Fate::overran;
+  const Micros due_us = outcome.release_us + outcome.deadline_us;
+  const bool was_held = is_late && told_us > due_us;
   return {{.chain = outcome.chain,
            .first_release_us = outcome.release_us,
            .last_release_us = outcome.release_us,
            .fate = outcome.fate,
-           .mishap = Mishap::sink,
+           .mishap = was_held ? Mishap::held_back : Mishap::sink,
            .hop = {outcome.node, outcome.node},
            .witness = outcome.node,
-           .due_us = is_late ? std::optional(outcome.release_us + outcome.deadline_us) : std::nullopt,
+           .due_us = is_late ? std::optional(due_us) : std::nullopt,
+           .came_us = was_held ? std::optional(told_us) : std::nullopt,
            .sinks = static_cast<std::uint8_t>(1 << outcome.sink)},
           outcome.cycle_us};
 }

@@ -35,8 +35,9 @@ class DropNotes {
   const Timing& timing_;
 };
 
-// A sink's program was not there for the result, or has not taken it in time.
-Dropped dropped_by_sink(const Outcome& outcome);
+// A sink's program was not there for the result, or has not taken it in time. It is not blamed for one that it was
+// told only after the deadline.
+Dropped dropped_by_sink(const Outcome& outcome, Micros told_us);
 
 // Such as "sw-1 -> edge-1" or "edge-1". Empty if nobody knows where the message was dropped.
 std::string hop_text(const Flow& flow, const Message& message);

@@ -327,7 +327,8 @@ void Outlets::count(Receipt& receipt) {
   for (Outcome& copy : std::exchange(receipt.copies, {})) {
     copy.fate = *receipt.fate;
     report_.outcomes.push_back(copy);
-    if (copy.fate == Fate::absent || copy.fate == Fate::overran) report_.drops.push_back(dropped_by_sink(copy));
+    if (copy.fate == Fate::absent || copy.fate == Fate::overran)
+      report_.drops.push_back(dropped_by_sink(copy, receipt.told_us));
   }
 }
 
@@ -414,6 +415,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   if (word.message.is_alive()) {
     awaited_[tags_] = word.receipt;
     word.receipt->subject = word.subject;
+    word.receipt->told_us = now.plant;
     outlet.serving = frame.generation;
   }
   const bool has_payload = word.message.cause() == Cause::none;

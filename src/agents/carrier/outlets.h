@@ -53,6 +53,7 @@ class Outlets {
   // What the good copies of one cycle's result count as.
   struct Receipt {
     std::optional<Fate> fate;
+    Micros told_us = 0;
     std::optional<Observation> subject;  // names the sink's entry of a checklist, if it was given a real result
     std::vector<Outcome> copies;         // that wait for it
     std::optional<std::pair<Key, Micros>> reset;  // its outlet, and the reset of a state that it tells of

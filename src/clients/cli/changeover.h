@@ -145,6 +145,7 @@ class Changeover {
   [[nodiscard]] Effect effect_of(const Item& item) const;
   // For how long its chain is expected to give no result; 0 if it loses no cycle.
   [[nodiscard]] Micros gap_of(const Item& item) const;
+  [[nodiscard]] std::int64_t late_results_of(const Item& item) const;
   // Of the last changes of their chains, those whose results pass.
   [[nodiscard]] std::vector<Item*> select(Test test);
   // Reads the statuses of these again until there are none. Returns false if the time is up first.
@@ -153,6 +154,7 @@ class Changeover {
   void print_table() const;
   void print_refusals() const;
   void print_gaps() const;
+  void print_late_results() const;
   void print_open_changes() const;
 
   client::Client& client_;

@@ -106,6 +106,14 @@ Micros Changeover::gap_of(const Item& item) const {
   return expected_gap(item.before, item.result, *plant_);
 }
 
+std::int64_t Changeover::late_results_of(const Item& item) const {
+  if (effect_of(item) != Effect::moved || item.interrupts || text_of(item.before, "state") != "running") return 0;
+  const json::value& spec = spec_in(item.result);
+  const bool is_attached =
+      field_of(spec, "attached") == true && field_of(field_of(item.before, "spec"), "attached") == true;
+  return is_attached ? most_late_results(item.before, spec, *plant_) : 0;
+}
+
 std::string Changeover::summary() const {
   std::vector<std::string> counts;
   for (std::size_t i = 0; i < kWords.size(); ++i) {
@@ -172,6 +180,21 @@ void Changeover::print_gaps() const {
                      duration_text(static_cast<double>(longest)), counted(ids.size(), "chain"), some_of(ids)));
 }
 
+void Changeover::print_late_results() const {
+  json::array ids;
+  std::int64_t most = 0;
+  for (const Item& item : items_) {
+    const std::int64_t late = late_results_of(item);
+    if (late > 0) ids.emplace_back(item.change.id);
+    most = std::max(most, late);
+  }
+  if (ids.empty()) return;
+  remark(
+      fmt::format("Warning: results stay in order, so up to {} can miss the shorter deadline behind the old spec's "
+                  "last one, in {}: {}.",
+                  most, counted(ids.size(), "chain"), some_of(ids)));
+}
+
 // What an operator can do about the changes that this command has stopped waiting for.
 void Changeover::print_open_changes() const {
   std::set<ChangeId> told;
@@ -198,6 +221,7 @@ void Changeover::print(bool as_json) const {
       result["id"] = item.change.id;
       result["change"] = word_for(effect_of(item), false);
       if (const Micros gap = gap_of(item); gap > 0) result["expected_gap_us"] = gap;
+      if (const std::int64_t late = late_results_of(item); late > 0) result["most_late_results"] = late;
     }
     return print_json({{"revision", revision_},
                        {"dry_run", dry_run_},
@@ -224,6 +248,7 @@ void Changeover::print(bool as_json) const {
     remark("Nothing is pruned while a spec is refused, revoked or on trial, since it may be the successor.");
   if (count(Effect::undone) > 0) remark("These changes are all or nothing, so those that were made have been undone.");
   print_gaps();
+  print_late_results();
   const std::size_t pending = std::ranges::count_if(
       items_, [](const Item& item) { return !item.is_later && field_of(item.result, "next").is_object(); });
   if (pending > 0 && !is_timed())

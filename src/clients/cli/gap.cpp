@@ -44,4 +44,24 @@ Micros expected_gap(const boost::json::value& before, const boost::json::value& 
   return cycles.first_release(0, gap_us);
 }
 
+// The new spec may release at the very instant at which the old one's last cycle ends.
+std::int64_t most_late_results(const boost::json::value& before, const boost::json::value& new_spec,
+                               const Plant& plant) {
+  const Chain old = format::read_status(before, plant);
+  const Spec spec = format::read_spec(new_spec, plant);
+  Micros wait_us = 0;
+  for (const Sink& was : sinks_of(*old.spec)) {
+    for (const Sink& sink : sinks_of(spec)) {
+      if (sink.node != was.node || sink.deadline_us >= was.deadline_us) continue;
+      for (const Holding& holding : old.grants) {
+        if (holding.phase != Phase::active || holding.grant->is_fallback()) continue;
+        const Micros takes_us = std::min<Micros>(time_on_the_way(*holding.grant, plant), was.deadline_us);
+        wait_us =
+            std::max(wait_us, holding.grant->release_us + takes_us - Cycles(*old.spec).length_us() - sink.deadline_us);
+      }
+    }
+  }
+  return ceil_div(wait_us, Cycles(spec).length_us());
+}
+
 }  // namespace hollowmere::cli

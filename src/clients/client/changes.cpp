@@ -173,6 +173,7 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "interrupt_helps",
                               "change",
                               "expected_gap_us",
+                              "most_late_results",
                               "cycle_us",
                               "removed_edge_nodes"});
   const std::size_t state = status.get("state").one_of({"retired", "revoked", "admitted", "running", "displaced"});

@@ -39,6 +39,7 @@ enum class Mishap : std::uint8_t {
   source,         // for these three, the fate says what the program did
   stage,
   sink,
+  held_back,  // it reached the sink's agent in time, and waited there for another frame until after its deadline
 };
 
 // One copy of a frame was dropped, or those of several cycles in a row for the same reason.

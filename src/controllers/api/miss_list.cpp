@@ -25,7 +25,7 @@ constexpr std::size_t kDefaultLimit = 100;
 // Both are in the order of their enums.
 constexpr std::array kFates{"lost", "no_grant", "host_lag", "jitter", "absent", "overran", "failed", "too_large"};
 constexpr std::array kMishaps{"came_late",     "agent_late", "overloaded", "no_slots", "incomplete",
-                              "input_missing", "source",     "stage",      "sink"};
+                              "input_missing", "source",     "stage",      "sink",     "held_back"};
 
 struct Wanted {
   std::optional<Micros> since_us;  // these two by the wall clock
@@ -65,6 +65,8 @@ std::string account_of(const Plant& plant, const Drop& drop) {
       return "only a part of it arrived";
     case Mishap::input_missing:
       return "an input never came";
+    case Mishap::held_back:
+      return "it came in time, but waited behind another frame";
     case Mishap::stage:
       return fmt::format("{} {}", drop.program.empty() ? "the stage" : drop.program, what_the_program_did(drop));
     default:

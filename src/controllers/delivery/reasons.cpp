@@ -28,7 +28,7 @@ bool makes_sense(const MissedCycles& run, const Plant& plant) {
 bool makes_sense(const Drop& drop, const Plant& plant) {
   return std::max({drop.hop.from, drop.hop.to, drop.witness}) < plant.nodes().size() &&
          (!drop.link || *drop.link < plant.links().size()) && drop.fate < Fate::on_time &&
-         drop.mishap <= protocol::Mishap::sink && is_instant(drop.first_release_us) &&
+         drop.mishap <= protocol::Mishap::held_back && is_instant(drop.first_release_us) &&
          is_instant(drop.last_release_us) && drop.first_release_us <= drop.last_release_us &&
          is_instant(drop.due_us.value_or(0)) && is_instant(drop.came_us.value_or(0));
 }
