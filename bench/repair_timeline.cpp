@@ -204,7 +204,8 @@ class Leader final : ledger::CommandLog {
     std::vector<std::jthread> threads;
     for (std::size_t index = 0; index < tasks_.size(); ++index) {
       if (tasks_[index].empty()) continue;
-      threads.emplace_back([&, &worker = workers_[index], &own = tasks_[index]] {
+      auto& worker = workers_[index];
+      threads.emplace_back([&, &own = tasks_[index]] {
         for (job_pool::Task& task : own) {
           if (is_job(task)) --unready;
           while (is_job(task) && unready > 0) std::this_thread::yield();

@@ -151,7 +151,8 @@ TEST_P(Hosted, AHostThatWasPausedTakesBackTheCyclesThatAnotherHasCounted) {
   plant.run(2 * kSecond);
   std::uint64_t counted = 0;
   for (const Delivery& row : plant.agents.deliveries()) counted += row.cycles();
-  EXPECT_NEAR(counted, (until_us - from_us) / spec.period_us, 1);
+  const std::int64_t due = (until_us - from_us) / spec.period_us;
+  EXPECT_NEAR(counted, due, 1);
 }
 
 TEST_P(Hosted, AHostThatWasPausedDoesNotTellThePlcThatAnothersResultsWereLost) {
