@@ -13,7 +13,11 @@ target_link_libraries(simulation PRIVATE simulation_main simulation_parts alloca
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(scripts_test EXCLUDE_FROM_ALL ${scripts})
 target_link_libraries(scripts_test PRIVATE simulation_parts GTest::gmock GTest::gtest_main)
-add_test(NAME simulation.scripts COMMAND scripts_test)
+foreach(index RANGE 3)
+  add_test(NAME simulation.scripts.${index} COMMAND scripts_test)
+  set_tests_properties(simulation.scripts.${index} PROPERTIES
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${index}")
+endforeach()
 add_dependencies(tests simulation scripts_test)
 
 if(SANITIZE)
@@ -82,40 +86,43 @@ add_test(NAME simulation.haste
          COMMAND simulation --haste --runs ${scenes} --threads 4 --reach "gaps held against gap_us"
                  "edits that kept their grants" "moves that healed a chain" "timed changes made")
 set_tests_properties(simulation.haste PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.states
-         COMMAND simulation --states --with attached --runs ${scenes} --threads 4
-                 --reach "results that went on with the state of the last" "turns that were told of missed frames"
-                 "states that began anew for a reason")
-set_tests_properties(simulation.states PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.large_failures
-         COMMAND simulation --large-failures --runs ${scenes} --threads 4 --reach "chains revoked")
+
+# One seed of these takes up to a minute under ASan. So it runs only the first few there, which need not reach all.
+function(add_long_seeds name runs)
+  cmake_parse_arguments(PARSE_ARGV 2 "" "" "" REACH)
+  if(SANITIZE)
+    set(extent --runs 12)
+  else()
+    set(extent --runs ${runs} --reach ${_REACH})
+  endif()
+  add_test(NAME simulation.${name} COMMAND simulation ${_UNPARSED_ARGUMENTS} --threads 4 ${extent})
+  set_tests_properties(simulation.${name} PROPERTIES PROCESSORS 4)
+endfunction()
+
+add_long_seeds(states 150 --states --with attached
+               REACH "results that went on with the state of the last" "turns that were told of missed frames"
+                     "states that began anew for a reason")
+add_long_seeds(large_failures 150 --large-failures REACH "chains revoked")
+add_long_seeds(dark_zone 150 --dark-zone
+               REACH "chains that outlived a zone" "chains that outlived a zone with no controller"
+                     "attached chains that outlived a zone")
+add_long_seeds(zones 150 --zones --with protection REACH "gaps held against gap_us")
+add_long_seeds(passive 150 --passive
+               REACH "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
+                     "frames that followed one of another host" "marked parcels held against their bookings"
+                     "bookings close to the limit of a port's rate" "bookings close to the limit of a queue's time"
+                     "bookings close to the limit of a switch's memory" "chains revoked" "gaps held against gap_us")
+add_long_seeds(passive_two_seconds 100 --passive --drills
+               REACH "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
+                     "fault: link_one_way" "chains revoked" "chains checked two seconds after their path failed")
+add_long_seeds(passive_haste 40 --passive --haste REACH "gaps held against gap_us")
+add_long_seeds(passive_bad_links 40 --passive --bad-links
+               REACH "chains that left a bad link" "fault: a hosted device or its cable")
+
 add_test(NAME simulation.large_contests
          COMMAND simulation --large-failures --contests --runs ${scenes} --threads 4
                  --reach "contests won by the higher priorities")
-set_tests_properties(simulation.large_failures simulation.large_contests PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.dark_zone
-         COMMAND simulation --dark-zone --runs ${scenes} --threads 4 --reach "chains that outlived a zone"
-                 "chains that outlived a zone with no controller" "attached chains that outlived a zone")
-add_test(NAME simulation.zones
-         COMMAND simulation --zones --with protection --runs ${scenes} --threads 4 --reach "gaps held against gap_us")
-set_tests_properties(simulation.dark_zone simulation.zones PROPERTIES PROCESSORS 4)
-add_test(NAME simulation.passive
-         COMMAND simulation --passive --runs ${scenes} --threads 4
-                 --reach "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
-                 "frames that followed one of another host" "marked parcels held against their bookings"
-                 "bookings close to the limit of a port's rate" "bookings close to the limit of a queue's time"
-                 "bookings close to the limit of a switch's memory" "chains revoked" "gaps held against gap_us")
-add_test(NAME simulation.passive_two_seconds
-         COMMAND simulation --passive --drills --runs 100 --threads 4
-                 --reach "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
-                 "fault: link_one_way" "chains revoked" "chains checked two seconds after their path failed")
-add_test(NAME simulation.passive_haste
-         COMMAND simulation --passive --haste --runs 40 --threads 4 --reach "gaps held against gap_us")
-add_test(NAME simulation.passive_bad_links
-         COMMAND simulation --passive --bad-links --runs 40 --threads 4 --reach "chains that left a bad link"
-                 "fault: a hosted device or its cable")
-set_tests_properties(simulation.passive simulation.passive_two_seconds simulation.passive_haste
-                     simulation.passive_bad_links PROPERTIES PROCESSORS 4)
+set_tests_properties(simulation.large_contests PROPERTIES PROCESSORS 4)
 add_test(NAME simulation.lone_controller COMMAND simulation --runs 30 --controllers 1 --threads 4)
 add_test(NAME simulation.seeds_repeat COMMAND simulation --runs 20 --twice --threads 4)
 set_tests_properties(simulation.bad_links simulation.regions simulation.clocks simulation.attrition
