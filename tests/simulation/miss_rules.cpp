@@ -49,13 +49,21 @@ class MissRules {
            (drop.hop.from == drop.hop.to || std::ranges::any_of(grant.hops, reaches));
   }
 
+  // While the turn passes to a later phase, the old grant carries its last picture a second time. By then the sink has
+  // heard what became of the first.
+  [[nodiscard]] bool is_repeated_too_late(const Programs::Answer& answer) const {
+    return std::ranges::any_of(log_.heard, [&](const Programs::Frame& word) {
+      return word.instance_us == answer.instance_us && word.cause == Cause::failed && word.at < answer.at;
+    });
+  }
+
   // An agent may also withhold a frame from a program that has died on such frames, which then has no turn.
   void require_program_at_fault(const Drop& drop) const {
     std::map<Micros, bool> has_failed;  // by instance
     for (const Programs::Answer& answer : log_.answers) {
       if (answer.program.role != Role::sink && answer.program.node == plant_.nodes()[drop.hop.to].id &&
           answer.stage == (drop.stage ? *drop.stage + 1 : 0) && answer.instance_us >= drop.first_release_us &&
-          answer.instance_us <= drop.last_release_us)
+          answer.instance_us <= drop.last_release_us && !is_repeated_too_late(answer))
         has_failed[answer.instance_us] |= answer.end != Cause::none && answer.end != Cause::nothing;
     }
     for (const auto& [instance_us, is_bad] : has_failed) {
