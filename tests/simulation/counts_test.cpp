@@ -323,6 +323,23 @@ TEST_P(Coincidences, AnAbortedSpecKeepsItsLastFramesIfAChangeoverThenTakesItsCha
   EXPECT_EQ(missed("press"), 0);
 }
 
+TEST_P(Coincidences, AnAbortWaitsForTheUnheardCameraOfASpecThatHasLostItsGrant) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(2));
+  plant.admit(plant.line("press", "old"));
+  plant.stop_line(camera_of(1));
+  plant.admit(simulated_line("gauge", 2));
+  const ChangeId change = plant.put(plant.line("press", "new", 1)).changes.at(0);
+  plant.run(kSecond);
+  plant.breakdowns.cut_off_hall(1, 4 * kSecond);
+  plant.breakdowns.inflict(Kind::kill, switch_of(2));
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborting);
+  EXPECT_THAT(plant.status("press")->unconfirmed, testing::ElementsAre(camera_of(1)));
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+}
+
 // Only the new spec's fallback leaves the hall, and so passes a neighbour that has heard of the instant.
 TEST_P(Coincidences, ACameraDoesNotStopForWhatItIsToldOfAFallbackAlone) {
   plant.start_model("old", edge_of(0));

@@ -54,10 +54,11 @@ void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chai
 }
 
 // A source that is not heard has not heard either that its chain has lost its grants, and may be running on with its
-// hall. So it is named when a client ends that version. The same holds for a real camera that its graph is without.
-void ask_unheard_sources(const Tables& tables, const Chain& before, Draft& chain) {
-  const Version& was = before.committed();
-  const bool has_ended = chain.committed.state == State::retired || chain.committed.spec_revision != was.spec_revision;
+// hall. So it is named when a client or an abort ends that version. So is a real camera that its graph is without.
+void ask_unheard_sources(const Tables& tables, const Chain& before, const Version& was, Draft& chain) {
+  const bool has_ended = &was == &before.committed() ? chain.committed.state == State::retired ||
+                                                           chain.committed.spec_revision != was.spec_revision
+                                                     : !was.is_held && chain.version_of(was.generation) == nullptr;
   const bool is_edit = !chain.committed.over() && chain.committed.generation == was.generation;
   const bool was_out = was.state == State::revoked || was.state == State::displaced;
   if (!has_ended || (!was_out && (is_edit || !was.spec->attached))) return;
@@ -122,7 +123,7 @@ void give_orders(const Tables& tables, const Chain* before, Draft& chain) {
   give_terms(tables, chain);
   if (before == nullptr || tables.programs->assumed) return;
   ask_for_confirmation(tables, *before, chain);
-  ask_unheard_sources(tables, *before, chain);
+  for (const Version* was : before->all_versions()) ask_unheard_sources(tables, *before, *was, chain);
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return !tables.plant->has_part(node_part(source)); });
   for (Version* version : chain.all_versions()) note_stops(tables, chain, *version);
 }
