@@ -7,7 +7,7 @@ A model that had written none of them read their promises and their code, and th
 
 | Trial | Result |
 |---|---|
-| A counter in C and Python through 522 random steps, one or two at once: killed and paused agents and programs, drains, new params, restarts of all controllers, backups and restores. Unprotected, with fallbacks and with a standby; the first two also across a passive switch. | 3,485 results. No count repeated, and no state was lost. One count was left out, for which the sink heard `late`. |
+| A counter in C and Python through 522 random steps, one or two at once: killed and paused agents and programs, drains, new params, restarts of all controllers, backups and restores. Unprotected, with fallbacks and with a standby; the first two also across a passive switch. | 3,485 results. No count repeated, and no state was lost. One count was left out, for which the sink heard `late`. After the fixes, 462 more steps gave 3,077 results with no break. |
 | 93 faults of a camera's and a PLC's hosts, their cables and a ring of four bridges | Each chain ran again within 2 s, and the counter went on. Drains and cuts of the management network lost nothing. |
 | 32 specs with odd, oversized or malformed params and states, and pairings that cannot work | Each was kept or refused clearly. A whole number above 2^64 becomes a float. |
 | Stages and a sink built on the SDK of 0.4.0, in a chain with params and state | They ran, and heard the right causes. |
@@ -30,6 +30,9 @@ The random faults found nothing in the state's own protocol. Most bugs came from
 | [N1046](bugs/n1046-misses-without-reasons.md) | `explain --misses` was empty for a chain that had never run, and blamed a link for a host. |
 | [N1047](bugs/n1047-unusable-addresses.md) | Unusable addresses were exported, and changed params were garbled. |
 | [N1048](bugs/n1048-result-on-two-hosts.md) | A PLC heard one result on both of its hosts. |
+| [N1049](bugs/n1049-unmarked-camera-passes.md) | `check-network` passed a switch that did not mark a camera's packets. |
+
+`check-network` still takes a lossy cable for missing priorities, and a device that answers no pings for a cut. It does not check the MTU of a device's port.
 
 N712 was mended and had a test already, but was still listed.
 
@@ -66,9 +69,10 @@ The widest gap between the two SDKs was the 190 us in which Python parsed the pa
 | A dry run over HTTP, with params or state | 1 to 5 ms | The same with 4 kB of params |
 | `explain --misses` | 14 to 46 ms | 20 to 31 ms after 3,000 misses |
 | `export --switches --node` | 5 ms with 28 nodes | 173 to 281 ms with 3,172 |
+| `check-network` | 0.6 s for 16 ways; 13.4 s with a flood of 12 ports | 1.6 s for 180 ways |
 | `schedule` of 1,000 chains | 41 ms | 297 ms with 4 kB of params in each |
 | `apply` of new params | 1.5 to 1.7 s, of which 1.1 s pass before the instant of the change | |
 
 ## Not tried
 
-`check-network` and its tests were read, but it was not tried on new mistakes. Neither were VLANs, real devices, or a real reboot under systemd: the tests delete the agent's files instead.
+VLANs, real devices, and a real reboot under systemd. The tests delete the agent's files instead.

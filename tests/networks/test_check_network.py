@@ -82,6 +82,16 @@ class CheckNetwork(BedTest):
         bed.build()
         self.assert_faults(self.check(bed))
 
+    def test_an_unmarked_camera_unmarked_keep_alives_and_a_cable_that_works_one_way_are_named(self):
+        bed = self.build(three_servers())
+        for node, link, rule, kind in [("sw-1", "to-cam-2", "accept", "mark"),
+                                       ("sw-3", "to-edge-3", "ip dscp 32 ip dscp set 0", "mark"),
+                                       ("sw-2", "r1", "drop", "cabling")]:
+            with self.subTest(link=link):
+                bed.build()
+                bed.shell(node, f"nft insert rule bridge hollowmere marks iifname {link} {rule}")
+                self.assert_faults(self.check(bed), (kind, {node, link}))
+
     def test_a_missing_priority_is_named(self):
         bed = self.build(three_servers())
         for node, port in [("sw-2", "r2"), ("edge-3", "eth1")]:

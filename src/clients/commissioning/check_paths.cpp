@@ -7,6 +7,7 @@
 #include "commissioning/miswiring.h"
 #include "commissioning/setup.h"
 #include "model/frames.h"
+#include "model/keep_alives.h"
 
 namespace hollowmere::commissioning {
 namespace {
@@ -32,10 +33,11 @@ class PathCheck {
   PathCheck(const Plant& plant, Hosts& hosts, Report& report) : plant_(plant), hosts_(hosts), report_(report) {}
 
   std::vector<Path> run(std::span<const NodeIndex> nodes) {
-    const Outcome small = probe(list_paths(nodes), kSmallPacketBytes);
+    const PacketFormat& packets = plant_.layout().packets;
+    const Outcome small = probe(list_paths(nodes), kSmallPacketBytes, packets.dscp);
     std::vector<Path> working = small.marked;
     working.insert(working.end(), small.unmarked.begin(), small.unmarked.end());
-    const Outcome large = probe(a_few_for_each_port(working), plant_.layout().packets.mtu);
+    const Outcome large = probe(a_few_for_each_port(working), packets.mtu, packets.dscp);
     working.insert(working.end(), small.echoed.begin(), small.echoed.end());
     report_.ways = working.size() + small.silent.size();
     if (!small.silent.empty()) {
@@ -48,6 +50,18 @@ class PathCheck {
       name_receivers(blame_links(bad, good, kind, symptom), kind, symptom);
     };
     blame_all(small.unmarked, small.marked, "mark", "Reserved packets lose their mark");
+    const Outcome lower = probe(a_few_for_each_port(small.marked), kSmallPacketBytes, keep_alive_dscp(packets));
+    blame_all(lower.unmarked, lower.marked, "mark", "Keep-alives lose their mark");
+    // An answer that is marked for one host has lost its mark further on, which the ways between hosts show.
+    for (const auto& [last, is_marked] : is_device_marked_) {
+      if (is_marked) continue;
+      const std::string& cable = plant_.part_id(part_of(last));
+      report_.faults.push_back(
+          {"mark",
+           {id_of(plant_.from(last)), cable},
+           fmt::format("What {} sends reaches its hosts with no mark. {} must set that on its port of link {}.",
+                       id_of(plant_.to(last)), id_of(plant_.from(last)), cable)});
+    }
     std::vector<Path> roomy = large.marked;
     roomy.insert(roomy.end(), large.unmarked.begin(), large.unmarked.end());
     blame_all(large.silent, roomy, "mtu",
@@ -110,7 +124,7 @@ class PathCheck {
   }
 
   // Sends one packet along each path, and up to two more if it is lost. All hosts together take 2% of the slowest link.
-  Outcome probe(std::vector<Path> paths, std::int32_t ip_bytes) {
+  Outcome probe(std::vector<Path> paths, std::int32_t ip_bytes, std::int32_t dscp) {
     constexpr int kAttempts = 3;
     constexpr Micros kRound = 500 * kMillisecond;
     Micros packet_us = 1;
@@ -126,19 +140,22 @@ class PathCheck {
       const std::vector<Path> open = std::exchange(outcome.silent, {});
       for (std::span rest = open; !rest.empty();) {
         const auto count = std::clamp<Micros>(kRound / packet_us, 1, std::ssize(rest));
-        probe_once(rest.first(count), ip_bytes, std::min(count * packet_us, kRound), outcome);
+        probe_once(rest.first(count), ip_bytes, dscp, std::min(count * packet_us, kRound), outcome);
         rest = rest.subspan(count);
       }
     }
     return outcome;
   }
 
-  void probe_once(std::span<const Path> paths, std::int32_t ip_bytes, Micros spread, Outcome& outcome) {
+  void probe_once(std::span<const Path> paths, std::int32_t ip_bytes, std::int32_t dscp, Micros spread,
+                  Outcome& outcome) {
     std::vector<Hosts::Sending> sendings;
     for (const Path& path : paths) {
       const auto kind = plant_.is_hosted(plant_.to(path.way.last)) ? Flow::Kind::ping : Flow::Kind::even;
-      sendings.push_back({plant_.from(path.way.first),
-                          {0, kind, plant_.layout().packets.dscp, path.from, path.to, ip_bytes, 1, spread * 1'000}});
+      // A device would copy the mark of a ping into its answer.
+      sendings.push_back(
+          {plant_.from(path.way.first),
+           {0, kind, kind == Flow::Kind::ping ? 0 : dscp, path.from, path.to, ip_bytes, 1, spread * 1'000}});
     }
     const std::vector<Count> counts = hosts_.play(sendings, kLongestRound);
     for (std::size_t i = 0; i < paths.size(); ++i) {
@@ -152,6 +169,7 @@ class PathCheck {
         outcome.silent.push_back(paths[i]);
       } else if (is_ping) {
         outcome.echoed.push_back(paths[i]);
+        is_device_marked_[paths[i].way.last] |= counts[i].heard_with_mark > 0;
       } else {
         (counts[i].heard_with_mark > 0 ? outcome.marked : outcome.unmarked).push_back(paths[i]);
       }
@@ -170,15 +188,23 @@ class PathCheck {
     if (working.empty()) fault.message += " Since no way works, see first whether every switch and host is set up.";
   }
 
+  // A ping has to come back too.
+  [[nodiscard]] std::vector<ResourceIndex> links_needed(const Path& path) const {
+    std::vector<ResourceIndex> links(path.links.begin(), path.links.end());
+    if (!plant_.is_hosted(plant_.to(path.way.last))) return links;
+    for (const ResourceIndex link : path.links) links.push_back(opposite(link));
+    return links;
+  }
+
   // Names few links that only bad paths take, and that together lie on as many of them as can be. Returns the rest.
   std::vector<Path> blame_links(std::vector<Path> bad, const std::vector<Path>& good, const char* kind,
                                 const std::string& symptom) {
     std::set<ResourceIndex> cleared;
-    for (const Path& path : good) cleared.insert(path.links.begin(), path.links.end());
+    for (const Path& path : good) std::ranges::copy(links_needed(path), std::inserter(cleared, cleared.end()));
     for (;;) {
       std::map<ResourceIndex, std::set<Way>> suspects;
       for (const Path& path : bad) {
-        for (const ResourceIndex link : path.links) {
+        for (const ResourceIndex link : links_needed(path)) {
           if (!cleared.contains(link)) suspects[link].insert(path.way);
         }
       }
@@ -217,7 +243,8 @@ class PathCheck {
   const Plant& plant_;
   Hosts& hosts_;
   Report& report_;
-  std::map<std::uint32_t, bool> addresses_;  // whether its host has it
+  std::map<std::uint32_t, bool> addresses_;         // whether its host has it
+  std::map<ResourceIndex, bool> is_device_marked_;  // by the link that leads to it
 };
 
 }  // namespace

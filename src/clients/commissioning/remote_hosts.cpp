@@ -134,6 +134,7 @@ class RemoteHosts : public Hosts {
         counts.at(count.flow - first).sent = count.sent;
         counts.at(count.flow - first).round_us = round_us;
         counts.at(count.flow - first).heard += count.heard;  // the answer to a ping
+        counts.at(count.flow - first).heard_with_mark += count.heard_with_mark;
       }
     }
     return counts;

@@ -140,7 +140,9 @@ std::vector<Count> ping(const TrafficSettings& settings, const std::vector<Flow>
     while (steady_clock::now() < end && is_readable(raw, 1ms) && recv(raw.get(), &reply, sizeof reply, 0) > 0) {
       if (reply.icmp.type != ICMP_ECHOREPLY || reply.icmp.un.echo.id != htons(id)) continue;
       for (std::size_t i = 0; i < counts.size(); ++i) {
-        if (flows[i].to == ntohl(reply.ip.saddr) && flows[i].from == ntohl(reply.ip.daddr)) counts[i].heard = 1;
+        if (flows[i].to != ntohl(reply.ip.saddr) || flows[i].from != ntohl(reply.ip.daddr)) continue;
+        counts[i].heard = 1;
+        counts[i].heard_with_mark = reply.ip.tos >> 2 != 0 ? 1 : 0;
       }
     }
   };
