@@ -311,6 +311,14 @@ TEST(PlantTime, ButNotByOneWhoseClockIsAheadOfAllThatTheAnswerAllows) {
   EXPECT_NEAR(lead_of_edge1(rig), 0, kMs / 2);
 }
 
+TEST(PlantTime, NoNeighbourMovesAClockThatHasHadAQuickAnswer) {
+  PlantClock clock;
+  clock.correct({1'000, 501'050}, 1'100);
+  clock.correct({2'000, 699'950}, 200'000);
+  clock.note_stamp(707'000, 200'000);
+  EXPECT_FALSE(clock.is_behind_neighbours());
+}
+
 TEST(PlantTime, IgnoresSlowAnswersAndRunsBackwardsOnlyInAStep) {
   PlantClock clock;
   EXPECT_FALSE(clock.correct({1'000, 501'000}, 1'000));

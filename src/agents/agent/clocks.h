@@ -23,17 +23,21 @@ class PlantClock {
 
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local, bool is_same_speaker = false) {
+    const bool stepped = set(follower_.follow(offset_, clock, local, is_same_speaker), local);
+    if (stepped) most_.reset();
     if (clock.echo_local_us) note_not_before(clock, *clock.echo_local_us);
-    return set(follower_.follow(offset_, clock, local, is_same_speaker), local);
+    return stepped;
   }
 
-  // The controller has read its clock no earlier than that.
-  void note_not_before(const protocol::Clock& clock, Micros asked_local) { most_ = clock.plant_us - asked_local; }
+  // The controller has read its clock no earlier than that. A slow answer does not widen what a quick one has shown.
+  void note_not_before(const protocol::Clock& clock, Micros asked_local) {
+    most_ = std::min(most_.value_or(kNever), clock.plant_us - asked_local);
+  }
 
   // A slow answer leaves this clock behind by as long as it took. A neighbour's stamp that arrives before its own time
-  // shows that. It is believed only as far as a controller's last answer allows, so no wrong clock spreads.
+  // shows that. It is believed only as far as the controllers' answers allow, so no wrong clock spreads.
   void note_stamp(Micros sent_us, Micros arrived_local) {
-    if (sent_us - arrived_local <= most_) shown_ = std::max(shown_, sent_us - arrived_local);
+    if (most_ && sent_us - arrived_local <= *most_) shown_ = std::max(shown_, sent_us - arrived_local);
   }
   [[nodiscard]] bool is_behind_neighbours() const { return offset_ && shown_ > *offset_ + kUsualError; }
   // Returns whether it has stepped.
@@ -53,8 +57,8 @@ class PlantClock {
 
   protocol::ClockFollower follower_;
   std::optional<Micros> offset_;
-  Micros most_ = -kNever;   // that the offset can be, by the last answer
-  Micros shown_ = -kNever;  // the least that it can be, by the neighbours' stamps since then
+  std::optional<Micros> most_;  // that the offset can be, by all answers since the last step
+  Micros shown_ = -kNever;      // the least that it can be, by the neighbours' stamps since the last correction
   Micros latest_ = 0;
 };
 
