@@ -68,6 +68,18 @@ class Programs(harness.TestCase):
         self.assertIn("the program reverse of node edge-3", cluster.wait_state("c", "revoked")["message"])
         self.assertIn("lost the program reverse of node edge-3", cluster.cli("history").stdout)
 
+    def test_the_programs_of_a_failed_node_are_not_called_ready(self):
+        cluster = self.cluster = self.start(plant(), agents=6)
+        self.attach("stage", "edge-2", "reverse")
+        self.attach("stage", "edge-3", "reverse")
+        self.assertRegex(cluster.cli("status").stdout, r"reverse +edge-2, edge-3")
+        cluster.kill(cluster.agent("edge-2"))
+        wait_for(lambda: cluster.get("/v1/nodes/edge-2")["condition"] == "failed", "the verdict")
+        self.assertRegex(cluster.cli("status", expect=1).stdout, r"reverse +edge-3 +edge-2")
+        self.assertEqual(self.processes("edge-2", "stage"), 0)
+        cluster.restart(cluster.agent("edge-2"))
+        wait_for(lambda: self.processes("edge-2", "stage") == 1, "the program to be back")
+
     def test_a_timed_chain_is_ready_before_any_result_flows(self):
         cluster = self.cluster = self.start(plant(), agents=6)
         self.attach("stage", "edge-1", "reverse")

@@ -31,10 +31,12 @@ std::string describe(const Plant& plant, const AttachedProgram& program) {
 
 void add_programs(Object& out, const ledger::Tables& tables, std::span<const AttachedProgram> programs) {
   out.objects("programs", without_unwanted(tables, programs), [&](Object& entry, const AttachedProgram& program) {
+    // The ledger keeps what a failed node last said.
+    const bool is_lost = tables.health[node_part(program.witness())].condition == Condition::failed;
     entry.add("node", tables.plant->nodes()[program.node].id)
         .add("role", name_of(program.role))
         .add("name", program.name)
-        .add("processes", program.processes)
+        .add("processes", is_lost ? 0 : program.processes)
         .add("since_us", program.since_us);
     if (program.ailment != Ailment::none) entry.add("ailment", name_of(program.ailment));
   });
