@@ -1,6 +1,7 @@
 // What sinks count while a chain changes its spec in haste, or while its source hears late.
 
 #include "simulation/coincidences.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -65,6 +66,18 @@ TEST_P(Coincidences, ATrialsCyclesStayCountedIfAChangeoverRetiresItsChain) {
   const Micros asked_us = plant.record.plant_now();
   ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}, plant.step(simulated_line("gauge", 1))}).refusal);
   EXPECT_GE(plant.status("press")->duty_ended_us, asked_us);
+}
+
+TEST_P(Coincidences, TheFailuresOfAChangeThatIsCancelledJustBeforeItsInstantAreCounted) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0), Mood::failing);
+  plant.admit(plant.line("press", "old"));
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "new"))}, at).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - 10 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  const Words heard = plant.hears("press", kSecond);
+  expected_failure("N1013", (heard != Words{"old"}) == (missed("press") > 0));
 }
 
 TEST_P(Coincidences, AMoveLosesNothingIfATimedChangeBehindItIsCancelledAtTheLastMoment) {
