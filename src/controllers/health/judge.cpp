@@ -447,6 +447,14 @@ class Evaluation {
     return heard;
   }
 
+  // Its cables have no verdicts that would speak for it, and its ways would be blamed one by one in its place.
+  [[nodiscard]] bool is_missed_on_a_way(NodeIndex node) const {
+    return passive_ != nullptr &&
+           std::ranges::any_of(passive_->words.ways().on(node_part(node)), [&](const KnownWay* way) {
+             return !way->is_stretch && passive_->words.of(*way).is_silent();
+           });
+  }
+
   [[nodiscard]] Verdict judge_silent_node(NodeIndex node) const {
     const Verdict was = present(node_part(node));
     const Testimony& last = evidence_.of(node);
@@ -463,8 +471,8 @@ class Evaluation {
     const bool island = fell_silent_with_most_of_the_plant(node);
     // If the controllers may be the island, only the word of a node's own witnesses counts.
     // So too while it may only be on its way here, after the controller that relayed it has gone.
-    const bool may_wait =
-        (evidence_.may_be_in_line(node, now_) || may_be_changing_controller(node)) && !is_silent(was.condition);
+    const bool may_be_in_line = evidence_.may_be_in_line(node, now_) && (last.exists() || !is_missed_on_a_way(node));
+    const bool may_wait = (may_be_in_line || may_be_changing_controller(node)) && !is_silent(was.condition);
     const Condition path = is_informed() && !island && !may_wait ? paths_[node].value_or(missed_[node]) : missed_[node];
     if (is_silent(path)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
