@@ -9,6 +9,7 @@
 #include "model/protection.h"
 #include "model/remnant.h"
 #include "model/walk.h"
+#include "model/ways.h"
 #include "repair/connectivity.h"
 #include "repair/rehearsal.h"
 #include "repair/wiring.h"
@@ -61,11 +62,29 @@ bool rules_out(const Wiring& wiring, const Spec& spec, std::span<const NodeIndex
   return wiring.bind_stages(spec, without, is_enough, any) == Wiring::Found::none;
 }
 
+// The ends that a chain is without, and its hosted devices whose trees lead to none of their hosts any more.
+std::vector<NodeIndex> with_stranded_devices(const Plant& plant, const Spec& spec, std::span<const PartIndex> silent,
+                                             std::vector<NodeIndex> without) {
+  const auto is_cut = [&](ResourceIndex link) {
+    return std::ranges::binary_search(silent, part_of(link)) ||
+           std::ranges::binary_search(silent, node_part(plant.to(link)));
+  };
+  for (const NodeIndex end : ends_of(spec)) {
+    const auto is_reached = [&](NodeIndex host) {
+      return std::ranges::any_of(ways_between(plant, end, host),
+                                 [&](const Way& way) { return std::ranges::none_of(links_of(plant, way), is_cut); });
+    };
+    if (plant.is_hosted(end) && std::ranges::none_of(plant.nodes()[end].hosts, is_reached)) without.push_back(end);
+  }
+  return without;
+}
+
 // Each of the two sees obstacles that the other overlooks.
-bool is_unavoidable(const Forecast::Loss& loss, const Connectivity& left, const Wiring& wiring) {
+bool is_unavoidable(const Forecast::Loss& loss, std::span<const NodeIndex> without, const Connectivity& left,
+                    const Wiring& wiring) {
   const Spec& spec = *loss.chain->spec;
   return (is_line(spec) ? left.why_cut_off(spec).has_value() : left.remnants_of(spec, {}).empty()) ||
-         rules_out(wiring, spec, {}, [](const Remnant& rest) { return !rest.sinks.empty(); });
+         rules_out(wiring, spec, without, [](const Remnant& rest) { return !rest.sinks.empty(); });
 }
 
 // How many of the ends that `lacked` lists count for a result in `other`. A source that leads to none is no gain.
@@ -76,12 +95,13 @@ std::ptrdiff_t gains(const Remnant& other, std::span<const NodeIndex> lacked) {
   });
 }
 
-bool is_unavoidable(const Forecast::Reduced& graph, const Connectivity& left, const Wiring& wiring) {
+bool is_unavoidable(const Forecast::Reduced& graph, std::span<const NodeIndex> without, const Connectivity& left,
+                    const Wiring& wiring) {
   const Chain& chain = *graph.chain;
   const Remnant kept = remnant_of(*chain.spec, graph.without);
   const auto is_more = [&](const Remnant& other) { return gains(other, graph.without) > gains(kept, other.without); };
-  return std::ranges::none_of(left.remnants_of(*chain.spec, chain.without), is_more) ||
-         rules_out(wiring, *chain.spec, chain.without, is_more);
+  return std::ranges::none_of(left.remnants_of(*chain.spec, without), is_more) ||
+         rules_out(wiring, *chain.spec, without, is_more);
 }
 
 void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silent, Forecast& forecast) {
@@ -90,8 +110,11 @@ void mark_unavoidable(const PlantPtr& plant, const std::vector<PartIndex>& silen
   for (const PartIndex part : silent) otherwise_sound->set_health(part, {Condition::failed});
   const Connectivity left(otherwise_sound);
   const Wiring wiring(*plant, silent);
-  for (Forecast::Loss& loss : forecast.lost) loss.unavoidable = is_unavoidable(loss, left, wiring);
-  for (Forecast::Reduced& graph : forecast.reduced) graph.unavoidable = is_unavoidable(graph, left, wiring);
+  for (Forecast::Loss& loss : forecast.lost)
+    loss.unavoidable = is_unavoidable(loss, with_stranded_devices(*plant, *loss.chain->spec, silent, {}), left, wiring);
+  for (Forecast::Reduced& graph : forecast.reduced)
+    graph.unavoidable = is_unavoidable(
+        graph, with_stranded_devices(*plant, *graph.chain->spec, silent, graph.chain->without), left, wiring);
 }
 
 // Why no move can free the chain of these parts, although its path avoids them.
