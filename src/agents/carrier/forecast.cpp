@@ -91,7 +91,7 @@ void Forecast::end(const protocol::EndDuty& end, Micros now) {
   // Unless it was told an instant, the source has had turns for a period more than is due.
   const Micros turns_until_us =
       term.cycles.after(now, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
-  term.until_us = std::max(end.until_us, std::min(term.until_us, turns_until_us));
+  term.until_us = end.passes_on ? end.until_us : std::max(end.until_us, std::min(term.until_us, turns_until_us));
   term.gone_us = std::max(term.gone_us, term.until_us);
 }
 

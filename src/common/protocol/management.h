@@ -285,7 +285,8 @@ struct EndDuty {
   Revision generation = 0;
   Micros until_us = 0;
   Micros from_us = kNever;  // a duty that began later is not meant: an abort gives a generation a second one
-  TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4);
+  bool passes_on = false;   // the version goes on, and the host of the next duty tells the sink of all later cycles
+  TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4, passes_on = 5);
 };
 
 // The first grants of the Table that follows. A large one comes in parts, so that the agent can pass frames between

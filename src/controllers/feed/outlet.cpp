@@ -208,7 +208,9 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
 
 void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold, HostTime now) {
   const auto end = [&] {
-    return protocol::EndDuty{after.id(), before.duty->generation, after.duty_ended_us, before.duty->from_us};
+    const bool passes_on = after.duty && after.duty->generation == before.duty->generation &&
+                           after.duty->hosts != before.duty->hosts && after.duty->from_us == after.duty_ended_us;
+    return protocol::EndDuty{after.id(), before.duty->generation, after.duty_ended_us, before.duty->from_us, passes_on};
   };
   if (before.duty && (!after.duty || after.duty->generation != before.duty->generation ||
                       after.duty->from_us != before.duty->from_us)) {

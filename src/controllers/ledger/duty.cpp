@@ -5,6 +5,7 @@
 #include "ledger/host_handover.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/segment.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -37,6 +38,21 @@ const Holding* carrier_of(const Version& version) {
     }
   }
   return nullptr;
+}
+
+// A real grant runs once a frame has reached its sinks' hosts. This is the latest release that the frame can have had.
+Micros first_frame_us(const Plant& plant, const Holding& holding, Micros now_us) {
+  if (!holding.spec->attached) return holding.start_us;
+  const Grant& grant = *holding.grant;
+  Micros way_us = 0;
+  for (HopIndex hop = 0; hop < grant.hops.size(); ++hop) {
+    if (grant.hops[hop].runs.empty() ||
+        (grant.hops[hop].is_paced() && plant.is_hosted(segment_at(grant.hops, hop).receiver(plant))))
+      continue;
+    way_us = std::max(way_us, Micros{grant.hops[hop].runs.front().first} * plant.timing().slot_us - grant.release_us);
+  }
+  return std::min(holding.start_us,
+                  Cycles(grant).after(Cycles(grant).first_release(grant.release_us, now_us - way_us + 1), -1));
 }
 
 }  // namespace
@@ -80,7 +96,7 @@ void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version
   std::int64_t cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us)) + 1;
   if (carrier->repairs && carrier->phase == Phase::active) {
     // A repair's frames count from its first, as far as the old host cannot have counted those cycles as missed yet.
-    cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us - micros(timers::kMaxLag)));
+    cycle = cycles_ended_by(duty, std::max(first_frame_us(plant, *carrier, now_us), now_us - micros(timers::kMaxLag)));
   }
   duty.from_us = chain.duty_ended_us = Cycles(duty).after(duty.from_us, std::max<std::int64_t>(cycle, 1));
 }
