@@ -50,5 +50,19 @@ TEST_F(Forecasts, ACameraThatHasMissedAnAbortDoesNotTakeTheChainFromTheOldOne) {
   EXPECT_TRUE(forecast.is_superseded(frame(2, 53), 1));
 }
 
+TEST_F(Forecasts, TheEndOfAnotherSinksDutyDoesNotBringBackASinkThatHasLeftThisHost) {
+  Grant grant;
+  grant.period_us = kCycleUs;
+  const protocol::HoldingView holding{.id = 1,
+                                      .generation = 1,
+                                      .spec = std::make_shared<const Spec>(),
+                                      .grant = std::make_shared<const Grant>(grant),
+                                      .from_us = 10 * Micros{kCycleUs}};
+  forecast.install(holding, {0, kCycleUs, kCycleUs, true, true}, 0);
+  forecast.remove(holding, kCycleUs);
+  forecast.end({"c", 1, 20 * Micros{kCycleUs}}, 15 * Micros{kCycleUs});
+  EXPECT_FALSE(forecast.next({}, 0));
+}
+
 }  // namespace
 }  // namespace hollowmere::carrier

@@ -183,5 +183,34 @@ TEST(ZoneReserve, GoesToTheZonesFallbackOnlyIfThatZoneExplainsBothSilences) {
   }
 }
 
+// A drain can leave a chain with both. The node's fallback starts nearer to the failure, and has no reserve for the
+// zone.
+TEST(ZoneReserve, IsUsedAlsoByAChainThatHasAFallbackForTheNodeAlone) {
+  const PartIndex east = zone_part("east");
+  Rig rig;
+  rig.run(50 * kMillisecond);
+  const Way both = protected_way(1, "both");
+  const Way rival = protected_way(2, "rival", 125);
+  for (const Way& way : {both, rival}) rig.admit(way);
+  const auto for_zone = [&](protocol::Install fallback, HopIndex kept_at) {
+    fallback.holding.id += 100;
+    return changed(std::move(fallback), [&](Grant& grant, Spec&) {
+      grant.covers.push_back(east);
+      grant.kept_at = kept_at;
+      if (kept_at == 0) grant.hops[0].runs.front().first = grant.hops[1].runs.front().first - 8;
+    });
+  };
+  for (protocol::Install fallback :
+       {fallback_for(both, 4), for_zone(fallback_for(both, 4, 4'000), 0), for_zone(fallback_for(rival, 4), 1)}) {
+    fallback.holding.twins_zones = {east};
+    fallback.holding.phase = Phase::active;
+    rig.send(fallback);
+  }
+  rig.run(300 * kMillisecond);
+  rig.at(kEdge1).paused = true;
+  rig.run(kSecond);
+  for (const char* id : {"both", "rival"}) EXPECT_EQ(rig.delivery(id).cycles(), rig.delivery(id).on_time) << id;
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

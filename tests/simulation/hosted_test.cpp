@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "analysis/audit.h"
 #include "model/hosted.h"
+#include "repair/what_if.h"
 #include "simulation/script.h"
 #include "support/known.h"
 
@@ -127,6 +129,58 @@ TEST_P(Hosted, ThePlcHearsItsResultsInOrderWhenTheNewHostIsQuicker) {
                    std::ranges::is_sorted(plant.agents.programs.log_of("c").heard, {}, &Programs::Frame::instance_us));
 }
 
+TEST_P(Hosted, AHostThatHasLostItsCableTellsThePlcNothingAfterTheNextHostsFirstResult) {
+  for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
+  Spec spec = plant.line("c", "m");
+  spec.deadline_us = 150'000;
+  plant.admit(spec);
+  plant.run(500 * kMillisecond);
+  const NodeIndex former = sink_host(*plant.status("c")->duty);
+  plant.breakdowns.inflict(Kind::silence_link, former, plant.plant->ports(former).front().link);
+  plant.run(2 * kSecond);
+  const std::vector<Programs::Frame>& heard = plant.agents.programs.log_of("c").heard;
+  const auto first = std::ranges::find_if(heard, [&](const Programs::Frame& frame) { return frame.agent != former; });
+  ASSERT_NE(first, heard.end());
+  std::set<std::int64_t> cycles;
+  for (const Programs::Frame& frame : heard) {
+    EXPECT_FALSE(frame.agent == former && frame.instance_us >= first->instance_us && frame.at > first->at)
+        << frame.instance_us;
+    cycles.insert(frame.instance_us / spec.period_us);
+  }
+  EXPECT_EQ(*cycles.rbegin() - *cycles.begin() + 1, std::ssize(cycles));
+  std::uint64_t missed = 0;
+  for (const Delivery& row : plant.agents.deliveries()) missed += row.cycles() - row.on_time;
+  EXPECT_EQ(missed, cycles.size() - std::ranges::count(heard, attachment::Cause::none, &Programs::Frame::cause));
+}
+
+TEST_P(Hosted, AChangeThatOvertakesTheDrainOfTheHostLosesNoCycle) {
+  Spec spec = admit(false);
+  spec.stages.clear();
+  const NodeIndex former = sink_host(*plant.status("c")->duty);
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(former)}, Mode::cordoned}}});
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - 10 * kMillisecond);
+  drain(former);
+  plant.run(2 * kSecond);
+  for (const Delivery& row : plant.agents.deliveries()) EXPECT_EQ(row.cycles(), row.on_time) << row.id;
+}
+
+TEST_P(Hosted, TheAuditTakesARepairThroughAnotherHostForNoStandby) {
+  Spec spec = plant.line("c", "m");
+  spec.attached = false;
+  spec.protection = Protection::full;
+  spec.stages.clear();
+  plant.admit(spec);
+  plant.run(300 * kMillisecond);
+  const NodeIndex former = cameras_host();
+  plant.breakdowns.inflict(Kind::kill, former);
+  plant.run(2 * kSecond);
+  ASSERT_NE(cameras_host(), former);
+  for (const Record::Status& status : plant.record.history("c"))
+    EXPECT_THAT(analysis::audit(*plant.plant, {&status.chain, 1}).faults, ::testing::IsEmpty());
+}
+
 TEST_P(Hosted, AHostWithAWrongClockStopsTriggeringTheCameraWhenAnotherTakesOver) {
   const Spec spec = admit(true);
   const NodeIndex former = cameras_host();
@@ -183,6 +237,36 @@ TEST_P(Hosted, RestoringAPartWithoutAnAgentEndsNoAgentsCut) {
   }
   plant.run(2 * kSecond);
   EXPECT_EQ(condition_of(edge_of(0)), Condition::unreachable);
+}
+
+// In some seeds an agent is late to call the leader, which then takes the dead ones to be waiting for their handshakes.
+TEST(DeadServers, AreBlamedBeforeTheirWaysAfterAllControllersHaveRestarted) {
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    Script plant(seed, host_first_cell);
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    for (const NodeIndex cell : {0, 2}) plant.breakdowns.inflict(Kind::kill, edge_of(cell));
+    plant.run(1'300 * kMillisecond);
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.start(member);
+    const auto has_failed = [&] {
+      return plant.record.tables().health[node_part(edge_of(0))].condition == Condition::failed;
+    };
+    plant.world.run_until(3 * kSecond, [&] { return has_failed() || !plant.record.tables().bad_ways.empty(); });
+    EXPECT_TRUE(has_failed()) << seed;
+  }
+}
+
+TEST(HostedAcrossATrunk, HasNoWayAroundItInAWhatIf) {
+  Script plant(1, [](Layout& layout) {
+    host_first_cell(layout);
+    layout.nodes[camera_of(0)].hosts = {edge_of(1)};
+  });
+  Spec spec = plant.line("c", "m");
+  spec.attached = false;
+  plant.admit(spec);
+  const PartIndex trunk = part_of(plant.status("c")->grants.front().grant->hops[1].resource);
+  const repair::Forecast forecast = repair::what_if(plant.record.tables(), {trunk}, false);
+  ASSERT_EQ(forecast.lost.size(), 1);
+  EXPECT_TRUE(forecast.lost.front().unavoidable);
 }
 
 // Only two switches of the ring have agents, so keep-alives cannot tell which of the other half's parts is cut.
