@@ -86,6 +86,8 @@ void Forecast::end(const protocol::EndDuty& end, Micros now) {
   const auto found = terms_.find(end.generation);
   if (found == terms_.end()) return;
   Term& term = found->second;
+  // The news is for another of the chain's sinks, and this one has another host.
+  if (term.way.is_hosted && !term.has_duty) return;
   term.has_duty = false;
   term.ended_us = end.until_us;
   // Unless it was told an instant, the source has had turns for a period more than is due.
