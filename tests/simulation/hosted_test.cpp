@@ -239,6 +239,29 @@ TEST_P(Hosted, RestoringAPartWithoutAnAgentEndsNoAgentsCut) {
   EXPECT_EQ(condition_of(edge_of(0)), Condition::unreachable);
 }
 
+// These fallbacks run the first stage again, and come to the pacer that they share only after their twin has.
+TEST(SharedPacer, GoesToAFallbackThatBeginsWithAJob) {
+  for (const std::int32_t bytes : {100, 10'000}) {
+    for (const std::int32_t deadline_us : {100'000, 140'000}) {
+      Script plant(1, host_first_cell);
+      for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
+      Spec spec = plant.line("c", "m");
+      std::tie(spec.protection, spec.deadline_us, spec.period_us) = std::tuple(Protection::edge, deadline_us, 40'000);
+      spec.stages[0].out_bytes = bytes;
+      spec.stages[0].on = {edge_of(0)};
+      spec.stages.resize(3, spec.stages[0]);
+      spec.stages[1].on = {edge_of(1), edge_of(2)};
+      plant.admit(spec);
+      plant.run(500 * kMillisecond);
+      const bool is_on_first = uses(*plant.plant, *plant.status("c")->grants.front().grant, node_part(edge_of(1)));
+      for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+      plant.breakdowns.inflict(Kind::kill, edge_of(is_on_first ? 1 : 2));
+      plant.run(500 * kMillisecond);
+      EXPECT_EQ(plant.hears("c", kSecond), Words{"m"}) << deadline_us << " " << bytes;
+    }
+  }
+}
+
 // In some seeds an agent is late to call the leader, which then takes the dead ones to be waiting for their handshakes.
 TEST(DeadServers, AreBlamedBeforeTheirWaysAfterAllControllersHaveRestarted) {
   for (std::uint64_t seed = 1; seed <= 16; ++seed) {

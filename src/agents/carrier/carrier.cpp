@@ -382,10 +382,9 @@ void Carrier::hold(Flow& flow, Message message, const Flow::Held& held) {
   Depart task{.message = std::move(message), .held = held};
   task.pieces = pieces_of(flow, held, task.message.payload.size(), slot_us());
   task.until_us = last_chance(flow, held.frame, held.frame.hop + 1, slot_us());
-  if (const Flow::Leg& leg = flow.legs[held.frame.hop]; leg.is_paced && leg.port->twin == nullptr) {
+  if (const Flow::Leg& leg = flow.legs[held.frame.hop]; leg.is_paced && leg.port->twin == nullptr)
     task.until_us = last_packet_by(flow, held.frame, task.until_us);
-    pacers_.claim(flow, held.frame, now_);
-  }
+  pacers_.claim(flow, held.frame, now_);
   const Micros at_us = task.pieces.front().at_us;
   schedule(at_us, std::move(task));
 }

@@ -30,7 +30,16 @@ void Pacers::flush() {
 }
 
 void Pacers::claim(const Flow& flow, const protocol::Frame& frame, const Moment& now) {
-  if (flow.siblings->flows.size() == 1) return;
+  const Flow::Leg& leg = flow.legs[frame.hop];
+  if (flow.is_fallback && !leg.is_link) {
+    // Its twin's job may end sooner, and would keep the pacer busy.
+    protocol::Frame onward = frame;
+    for (const std::uint32_t next : flow.places[frame.hop + 1].next) {
+      onward.hop = next;
+      claim(flow, onward, now);
+    }
+  }
+  if (!leg.is_paced || leg.port == nullptr || leg.port->twin != nullptr || flow.siblings->flows.size() == 1) return;
   auto& claims = of(flow, frame.hop).claims;
   const auto is_over = [&](const Shared::Claim& one) { return one.until_us < now.plant; };
   claims.erase(std::remove_if(claims.begin(), claims.end(), is_over), claims.end());

@@ -43,6 +43,7 @@ class Pacers {
   // Grants may have the same instance for one pacer, but for different ways. The newest of them is the others' fallback
   // or successor, so its way has the pacer. All grants on that way send, since one may only name another's frame.
   // Each frame names its hop.
+  // A fallback's job claims the pacers that follow it.
   void claim(const Flow& flow, const protocol::Frame& frame, const Moment& now);
   bool is_taken_from(const Flow& flow, const protocol::Frame& frame);
 
