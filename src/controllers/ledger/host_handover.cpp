@@ -22,8 +22,9 @@ bool awaits_its_hosts(const Tables& tables, const Version& version, const Holdin
   // One that has begun as a repair goes on, also if the old grant turns out to work.
   if (!tables.plant->has_segments() || (holding.phase == Phase::active && !holding.is_held)) return false;
   return std::ranges::any_of(version.grants, [&](const Holding& old) {
-    return old.id < holding.id && old.phase == Phase::active && !old.is_held && !old.grant->is_fallback() &&
-           changes_a_host(*tables.plant, old, holding) && rank(tables, version, old).delivers();
+    return (old.id < holding.id || holding.phase == Phase::installing) && old.phase == Phase::active && !old.is_held &&
+           !old.grant->is_fallback() && changes_a_host(*tables.plant, old, holding) &&
+           rank(tables, version, old).delivers();
   });
 }
 

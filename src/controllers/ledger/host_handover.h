@@ -12,7 +12,7 @@ namespace hollowmere::ledger {
 // Whether both are of one attached version, and give one of its devices different hosts.
 bool changes_a_host(const Plant& plant, const Holding& one, const Holding& other);
 
-// Whether the grant must release nothing, since an older one still serves a device of its version from another host.
+// Whether the grant must release nothing, since another one serves a device of its version from another host.
 bool awaits_its_hosts(const Tables& tables, const Version& version, const Holding& holding);
 
 // Lets the old grant drain, so that it ends where `next` begins. If that runs already, it ends at once.
