@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/timers.h"
 #include "protocol/neighbour.h"
 #include "simulation/tables.h"
 
@@ -23,13 +24,22 @@ void trace_frames(const World& world, const std::string& sender, const std::stri
   }
 }
 
+// A way brings two datagrams in each tick, since its keep-alives have a class of their own. An agent that could not
+// read those of all the others would be overloaded for good in a healthy plant.
+Micros longest_read(const Plant& plant) {
+  if (!plant.has_segments()) return kNever;
+  Micros others = -1;
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) others += has_own_agent(plant, node) ? 1 : 0;
+  return micros(timers::kTick) / std::max<Micros>(2 * others, 1);
+}
+
 }  // namespace
 
 Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& controllers)
     : programs(world),
       world_(world),
       mix_(mix),
-      time_for_a_datagram_(mix.has(Feature::busy_agents) ? world.spread(50, 800) : 0),
+      time_for_a_datagram_(mix.has(Feature::busy_agents) ? std::min(world.spread(50, 800), longest_read(*plant)) : 0),
       plant_(std::move(plant)),
       controllers_(controllers) {
   for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
