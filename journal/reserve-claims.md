@@ -62,5 +62,6 @@ K41 also noted, from reading, that the ledger can take a graph's wider fallback 
 
 **N660 (open).** In seed 22002845 of one build, an edge node with two links heard nothing for 58 ms. A real chain's fallback around it got no reserve for four frames, and passed its `gap_us` by a cycle.
 I suspect that the deaf node took its switches for dead, so that its own fallbacks claimed the same reserve. That was not traced, and the seed passes on later builds.
+`ShortGap.NorDoesOneThatHasRealFrames` now shows that cause: with a tick of 5 ms a deaf node starts a fallback around its live neighbour, and with 10 ms it does not. It does not show a rival's loss.
 
 K40 is listed again after [a second reading](second-reading-of-the-excuses.md).

@@ -6,6 +6,7 @@
 #include "fallbacks.h"
 #include "model/protection.h"
 #include "model/pulses.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -145,6 +146,39 @@ TEST(ShortGap, ANodeThatGoesDeafStartsNoFallbackAroundItsNeighbour) {
       EXPECT_EQ(rig.at(kSw1).agent->counters().frames_switched, 0U) << at_us << " " << restarted;
     }
   }
+}
+
+int parcels_sent_around_a_deaf_nodes_neighbour(std::int32_t tick_us) {
+  int on_the_fallback = 0;
+  for (Micros at_us = 0; at_us < kPeriod; at_us += 700) {
+    for (const NodeIndex restarted : {kSw1, kSw2, kEdge1}) {
+      Rig rig;
+      rig.restart(restarted);
+      Carriers carriers(rig);
+      rig.run(200 * kMillisecond);
+      const Way way = attached(protected_way(1, "c"));
+      const protocol::Install fallback = fallback_for(way, 4, 0, node_part(kSw2));
+      for (protocol::Install install : {way.install(0), fallback}) {
+        install.holding.phase = Phase::active;
+        rig.send(with_tick(std::move(install), tick_us));
+      }
+      carriers.delays = [&](const Carriers::Sent& parcel) {
+        on_the_fallback += parcel.head.label.frame.grant == fallback.holding.id ? 1 : 0;
+        return std::vector<Micros>{0};
+      };
+      const int before = on_the_fallback;
+      rig.run(200 * kMillisecond + at_us);
+      EXPECT_EQ(on_the_fallback, before);
+      rig.copies = [](Datagram& one) { return std::stoi(one.to) == int{kEdge1} ? 0 : 1; };
+      rig.run(200 * kMillisecond);
+    }
+  }
+  return on_the_fallback;
+}
+
+TEST(ShortGap, NorDoesOneThatHasRealFrames) {
+  EXPECT_EQ(parcels_sent_around_a_deaf_nodes_neighbour(kGrantTicks.back()), 0);
+  expected_failure("N660", parcels_sent_around_a_deaf_nodes_neighbour(5'000) == 0);
 }
 
 // Its last keep-alive was sent just before the failure, and then waited in a queue behind the failed part.

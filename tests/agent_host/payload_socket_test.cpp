@@ -16,6 +16,7 @@
 
 #include "carrier/message.h"
 #include "carrier/packets.h"
+#include "support/known.h"
 
 namespace hollowmere::agent_host {
 namespace {
@@ -85,6 +86,16 @@ class Payloads : public testing::Test {
     }
     return wakes;
   }
+  // Until the reader has noticed, and as many again that it has yet to read.
+  void flood_with_copies() {
+    const std::string copied = overhear();
+    const auto outrun_the_reader = [&] {
+      for (int count = 0; count < 8'000; ++count) send_raw(copied);
+    };
+    outrun_the_reader();
+    for (int reads = 0; reads < 1'000; ++reads) far->socket.read([](auto...) { ADD_FAILURE(); });
+    outrun_the_reader();
+  }
 
   std::optional<End> near;
   std::optional<End> far;
@@ -138,17 +149,22 @@ TEST_F(Payloads, OfOtherLinksPassAFloodThatCopiesOneLinksPackets) {
   End other;
   other.socket.set_neighbours({far->contact});
   far->socket.set_neighbours({near->contact, other.contact});
-  const std::string copied = overhear();
-  const auto outrun_the_reader = [&] {
-    for (int count = 0; count < 8'000; ++count) send_raw(copied);
-  };
-  outrun_the_reader();
-  for (int reads = 0; reads < 1'000; ++reads) far->socket.read([](auto...) { ADD_FAILURE(); });
-  outrun_the_reader();
+  flood_with_copies();
   other.socket.send(far->contact, {}, "head", {});
   int heard = 0;
   far->socket.read([&](std::string_view from, auto...) { heard += from == other.contact; });
   EXPECT_EQ(heard, 1);
+}
+
+TEST_F(Payloads, OfThatLinkItselfPassItToo) {
+  flood_with_copies();
+  send(1);
+  int heard = 0;
+  for (const Micros end = monotonic_now() + kSecond; monotonic_now() < end;)
+    far->socket.read([&](auto...) { ++heard; });
+  send(1);
+  EXPECT_EQ(receive(1), 1) << "once the flood is over";
+  expected_failure("K5", heard == 1);
 }
 
 // The next parcel's number used to be one more, so a single forged packet spoiled it.
