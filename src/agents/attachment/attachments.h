@@ -70,7 +70,7 @@ struct Turn {
   // The rest is for a stage with state.
   Buffer state;
   std::size_t state_bytes = 0;           // the most that it may keep
-  std::optional<PlantTime> state_since;  // the instance whose turn began with no state; it may be this one
+  std::optional<PlantTime> state_since;  // its own instance, if it begins with no state
   std::uint32_t missed = 0;              // frames since the turn that left the state
 };
 

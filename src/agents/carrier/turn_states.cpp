@@ -51,7 +51,8 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
   }
   turn.state = attachment::Buffer::copy_of(next.bytes);
   turn.state_bytes = flow.holding.spec->stages[stage].state_bytes;
-  turn.state_since = plant_time(next.since_us);
+  // A late copy of a line's first frame has the same instance, but gets the state that this frame has left.
+  if (!returned_) turn.state_since = turn.instance.name;
 }
 
 attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept) {
