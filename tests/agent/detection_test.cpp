@@ -297,7 +297,7 @@ TEST(PlantTime, AClockFromASlowAnswerIsCorrectedByTheNeighbours) {
     Rig rig;
     restart_with_slow_welcome(rig, delay_us);
     rig.run(100 * kMs);
-    EXPECT_NEAR(lead_of_edge1(rig), 0, kMs / 2) << delay_us;
+    EXPECT_NEAR(lead_of_edge1(rig), 0, 500) << delay_us;
     EXPECT_EQ(rig.links_in(kSw1, LinkState::silent).size(), 0);
   }
 }
@@ -308,7 +308,7 @@ TEST(PlantTime, ButNotByOneWhoseClockIsAheadOfAllThatTheAnswerAllows) {
   rig.fault(kSw2, {Fault::Kind::cut});
   rig.step_clock(kSw2, 30 * kMs);
   rig.run(100 * kMs);
-  EXPECT_NEAR(lead_of_edge1(rig), 0, kMs / 2);
+  EXPECT_NEAR(lead_of_edge1(rig), 0, 500);
 }
 
 TEST(PlantTime, NoNeighbourMovesAClockThatHasHadAQuickAnswer) {
