@@ -1,4 +1,5 @@
 """Plants with passive switches and hosted devices are planned, checked from outside, and played packet by packet."""
+import bisect
 import copy
 import json
 import sys
@@ -85,6 +86,37 @@ class Planned(harness.TestCase):
         self.files = self.write("other-plant.json", plant), self.write("other-ledger.json", ledger)
         self.assertIn(words, " ".join(run_json("verify", *self.files, expect=1)["faults"]))
         self.assertTrue(list(faults_of(plant, ledger)), words)
+
+
+class OutsideChecker(Planned):
+    """It and `verify` begin to accept a ledger at the same limit."""
+
+    def assert_same_limit(self, node, field, limits):
+        def plant_with(limit):
+            return self.plant | {"nodes": [one | {field: limit} if one["id"] == node else one
+                                           for one in self.plant["nodes"]]}
+
+        def is_verified(limit):
+            plant = self.write("other-plant.json", plant_with(limit))
+            return not run_json("verify", plant, self.files[1], expect=None)["faults"]
+
+        least = limits[bisect.bisect_left(limits, True, key=is_verified)]
+        self.assertEqual(list(faults_of(plant_with(least), self.ledger)), [])
+        self.assertTrue(list(faults_of(plant_with(least - 2), self.ledger)))  # a frame rate can put them 1 Mbit/s apart
+
+    def test_the_memory_of_a_port_with_whole_frames(self):
+        chains = [camera(index, 7_000, deadline_us=20_000) for index in range(40)]
+        self.plan(funnel(cameras=40, port_buffer_bytes=68_000), chains)
+        self.assert_same_limit("sw", "port_buffer_bytes", range(50_000, 68_001))
+
+    def test_the_load_of_an_agent(self):
+        chain = camera(0, attached=True, stages=[{"wcet_us": 500, "out_bytes": 64, "program": "detect"}])
+        del chain["release_us"]
+        for pace in ({}, {"rate_hz": 24}, {"rate_hz": 30}, {"rate_hz": 60}):
+            for size in (1_000, 100_000):
+                with self.subTest(size=size, **pace):
+                    self.plan(funnel() | {"hyperperiod_us": 100_000}, [chain | pace | {"bytes": size}])
+                    self.assert_same_limit("server", "carry_mbps", range(1, 2_501))
 
 
 class Queues(Planned):

@@ -189,16 +189,16 @@ def _carried(plant, cabling, hop, size, period_us, instances):
 def overloaded_agents(plant, statuses):
     cabling, mbps = Cabling(plant), Counter()
     for status in statuses:
-        sent = Counter()
+        sent, listed = Counter(), Counter(grant.get("id") for grant in status["grants"] + fallbacks(status))
         for grant in status["grants"] + fallbacks(status):
             spec = spec_of(status, grant)
+            instances = listed[grant.get("id")] if "rate_hz" in spec else 1
             for hop, _, message in specs.hops(grant) if spec.get("attached") else []:
                 if "node" not in hop:
                     period_us, nodes = spec.get("period_us", plant["cycle_us"]), cabling.stops(hop)
                     for end in (0, -1) if cabling.agent_of(nodes[0]) != cabling.agent_of(nodes[-1]) else ():
                         key = (cabling.agent_of(nodes[end]), end, specs.links(hop)[end], message, period_us,
                                grant["release_us"], hop["runs"][0][0], hop.get("pacer"))
-                        instances = round(spec.get("rate_hz", 0) * period_us / 1e6) or 1
                         sent[key] = max(sent[key],
                                         _carried(plant, cabling, hop, specs.size(spec, message), period_us, instances))
         for (agent, *_), load in sent.items():
