@@ -213,7 +213,8 @@ class Ages(Line):
         self.assertEqual((old["sink"], old["too_old"], old["is_too_old"]), ("python", old["samples"], True))
         self.assertTrue(400_000 < old["median_us"] <= old["longest_us"] < 1_000_000, old)
         self.assertIn("with pictures that are older than the deadline (c)", self.cluster.cli("status", expect=1).stdout)
-        self.assertRegex(self.cluster.cli("explain", "c").stdout, r"From the exposure to python: [\d.]+ ms at the")
+        self.assertRegex(self.cluster.cli("explain", "c").stdout,
+                         r"From the exposure to python: [\d.]+ ms at the median")
         self.open(self.cluster, "chain=c").wait_text("#detail", "Age since the exposurepython: ")
         self.assertEqual([chain["id"] for chain in self.cluster.get("/v1/chains?problem=too_old")["chains"]], ["c"])
         self.cluster.put({**spec, "deadline_us": 1_000_000}, wait="running")

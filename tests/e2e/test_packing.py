@@ -117,3 +117,7 @@ class Survival(Offline):
         plant, (loop,) = case("survival-out-of-reach")
         for survival_us in (5_000, 30_000):
             self.assertEqual(self.refused(plant, [loop | {"survival_us": survival_us}]), [])
+            (status,) = json.loads((self.folder / "ledger.json").read_text())["chains"]
+            first, late = (one["hops"][-1]["runs"][0][0] for one in status["grants"] + status["fallbacks"])
+            self.assertTrue(0 < (late - first) * plant["slot_us"] < loop["period_us"], status)
+            self.assertLessEqual(status["gap_us"], survival_us)

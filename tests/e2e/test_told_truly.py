@@ -58,8 +58,8 @@ class Restarts(harness.TestCase):
 class Package(harness.TestCase):
     def test_a_controller_and_an_agent_on_one_machine_have_their_own_credentials(self):
         packaging = Path(__file__).parents[2] / "packaging"
-        units = [(packaging / f"systemd/hollowmere-{name}.service").read_text() for name in ("controller", "agent")]
-        folders = {re.search(r"--credentials (\S+)", unit)[1] for unit in units}
-        self.assertEqual(len(folders), 2)
+        folders = {found[1]: unit.stem for unit in sorted(packaging.glob("systemd/*.service"))
+                   if (found := re.search(r"--credentials (\S+)", unit.read_text()))}
+        self.assertEqual(list(folders.values()), ["hollowmere-agent", "hollowmere-controller"])
         for folder in folders:
             self.assertRegex((packaging / "debian/postinst").read_text(), f"install -d -o hollowmere .* {folder}\n")

@@ -12,6 +12,8 @@ from typing import Any
 
 from .network import Bed
 
+LATENESS = {"below_promise", "broken_profile", "over_wcet", "overloaded"}
+
 
 class Cluster:
     """Its processes end with the bed. Their logs, data and certificates are in `folder`."""
@@ -98,11 +100,12 @@ class Cluster:
             connection.close()
 
     def await_healthy(self) -> None:
-        """Waits for the controllers and all parts. Chains may have been late."""
+        """Waits until nothing needs attention but what a busy machine has made late."""
         end = time.monotonic() + 60
         while True:
             status = json.loads(self.cli("status", "-o", "json", check=False).stdout or "{}")
-            if status.get("ready") and not status["parts"] and all(
+            kinds = {problem["kind"] for problem in status.get("attention", [])}
+            if status.get("ready") and not status["parts"] and kinds <= LATENESS and all(
                     each["health"] == "healthy" for each in self.get("/v1/cluster")["controllers"]):
                 return
             if time.monotonic() > end:
