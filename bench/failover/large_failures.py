@@ -4,6 +4,7 @@
     bench/failover/large_failures.py [CASE ...]
 
   room        one of the two server rooms of bench/planner/plants.py goes dark, with its switches
+  campus      the same for the third largest of the 20 server rooms of its campus
   halls-67    1,200 neighbouring edge nodes of the site's 10,000 fall silent, with 67% of its compute booked
   halls-90    1,000 of them and the leader, with 90% booked
   works       40 nodes of the steelworks
@@ -49,14 +50,22 @@ def generated(*options: object) -> Callable[[Path], object]:
     return lambda folder: harness.run("generate", folder, "--seconds", ENDS_AT_MS // 1000, *options)
 
 
+def of_family(name: str) -> Callable[[Path], object]:
+    return lambda folder: subprocess.check_output([sys.executable, "-B", PLANTS, name, folder, "1"])
+
+
+def in_zone(zone: str) -> Callable[[list[Json]], list[Json]]:
+    return lambda nodes: [node for node in nodes if node["zone"] == zone]
+
+
 def first_edges(count: int) -> Callable[[list[Json]], list[Json]]:
     return lambda nodes: [node for node in nodes if node["kind"] == "edge"][:count]
 
 
 SITE = ("--edge-nodes", 10_000, "--changes-per-second", 200)
 CASES = {
-    "room": Case(lambda folder: subprocess.check_output([sys.executable, "-B", PLANTS, "rooms", folder, "1"]),
-                 lambda nodes: [node for node in nodes if node["zone"] == "east"], 16, 0.1),
+    "room": Case(of_family("rooms"), in_zone("east"), 16, 0.1),
+    "campus": Case(of_family("campus"), in_zone("block13-it"), 16, 0.01),
     "halls-67": Case(generated(*SITE), first_edges(1_200), 16, 0.01),
     "halls-90": Case(generated(*SITE, "--chains", 102_000), first_edges(1_000), 16, 0.01, with_leader=True),
     "works": Case(generated(), first_edges(40), 16, 1),
@@ -96,7 +105,8 @@ def measure(case: Case, folder: Path, options: argparse.Namespace) -> Json:
         time.sleep(REST_S)
         report = cluster.replay([event for event in events if event["at_ms"] > 0])
     fault = report["faults"][0]
-    return {"chains": load["admitted"], **{key: fault[key] for key in ("displaced", "revoked", "unresolved")},
+    return {"load": load, "waits_ms": report["waits_ms"],
+            **{key: fault[key] for key in ("displaced", "revoked", "unresolved")},
             "revoked_offline": offline, "slowest_ms": fault["slowest_ms"],
             "running_p50_p99_ms": [fault["replacement_ms"].get(key) for key in ("p50", "p99")],
             "outage_p99_ms": fault["outage_ms"].get("p99"),

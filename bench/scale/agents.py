@@ -240,7 +240,8 @@ def read_options() -> argparse.Namespace:
     parser.add_argument("dir", type=Path)
     parser.add_argument("steps", nargs="+")
     parser.add_argument("--edge-nodes", type=int, default=11_500, help="the default makes about 15,000 agents")
-    parser.add_argument("--agents", type=int, help="default: one for each switch and edge node")
+    parser.add_argument("--workload", type=Path, help="a folder with plant.json and scenario.jsonl, in place of the site")
+    parser.add_argument("--agents", type=int, help="default: one for each machine")
     parser.add_argument("--full", action="store_true", help="real agent cores with frames, in place of light ones")
     parser.add_argument("--traffic", type=float, default=0.01, help="the share of chains that carry frames")
     parser.add_argument("--controllers", type=int, default=3)
@@ -256,9 +257,9 @@ def main() -> None:
     options = read_options()
     enter_own_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    workload = options.dir / f"site-{options.edge_nodes}-{options.seed}"
-    if not workload.exists():
-        options.dir.mkdir(parents=True, exist_ok=True)
+    options.dir.mkdir(parents=True, exist_ok=True)
+    workload = options.workload or options.dir / f"site-{options.edge_nodes}-{options.seed}"
+    if not options.workload and not workload.exists():
         harness.run("generate", workload, "--edge-nodes", options.edge_nodes, "--seconds", 1,
                     "--chains", min(75_000, options.edge_nodes * 15 // 2), "--seed", options.seed)
     calls = [step.split(":") for step in options.steps]

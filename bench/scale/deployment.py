@@ -47,8 +47,10 @@ class Deployment:
             for near, far in ((link["a"], link["b"]), (link["b"], link["a"])):
                 if self.kinds[near] != "switch":
                     switch_of.setdefault(near, far)
-        return sorted((node for node, kind in self.kinds.items() if kind != "device"),
-                      key=lambda node: (switch_of.get(node, node), node in switch_of))
+        passive = {node["id"] for node in self.plant["nodes"] if node.get("passive")}
+        machines = [node["id"] for node in self.plant["nodes"] if node["id"] not in passive and "host" not in node
+                    and (node["kind"] != "device" or switch_of[node["id"]] in passive)]
+        return sorted(machines, key=lambda node: (switch_of.get(node, node), node in switch_of))
 
     def share_out(self, alone: set[str]) -> list[list[str]]:
         if not self.options.agents:
