@@ -5,6 +5,7 @@ Each case is planned twice by `schedule`, from the same initial load. The passiv
 by the outside checker, and by `simulate`, packet by packet. Run it from the root of a checkout.
 """
 import argparse
+import itertools
 import json
 import os
 import subprocess
@@ -117,7 +118,15 @@ def main() -> None:
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--cycles", type=int, default=5, help="of each chain, in the simulation")
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--write", type=Path, metavar="DIR", help="only write each passive workload to DIR/CASE-SEED")
     args = parser.parse_args()
+    if args.write:
+        for name, seed in itertools.product(args.cases, args.seeds):
+            folder = args.write / f"{name}-{seed}"
+            generate(CASES[name], seed, folder)
+            make_passive(CASES[name], folder)
+            (folder / "passive.json").replace(folder / "plant.json")
+        return
     with ThreadPoolExecutor(args.jobs) as pool:
         for result in [pool.submit(measure, name, seed, args.cycles) for name in args.cases for seed in args.seeds]:
             print(result.result(), flush=True)

@@ -240,7 +240,7 @@ def read_options() -> argparse.Namespace:
     parser.add_argument("dir", type=Path)
     parser.add_argument("steps", nargs="+")
     parser.add_argument("--edge-nodes", type=int, default=11_500, help="the default makes about 15,000 agents")
-    parser.add_argument("--workload", type=Path, help="a folder with plant.json and scenario.jsonl, in place of the site")
+    parser.add_argument("--workload", type=Path, help="a folder with plant.json and scenario.jsonl; default: the site")
     parser.add_argument("--agents", type=int, help="default: one for each machine")
     parser.add_argument("--full", action="store_true", help="real agent cores with frames, in place of light ones")
     parser.add_argument("--traffic", type=float, default=0.01, help="the share of chains that carry frames")

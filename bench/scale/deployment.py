@@ -118,7 +118,10 @@ class Deployment:
 
     def replay(self, events: Iterable[Json]) -> Any:
         lines = "\n".join(map(json.dumps, events))
-        return json.loads(self.cli("replay", "-", "-o", "json", stdin=lines, expect=None).stdout)
+        report = json.loads(self.cli("replay", "-", "-o", "json", stdin=lines, expect=None).stdout)
+        if "load" not in report:
+            raise SystemExit(f"replay failed: {report}")
+        return report
 
     def connect(self, index: int, timeout: float = 20) -> http.client.HTTPSConnection:
         return http.client.HTTPSConnection("127.0.0.1", API_PORT + index, context=self.tls, timeout=timeout)

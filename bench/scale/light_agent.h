@@ -5,6 +5,7 @@
 #include "agent/clocks.h"
 #include "agent/session.h"
 #include "base/codec.h"
+#include "protocol/places.h"
 #include "swarm_memory.h"
 
 namespace hollowmere::swarm {
@@ -68,21 +69,35 @@ class LightAgent {
   struct Start {
     protocol::Install install;
     Micros next_report = 0;
+    bool has_other_sources = false;
   };
   struct Port {
     LinkIndex link = 0;
     NodeIndex node = 0;
-    std::uint32_t far_agent = 0;
+    NodeIndex far = 0;
+    std::optional<Way> way;
   };
+
+  // Users of ports, beside the grants.
+  static constexpr GrantId kCables = UINT64_MAX;
+  static constexpr GrantId kProbes = UINT64_MAX - 1;
 
   void take(const auto& /*of_no_concern*/) {}
   void take(const protocol::Clock& clock) { clock_.correct(clock, now_, session_.current()); }
   void take(const protocol::Welcome& welcome) { take(welcome.clock); }
   void take(const protocol::Rejected& rejected) { output_.rejected = rejected.message; }
   void take(const protocol::Update& update) { starts_.erase(update.grant); }
-  void take(const protocol::Remove& remove) { starts_.erase(remove.grant); }
   void take(const protocol::BeginDuty& begin) { duties_.try_emplace(begin.chain, begin.duty); }
   void take(const protocol::AskConfirm& ask) { session_.send(protocol::Confirmed{ask.chain, ask.order}); }
+
+  void take(const protocol::Remove& remove) {
+    starts_.erase(remove.grant);
+    set_ways(remove.grant, {});
+  }
+
+  void take(const protocol::Contact& contact) {
+    if (!contact.address.empty()) contacts_[contact.node] = agent_at(contact.address);
+  }
 
   void take(const protocol::Ack& ack) {
     if (ack.clock) take(*ack.clock);
@@ -90,14 +105,25 @@ class LightAgent {
 
   void take(const protocol::Install& install) {
     constexpr Micros kForAProbe = 5 * kMillisecond;
-    if (install.holding.awaits_report() && std::ranges::binary_search(links_.nodes, install.path.front()))
-      starts_.try_emplace(install.holding.id, Start{install, now_ + kForAProbe});
+    set_ways(install.holding.id, install.ways);
+    if (!install.holding.awaits_report()) return;
+    const protocol::Places sources = protocol::source_places(install.path, *install.holding.grant);
+    const auto is_here = [&](protocol::PlaceIndex place) { return has(install.path[place]); };
+    if (std::ranges::none_of(sources, is_here)) return;
+    Start& start = starts_.try_emplace(install.holding.id, Start{install, now_ + kForAProbe}).first->second;
+    start.has_other_sources = !std::ranges::all_of(sources, is_here);
+    for (const protocol::WayView& way : install.ways)
+      std::erase_if(start.install.path, [&](NodeIndex node) { return std::ranges::count(way.parts, node_part(node)); });
   }
 
   void take(const protocol::TablePart& part) { parts_.push_back(part); }
 
   void take(const protocol::Table& table) {
     std::erase_if(starts_, [&](const auto& start) { return std::ranges::count(table.kept, start.first) == 0; });
+    std::erase_if(ports_, [&](const auto& user) {
+      return user.first != kCables && std::ranges::count(table.kept, user.first) == 0;
+    });
+    set_ways(kProbes, table.probes);
     parts_.push_back({table.grants});
     for (const protocol::TablePart& part : std::exchange(parts_, {})) {
       for (const protocol::Install& install : part.grants) take(install);
@@ -111,11 +137,13 @@ class LightAgent {
   void take(const protocol::Slice& slice) {
     set_fed(false);
     links_.nodes.clear();
-    ports_.clear();
+    std::vector<Port>& cables = ports_[kCables] = {};
     for (const auto& hosted : slice.nodes) links_.nodes.push_back(hosted.index);
     CHECK(links_.nodes.empty() || links_.nodes.back() < shared_.is_fed.size());
     for (const auto& port : slice.ports) {
-      if (!port.far_address.empty()) ports_.push_back({port.index, port.node, agent_at(port.far_address)});
+      const NodeIndex far = port.link.a == port.node ? port.link.b : port.link.a;
+      take(protocol::Contact{far, port.far_address});
+      if (!port.far_address.empty()) cables.push_back({port.index, port.node, far});
     }
     seen_.reset();
   }
@@ -129,28 +157,49 @@ class LightAgent {
     session_.send(tallies);
   }
 
+  [[nodiscard]] bool has(NodeIndex node) const { return std::ranges::binary_search(links_.nodes, node); }
+
+  void set_ways(GrantId user, const std::vector<protocol::WayView>& ways) {
+    if (ports_.erase(user) > 0 || !ways.empty()) seen_.reset();
+    const auto add = [&](NodeIndex near, NodeIndex far, const Way& way) {
+      if (has(near)) ports_[user].push_back({index_of_resource(way.first), near, far, way});
+    };
+    for (const protocol::WayView& view : ways) {
+      add(view.a, view.b, view.way);
+      add(view.b, view.a, reversed(view.way));
+    }
+  }
+
   void report_if_ready(Start& start) {
     const auto is_fed = [this](NodeIndex node) { return shared_.is_fed[node].load(); };
     if (now_ < start.next_report || !std::ranges::all_of(start.install.path, is_fed)) return;
     const protocol::HoldingView& holding = start.install.holding;
     const Micros first_us = Cycles(*holding.grant).first_release(holding.grant->release_us, clock_.at(now_));
-    session_.send(protocol::Started{holding.spec->id, holding.id, first_us});
+    const protocol::Started started{holding.spec->id, holding.id, first_us};
+    start.has_other_sources ? session_.send_to_all(started) : session_.send(started);
     start.next_report = now_ + (start.install.rescue ? 100 : 500) * kMillisecond;  // as agent::PathProbe does
   }
 
   void look_at_links() {
     const std::size_t before = std::exchange(links_.reports, {}).size();
-    for (const Port& port : ports_) {
-      const Micros since = shared_.agents[port.far_agent].stopped_at;
-      if (since == 0) continue;
-      if (const Micros missed_at = since + micros(timers::kLeastPatience); now_ < missed_at) {
-        next_poll_ = std::min(next_poll_, missed_at);
-        seen_.reset();
-      } else {
-        links_.reports.push_back({port.link, port.node, protocol::LinkState::silent, clock_.at(now_) - (now_ - since)});
-      }
+    for (const auto& [user, ports] : ports_) {
+      for (const Port& port : ports) look_at(port);
     }
     if (links_.reports.size() != before) session_.note_news();
+  }
+
+  void look_at(const Port& port) {
+    const auto far = contacts_.find(port.far);
+    const Micros since = far == contacts_.end() ? 0 : shared_.agents[far->second].stopped_at.load();
+    if (since == 0 || (port.way && std::ranges::count(links_.reports, port.way, &protocol::LinkReport::way) > 0))
+      return;
+    if (const Micros missed_at = since + micros(timers::kLeastPatience); now_ < missed_at) {
+      next_poll_ = std::min(next_poll_, missed_at);
+      seen_.reset();
+    } else {
+      links_.reports.push_back(
+          {.link = port.link, .witness = port.node, .since_us = clock_.at(now_) - (now_ - since), .way = port.way});
+    }
   }
 
   const agent::Settings settings_;
@@ -164,7 +213,8 @@ class LightAgent {
   std::optional<std::int64_t> seen_;  // Shared::stops_and_starts, when `links_` was last brought up to date
   bool is_fed_ = false;
   protocol::LinkReports links_;
-  std::vector<Port> ports_;
+  std::map<GrantId, std::vector<Port>> ports_;
+  std::map<NodeIndex, std::uint32_t> contacts_;  // the agent of each far end
   std::vector<protocol::TablePart> parts_;
   std::map<GrantId, Start> starts_;
   std::map<std::string, Duty> duties_;
