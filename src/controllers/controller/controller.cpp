@@ -19,6 +19,7 @@
 #include "health/monitor.h"
 #include "ledger/features.h"
 #include "ledger/forgetting.h"
+#include "model/probes.h"
 #include "model/timers.h"
 #include "repair/service.h"
 
@@ -408,6 +409,8 @@ class Controller::Parts final : private admission::Context {
   }
 
   void on_new_plant() {
+    // This takes a campus longer than a leader may stand still between entries (server/applier_watch.h).
+    probes_of(*standing.tables().plant);
     monitor.on_new_plant();
     out_.plant = standing.tables().plant;
   }
