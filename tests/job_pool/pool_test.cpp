@@ -166,5 +166,26 @@ TEST_F(Pools, LongJobsLeaveAThreadToAShortOneInEveryLane) {
   EXPECT_EQ(started_with({{Lane::background, 20}, {Lane::admission, 1}, {Lane::repair, 64}}), 3U);
 }
 
+std::size_t repair_planners_for_many_cables(bool is_passive) {
+  Layout layout = small_layout();
+  layout.timing.hyperperiod_us = 6'000'000;
+  layout.nodes[kSwitch].passive = is_passive;
+  layout.nodes[kSwitch].buffer_bytes = is_passive ? 1 << 30 : 0;
+  while (layout.nodes.size() < 12'000) {
+    const NodeIndex node = layout.nodes.size();
+    layout.nodes.push_back({"cam" + std::to_string(layout.nodes.size())});
+    layout.links.push_back({"to-" + layout.nodes.back().id, node, kSwitch, 1'000, 1, 125'000});
+  }
+  ledger::Ledger ledger{ledger::genesis(std::make_shared<const Plant>(std::move(layout)), 1, true)};
+  Pool pool{4};
+  pool.on_new_ledger(ledger);
+  return pool.width(Lane::repair);
+}
+
+TEST(Pool, OnlyLinksWithSlotsMakeItsLanesNarrower) {
+  EXPECT_EQ(repair_planners_for_many_cables(false), 1U);
+  EXPECT_EQ(repair_planners_for_many_cables(true), 4U);
+}
+
 }  // namespace
 }  // namespace hollowmere::job_pool

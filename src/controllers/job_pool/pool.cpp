@@ -23,11 +23,13 @@ constexpr std::size_t kFlood = 10'000;
 // With no job for it, a worker is woken only for this many updates.
 constexpr std::size_t kWorthWaking = 256;
 
-// About the most that one planner's slots take. Switches and devices have none, and a device mostly only sends or only
-// receives.
+// About the most that one planner's slots take. Switches, devices and paced links have none, and a device mostly only
+// sends or only receives.
 std::size_t bytes_of_slots(const Plant& plant) {
   const auto count = [&](NodeKind kind) { return std::ranges::count(plant.nodes(), kind, &Node::kind); };
-  const auto links = std::ssize(plant.links());
+  std::ptrdiff_t links = 0;
+  for (LinkIndex link = 0; link < plant.links().size(); ++link)
+    links += plant.is_paced(link_resource(link, false)) ? 0 : 1;
   const auto rows = count(NodeKind::edge) + 2 * links - std::min(count(NodeKind::device), links);
   return sizeof(std::int32_t) * rows * plant.timing().slots();
 }
