@@ -4,7 +4,7 @@
     bench/failover/large_failures.py [CASE ...]
 
   room        one of the two server rooms of bench/planner/plants.py goes dark, with its switches
-  campus      the same for the third largest of the 20 server rooms of its campus
+  campus      the same for one of the 20 server rooms of its campus
   halls-67    1,200 neighbouring edge nodes of the site's 10,000 fall silent, with 67% of its compute booked
   halls-90    1,000 of them and the leader, with 90% booked
   works       40 nodes of the steelworks

@@ -4,6 +4,8 @@
     cmake --build build --target hollowmere swarm
     bench/scale/agents.py DIR [OPTIONS] STEP...
     bench/scale/agents.py /tmp/site up load cost fail:edges=40:follower-power cost heal roll:edges=10
+    bench/planner/passive_switches.py --cases campus --write /tmp
+    bench/scale/agents.py /tmp/run --workload /tmp/campus-1 --agents 1000 up load cost:3:200 fail:power=block13-it
 
 Run it as root, since it takes a network namespace. DIR keeps the site, the certificates and the last run's logs.
 A step is a method of `Steps`, with its arguments after colons. `Deployment.pick` tells how to name nodes.
