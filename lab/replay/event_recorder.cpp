@@ -22,6 +22,13 @@ State state_in(const boost::json::value& status) {
   return *named;
 }
 
+void add_link(const Plant& plant, std::string_view id, std::vector<PartIndex>& parts) {
+  const auto link = plant.find_link(id);
+  if (!link) return;
+  const Link& ends = plant.links()[*link];
+  parts.insert(parts.end(), {link_part(*link), node_part(ends.a), node_part(ends.b)});
+}
+
 }  // namespace
 
 EventRecorder::EventRecorder(const client::Settings& settings, PlantPtr plant, bool faults, Observer observer,
@@ -104,7 +111,11 @@ void EventRecorder::note(const boost::json::value& status) {
   const auto period_us = rate_hz > 0 ? std::lround(1e6 / rate_hz) : client::integer_of(spec, "period_us");
   Change change{monotonic_now(), static_cast<Revision>(client::integer_of(status, "revision")), state_in(status),
                 period_us > 0 ? static_cast<std::int32_t>(period_us) : plant_->timing().cycle_us};
-  if (faults_) change.parts = parts_in(status);
+  if (faults_) {
+    change.parts = parts_in(status);
+    add_link(*plant_, client::text_of(status, "link"), change.named);
+    if (const auto node = plant_->find_node(client::text_of(status, "node"))) change.named.push_back(node_part(*node));
+  }
   std::vector<Change>& timeline = timelines_[client::text_of(status, "id")];
   if (!timeline.empty() && timeline.back().revision >= change.revision) return;
   if (!timeline.empty() && unsettled(timeline.back().state) && position_.unsettled > 0) --position_.unsettled;
@@ -114,12 +125,7 @@ void EventRecorder::note(const boost::json::value& status) {
 
 std::vector<PartIndex> EventRecorder::parts_in(const boost::json::value& status) const {
   std::vector<PartIndex> parts;
-  const auto add = [&](std::string_view id) {
-    const auto link = plant_->find_link(id);
-    if (!link) return;
-    const Link& ends = plant_->links()[*link];
-    parts.insert(parts.end(), {link_part(*link), node_part(ends.a), node_part(ends.b)});
-  };
+  const auto add = [&](std::string_view id) { add_link(*plant_, id, parts); };
   for (const boost::json::value& grant : client::list_of(status, "grants")) {
     for (const boost::json::value& hop : client::list_of(grant, "hops")) {
       add(client::text_of(hop, "link"));

@@ -19,6 +19,7 @@ struct Change {
   State state = State::admitted;
   std::int32_t period_us = 0;
   std::vector<PartIndex> parts;  // on the paths of all its grants; sorted
+  std::vector<PartIndex> named;  // what its status says has failed; a link comes with its ends
 };
 
 using Timeline = std::vector<Change>;

@@ -60,6 +60,11 @@ bool touches(const Fault& fault, const Change& change) {
   return std::ranges::any_of(change.parts, [&](PartIndex part) { return fault.parts.contains(part); });
 }
 
+// A repaired chain may lose its new place to another chain of the same failure.
+bool is_ousted(const Fault& fault, const Change& change) {
+  return std::ranges::any_of(change.named, [&](PartIndex part) { return fault.parts.contains(part); });
+}
+
 // The first status that was on a failed part while it was down.
 const Change* first_hit(const Fault& fault, const Timeline& timeline) {
   for (std::size_t i = 0; i < timeline.size() && timeline[i].at <= fault.end; ++i) {
@@ -128,7 +133,9 @@ class FaultBook {
         // A chain that has got away from a fault can still meet a false alarm, which is no part of that outage.
         const bool got_away = last_trouble[f] && timeline[i - 1].state == State::running &&
                               (change.at > faults_[f].end || !touches(faults_[f], change));
-        if (hits[f] == nullptr || hits[f] > &change || !meanwhile || got_away) continue;
+        if (hits[f] == nullptr || hits[f] > &change || !meanwhile) continue;
+        if (is_ousted(faults_[f], change)) blamed = f;
+        if (got_away) continue;
         if (!has_run_clear(faults_[f], last_trouble[f] ? &timeline[*last_trouble[f]] : hits[f], change)) blamed = f;
       }
       if (blamed < faults_.size()) {

@@ -103,6 +103,20 @@ TEST_F(Report, NorIsOneThatMeetsAChainWhichMovedAwayByItselfOrIsMovingAgain) {
   EXPECT_EQ(at("/false_alarms/chains_displaced"), 2);
 }
 
+TEST_F(Report, AChainThatGivesUpItsNewPlaceCountsForTheFaultButAHealthyOneNever) {
+  fault(Event::Op::fail, kEdge1, 1000);
+  const auto ousted = [](Micros at_ms, State state) {
+    return Change{.at = at_ms * kMs, .state = state, .named = {node_part(kEdge1)}};
+  };
+  recording_.timelines["repaired"] = {on(kEdge1, 0), on(kEdge1, 1050, State::displaced), on(kEdge2, 1060),
+                                      ousted(1900, State::displaced), ousted(2000, State::revoked)};
+  recording_.timelines["healthy"] = {on(kEdge2, 0), ousted(1900, State::displaced)};
+  EXPECT_EQ(at("/faults/0/slowest_ms"), 1000.0);
+  EXPECT_EQ(at("/faults/0/revoked"), 1);
+  EXPECT_EQ(at("/false_alarms/chains_displaced"), 1);
+  EXPECT_EQ(at("/false_alarms/chains_revoked"), 0);
+}
+
 TEST_F(Report, AFaultThatNobodyRepairedIsNotHidden) {
   fault(Event::Op::fail, kEdge1, 1000);
   recording_.timelines["unnoticed"] = {on(kEdge1, 0)};
