@@ -28,4 +28,7 @@ A repair does not wait, and the old grant is freed as soon as the new one runs. 
 | N890 | The last result through the old host can take longer than the first through the new one. The two programs of the sink then get them out of order. | The new host would hold its first results until the old grant's last is due. It does not know that time. |
 | N891 | Until a repair runs, or after an interruption, the old host goes on if it is alive. The camera can be triggered twice, and the sink can hear a cause on one host and the result on the other. | The repair would wait for the old host to confirm, whenever that is still heard. |
 
+Since [N1104](bugs/n1104-misses-after-results.md), the old host says no more of the repair's cycles once the ledger knows that it runs.
+I also thought of passing the duty as soon as the repair is granted. But after a false alarm the new host would then tell of misses for as long as it loads, beside the old host's results.
+
 Both have marked tests in `tests/simulation/hosted_test.cpp`.
