@@ -51,8 +51,57 @@ And a lossy link that only pings cross has 8 s to be noticed in place of 4, sinc
 - `status` said "Agents 2 of 8 heard". The list of agents left out every device, also those with an agent of their own.
 - Restoring a passive switch ended every agent's cut (N712), since any node's name did that.
 
+## Why rings hold fewer when planned together
+
+On passive `rings` of seed 301, `--together` holds 11% fewer chains than one by one. I guessed that a higher priority puts out chains that are not in its way. These counts speak against that:
+
+| Order | Held | Priority 9 | 7 | 6 | 5 | 3 | 1 | With pictures over 500 kB |
+|---|---|---|---|---|---|---|---|---|
+| Offered | 1,364 | 160 | 159 | 351 | 140 | 260 | 294 | |
+| One by one | 1,292 | 160 | 141 | 331 | 128 | 255 | 277 | 253 |
+| One by one, by priority | 1,120 | 160 | 158 | 344 | 106 | 183 | 169 | 279 |
+| Together | 1,152 | 160 | 158 | 345 | 110 | 207 | 172 | 278 |
+| Together, as one priority | 1,303 | 160 | 136 | 313 | 140 | 260 | 294 | 233 |
+
+The large pictures have priorities 6 and 7, and 31 more chains of those cost 171 of the lower ones. Together holds at least as many of each priority as an order by priority does, in which nobody is put out. Nothing was changed.
+
 ## What is open
 
-CAMPAIGN
+These campaigns ran on fresh seeds from 120000001, on 3 and 5 controllers in turn. Each cell has the violations and the seeds.
+The first column is before N1100 to N1108 were mended. The second had the first four or five of those fixes, and the last had all.
+
+| Options | Before | Between | After |
+|---|---|---|---|
+| `--passive` | 7 of 500 | | 2 of 300 |
+| `--passive --with attached` | | 5 of 300 | |
+| `--passive --drills` | 1 of 400 | | |
+| The same `--with attached`, and last also with `protection` | | 3 of 300 | 0 of 90 |
+| `--passive --haste` | 3 of 500 | 1 of 400 | |
+| `--passive --bad-links` | 1 of 100 | 0 of 400 | |
+| `--passive --contests` | 8 of 100 | 0 of 400 | |
+| `--passive --dark-zone` | 3 of 400 | | |
+| `--passive --states --zones` | 1 of 100 | | |
+| `--passive --states --with attached` | 5 of 300 | | |
+| `--states --with attached` | 1 of 500 | | |
+| `--zones --with protection` | 6 of 500 | | |
+| `--dark-zone` | 1 of 500 | 0 of 400 | |
+| **All** | **37 of 3,900** | **9 of 2,200** | **2 of 390** |
+
+In the first two columns the checks excused a former host that was out of touch 5,787 times, a device on two hosts during an outage (N891) 885 times, and results out of order (N890) 7 times.
+Of the excuses that are not about hosts, they used that for a source that could not confirm its order 5,003 times, and five others 157 times in all.
+
+Three causes were the simulation's own:
+
+- A fault of the cable between two agents lost all their datagrams, and so cut a way between them too.
+- A contest cordoned the only host of a device, which was all eight of its violations.
+- A busy agent could read 1,250 datagrams a second, and its ways brought it 1,260 in a healthy plant. The time for a datagram is now capped in such plants.
+
+What is not mended:
+
+- [N1110 and N1111](bugs/n1110-n1111-open-between-hosts.md), between a device's hosts. The two violations of the last column look like those.
+- In seed 120000791 of `--passive --dark-zone`, a chain that had got fallbacks for its nodes alone never got those for its zones back.
+- In seed 120000205 of `--states --with attached`, a turn was not told truly whether its state began anew. It seems to have been a late second copy of a frame, which got that frame's own state.
+- Five of the six in `--zones` were overloads of busy agents or displacements beside them. Pulses have been slowed since, and the set was not run again.
+- These were not traced: 120000334 of `--zones`, and the passive seeds 120000454, 120000456, 120000541, 120000587, 120000603, 120000648, 120000768 and 120002221.
 
 Not tried: an attached device whose program runs on only one of its hosts, jumbo simulated frames, and `bench` or `replay --storm` on such a plant.
