@@ -228,9 +228,12 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
     if (found->second.brought.is_worse(flow, label, now.local)) judged.frame.fate = Fate::lost;
   }
   if (const auto arrival = arrival_of(flow, judged)) report_.observations.push_back(*arrival);
+  // A grant of an earlier phase than its picture must not make good the period before that.
   const Outcome outcome{.generation = generation,
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),
-                        .release_us = frame.end_us <= label.frame.release_us ? label.taken_us : label.frame.release_us,
+                        .release_us = frame.end_us <= label.frame.release_us
+                                          ? label.taken_us
+                                          : std::max(label.taken_us, label.frame.release_us),
                         .fate = label.frame.fate,
                         .chain = flow.grant().chain,
                         .node = flow.path[place],
