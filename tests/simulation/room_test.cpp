@@ -109,6 +109,30 @@ TEST_P(Coincidences, ALinkThatIsMoreThanHalfFullIsScarceEvenForASmallChain) {
   EXPECT_TRUE(scarcity.is_scarce(plant.record.tables(), occupancy, link));
 }
 
+// Fallbacks for different failures share their slots, so the gauge's costs nothing while the saw's is there.
+TEST_P(Coincidences, AFallbackThatSharedASuccessorsReserveGivesWayAfterAnAbort) {
+  const auto heavy = [&](const char* id, NodeIndex cell) {
+    Spec spec = simulated_line(id, cell);
+    spec.stages[0].wcet_us = spec.period_us * 6 / 10;
+    if (cell != 0)
+      std::tie(spec.protection, spec.stages[0].on) =
+          std::pair(Protection::edge, std::vector{edge_of(0), edge_of(cell)});
+    return spec;
+  };
+  plant.start_model("new", edge_of(1));
+  plant.admit(heavy("press", 0));
+  Spec saw = heavy("saw", 1);
+  saw.stages[0].startup_us = 5 * kSecond;
+  const ChangeId change =
+      plant.changeover({ledger::Retire{"press"}, plant.step(saw), plant.step(plant.line("lamp", "new", 1))})
+          .changes.at(0);
+  plant.admit(heavy("gauge", 2));
+  ASSERT_FALSE(plant.cancel(change).refusal);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_TRUE(plant.status("gauge")->protection_missing);
+}
+
 TEST_P(Coincidences, ARepeatedPutCostsTheNextRequestNoRoom) {
   Spec spec = simulated_line("press", 0);
   spec.stages[0].wcet_us = spec.period_us * 4 / 10;

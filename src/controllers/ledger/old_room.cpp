@@ -191,22 +191,31 @@ ChainPtr Ledger::set_old_room(const ChainPtr& before, std::optional<OldRoom> roo
 
 // False if its old grants do not fit yet, or their path takes no grants. The reserve is shared, so others may have come
 // to rely on a fallback's part of it. At the last chance the chain therefore does without the twins that it cannot
-// have.
+// have, and takes its own grant's slots back from fallbacks that had shared them with a successor's.
 bool Ledger::return_to_old_room(const ChainPtr& before, bool is_last_chance) {
   const OldRoom& room = **before->old_room;
+  const auto book_before_idle_fallbacks = [&](const GrantPtr& grant) {
+    for (const GrantPtr& rest : room.rest) occupancy_.release(*rest);
+    const bool fits = book_from_reserve({.is_needed = false, .priority = INT32_MIN}, grant);
+    for (const GrantPtr& rest : room.rest) occupancy_.book(rest);
+    return fits;
+  };
   std::vector<GrantPtr> grants;
   for (const GrantPtr& grant : room.grants) {
-    if (tables_.takes_grant(*grant) && book_instead({grant}, room.rest)) {
+    const bool comes_first = grants.empty() && is_last_chance;
+    if (tables_.takes_grant(*grant) &&
+        (comes_first ? book_before_idle_fallbacks(grant) : book_instead({grant}, room.rest))) {
       grants.push_back(grant);
     } else if (grants.empty() || !is_last_chance) {
       for (const GrantPtr& booked : grants) occupancy_.release(*booked);
       return false;
     }
   }
-  Draft chain(*before);
+  const ChainPtr present = find(before->id());
+  Draft chain(*present);
   chain.old_room.reset();
   add_grants(chain, chain.committed, grants);
-  publish(before, std::move(chain));
+  publish(present, std::move(chain));
   return true;
 }
 
@@ -230,7 +239,9 @@ void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
       if (holding.is_candidate && !chain->is_upcoming(holding)) successors.push_back(holding.grant);
     }
   }
-  std::erase_if(chains, [&](const ChainPtr& chain) {
+  // One that returns may cost another a fallback, and so give it a new status.
+  std::erase_if(chains, [&](const ChainPtr& listed) {
+    const ChainPtr chain = find(listed->id());
     const bool is_proven = std::ranges::none_of((*chain->old_room)->grants, [&](const GrantPtr& grant) {
       return any_part(plant(), *grant, [&](PartIndex part) { return !plant().has_part(part); }) ||
              (!grant->is_fallback() && analysis::grant_fault(plant(), *chain->committed().spec, *grant));
@@ -244,7 +255,8 @@ void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
     return true;
   });
   std::vector<OldRoom> rooms;
-  for (const ChainPtr& chain : chains) {
+  for (ChainPtr& chain : chains) {
+    chain = find(chain->id());
     for (const GrantPtr& rest : rooms.emplace_back(**chain->old_room).rest) occupancy_.release(*rest);
   }
   work_out_rests(occupancy_, plant(), rooms, successors);
