@@ -60,6 +60,46 @@ The last ran on 54236295 with the commit "Tell the planners of barred programs, 
 The scenes are in `counts_test`, `room_test` and `coincidences_test` of `tests/simulation`, and in `forecast_test` and `sinks_test` of `tests/agent`.
 Only N369's was seen to fail without its fix. The others were written from failing seeds, and have run only with their fixes.
 
+## The campaigns after 7a814142
+
+Every violation was traced. Each campaign began at a fresh seed, and ended when the next build was ready.
+
+| Commit | Kind | First seed | Seeds | Violations | Causes |
+|---|---|---|---|---|---|
+| 7a814142 | Mix | 110000001 | 11,324 | 16 | N1070, N1072, N1074, N1076 twice, N1077, N1078, N1080 four times, N1081, N1082, N1084, N64's limit, one check |
+| The same with the first fixes, uncommitted | `--haste` | 111000001 | 5,089 | 1 | N1075 |
+| cb9c3308, before its last rebase | Mix | 110020001 | 1,930 | 2 | N1079, one check |
+| 5e88710a, before its last rebase | Mix | 110030001 | 931 | 2 | N1073, one check |
+| 82588c13 | Mix | 110040001 | 4,005 | 4 | N622, N1084, N1085, and the first fix of N850, mended in c2f4a38b |
+
+So the mixes went from 1.4 violations in 1,000 to 1.2, which so few seeds cannot tell apart. Nearly every seed had a cause of its own, so many more causes must remain.
+No fresh seed has run on the last fixes, and none of `--drills`, `--contests`, `--attrition`, `--large-failures` or `--readmissions`: the machine was too busy.
+
+| It excused, in the order above | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Cycles of a source that could not confirm its order | 26,822 | 244 | 4,833 | 3,211 | 8,449 |
+| Runs judged only until plant time was bent | 477 | 0 | 80 | 33 | 177 |
+| A frame of a former camera that heard late | 216 | 0 | 8 | 6 | 160 |
+| Results that waited for those of a slower spec | 65 | 0 | 6 | 2 | 11 |
+| A frame of a camera that was out of phase | 30 | 0 | 5 | 0 | 7 |
+| An agent that got more datagrams than it could read | 24 | 0 | 0 | 0 | 1 |
+| A late revocation beside room that opened while it was planned | 0 | 0 | 2 | 0 | 1 |
+| A revocation for room that another of the same round freed | 1 | 0 | 0 | 0 | 0 |
+
+The product's causes are in [N1070 to N1085](bugs/n1070-n1085-rare-seeds.md) and [N622](bugs/n622-room-after-an-abort.md). Four checks now let more pass:
+
+| Seed | What passes now |
+|---|---|
+| 110005068 | A cycle is listed with the drop of one copy, though the sink got another after the deadline. |
+| 110030685 | A program is blamed for a frame that was withheld from it, though it answered that picture later, after the sink had heard. |
+| 110003667 | Cycles are lost while a camera that is out of touch is named for a turn that has passed to another phase (N1074). These count as excused. |
+| 110020227 | The same in a migration, if the old path has failed. These are not counted. |
+
+In seed 110001012 plant time went back by 2.9 s. All agents but one had been killed over two cold starts, and the simulation's wall clocks run backwards. That is [N64's limit](bugs/n64-plant-time-goes-back.md).
+
+**Wrong guesses.** I first took the jumps of plant time for a quirk of the simulation's evenly spaced clocks, but one wrong clock on the leader would do the same (N1076).
+The first scene for N1072 passed without the fix, since the camera was still named for a drain.
+
 ## What is open
 
 The seeds are of the long campaign, and most were not traced. Later commits may give them other runs.
@@ -70,6 +110,5 @@ The seeds are of the long campaign, and most were not traced. Later commits may 
 | N622 | A retired chain does not get its room back after an abort. | 51011828, 51019096, 51022435, 51027674 |
 | N623 | A chain is not protected again on an empty plant, or gets repairs without end. | 51005711, 51015691, 51029935, 51008476, 51010614 |
 | N624 | A few cycles are lost or uncounted, a frame has no word, or a healthy chain is displaced. | 51002297, 51004168, 51006887, 51010681, 51014467, 51016015, 51016882, 51019919; `--haste` 53000679 and 53000691 |
-| N625 | A chain is changed although the request's condition did not hold, says the check. | 51012935 |
 
-[Five causes of N621 and N623](bugs/n621-n623-causes-found.md) have been found and mended. N620, K42 and the traced seeds of N624 have been [mended since](lost-and-miscounted-cycles.md). K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.
+N625 was [a bug of the check](bugs/n625-condition-held.md). N623 has not shown in the campaigns after 7a814142. [A put that was busy for ever](bugs/n1086-put-busy-for-ever.md) is mended. [Five causes of N621 and N623](bugs/n621-n623-causes-found.md) have been found and mended. N620, K42 and the traced seeds of N624 have been [mended since](lost-and-miscounted-cycles.md). K44 and the rest of K11 are not mended. One run with a dozen cold starts was N64's limit, for which the checks have no excuse.
