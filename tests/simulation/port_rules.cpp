@@ -12,20 +12,18 @@
 namespace hollowmere::simulation {
 namespace {
 
-// Rates are in bytes a microsecond.
-constexpr double kKeepAliveRate = 400.0 / 10'000;
 constexpr double kMostBooked = 0.95;
 constexpr double kRounding = 1e-7;
 
 // The link over which frames come to a port, or none at their sender.
 using Input = std::optional<ResourceIndex>;
 
-// What one pacer brings to one port.
+// What one pacer brings to one port. Rates are in bytes a microsecond.
 struct Stream {
   double rate = 0;
   double frame_bytes = 0;
   double lag_us = 0;
-  bool is_between_agents = false;
+  double keep_alive_rate = 0;
   bool has_whole_frames = false;  // it sends no more until its rate has given another whole frame
 
   [[nodiscard]] double frames_in(double us) const { return std::floor(rate * (us + lag_us) / frame_bytes + kRounding); }
@@ -46,6 +44,10 @@ using Ports = std::map<ResourceIndex, Port>;
 
 double speed_of(const Plant& plant, ResourceIndex link) { return plant.links()[index_of_resource(link)].mbps / 8; }
 
+double keep_alive_rate_of(const Grant& grant) {
+  return (grant.tick_us == 0 || grant.tick_us >= 10'000 ? 400.0 : grant.tick_us >= 5'000 ? 800.0 : 1'200.0) / 10'000;
+}
+
 void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& ports) {
   std::map<std::tuple<ResourceIndex, Input, NodeIndex, Message, std::uint16_t>, Stream> streams;
   for (const Holding& holding : grants) {
@@ -60,13 +62,14 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& po
         while (plant.is_passive(plant.to(hops[last].resource))) ++last;
         sender = plant.from(hop.resource);
         input.reset();
+        const bool joins_agents = !plant.is_hosted(sender) && !plant.is_hosted(plant.to(hops[last].resource));
         own = {static_cast<double>(hop.runs().front().amount) / plant.timing().slot_us,
                static_cast<double>(hop.hop->frame_bytes), static_cast<double>(send_window_us(plant, sender)),
-               !plant.is_hosted(sender) && !plant.is_hosted(plant.to(hops[last].resource)), !plant.is_hosted(sender)};
+               joins_agents ? keep_alive_rate_of(*holding.grant) : 0, !plant.is_hosted(sender)};
       }
       Stream& all = streams.try_emplace({hop.resource, input, sender, hop.message, hop.hop->pacer}, own).first->second;
       all = {std::max(all.rate, own.rate), std::max(all.frame_bytes, own.frame_bytes), std::max(all.lag_us, own.lag_us),
-             all.is_between_agents || own.is_between_agents,
+             std::max(all.keep_alive_rate, own.keep_alive_rate),
              all.has_whole_frames && all.frame_bytes == own.frame_bytes};
       Micros& allowed_us = ports[hop.resource].allowed_us;
       allowed_us = std::min<Micros>(allowed_us, hop.hop->queue_us);
@@ -78,7 +81,7 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& po
     Port& port = ports[std::get<0>(key)];
     port.inputs[std::get<1>(key)].push_back(stream);
     port.rate += stream.rate;
-    port.keep_alive_rate += stream.is_between_agents ? kKeepAliveRate : 0;
+    port.keep_alive_rate += stream.keep_alive_rate;
   }
 }
 

@@ -3,6 +3,7 @@
 #include "job_pool/mirror.h"
 #include "ledger/hit.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "model/timers.h"
 
 namespace hollowmere::simulation {
@@ -47,11 +48,11 @@ void RepairRules::on_revision(const ledger::StatusChange& change) {
   if (after.state == State::revoked && !before.over() && !before.is_waiting() && !before.leading().over() &&
       !breakdowns_.time_was_bent() && action_of<ledger::Repair>(record_.cause()) != nullptr &&
       outages_.contains(before.id()))
-    revocations_.push_back({change.before, outages_.at(before.id()).next_grant});
+    revocations_.push_back({change.before, outages_.at(before.id())});
   if (after.state != State::displaced) return void(outages_.erase(after.id()));
-  Outage& outage = outages_.try_emplace(after.id(), Outage{world_.now(), record_.tables().next_grant}).first->second;
-  if (before.spec != after.spec || before.leading().spec != after.leading().spec)
-    outage = {world_.now(), record_.tables().next_grant};
+  const Outage from_now{world_.now(), record_.tables().next_grant, record_.tables().reliefs};
+  Outage& outage = outages_.try_emplace(after.id(), from_now).first->second;
+  if (before.spec != after.spec || before.leading().spec != after.leading().spec) outage = from_now;
 }
 
 // They run from the first failure, for as long as that lasts.
@@ -78,7 +79,8 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
     return !std::holds_alternative<Refusal>(planner.plan(spec, {.alone = true, .explain = false}));
   };
   if (has_place()) {
-    if (is_huge) return world_.count("excused: a revocation beside free room in a huge failure");
+    if (is_huge && revocation.outage.reliefs != reliefs_)
+      return world_.count("excused: a revocation beside room that opened during a huge failure");
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
         tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))
@@ -94,7 +96,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
   for (const ChainPtr& other : tables.sorted_chains()) {
     for (const Holding& holding : other->grants) {
       const auto made_for = can_wait_.find(holding.id);
-      const bool is_newcomer = made_for != can_wait_.end() && holding.id >= revocation.next_grant;
+      const bool is_newcomer = made_for != can_wait_.end() && holding.id >= revocation.outage.next_grant;
       const bool is_behind = holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
                              holding.repairs->cause == chain.displacement->cause &&
                              holding.repairs->since_us == chain.displacement->since_us &&
@@ -134,8 +136,15 @@ void RepairRules::watch() {
     if (waits_for_free_room(*chain)) continue;
     const Micros since = std::max(outage.began_at, breakdowns_.unchanged_since());
     const Micros startup_us = std::max(startup_of(*chain->spec), startup_of(*chain->leading().spec));
-    world_.require(world_.now() < since + kPromise + startup_us || breakdowns_.time_was_bent() || chain->unheard,
+    if (world_.now() < since + kPromise + startup_us || breakdowns_.time_was_bent()) continue;
+    const auto is_unheard = [&](const Breakdowns::Breakdown* breakdown) {
+      const NodeIndex node = breakdown->host->node;
+      return has_own_agent(*record_.tables().plant, node) &&
+             breakdowns_.last_in_touch(node, world_.now()) < world_.now();
+    };
+    world_.require(chain->unheard && std::ranges::any_of(breakdowns_.present(), is_unheard),
                    "{} is neither repaired nor revoked", id);
+    world_.count("excused: a displaced chain that was unheard");
   }
   world_.after(kWatchEvery, [this] { watch(); });
 }

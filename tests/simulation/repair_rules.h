@@ -15,13 +15,14 @@ class RepairRules {
 
  private:
   struct Outage {
-    Micros began_at = 0;     // or when its chain last got another spec
-    GrantId next_grant = 0;  // when its failure was reported
+    Micros began_at = 0;        // or when its chain last got another spec
+    GrantId next_grant = 0;     // when its failure was reported
+    std::uint64_t reliefs = 0;  // of the tables then
   };
 
   struct Revocation {
     ChainPtr before;
-    GrantId next_grant = 0;  // of its outage
+    Outage outage;
   };
 
   void on_revision(const ledger::StatusChange& change);
