@@ -152,6 +152,21 @@ TEST_P(PacedWithHosts, ACamerasProgramMayAnswerOnlyWhenThePictureHasCrossedItsSt
   EXPECT_EQ(plant.marked_frames.unmarked("c"), 0);
 }
 
+TEST_P(Paced, ALineWhoseStageHasFailedBrieflyOutlivesTheNodeOfItsFallback) {
+  Spec spec = plant.line("c", "m");
+  spec.deadline_us = 100'000;
+  spec.protection = Protection::edge;
+  spec.stages[0].on = {edge_of(0), edge_of(1)};
+  plant.admit(spec);
+  ASSERT_EQ(jobs_of(*plant.status("c")->grants.front().grant).front().resource, node_resource(edge_of(0)));
+  plant.set_program("m", edge_of(0), {1, Mood::failing});
+  plant.run(50 * kMillisecond);
+  plant.set_program("m", edge_of(0), {1, Mood::well});
+  plant.run(3 * kSecond);
+  ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(1)), nullptr);
+  EXPECT_EQ(plant.hears("c", 2 * kSecond), Words{"m"});
+}
+
 // The silent way to the dead sink starts the fallback, though the edge node works.
 TEST_P(Paced, AProtectedGraphThatLosesASinkGoesOnForTheOther) {
   Spec spec = plant.line("c", "m");

@@ -21,8 +21,9 @@ namespace {
 constexpr std::size_t kMostSpares = 3;
 
 // A graph's fallback can start while its twin still works: for a dead sink, or at only one of a join's senders. It
-// must then stop none of the twin's segments.
-bool takes_pacers(const Spec& spec) { return is_line(spec); }
+// must then stop none of the twin's segments. Nor may an attached chain's, which runs from a stage's failed frame until
+// its next good one.
+bool takes_pacers(const Spec& spec) { return is_line(spec) && !spec.attached; }
 
 // Whether the twin has the hop on a way to one of the parts. Only there does the notice of a failure pass.
 bool leads_to_any(const Plant& plant, const Grant& twin, const Hop& hop, Message message,
