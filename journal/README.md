@@ -14,6 +14,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [measuring](measuring.md): what `replay` and `bench` count, so that a report cannot flatter.
 - [first-figures](first-figures.md): all the figures of the first release.
 - [component-figures](component-figures.md): figures of the planner, the log, the API's calls and the file readers.
+- [earlier-figures](earlier-figures.md): figures that were not measured again for 0.5.0.
+- [the-target-live](the-target-live.md): the campus, the loss of a room and 15,000 agents, each against its aims.
 - [ten-times](ten-times.md): ten times the site, on paper.
 
 ## The proof and the planner

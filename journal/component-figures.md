@@ -455,7 +455,7 @@ When an area switch of the steelworks returns, the last of 108 to 479 fully prot
 
 ## Real frames in changes and batches
 
-The table adds to [the figures](../docs/figures.md#real-frames), and was not measured again for this release. With no jitter at all, the least deadline over six links would be 2 ms.
+The table adds to [the figures](earlier-figures.md#real-frames), and was not measured again for this release. With no jitter at all, the least deadline over six links would be 2 ms.
 In the run of ten minutes the host held single hops up for as long as 26 ms.
 
 | Case | Stolen | Deadline | On time: all, and the worst chain | Latency p50, p99.9 |

@@ -6,7 +6,7 @@ An outside check failed and restored some 25 parts of eight full plants. Six the
 never got their protection back. No capacity had leaked: each repair was a fair decision, and nothing undid it.
 
 `bench/planner/wear.py` repeats that in `schedule`. It offers a ring, a daisy chain and a tree about twice the chains that fit, so that small chains fill
-the last holes. Then 50 edge nodes, switches and links fail and return, one at a time. [Figures](../docs/figures.md#healing) has the result. Before healing,
+the last holes. Then 50 edge nodes, switches and links fail and return, one at a time. [Figures](earlier-figures.md#healing) has the result. Before healing,
 the same 24 plants lost 233 of 2,496 chains and 124 of 1,477 protections, where they now lose 3 and 8. Batched plants lost an eighth of their chains, and the others 1 to 6%.
 Mean gaps grew by 39% on rings and 178% on trees. On daisy chains they shrank by 6%, and paths by 17%.
 

@@ -12,6 +12,7 @@ that the controllers shared with the agents (`bench/scale/agents.py` is that rig
 
 **How far to trust the figures below.** All are single runs with light agents, on a 32-core virtual machine whose load from other work was 30 to 80. Counts, memory and processor times mean
 something there, and wall times are upper bounds. "Before" is 57dca15e. The host's OpenSSL prefers P-384.
+[Later runs on an idle machine](the-target-live.md#15000-agents) reached 15,000.
 
 ## Handshakes
 

@@ -8,6 +8,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | Measure | Aim | Where |
 |---|---|---|
 | Outage p99 when 40 nodes fail: 140 to 150 ms | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
+| Loading a passive campus and its waits, large failures, and most measures at 15,000 agents | Various | [the-target-live](the-target-live.md) |
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
 | Decisions a second with 512 clients fell by a tenth in 0.3.0, and by [2 to 6% more](cost-of-the-fixes.md#on-a-quiet-host) in 0.4.0. | At most 5% | [baseline](baseline.md#030-against-020) |
@@ -20,7 +21,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains: 250 to 280 ms at p99 when 40 nodes fail, against 130 to 140 | Two cycles more than without batches | [batches](batches.md#live) |
 | p99 at 20,000 changes a second with 1,000 agents: 67 to 119 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
-| p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured since 0.2.0 | 5 ms | [Figures](../docs/figures.md#waits) |
+| p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured since 0.2.0 | 5 ms | [earlier-figures](earlier-figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
 | `src/` has grown from 62,000 lines to 77,000, and in 0.5.0 to 110,000. | 57,000 | [tree-by-process](tree-by-process.md#size) |
 
