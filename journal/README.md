@@ -181,6 +181,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [checking-real-frames](checking-real-frames.md): state, params, misses, hosted devices and overload, tried as a user.
 - [checking-the-life-cycle](checking-the-life-cycle.md): the rules of changes in the history checker, scenes as a user, and a second reading of the replaced tests.
 - [second-reading-of-the-excuses](second-reading-of-the-excuses.md): closed bugs that were listed again, and checks that let more pass than the promises do.
+- [second-reading](second-reading.md): a verdict on each test that was changed after that, and the checks that were tightened.
 - [repeated-real-faults](repeated-real-faults.md): one real test run hundreds of times, and the dozen rare faults that it showed.
 - [changed-tests-of-the-agents](changed-tests-of-the-agents.md): the tests that the new life cycle replaced or deleted.
 - [changed-tests](changed-tests.md): a second reading of the tests that were changed for 0.3.0.
