@@ -16,7 +16,9 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | The outage for a switch or 40 nodes is 20 to 30 ms longer than the baseline's. | No longer | [baseline](baseline.md#030-against-the-baseline) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
-| With 128 kB for each port of a passive switch, the 30th refusal comes at 67 to 79% of the chains that agents hold. | 80% | [queue-bound](queue-bound.md#the-aims-after-the-first-round) |
+| With 128 kB for each port of a passive switch, the 30th refusal comes at 71 to 90% of the chains that agents hold. | 80% | [Figures](../docs/figures.md#on-passive-switches) |
+| Rings hold 96 to 98% of the best order's chains, and a mix of cameras 71% of a batcher's. | 98%, and 90% | [Figures](../docs/figures.md#chains-held) |
+| An agent carries frames on one thread, and a turn uses none of its deadline's slack. Nothing was tried against either, since wrong answers came first. | 25 Gbit/s, and no miss for a slow call | [a-real-gpu](a-real-gpu.md) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains: 250 to 280 ms at p99 when 40 nodes fail, against 130 to 140 | Two cycles more than without batches | [batches](batches.md#live) |
