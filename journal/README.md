@@ -169,7 +169,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [coming-to-rest](coming-to-rest.md): plans that the ledger never took, counts that were off, and a wall clock that was read too seldom.
 - [graph-faults](graph-faults.md): what it found in graphs, and what is open there.
 - [history-checker](history-checker.md): checking recorded histories from outside.
-- [outside-check](outside-check.md): the first release held against its promises, with every finding.
+- [outside-check](outside-check.md): the first release and 0.5.0 held against their promises, with every finding.
 - [machine-faults](machine-faults.md): the same on separate machines.
 - [failover-trials](failover-trials.md): trying the rebuilt failure handling from outside.
 - [reading-through](reading-through.md): what reading the whole tree in one go found.

@@ -8,6 +8,82 @@ It was done for the first release, after the work on speed, after findings 12 an
 The last check comes first here. All runs were on a
 32-core AMD EPYC virtual machine, and those on separate machines have [their own page](machine-faults.md).
 
+## The check of 0.5.0
+
+The tester is a model. It had written none of the product, read the code before it aimed, and then mended most of its own finds.
+
+### Method
+
+Real processes ran on four cores of a busy machine: 3 or 5 controllers, four servers in two rooms, four switches, and cameras, models and PLCs as programs with self-checking payloads.
+There were 15 attached chains and 30 simulated ones. Among them were graphs, batches, a standby, each kind of protection, state and recipes. The switches had agents, were passive, or were mixed. The last two plants had a hosted camera and a hosted PLC.
+
+Clients sent puts, retires, drains, atomic and timed changeovers, cancels and commits, while lines stopped and started. Some of the new models were broken. Meanwhile controllers, agents, programs, links, switches and whole rooms were killed, paused or cut off.
+Controllers came back with old and empty disks, and rooms also died while all controllers were stopped. Every request, revision, turn, result and count went into one record.
+
+| Promise | What the record had to show |
+|---|---|
+| 1 | Each confirmed status is in the final order. Only a request or an abort retires. A key's first decision stands, and a refusal changes nothing. |
+| 2 | No revision overbooks a lane or a link's slot. Twelve ledgers of each run pass `check_ledger.py`, which adds ports and proofs. |
+| 3 | All streams agree and have no gap. No read is stale. |
+| 4 | Nothing is answered without a quorum. Only a fault displaces, and only 0.9 s of it revokes. |
+| 5 | A healthy path misses only in a measured stall of the host. |
+| 6 | No chain is displaced for more than 2 s while a majority works. |
+| 7 | One part or one room costs a protected chain at most its `gap_us`, also with no controller. |
+| 8 | Each frame gets one result or cause, in order, with its own bytes and one spec's programs and `params`. Counts never fall, and agree with the sinks within three cycles. |
+| 9 | No process ends by itself, and each change is answered. |
+| 10 | Changes only go forward. Nothing of an aborted one stays, and nothing untried is committed. A confirmed abort or retire holds. `running` means results. |
+| State | Each result's state descends from the last one heard, or the sink is told. It is lost only with its program or its chain. |
+
+Other runs restored a backup under that load, or killed a loaded cluster of 0.4.0 and converted it. Afterwards the ledger had to have the saved specs, and cameras, PLCs and counts had to agree with it.
+Revoked tokens, steps of clocks, full disks and the priorities of repairs were not judged.
+
+### Results
+
+These ten runs are of several builds, before and between the fixes.
+
+| Switches | Runs | Requests | Revisions | Faults | Words at sinks | Longest displacement | Healthy cycles | Missed in a stall, and otherwise |
+|---|---|---|---|---|---|---|---|---|
+| With agents | 4 | 2,729 | 22,439 | 86 | 132,221 | 0.86 s | 112,329 | 177 and 7 |
+| Passive | 4 | 1,757 | 14,956 | 68 | 104,880 | 1.05 s | 80,297 | 15 and 25 |
+| Mixed | 2 | 1,166 | 9,350 | 35 | 56,697 | 1.05 s | 37,547 | 10 and 10 |
+
+Promises 1 to 4, 6 and 9 and the rules of changes and of state held throughout. So did `gap_us`, for 30 chains in a lost room and 28 more with no controller.
+With agents on the switches, only 99.84% of the healthy cycles were on time on this host. Their seven misses outside a stall were of chains that had yet to run.
+Eight restores lost nothing. Neither did a conversion that was killed before each of its first 59 steps on the disk, with each write cut in half.
+
+| Bug | What happened | Now |
+|---|---|---|
+| [N1014](bugs/n1014-on-the-fallback-for-good.md) | After one overrun, a protected line on passive switches died with its spare room. An eleventh run found it. | Mended |
+| [N1010](bugs/n1010-a-dead-sink-stops-the-others.md) | A graph that lost one sink gave the other nothing, and said `running`. | Mended |
+| [N1012](bugs/n1012-false-alarm-takes-a-pacer.md) | False alarms cost protected lines frames. | Mended |
+| [N1011](bugs/n1011-restart-during-a-roll-call.md) | A roll call could hide a restarted node's dead link. | Mended |
+| [N1015](bugs/n1015-neighbour-vouches-first.md) | So can a neighbour's word. | Open |
+| [N1013](bugs/n1013-uncounted-cycles-of-a-cancel.md) | The cycles of a change that is cancelled at its instant are in no count. | Open |
+| [N891](changing-hosts.md#what-is-open) | A hosted PLC hears of a few frames on both hosts, in all six runs that had one. Its counts can then lack four or five good results. | Open |
+
+The first three had one root: a fallback took the pacer of a path that still worked. Three smaller things were seen, and left:
+
+- A camera's former host that wakes from a pause gives it two or three turns, of which no sink hears.
+- A chain with state lost one frame when it was moved to an earlier phase before it had begun to run. That was seen once.
+- A controller that is killed just after its copy of the old files makes another copy.
+
+`check_ledger.py` reported busy pacers in ledgers that `verify` accepts. It now judges each spec by itself. It still takes a grant and its successor to send at once, so I left that one rule out for live ledgers.
+
+### The scripts of earlier finds
+
+Of the 36 scripts for the faults of 0.4.0, 32 pass. Of 122 bugs of the release before, I ran the 114 that passed on 0.4.0, and 107 pass.
+
+| Script | Why it does not pass |
+|---|---|
+| `interrupt_passes_untried` | An interruption has no way back. `apply` now exits with 5, and the chain says `failing`. `test_an_interruption_that_fails_with_no_command_waiting_is_not_committed_and_says_so` has that rule. |
+| `timed_change_skips_trial`, N326 | A chain whose new spec has no place leaves its timed change, and evicts nobody. `Changes.AChainWithNoPlaceLeavesATimedChangeButAbortsAnImmediateOne` and `TimedTest.WithNoPlaceLeftItIsRevokedAtItsTime` are the nearest tests. |
+| `alerts_resolve` | It needs a Prometheus server, which was not installed. `test_no_alert_resolves_while_no_controller_can_tell` has the rule. |
+| N8 | `ready=true` now waits for the agents, which the script does not restart. It passes with `serving=true`. |
+| N68, N75 | Their requests are now refused. They pass with a larger `carry_mbps`, and with `interrupt`. |
+| N11, N97 | They need a process of an earlier release in the cluster, or speak its protocol. |
+| N83 | It demands another state for a slow sink, as [an earlier check](checking-the-life-cycle.md) found. |
+| N58 | N1015 |
+
 ## The ninth check
 
 The controller, the agents, the planner and the formats had been rebuilt, and there was a seventh promise. The checker

@@ -4,8 +4,10 @@
 
 **How it showed.** A node restarted beside a switch that was out of touch. Its chain said `running` for a second with no frames, and was revoked after 2.7 s.
 
-**Cause.** The link takes over the node's silence only at the one verdict that ends it, and did not while a roll call was open. I found that by reading and staged it in a test. The run kept no log that would prove it.
+**Cause.** The link takes over the node's silence only at the one verdict that ends it, and did not while a roll call was open. I found that by reading and staged it in a test.
 
 **Fix.** The link takes over the silence during a roll call too. It only does not age meanwhile.
+
+**Wrong guess.** I took that for the cause of the script's failure. It still fails now and then, by [N1015](n1015-neighbour-vouches-first.md).
 
 **Test.** `Verdicts.NorDoesARestartDuringARollCall`.
