@@ -118,6 +118,7 @@ TEST(Pacers, ASuccessorOnTheFirstWayGivesItsPacerBackToTheFirstGrant) {
   dataplane::Port port{.way = protocol::WayView{.a = 0, .b = 1}};
   Flow flow{.places = {{}, {}}, .legs = {{.port = &port}}, .deadline_us = 1'000, .path = {0, 1}};
   flow.holding.grant = std::make_shared<const Grant>(Grant{.hops = {Hop{}}});
+  flow.legs[0].is_paced = true;
   flow.siblings = std::make_shared<dataplane::Siblings>();
   const auto frame_on = [&](GrantId grant, ResourceIndex way) {
     port.out = way;
