@@ -69,6 +69,9 @@ The first three had one root: a fallback took the pacer of a path that still wor
 
 `check_ledger.py` reported busy pacers in ledgers that `verify` accepts. It now judges each spec by itself. It still takes a grant and its successor to send at once, so I left that one rule out for live ledgers.
 
+All of it was run again on 3a629d92, with one run for each plant, restores and a conversion. Only N891 showed. Two more departures were my judge's mistakes:
+a timed retire that was made while the controllers were stopped, and the protection of a retired chain's kept room.
+
 ### The scripts of earlier finds
 
 Of the 36 scripts for the faults of 0.4.0, 32 pass. Of 122 bugs of the release before, I ran the 114 that passed on 0.4.0, and 107 pass.
