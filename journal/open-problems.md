@@ -7,12 +7,12 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 
 | Measure | Aim | Where |
 |---|---|---|
-| Outage p99 when 40 nodes fail: 140 to 150 ms | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
+| Outage p99 when 40 nodes fail: 130 to 170 ms | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
 | Loading a passive campus and its waits, large failures, and most measures at 15,000 agents | Various | [the-target-live](the-target-live.md) |
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |
 | Decisions a second with 512 clients fell by a tenth in 0.3.0, and by [2 to 6% more](cost-of-the-fixes.md#on-a-quiet-host) in 0.4.0. | At most 5% | [baseline](baseline.md#030-against-020) |
-| They fell by another 28% with the new life cycle and the log of effects. | At most 5% | [one-change](one-change.md#what-it-costs) |
+| They fell by another 29% with the new life cycle and the log of effects, and the median wait for `admitted` grew by 11%. | At most 5% | [three-releases](three-releases.md); [one-change](one-change.md#what-it-costs) |
 | The outage for a switch or 40 nodes is 20 to 30 ms longer than the baseline's. | No longer | [baseline](baseline.md#030-against-the-baseline) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |

@@ -36,3 +36,34 @@ Every run passed its checks, and none had a false alarm.
 
 Two outages and two more waits are also over 5% by their medians. There the runs of the two releases overlap, so three runs cannot tell that from noise.
 Chains held meet the aim. **Forty nodes miss the 110 ms**, and are no better than in 0.4.0.
+
+## 0.5.0 against the baseline
+
+This pair ran on a fresh machine of the same kind, so compare figures only within a table. Again every run passed its checks, with no false alarm.
+
+| | [Baseline](baseline.md) (213c792) | 0.5.0 (5f9e4e4c) | Change |
+|---|---|---|---|
+| Chains held: tree, of 6,000 | 4,491; 4,491; 4,496 | 4,497; 4,497; 4,496 | +0.1% |
+| Ring, of 1,500 | 1,131; 1,128; 1,129 | 1,149; 1,152; 1,158 | +2.0% |
+| Daisy chain, of 1,500 | 1,129; 1,127; 1,131 | 1,152; 1,154; 1,154 | +2.2% |
+| Outage p99, ms: a node | 80; 80; 80 | 80; 80; 80 | None |
+| Eight and the leader | 210; 220; 210 | 120; 100; 110 | -100 ms |
+| A switch | 120; 110; 110 | 130; 140; 130 | **+20 ms** |
+| Forty nodes | 130; 120; 120 | 150; 170; 130 | **+30 ms** |
+| Chains displaced by those four | 496; 518; 506 | 561; 546; 536 | |
+| Revoked | 0; 0; 0 | 0; 0; 0 | |
+| One client, to `admitted`, p50, ms | 1.78; 1.52; 1.48 | 1.76; 1.96; 1.87 | **+23%** |
+| p99 | 3.08; 2.52; 2.52 | 3.01; 3.87; 3.22 | **+28%** |
+| To `running`, p50 | 4.16; 3.65; 3.76 | 4.65; 4.25; 4.90 | **+24%** |
+| p99 | 6.36; 6.20; 5.84 | 8.08; 7.99; 9.16 | **+30%** |
+| That client's refusals | 0; 0; 0 | 0; 0; 0 | |
+| Decisions a second, 512 clients | 36,473; 35,512; 39,215 | 27,534; 27,018; 27,295 | **-25%** |
+| Their p99, ms | 40; 36; 32 | 62; 82; 84 | **+126%** |
+| Puts admitted | 97,873; 95,114; 104,942 | 74,005; 73,189; 74,111 | |
+| Refused | 3; 10; 5 | 3; 3; 5 | |
+
+Losing the leader costs half of what it did, and the ring and the daisy chain hold 2% more.
+**0.5.0 is slower than the baseline in its rate, in every wait, and after the loss of a switch or of 40 nodes.**
+This workload has no batches, graphs or passive switches, so it does not show what those bring.
+
+[The manual's figures](../docs/figures.md) are the three runs of the first table.
