@@ -11,6 +11,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 - [job-and-target](job-and-target.md): the job that the product is for, and what to measure.
 - [baseline](baseline.md): the first whole version, against which later ones are measured.
+- [checks-of-0.5.0](checks-of-0.5.0.md): sanitizers, demos, fresh seeds and the outside check after the last fix.
 - [three-releases](three-releases.md): `bench` on the baseline, 0.4.0 and 0.5.0, alternately.
 - [measuring](measuring.md): what `replay` and `bench` count, so that a report cannot flatter.
 - [first-figures](first-figures.md): all the figures of the first release.
