@@ -7,8 +7,9 @@ All of these ran on the product's code of 5f9e4e4c, after its last fix, in a fre
 | `make demo`, `make demo-real` | Both kept all of their promises. |
 | The tarball, unpacked elsewhere | It ran the example's chain. |
 | The 109 long tests under ASan and UBSan | No report. **One failed**, and the fault could not be made again ([N1250](bugs/n1250-a-seat-left-empty.md)). |
-| The 107 long tests under TSan | No report. **Two timed out after 20 minutes** while they planned passive plants offline. That limit is now an hour. |
+| The 107 long tests under TSan | No report. **Two timed out after 20 minutes** while they planned passive plants offline. That limit is now an hour. Run again, they passed in 17 and 21 minutes. |
 | 5,500 mixes from seed 130000001 | **Two broke a rule**, and neither is traced. In 130002012 a sink never heard of a frame. In 130002091 a chain lost one cycle more than its `gap_us`. |
+| The next 250, from seed 130005501 | **One did not end** within 23 minutes of processor time, so there is no verdict on any of them. We do not know which. Its one stack sample had an agent installing a grant, which would fit repairs without end (N623). |
 | [The outside check](outside-check.md), once more | Agents on the switches, restores and the conversion showed nothing. **Both plants with passive switches did**; see below. |
 
 The seeds' checks excused 11,127 cycles of a source that could not confirm its order, 73 frames of a former camera, and 28 results behind a slower spec.
