@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <boost/json/parse.hpp>
+#include <cmath>
 #include <ctime>
 #include <stdexcept>
 #include <thread>
@@ -21,6 +22,8 @@ constexpr Micros kPeriod = 20 * kMillisecond;
 constexpr std::size_t kSmallBytes = 64;
 constexpr std::size_t kLargeBytes = 2'000'000;  // 800 Mbit/s, which a modest host still carries
 constexpr int kSmallChains = 32;
+constexpr Micros kStretch = 10 * kPeriod;
+constexpr Micros kLongestUnrest = 30 * kSecond;
 
 // The switch's agent has the camera and the PLC, so the server's agent does nothing but take frames in and send them.
 Plant test_plant() {
@@ -69,7 +72,8 @@ class Meter {
         manifest.agents, [](const cluster::Process& one) { return std::ranges::count(one.nodes, "server") > 0; });
     if (clock_getcpuclockid(agent->pid, &clock_) != 0)
       throw std::runtime_error("cannot read the agent's processor time");
-    idle_share_ = sample().busy_share;
+    const Sample idle = sample(each_load_us_);
+    idle_share_ = idle.busy_us / idle.lasted_us;
   }
 
   // The agent's time for each frame that comes in and goes out again.
@@ -82,7 +86,7 @@ class Meter {
       ends.emplace_back(dir_, HM_SINK, "plc", id, results_);
     }
     const std::string spec = fmt::format(R"({{
-        "attached": true, "source": "camera", "sink": "plc", "deadline_us": 500000, "bytes": {},
+        "attached": true, "readmit": true, "source": "camera", "sink": "plc", "deadline_us": 500000, "bytes": {},
         "stages": [{{"program": "echo", "wcet_us": 250, "out_bytes": {}}}]}})",
                                          bytes_in, bytes_out);
     for (const char* query : {"", "?wait=running"}) {
@@ -90,18 +94,17 @@ class Meter {
     }
     // The first frames also pay for the pages of their memory.
     pause_for(kSecond / 2);
-    const Sample load = sample();
-    if (load.frames_per_us * kPeriod < 0.9 * chains)
-      throw std::runtime_error("this machine lost over a tenth of the test's frames; measure it while it is quiet");
+    const Sample load = steady_sample(chains);
     for (const std::string& id : ids) client::body_of(client_.call({"DELETE", client::chain_path(id)}));
     pause_for(kSecond);  // until their grants have drained
-    return (load.busy_share - idle_share_) / load.frames_per_us;
+    return (load.busy_us - idle_share_ * load.lasted_us) / load.frames;
   }
 
  private:
   struct Sample {
-    double busy_share = 0;  // of one core
-    double frames_per_us = 0;
+    double lasted_us = 0;
+    double busy_us = 0;
+    double frames = 0;
   };
 
   [[nodiscard]] double busy_us() const {
@@ -110,13 +113,29 @@ class Meter {
     return static_cast<double>(time.tv_sec * kSecond) + static_cast<double>(time.tv_nsec) / 1e3;
   }
 
-  [[nodiscard]] Sample sample() const {
+  [[nodiscard]] Sample sample(Micros length_us) const {
     const Micros began = monotonic_now();
     const double busy_before = busy_us();
     const std::int64_t results_before = results_;
-    pause_for(each_load_us_);
+    pause_for(length_us);
     const auto lasted_us = static_cast<double>(monotonic_now() - began);
-    return {(busy_us() - busy_before) / lasted_us, static_cast<double>(results_ - results_before) / lasted_us};
+    return {lasted_us, busy_us() - busy_before, static_cast<double>(results_ - results_before)};
+  }
+
+  // A stall loses frames that have cost work, and bunches others. So only stretches at the right rate count.
+  [[nodiscard]] Sample steady_sample(int chains) const {
+    Sample sum;
+    for (Micros steady_at = monotonic_now(); sum.lasted_us < static_cast<double>(each_load_us_);) {
+      const Sample stretch = sample(kStretch);
+      const double due = chains * stretch.lasted_us / kPeriod;
+      if (std::abs(stretch.frames - due) <= due / 10) {
+        sum = {sum.lasted_us + stretch.lasted_us, sum.busy_us + stretch.busy_us, sum.frames + stretch.frames};
+        steady_at = monotonic_now();
+      } else if (monotonic_now() - steady_at > kLongestUnrest) {
+        throw std::runtime_error("this machine keeps losing the test's frames; measure it while it is quiet");
+      }
+    }
+    return sum;
   }
 
   std::string dir_;

@@ -13,7 +13,8 @@ struct CarryCosts {
 };
 
 // Runs a cluster of two agents on loopback, and passes sealed frames through a stage on one of them: small ones, large
-// ones in, and large ones out, each for `each_load_us`. Throws std::runtime_error if too few frames come through.
+// ones in, and large ones out, each until it has run steadily for `each_load_us` in all. Throws std::runtime_error if
+// frames keep getting lost.
 CarryCosts measure_carry_costs(Micros each_load_us, const cluster::Progress& progress);
 
 }  // namespace hollowmere::lab
