@@ -24,6 +24,7 @@ class Case(NamedTuple):
     port_bytes: int = 0  # of the steelworks; the others go by each switch's speed
     stall_us: int = 0  # of every sender; by default, each one's jitter
     protection: str = "none"
+    attached: bool = False
 
 
 CASES = {
@@ -32,6 +33,7 @@ CASES = {
     "512k-noisy": Case("steelworks", 512_000, 4_300),
     "128k-noisy": Case("steelworks", 128_000, 4_300),
     "512k-edge": Case("steelworks", 512_000, 500, "edge"),
+    "512k-edge-attached": Case("steelworks", 512_000, 500, "edge", attached=True),
     "rooms": Case("rooms"),
     "campus": Case("campus"),
     "rings": Case("rings"),
@@ -45,6 +47,18 @@ def run(*words: object) -> str:
     return done.stdout
 
 
+def attach(load: list[Json], plant_file: Path) -> None:
+    """Gives every chain real frames. Agents can carry any amount, so that only links and lanes limit either plan."""
+    for event in load:
+        event["chain"]["attached"] = True
+        for stage in event["chain"]["stages"]:
+            stage.setdefault("program", "model")
+    plant = json.loads(plant_file.read_text())
+    for node in plant["nodes"]:
+        node["carry_mbps"] = 400_000
+    plant_file.write_text(json.dumps(plant))
+
+
 def generate(case: Case, seed: int, folder: Path) -> None:
     """Writes plant.json, and the initial load as load.jsonl."""
     if case.family == "steelworks":
@@ -55,6 +69,8 @@ def generate(case: Case, seed: int, folder: Path) -> None:
     load = [event for event in events if event["at_ms"] == 0]
     for event in load if case.protection != "none" else []:
         event["chain"]["protection"] = case.protection
+    if case.attached:
+        attach(load, folder / "plant.json")
     (folder / "load.jsonl").write_text("".join(json.dumps(event) + "\n" for event in load))
 
 
@@ -79,6 +95,7 @@ def make_passive(case: Case, folder: Path) -> None:
         plant["jitter"]["stall"] = {"table": [[case.stall_us, 0]]}
     for node in plant["nodes"]:
         if node["kind"] == "switch":
+            node.pop("carry_mbps", None)
             node |= {"passive": True, **buffers(case, speeds[node["id"]])}
         elif case.stall_us:
             node["stall"] = "stall"

@@ -10,4 +10,7 @@
 
 **Test.** `Paced.ALineWhoseStageHasFailedBrieflyOutlivesTheNodeOfItsFallback`.
 
-**Cost.** An attached, protected chain books its rate twice on the links that its grant and its fallback have in common. Simulated lines still share, so they overstate what fits. I did not measure by how much.
+**Cost.** An attached, protected chain books its rate twice on the links that its grant and its fallback have in common. Simulated lines still share, so they overstate what fits.
+On the steelworks with 512 kB ports and edge protection (`passive_switches.py --cases 512k-edge 512k-edge-attached`, seeds 301 to 303), the 30th refusal comes at 3,829; 3,840; 3,858 simulated chains,
+but at 2,861; 2,550; 2,469 attached ones. Three of the first five refusals of the last seed name one cell's uplink. Of the whole load the plant holds only 1 to 1.5% fewer.
+The attached chains also pay for their sealed framing, and the two costs were not told apart.
