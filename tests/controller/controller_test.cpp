@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <map>
+#include <random>
 
 #include "base/codec.h"
 #include "controller/gossip.h"
@@ -17,11 +18,11 @@ using namespace hollowmere::testing;
 // Three controllers on a perfect log, with a network that the test controls. Member 0 leads at first.
 class Controllers : public ::testing::Test {
  protected:
-  Controllers() {
-    const auto seed =
-        std::make_shared<const std::string>(ledger::encode_tables(ledger::genesis(small_plant(), 1, true)));
+  explicit Controllers(const PlantPtr& plant = small_plant(), std::uint32_t max_waiting = 8) {
+    const auto seed = std::make_shared<const std::string>(ledger::encode_tables(ledger::genesis(plant, 1, true)));
     for (replica::Member member = 0; member < 3; ++member) {
-      members.push_back(std::make_unique<Controller>(Settings{.self = member, .boot = member + 1, .max_waiting = 8}));
+      members.push_back(
+          std::make_unique<Controller>(Settings{.self = member, .boot = member + 1, .max_waiting = max_waiting}));
       outlets.emplace_back(nullptr, std::chrono::milliseconds(60));
       members.back()->on_notice(replica::Snapshot{1, 1, seed}, now);
     }
@@ -37,7 +38,16 @@ class Controllers : public ::testing::Test {
 
   void commit(const replica::Bytes& entry) {
     ++index;
-    for (const auto& member : members) member->on_notice(replica::Entry{index, term, entry}, now);
+    for (replica::Member member = 0; member < members.size(); ++member) {
+      unapplied[member].push_back({index, term, entry});
+      if (!lagging) apply_next(member);
+    }
+  }
+
+  void apply_next(replica::Member member) {
+    if (unapplied[member].empty()) return;
+    members[member]->on_notice(unapplied[member].front(), now);
+    unapplied[member].pop_front();
   }
 
   // As if a leader had decided it.
@@ -109,6 +119,8 @@ class Controllers : public ::testing::Test {
   replica::Term term = 1;
   replica::Index index = 1;
   RequestId last_request = 0;
+  bool lagging = false;  // the test says when each member applies an entry
+  std::array<std::deque<replica::Entry>, 3> unapplied;
   bool delaying = false;
   std::vector<std::tuple<replica::Member, replica::Member, std::string>> delayed;
 };
@@ -156,6 +168,54 @@ TEST_F(Controllers, RacersAllGetAPlaceWhileThereIsOne) {
   const RequestId late = put(1, "d");
   pass(10 * kMillisecond);
   EXPECT_EQ(refusal(late), Reason::no_room);
+}
+
+// Fifteen requests for three batches of four seats. The seed decides when each arrives, when its proposal reaches the
+// leader, and when each controller applies each entry.
+class RaceForSeats : public Controllers {
+ public:
+  RaceForSeats() : Controllers(plant(), 64) {}
+  void TestBody() override {}
+
+  std::ptrdiff_t admitted(std::uint64_t seed) {
+    std::mt19937_64 random(seed);
+    std::array<std::uint64_t, 5> percent{};
+    for (std::uint64_t& chance : percent) chance = 10 + random() % 90;
+    const auto happens = [&](std::size_t event) { return random() % 100 < percent[event]; };
+    delaying = lagging = true;
+    for (const Micros end = now + 3 * kSecond; replies.size() < 15 && now < end; pass(kMillisecond)) {
+      while (last_request < 15 && happens(3))
+        change(random() % 3, ledger::Put{camera("c" + std::to_string(last_request))});
+      if (happens(4)) {
+        deliver_delayed();
+        delayed.clear();
+      }
+      for (replica::Member member = 0; member < 3; ++member) {
+        while (happens(member)) apply_next(member);
+      }
+    }
+    return std::ranges::count_if(replies, [](const auto& reply) { return !reply.second.refusal; });
+  }
+
+ private:
+  static PlantPtr plant() {
+    Layout layout = small_layout();
+    layout.timing.slot_us = 125;
+    for (Link& link : layout.links) link.slot_bytes = 15'625;
+    return std::make_shared<const Plant>(layout);
+  }
+
+  static SpecPtr camera(const std::string& id) {
+    Spec spec = chain_spec(id, 5'500);
+    spec.bytes = 4'000;
+    spec.stages[0].program = "surface";
+    spec.stages[0].batch_us = {5'500, 7'000, 8'500, 10'000};
+    return share(spec);
+  }
+};
+
+TEST(RacingControllers, FillEverySeatInAnyOrder) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) EXPECT_EQ(RaceForSeats().admitted(seed), 12) << "seed " << seed;
 }
 
 TEST_F(Controllers, ALostProposalIsMadeAgainAndItsLateCopyDoesNothing) {

@@ -24,6 +24,10 @@ constexpr std::size_t kMostProposed = 1'536;
 // looks at a random phase instead, where nobody else is looking.
 constexpr int kRacesBeforeScatter = 3;
 constexpr int kMostRaces = 32;
+// In a flood some plan lapses during every search, so each refusal would take the planners from the other requests
+// again and again. It is planned anew only so often, and only while this controller has no more than so many requests.
+constexpr int kMostSecondLooks = 16;
+constexpr std::size_t kFlood = 64;
 // A repair, or a failure, can spoil the room that was made.
 constexpr std::size_t kMostNominations = 3 * std::size_t{kMostWaves};
 // For the end of an open change that the request does not replace.
@@ -95,6 +99,7 @@ bool Admissions::has_work() const {
 
 void Admissions::work() {
   advisor_.expire();
+  settle_refusals();
   if (context_.is_alarmed()) alarmed_at_ = context_.now();
   for (std::size_t started = 0; started < kStartsAtOnce && has_work(); ++started) {
     if (const auto entry = find(ready_.pop()); entry != pending_.end()) start(entry);
@@ -227,6 +232,7 @@ void Admissions::plan(Iterator entry) {
   };
   job.done = [this, id = entry->first, previewed](job_pool::Hold hold) { on_planned(id, std::move(hold), previewed); };
   pending.enter(RequestState::planning);
+  pending.lapsed_before = pool_.plans_lapsed();
   pending.job = pool_.submit(std::move(job));
 }
 
@@ -234,6 +240,7 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   const auto entry = find(id);
   if (entry == pending_.end()) return;
   Pending& pending = entry->second;
+  pending.plans_seen = pool_.plans_held();
   if (pending.is_long()) pending.since = context_.now();
   if (!hold || (previewed == nullptr && !context_.serving())) return requeue(entry);
   const Decide& decide = pending.request->decide;
@@ -276,7 +283,29 @@ void Admissions::go_on(RequestId id, job_pool::Hold hold, Answer* previewed, con
     if (put != nullptr && put->refusal) put->refusal = with_advice(*put->refusal, advised[step]);
     pending.planned->encoded.value.clear();
   }
-  propose(entry, std::move(*pending.planned), std::move(hold));
+  if (!lacks_room(*pending.request) || pending.is_long() || pending.second_looks == kMostSecondLooks ||
+      pending_.size() > kFlood)
+    return propose(entry, std::move(*pending.planned), std::move(hold));
+  pending.enter(RequestState::unsure);
+  unsure_.push_back(id);
+}
+
+// The planner has kept off the room of plans that were on their way. If one of them is not booked, that room may be
+// free.
+void Admissions::settle_refusals() {
+  std::erase_if(unsure_, [&](RequestId id) {
+    const auto entry = find(id);
+    if (entry == pending_.end()) return true;
+    Pending& pending = entry->second;
+    if (!pool_.has_let_go_of(pending.plans_seen)) return false;
+    if (pool_.plans_lapsed() == pending.lapsed_before) {
+      propose(entry, std::move(*pending.planned), nullptr);
+    } else {
+      ++pending.second_looks;
+      requeue(entry);
+    }
+    return true;
+  });
 }
 
 bool Admissions::is_key_proposed(const Pending& pending) const {

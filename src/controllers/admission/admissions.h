@@ -71,6 +71,7 @@ class Admissions {
   void plan(Iterator entry);
   void on_planned(RequestId id, job_pool::Hold hold, const std::shared_ptr<Answer>& previewed);
   void go_on(RequestId id, job_pool::Hold hold, Answer* previewed, const std::vector<Result>& advised);
+  void settle_refusals();
   void propose(Iterator entry, ledger::Command command, job_pool::Hold hold);
   [[nodiscard]] bool is_key_proposed(const Pending& pending) const;
   void on_committed(RequestId id, ledger::CommitResult result);
@@ -88,6 +89,7 @@ class Admissions {
   absl::flat_hash_map<RequestId, Iterator> by_id_;  // a search of the tree would wait for memory at every level
   Queue ready_;
   std::vector<std::pair<RequestId, Deferral>> deferred_;
+  std::vector<RequestId> unsure_;
   std::size_t proposed_ = 0;
   Micros alarmed_at_ = -kNever;  // until then, the report of a trial's end may have been held up
   Deferrals deferrals_{context_};

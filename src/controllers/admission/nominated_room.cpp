@@ -14,7 +14,7 @@ void NominatedRoom::follow(const ledger::Tables& tables) {
     return !stays;
   });
   for (const ledger::NominationPtr& nomination : std::span(nominations).subspan(kept))
-    held_.emplace_back(nomination, pool_.hold(ledger::grants_of({&nomination, 1})));
+    held_.emplace_back(nomination, pool_.hold_promised(ledger::grants_of({&nomination, 1})));
 }
 
 }  // namespace hollowmere::admission

@@ -8,6 +8,8 @@
 //         │               ▼                       ▼                         │
 //         ├─ plan again ──┴─────────────────── deferred ◄──── must wait ────┤
 //         └─────────────────────────────────────────────────── lost a race ─┘
+//
+// A refusal for lack of room is `unsure` before it is proposed, and may be planned again from there.
 
 #include <cstdint>
 #include <memory>
@@ -23,6 +25,7 @@ enum class RequestState : std::uint8_t {
   queued,    // for its turn
   planning,  // on a planner thread
   advising,  // it lacks room, and waits to be told who holds that
+  unsure,    // it lacks room, and waits for the fate of the plans that were held beside it
   proposed,  // on its way through the log
   deferred,  // what is in its way is about to pass
 };
@@ -31,13 +34,15 @@ constexpr bool may_follow(RequestState from, RequestState to) {
   using enum RequestState;
   switch (to) {
     case queued:
-      return from == planning || from == proposed || from == deferred;
+      return from == planning || from == unsure || from == proposed || from == deferred;
     case planning:
       return from == queued;
     case advising:
       return from == planning;
+    case unsure:
+      return from == planning || from == advising;
     case proposed:
-      return from == queued || from == planning || from == advising;
+      return from == queued || from == planning || from == advising || from == unsure;
     case deferred:
       return from != deferred;
   }
@@ -70,6 +75,9 @@ class Pending {
   Micros arrived;
   Micros since;                                    // when it arrived, or came back from a long job
   int races = 0;                                   // lost
+  int second_looks = 0;                            // for room that a lapsed plan had held
+  std::uint64_t lapsed_before = 0;                 // Pool::plans_lapsed, when its job was submitted
+  std::uint64_t plans_seen = 0;                    // Pool::plans_held, when its job came back
   bool caught_up = false;                          // the ledger here is known to be newer than the request
   bool lacked_room = false;                        // and asks for it, so it is planned among the other chains
   std::vector<ledger::NominationPtr> nominations;  // that it has waited for

@@ -127,22 +127,25 @@ void Pool::on_finished(Finished finished) {
   thread.followed = 0;
   thread.pace_us += (static_cast<double>(finished.took) / static_cast<double>(running.job.size) - thread.pace_us) / 32;
   // The worker has booked the grants even of an abandoned job, and lets go of them with the hold.
-  Hold held = running.generation == generation_ ? hold(std::move(finished.booked), running.worker) : nullptr;
+  Hold held = running.generation == generation_ ? hold(std::move(finished.booked), running.worker, true) : nullptr;
   if (running.job.progress->abandoned) held = nullptr;
   running.job.done(std::move(held));
   if (!waiting_.empty()) start_waiting();
 }
 
-Hold Pool::hold(Grants grants, std::optional<WorkerIndex> planned_by) {
+Hold Pool::hold(Grants grants, std::optional<WorkerIndex> planned_by, bool is_plan) {
   for (const GrantPtr& grant : grants) updates_.push_back({grant, true, Update::hold, planned_by});
   const auto entry = held_.insert(held_.end(), std::move(grants));
-  return {&*entry, [this, entry](const void* /*grants*/) {
-            release(*entry);
+  const std::uint64_t number = is_plan && !entry->empty() ? ++plans_held_ : 0;
+  if (number != 0) open_plans_.insert(open_plans_.end(), number);
+  return {&*entry, [this, entry, number](const void* /*grants*/) {
+            const bool is_booked = release(*entry);
+            if (open_plans_.erase(number) > 0 && !is_booked) ++plans_lapsed_;
             held_.erase(entry);
           }};
 }
 
-void Pool::release(const Grants& grants) {
+bool Pool::release(const Grants& grants) {
   // Usually the ledger has just booked the same, and the workers that saw the hold have nothing to do.
   auto booked = updates_.rbegin();
   auto grant = grants.rbegin();
@@ -151,7 +154,9 @@ void Pool::release(const Grants& grants) {
       break;
     booked->owner = Update::ledger_after_hold;
   }
+  const bool is_booked = grant == grants.rend();
   for (; grant != grants.rend(); ++grant) updates_.push_back({*grant, false, Update::hold});
+  return is_booked;
 }
 
 void Pool::on_new_ledger(ledger::Ledger& ledger) {

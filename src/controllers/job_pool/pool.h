@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <array>
 #include <deque>
 #include <list>
@@ -54,8 +55,18 @@ class Pool {
   [[nodiscard]] std::optional<std::size_t> free_thread(Lane lane, std::size_t affinity = 0) const;
   // For how long jobs have been standing in line for a background thread.
   [[nodiscard]] Micros background_wait() const { return waiting_.empty() ? 0 : now_ - waiting_.front().since; }
-  // For grants that were made elsewhere.
-  [[nodiscard]] Hold hold(Grants grants) { return hold(std::move(grants), std::nullopt); }
+  // For a plan that was made elsewhere.
+  [[nodiscard]] Hold hold(Grants grants) { return hold(std::move(grants), std::nullopt, true); }
+  // For room that the ledger has promised. It is no plan, so it does not count in the three calls below.
+  [[nodiscard]] Hold hold_promised(Grants grants) { return hold(std::move(grants), std::nullopt, false); }
+
+  // How many plans have been held so far, and whether the holds of the first so many have all ended.
+  [[nodiscard]] std::uint64_t plans_held() const { return plans_held_; }
+  [[nodiscard]] bool has_let_go_of(std::uint64_t plans) const {
+    return open_plans_.empty() || *open_plans_.begin() > plans;
+  }
+  // How many have ended without being booked. Jobs have kept off their room in vain.
+  [[nodiscard]] std::uint64_t plans_lapsed() const { return plans_lapsed_; }
 
   // The ledger must live until the next call. Earlier holds lapse.
   void on_new_ledger(ledger::Ledger& ledger);
@@ -88,8 +99,9 @@ class Pool {
     std::uint64_t generation = 0;
   };
 
-  Hold hold(Grants grants, std::optional<WorkerIndex> planned_by);
-  void release(const Grants& grants);
+  Hold hold(Grants grants, std::optional<WorkerIndex> planned_by, bool is_plan);
+  // Returns whether the ledger has just booked them all.
+  bool release(const Grants& grants);
   [[nodiscard]] WorkerIndex first_of(Lane lane) const;
   [[nodiscard]] std::optional<WorkerIndex> background_worker(const Job& job) const;
   void start_waiting();
@@ -114,6 +126,9 @@ class Pool {
   std::vector<std::vector<Task>> tasks_;
   std::vector<Update> updates_;  // not yet among the tasks
   std::list<Grants> held_;
+  absl::btree_set<std::uint64_t> open_plans_;  // those that are held, numbered from 1
+  std::uint64_t plans_held_ = 0;
+  std::uint64_t plans_lapsed_ = 0;
   std::deque<Waiting> waiting_;  // for a background thread
   absl::btree_map<JobId, Running> running_;
   JobId next_job_ = 1;

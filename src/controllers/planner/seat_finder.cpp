@@ -48,7 +48,8 @@ void SeatFinder::open_layer(const Spec& spec, std::size_t layer) {
   const float lanes_first =
       bookings_.job_pressure() / (bookings_.job_pressure() + kLinkWeight * bookings_.link_pressure());
   waste_price_ = kWastePrice * lanes_first * lanes_first;
-  const float used = std::max(bookings_.share_of_lanes(), 1e-4F);
+  // Plans that race are booked on top of each other, so the share can pass the whole while a lane is still free.
+  const float used = std::clamp(bookings_.share_of_lanes(), 1e-4F, 1.0F);
   const auto jobs = static_cast<float>(bookings_.open_batches().jobs(program_)) + kUnseenJobs;
   likely_frames_ = 1 + jobs * ((1 - used) / used + kTurnover);
 }
