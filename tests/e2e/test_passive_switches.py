@@ -2,6 +2,7 @@
 import bisect
 import copy
 import json
+import re
 import sys
 from pathlib import Path
 
@@ -250,6 +251,14 @@ class HostedCamera(Planned):
         explained = run("explain", "inspect", "--plant", EXAMPLE / "plant.yaml", "--ledger", ledger).stdout
         self.assertIn("with a packet delay of", explained)
         self.assertIn(explained, manual)
+
+    def test_n1421_the_rate_that_a_sink_is_told_to_keep_is_not_rounded_to_a_tenth(self):
+        self.plan_example()
+        command = "explain", "inspect", "--plant", self.files[0], "--ledger", self.files[1]
+        shown = re.findall(r"paced at (\S+) Mbit/s", run(*command).stdout)
+        booked = re.findall(r'"mbps": ([\d.]+)', json.dumps(run_json(*command)))
+        self.assertLess(float(booked[-1]), 1)
+        self.assertEqual(shown, booked)
 
 
 class Fallbacks(Planned):

@@ -93,7 +93,7 @@ void print_segment(const json::value& hop) {
     queues.push_back(
         fmt::format("{} us at {} ({})", text_of(queue, "queue_us"), text_of(queue, "from"), text_of(queue, "link")));
   if (queues.empty()) return;
-  say("  {} takes tree {}, paced at {:.1f} Mbit/s. Its delay allows for queues of {}.", hop_name(hop),
+  say("  {} takes tree {}, paced at {:g} Mbit/s. Its delay allows for queues of {}.", hop_name(hop),
       text_of(hop, "tree"), number_of(hop, "mbps"), fmt::join(queues, ", "));
   if (field_of(hop, "packet_delay_ns").is_number()) {
     say("  Set {} to packets of {} bytes, with a packet delay of {} ns.", text_of(hop, "from"),

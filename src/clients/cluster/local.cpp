@@ -178,7 +178,8 @@ class Launch {
   void resume() {
     manifest_ = Manifest::load(options_.dir);
     if (options_.controllers.value_or(manifest_.controllers.size()) != manifest_.controllers.size()) {
-      throw InputError(fmt::format("this cluster has {} controllers, for good", manifest_.controllers.size()));
+      throw InputError(fmt::format("this cluster has {} controllers; for another number, start a copy with up --backup",
+                                   manifest_.controllers.size()));
     }
     if (options_.tls && manifest_.ca.empty()) throw InputError("this cluster was made without --tls");
     find_again(manifest_.controllers);

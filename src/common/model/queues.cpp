@@ -282,10 +282,10 @@ std::string Queues::describe(ResourceIndex port, const Fill& fill, Limit limit) 
   const auto mbps = [&](std::int64_t rate) { return 8.0 * static_cast<double>(rate) / plant_->timing().slot_us; };
   switch (limit) {
     case Limit::rate:
-      return fmt::format("its rates come to {:.1f} Mbit/s, and {:.1f} are reservable", mbps(fill.rate),
+      return fmt::format("its rates come to {:g} Mbit/s, and {:g} are reservable", mbps(fill.rate),
                          mbps(plant_->capacity(port)));
     case Limit::keep_alives:
-      return fmt::format("its rates and keep-alives come to {:.1f} Mbit/s{}, and may take {}% of its speed",
+      return fmt::format("its rates and keep-alives come to {:g} Mbit/s{}, and may take {}% of its speed",
                          mbps(rate_with_keep_alives(fill)), fill.rate < fill.opposite_rate ? " on the way back" : "",
                          kMostBookedPercent);
     case Limit::port_memory:
