@@ -20,6 +20,8 @@ static const char usage[] =
 
 enum { LOST_CAMERA = 1, BAD_INPUT = 2 };
 enum { BUFFERS = 4 };
+/* A picture that is this late for its turn will never come: the camera has ignored the trigger. */
+enum { LATEST_PICTURE_US = 500000 };
 /* What Ethernet adds to each IP packet on the wire, with a VLAN tag, the preamble and the gap. */
 enum { FRAME_OVERHEAD = 42 };
 
@@ -34,7 +36,8 @@ struct camera {
   ArvCamera* control;
   ArvStream* stream;
   int64_t exposure_us;
-  guint64 last_id; /* of the last picture that was taken from the stream, or 0 */
+  guint64 last_id;       /* of the last picture that was taken from the stream, or 0 */
+  int64_t owed_until_us; /* until then a triggered picture that has missed its turn may still come */
   uint32_t pace_kbps;
   int is_running;
 };
@@ -191,15 +194,26 @@ static void send_picture(struct hm_program* source, const struct hm_turn* turn, 
   arv_stream_push_buffer(camera->stream, picture);
 }
 
+static ArvBuffer* await_picture(struct camera* camera, int64_t until_us) {
+  return arv_stream_timeout_pop_buffer(camera->stream, MAX(0, until_us - hm_now_us()));
+}
+
 static void send_triggered(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
-  /* One that came too late for its own turn must not pass for this one's. */
+  /* One that was too late for its own turn must not pass for this one's, so no trigger goes out before it has come. */
+  if (hm_now_us() < camera->owed_until_us) {
+    ArvBuffer* late = await_picture(camera, turn->finish_by_us);
+    if (!late) return hm_fail(source);
+    arv_stream_push_buffer(camera->stream, late);
+    camera->owed_until_us = 0;
+  }
   discard_waiting_pictures(camera);
   const int64_t triggered_us = hm_now_us();
   GError* error = NULL;
   arv_camera_software_trigger(camera->control, &error);
   if (error) quit(LOST_CAMERA, "cannot trigger the camera: %s", error->message);
-  ArvBuffer* picture = arv_stream_timeout_pop_buffer(camera->stream, MAX(0, turn->finish_by_us - hm_now_us()));
+  ArvBuffer* picture = await_picture(camera, turn->finish_by_us);
   if (picture) return send_picture(source, turn, camera, picture, triggered_us);
+  camera->owed_until_us = hm_now_us() + LATEST_PICTURE_US;
   complain("a picture has not come in time; raise --lead-us");
   hm_fail(source);
 }

@@ -3,6 +3,7 @@ import json
 import re
 import signal
 import sys
+import time
 
 import bench
 import harness
@@ -73,6 +74,16 @@ class GigeSource(bench.Bench):
         self.require_no_silent_loss(words)
         self.assertNotIn("nothing", [word["cause"] for word in words])
         self.assertTrue(all(word["lead_us"] <= 61_000 for word in words if not word["cause"]), words)
+
+    def test_a_picture_that_missed_its_turn_does_not_pass_for_the_next(self):
+        source = self.run_chain("--trigger", "--lead-us", 60_000, "--set", "AcquisitionFrameRate=200")
+        words = self.heard(None, 2)
+        for pause_ms in range(160, 260, 10):
+            source.send_signal(signal.SIGSTOP)
+            time.sleep(pause_ms / 1000)
+            source.send_signal(signal.SIGCONT)
+            words = self.heard(None, sum(not word["cause"] for word in words) + 4)
+        self.require_no_silent_loss(words)
 
     def test_a_hosted_camera_gets_the_packet_delay_that_explain_shows(self):
         layout = {"cycle_us": bench.PERIOD_US, "slot_us": 500, "jitter": {"host": {"table": [[40_000, 0]]}}, "nodes": [
