@@ -1,7 +1,7 @@
 """The faults of a record and the stalls of its hosts, indexed by what they can explain."""
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from math import inf
+from math import ceil, inf
 
 from checker import specs
 from checker.statuses import fallbacks, parts_of, spec_of
@@ -19,9 +19,21 @@ FAINT = "faint"  # its `faint_links` lose or delay more than real frames can bea
 SETTLING_S = 2.5
 # The least stalls of an agent that can cause a link to be reported, a part to fail, and simulated frames to be dropped.
 # A link is reported after 44 ms of silence, and up to 10 ms of those pass between two keep-alives anyway.
-SUSPECT_S, FAILED_S, DROPPED_S = 0.034, 0.89, 0.24
+# A frame is dropped when it is 250 ms late, and each of its hops can add a tick of 10 ms to a stall.
+SUSPECT_S, FAILED_S, DROPPED_S = 0.034, 0.89, 0.18
 # And that of an agent or a program which can make a real frame miss a hop that allows 25 ms.
 REAL_FRAME_S = 0.015
+
+
+def periods_in(stalls, least_s, period_s):
+    """How many have begun during those stalls that are at least so long."""
+    spans = []
+    for start, end in sorted((one["at"] - one["seconds"], one["at"]) for one in stalls if one["seconds"] >= least_s):
+        if spans and start <= spans[-1][1]:
+            spans[-1][1] = max(spans[-1][1], end)
+        else:
+            spans.append([start, end])
+    return sum(ceil((end - start) / period_s) for start, end in spans)
 
 
 def begun(fault):
@@ -135,11 +147,14 @@ class Faults:
                        for time in (start, end + self._longest_stall_s))
         return [stall for stall in self._stalls[first:last] if stall["at"] - stall["seconds"] <= end]
 
-    def stall_on(self, statuses, start, end, of=("agent",)):
-        """The longest of a process on a path of these statuses."""
+    def stalls_on(self, statuses, start, end, of=("agent",)):
+        """Those of the processes on a path of these statuses."""
         parts = self.parts_under(statuses)
-        return max((stall["seconds"] for stall in self._stalls_in(start, end)
-                    if stall["of"] in of and not parts.isdisjoint(stall["nodes"])), default=0)
+        return [stall for stall in self._stalls_in(start, end)
+                if stall["of"] in of and not parts.isdisjoint(stall["nodes"])]
+
+    def stall_on(self, statuses, start, end, of=("agent",)):
+        return max((stall["seconds"] for stall in self.stalls_on(statuses, start, end, of)), default=0)
 
     def delay_of(self, statuses, start, end):
         """How much later stalls can have made a decision about these chains."""

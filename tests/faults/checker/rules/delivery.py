@@ -147,10 +147,13 @@ def steady_chains_lose_no_cycle(history):
         if chain["cycles"] < due:
             yield Violation("healthy chains", f"{chain_id} counts {chain['cycles']} cycles of at least {due:.0f}")
         if lost_cycles(chain):
-            yield Violation("healthy chains", f"{chain_id} lost cycles: {chain}", _stalled(history, chain_id))
+            stalled = _stalled(history, chain_id)
+            total["stalled"] += lost_cycles(chain) * stalled
+            yield Violation("healthy chains", f"{chain_id} lost cycles: {chain}", stalled)
         total.update(cycles=chain["cycles"], on_time=chain["on_time"])
     if total["on_time"] < 0.999 * total["cycles"]:
-        yield Violation("on time", f"the steady chains were on time in {total['on_time']} of {total['cycles']} cycles")
+        yield Violation("on time", f"the steady chains were on time in {total['on_time']} of {total['cycles']} cycles",
+                        total["on_time"] >= 0.999 * (total["cycles"] - total["stalled"]))
 
 
 def _spans(history, statuses, asked_at):

@@ -186,10 +186,11 @@ def _healthy_steps(history, kind, role):
 
 
 def healthy_sources_get_every_turn(history):
+    """A stall costs its length, to the nearest period."""
     for before, turn, _, stall_s in _healthy_steps(history, "turn", "source"):
         if (missed := _period(history, turn) - _period(history, before) - 1) > 0:
             yield Violation(PROMISE, f"{_name(turn)} came after {missed} periods with no turn",
-                            stall_s >= missed * history.plant["cycle_us"] / 1e6)
+                            stall_s >= (missed - 0.5) * history.plant["cycle_us"] / 1e6)
 
 
 def healthy_sinks_get_every_result(history):

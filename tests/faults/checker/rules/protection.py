@@ -2,7 +2,7 @@
 from itertools import pairwise
 from math import ceil, inf
 
-from checker.faults import FAILED_S, PARTIAL, REAL_FRAME_S, SETTLING_S, begun, describe, targets
+from checker.faults import DROPPED_S, FAILED_S, PARTIAL, REAL_FRAME_S, SETTLING_S, begun, describe, periods_in, targets
 from checker.rules import Violation
 from checker.specs import is_doomed, mark, period_us
 from checker.statuses import (fallbacks, in_force, is_live, lost_cycles, new_grants, parts_and_zones_of, parts_of,
@@ -116,8 +116,8 @@ def one_failure_revokes_no_protected_chain(history):
                                 history.faults.stall_on([status], begun(fault), until) >= FAILED_S)
 
 
-def gaps(history):
-    """For each chain that was protected against a single failure: the fault, its status, and the cycles it lost."""
+def _counted_gaps(history):
+    """Each of `gaps`, with the span in which its cycles can have been lost."""
     reports = [call for call in history.reads("/v1/delivery") if not call["reply"].get("unheard_agents")]
     for since, fault, until in _single_failures(history):
         before = [call for call in reports if since + COUNTING_S < call["start"] and call["end"] < begun(fault)]
@@ -132,7 +132,13 @@ def gaps(history):
                 old, new = (counts.get("sinks", [counts]) for counts in (first[status["id"]], last[status["id"]]))
                 longest = max(history.story(status["id"], begun(fault), fault["start"] + 0.3),
                               key=lambda one: one.get("gap_us", 0))
-                yield fault, longest, max(lost_cycles(late) - lost_cycles(early) for early, late in zip(old, new))
+                lost = max(lost_cycles(late) - lost_cycles(early) for early, late in zip(old, new))
+                yield fault, longest, lost, (before[-1]["start"] - COUNTING_S, after[0]["end"])
+
+
+def gaps(history):
+    """For each chain that was protected against a single failure: the fault, its status, and the cycles it lost."""
+    return (gap[:3] for gap in _counted_gaps(history))
 
 
 def allowed_cycles(history, status):
@@ -141,17 +147,19 @@ def allowed_cycles(history, status):
 
 def no_gap_is_longer_than_stated(history):
     """It holds whether or not any controller works. A stall costs its own length, in whole periods."""
-    for fault, status, lost in gaps(history):
+    for fault, status, lost, span in _counted_gaps(history):
         period_s = period_us(history.plant, status["spec"]) / 1e6
         excess = lost - allowed_cycles(history, status) - ceil(ONE_WAY_S / period_s) * (fault["how"] == "one way")
         if excess > 0:
-            stall_s = (history.faults.stall_on([status], begun(fault), fault["end"] + COUNTING_S, ("agent", "program"))
-                       if status["spec"].get("attached") else
-                       history.faults.stall_on([status], begun(fault) - 0.2, fault["start"] + 0.3))
-            least_s = REAL_FRAME_S if status["spec"].get("attached") else (excess - 1) * period_s + 0.001
+            story = history.story(status["id"], *span)
+            if status["spec"].get("attached"):
+                cost = periods_in(history.faults.stalls_on(story, *span, ("agent", "program")), REAL_FRAME_S, period_s)
+            else:
+                delay_s = history.faults.stall_on([status], begun(fault) - 0.2, fault["start"] + 0.3)
+                cost = ceil(delay_s / period_s)
+                cost += periods_in(history.faults.stalls_on(story, *span), DROPPED_S, period_s)
             yield Violation("protected", f"{status['id']} lost {lost} cycles to {describe(fault)}, and at revision "
-                            f"{status['revision']} its gap_us was {status['gap_us']}",
-                            stall_s >= max(least_s, (excess - 1) * period_s))
+                            f"{status['revision']} its gap_us was {status['gap_us']}", excess <= cost)
 
 
 RULES = [statuses_say_what_is_exposed, chains_are_admitted_with_their_protection]
