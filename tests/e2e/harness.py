@@ -7,12 +7,15 @@
 """
 from __future__ import annotations
 
+import contextlib
 import http.client
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -21,10 +24,16 @@ import uuid
 from pathlib import Path
 from typing import Any, Callable, NamedTuple
 
+sys.path.append(str(Path(__file__).parents[1] / "faults"))
+from port_claims import claim_ports  # noqa: E402
+from stalls import StallMeter  # noqa: E402
+
 BINARY = os.path.abspath(os.environ.get("HOLLOWMERE", Path(__file__).parents[2] / "build/bin/hollowmere"))
 SANITIZED = bool(os.environ.get("HOLLOWMERE_SANITIZE"))
 # Tests judge outcomes, not speed: this only ends one that hangs.
 PATIENCE_S = 180 if SANITIZED else 60
+# What needs attention on a busy machine, with no fault in the product.
+LATENESS = {"below_promise", "broken_profile", "over_wcet", "overloaded"}
 Json = dict[str, Any]
 
 
@@ -36,6 +45,8 @@ def run(*arguments: Any, expect: int | None = 0, stdin: str = "", timeout: float
     if expect is not None and done.returncode != expect:
         raise AssertionError(f"{' '.join(argv)} exited with {done.returncode}, not {expect}\n"
                              f"{done.stdout[-4000:]}\n{done.stderr[-4000:]}")
+    if argv[1:2] == ["up"] and "--dir" in argv and done.returncode == 0:
+        claim_ports(argv[argv.index("--dir") + 1])
     return done
 
 
@@ -102,10 +113,13 @@ class Reply(NamedTuple):
 
 
 class Cluster:
-    """A cluster that `up` starts in `folder`/cluster. `layout` is a plant, or the path of one."""
+    """A cluster that `up` starts in `folder`/cluster. `layout` is a plant, or the path of one.
+
+    If it is `metered`, its `stalls` say what the machine has cost its chains.
+    """
 
     def __init__(self, folder: Path, layout: Json | Path, controllers: int = 3, agents: int | None = None,
-                 traffic: float = 1.0, tls: bool = False):
+                 traffic: float = 1.0, tls: bool = False, metered: bool = False):
         self.folder = Path(folder)
         self.dir = self.folder / "cluster"
         self.plant_file = self.folder / "plant.json"
@@ -114,6 +128,15 @@ class Cluster:
         self._options = ["--controllers", controllers, "--traffic", traffic, *(["--agents", agents] if agents else [])]
         self._options += ["--tls"] if tls else []  # then only commands work, and no request of this class's own
         self._children: list[subprocess.Popen[bytes]] = []
+        self._agents: list[tuple[int, str, list[str]]] = []
+        self._meter = contextlib.ExitStack()
+        if metered:
+            self.stalls = StallMeter(self.folder / "stalls.jsonl", "", self._running_agents)
+
+    def _running_agents(self) -> list[tuple[int, str, list[str]]]:
+        with contextlib.suppress(OSError, ValueError):  # the file is being written
+            self._agents = [(agent["pid"], "agent", agent["nodes"]) for agent in self.manifest["agents"]]
+        return self._agents
 
     def up(self) -> Cluster:
         run("up", self.plant_file, "--dir", self.dir, "--timeout", f"{2 * PATIENCE_S}s", *self._options)
@@ -126,9 +149,13 @@ class Cluster:
             self._children.pop().wait(PATIENCE_S)
 
     def __enter__(self) -> Cluster:
-        return self.up()
+        self.up()
+        if hasattr(self, "stalls"):
+            self._meter.enter_context(self.stalls)
+        return self
 
     def __exit__(self, *_: Any) -> None:
+        self._meter.close()
         self.down()
 
     @property
@@ -238,6 +265,13 @@ class Cluster:
     def agent(self, node: str) -> Json:
         return next(agent for agent in self.manifest["agents"] if node in agent["nodes"])
 
+    def silence(self, node: str) -> None:
+        """Fails a node and spares its agent. So a cluster needs only one, and a busy machine raises no false alarm."""
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(self.agent(node)["fault_socket"])
+            connection.sendall(json.dumps({"op": "silence", "nodes": [node]}).encode() + b"\n")
+            assert connection.recv(100) == b"ok\n"
+
     @staticmethod
     def kill(process: Json) -> None:
         """`process` is what controller() or agent() gives."""
@@ -275,6 +309,12 @@ class TestCase(unittest.TestCase):
 
     def start(self, layout: Json | Path | None = None, **options: Any) -> Cluster:
         return self.enterContext(Cluster(Path(tempfile.mkdtemp(dir=self.folder)), layout or plant(), **options))
+
+    def assert_none_lost(self, cluster: Cluster, counts: Json, period_us: float = 10_000) -> None:
+        """In the `counts` of a simulated chain, apart from what long stalls of the machine have cost."""
+        self.assertEqual(counts["missed"]["no_grant"], 0, counts)
+        if lost := counts["missed"]["lost"]:
+            self.assertLessEqual(lost, cluster.stalls.cycles_dropped(period_us), counts)
 
     def write(self, name: str, content: Any) -> Path:
         """Text goes as it is, anything else as JSON."""

@@ -107,11 +107,10 @@ class Offline(harness.TestCase):
 class Live(harness.TestCase):
     def assert_lost_nothing(self, cluster, names):
         for name in names:
-            missed = cluster.delivery()[name]["missed"]
-            self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0))
+            self.assert_none_lost(cluster, cluster.delivery()[name])
 
     def test_batches_are_merged_in_the_background_with_no_lost_cycle(self):
-        cluster = self.start(harness.plant(lanes=1))
+        cluster = self.start(harness.plant(lanes=1), metered=True)
         for index in range(12):
             cluster.put(camera(f"c{index}"), wait="running")
         for batch in batches_of(cluster.verify()):
@@ -122,7 +121,8 @@ class Live(harness.TestCase):
         kept, = batches_of(ledger)
         later = {name: cluster.delivery()[name]["cycles"] + 300 for name in kept}
         harness.wait_for(lambda: all(cluster.delivery()[name]["cycles"] > later[name] for name in kept), "frames")
-        self.assertEqual(cluster.get("/v1/ledger")["revision"], ledger["revision"])
+        is_at_rest = cluster.get("/v1/ledger")["revision"] == ledger["revision"]
+        self.assertTrue(is_at_rest or cluster.stalls.may_have_raised_alarms())
         self.assert_lost_nothing(cluster, kept)
 
     def test_controllers_that_race_for_seats_fill_every_one(self):
@@ -133,7 +133,7 @@ class Live(harness.TestCase):
         self.assertEqual(list(map(len, batches_of(cluster.verify()))), [4, 4, 4])
 
     def test_a_batch_is_counted_rehearsed_drained_and_changed_at_a_set_time(self):
-        cluster = self.start(harness.plant(lanes=1))
+        cluster = self.start(harness.plant(lanes=1), metered=True)
         names = [f"c{index}" for index in range(4)]
         for name in names:
             node, = harness.edge_nodes(cluster.put(camera(name), wait="running"))

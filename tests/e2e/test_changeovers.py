@@ -67,7 +67,7 @@ class Offline(harness.TestCase):
 class Live(harness.TestCase):
     def with_holes(self):
         """One lane, of which two jobs leave two quarters free."""
-        cluster = self.start(harness.plant(edges=1, lanes=1))
+        cluster = self.start(harness.plant(edges=1, lanes=1), metered=True)
         for n in range(4):
             cluster.put(job(f"s{n}", 2500), wait="running")
         starts = {n: next(hop["runs"][0][0] for hop in cluster.status(f"s{n}")["grants"][0]["hops"] if "node" in hop)
@@ -82,8 +82,7 @@ class Live(harness.TestCase):
         harness.wait_for(lambda: all(cluster.delivery().get(name, {"on_time": 0})["on_time"]
                                      >= before.get(name, {"on_time": 0})["on_time"] + 60 for name in names), "frames")
         for name in names:
-            missed = cluster.delivery()[name]["missed"]
-            self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0), name)
+            self.assert_none_lost(cluster, cluster.delivery()[name])
         cluster.verify()
 
     def test_room_is_made_only_when_asked_for(self):
@@ -107,7 +106,7 @@ class Live(harness.TestCase):
         self.assert_lost_nothing(cluster, small)
 
     def test_a_moved_chain_takes_the_place_of_another(self):
-        cluster = self.start(harness.plant(edges=3, lanes=1))
+        cluster = self.start(harness.plant(edges=3, lanes=1), metered=True)
         for name, wcet_us, node in (("middle", 5000, "edge-1"), ("small", 3000, "edge-2"),
                                     ("fixed-2", 4500, "edge-2"), ("fixed-3", 6500, "edge-3")):
             cluster.put(job(name, wcet_us, on=[node]), wait="running")
@@ -164,7 +163,7 @@ class Live(harness.TestCase):
 
     def test_rebalance_uses_idle_nodes_and_a_plant_change_leaves_them(self):
         plant = harness.plant(edges=2)
-        cluster = self.start(plant)
+        cluster = self.start(plant, metered=True)
         names = [f"c{n}" for n in range(8)]
         cluster.cli("cordon", "edge-2")
         cluster.cli("apply", "-f", self.write("chains.json", [job(name, 2000) for name in names]))

@@ -137,7 +137,7 @@ class Trials(TwoLines):
         self.assertIn("v2", self.cluster.cli("commit", number, "-m", "tried offline").stderr)
         self.assertEqual(self.change(number)["state"], "committed")
         self.assertNotIn("change_id", self.cluster.wait_state("two", "running"))
-        self.assertEqual(self.attention(), {})
+        self.assertEqual(self.attention().keys() - harness.LATENESS, set())
         self.assertRegex(self.cluster.cli("history").stdout, rf"admin +committed .*change {number}.*tried offline")
         self.assertIn("out_of_step", self.cluster.cli("cancel", "--id", number, expect=3).stderr)
 

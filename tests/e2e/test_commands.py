@@ -192,7 +192,7 @@ class ChangeoverTest(harness.TestCase):
 
 class MaintenanceTest(harness.TestCase):
     def test_a_drain_moves_chains_with_no_lost_cycle(self):
-        cluster = self.start()
+        cluster = self.start(metered=True)
         cluster.cli("cordon", "edge-2", "edge-3")
         cluster.cli("apply", "-f", self.write("chains.json", [chain(f"c{i}") for i in range(8)]))
         cluster.cli("uncordon", "--zone", "hall")
@@ -201,7 +201,8 @@ class MaintenanceTest(harness.TestCase):
             self.assertNotIn("edge-1", edge_nodes(status))
             self.assertNotIn("cell:sw-1", json.dumps(status["grants"]))
         delivery = harness.wait_for(lambda: len(rows := cluster.delivery()) == 8 and rows, "the sink's counts")
-        self.assertEqual(sum(row["missed"]["lost"] + row["missed"]["no_grant"] for row in delivery.values()), 0)
+        for counts in delivery.values():
+            self.assert_none_lost(cluster, counts)
 
     def test_a_drain_stops_rather_than_revokes_and_goes_on_when_there_is_room(self):
         cluster = self.start(harness.plant(edges=2, lanes=1), agents=1)
@@ -249,7 +250,7 @@ class CrashTest(harness.TestCase):
         self.assertEqual(revisions, list(range(1, len(revisions) + 1)))
 
     def test_status_names_a_chain_that_has_lost_its_standby(self):
-        cluster = self.start(harness.plant(edges=2))
+        cluster = self.start(harness.plant(edges=2), traffic=0)
         cluster.put(harness.chain("guarded", standby=True), wait="running")
         cluster.cli("cordon", "edge-1")
         cluster.replay([{"at_ms": 0, "op": "fail", "how": "pause", "nodes": ["edge-1"]}])

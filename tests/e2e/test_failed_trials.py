@@ -199,6 +199,11 @@ class WithNoCommandToWatch(Line):
         changes = [{"op": "retire", "id": "old"}] + [{"op": "put", "chain": spec} for spec in puts]
         self.cluster.call("POST", "/v1/changeovers", {"atomic": True, "changes": changes, **more})
 
+    def await_untested_trial(self):
+        wait_for(lambda: "untested" in [one["kind"] for one in self.cluster.get("/v1/cluster")["attention"]],
+                 "the trial to need attention")
+        self.cluster.cli("status", expect=1)
+
     def await_specs(self, specs):
         wait_for(lambda: "failed_change" in self.cluster.status("old"), "the undo")
         self.assertEqual(self.specs(), specs)
@@ -230,7 +235,7 @@ class WithNoCommandToWatch(Line):
     def test_nobody_gets_a_retired_chains_room_until_the_commit(self):
         (self.cluster.folder / "cam-1").write_text("skips")
         self.send(weld("better"))
-        wait_for(lambda: self.cluster.cli("status", expect=None).returncode == 1, "the trial to need attention")
+        self.await_untested_trial()
         self.cluster.put(simulated("thief", self.large_us), expect=409)
         self.cluster.cli("commit", self.cluster.status("old")["change_id"])
         wait_for(lambda: not self.cluster.status("old")["grants"], "the retired chain to drain")
@@ -240,7 +245,7 @@ class WithNoCommandToWatch(Line):
         (self.cluster.folder / "cam-1").write_text("skips")
         before = self.specs()
         self.send(weld("bad"), simulated("edited", priority=7))
-        wait_for(lambda: self.cluster.cli("status", expect=None).returncode == 1, "the trial to need attention")
+        self.await_untested_trial()
         self.cluster.put(simulated("thief", self.large_us), expect=409, make_room="true")
         (self.cluster.folder / "cam-1").unlink()
         self.await_specs(before)

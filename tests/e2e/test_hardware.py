@@ -20,10 +20,6 @@ class Hardware(harness.TestCase):
         harness.wait_for(lambda: cluster.delivery().get(name, {"on_time": 0})["on_time"] >= before + frames, "frames")
         return cluster.delivery()[name]
 
-    def assert_lost_nothing(self, cluster, name):
-        missed = self.await_frames(cluster, name)["missed"]
-        self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0))
-
     def test_a_loaded_program_costs_no_startup(self):
         cluster = self.start()
         began = time.monotonic()
@@ -52,7 +48,7 @@ class Hardware(harness.TestCase):
         self.assertIn("1000 of the 3000 MB", reply.body["message"])
 
     def test_a_camera_that_fills_most_of_its_link_is_edited_drained_and_given_a_standby(self):
-        cluster = self.start()
+        cluster = self.start(metered=True)
         spec = harness.chain("big", bytes=650_000, deadline_us=100_000)
         first = cluster.put(spec, wait="running")
         self.await_frames(cluster, "big")
@@ -69,4 +65,4 @@ class Hardware(harness.TestCase):
         harness.wait_for(lambda: [grant["phase"] for grant in cluster.status("big")["grants"]] == ["active"] * 2)
         cluster.put(spec)
         harness.wait_for(lambda: len(cluster.status("big")["grants"]) == 1, "the standby to go")
-        self.assert_lost_nothing(cluster, "big")
+        self.assert_none_lost(cluster, self.await_frames(cluster, "big"))

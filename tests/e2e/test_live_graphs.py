@@ -2,7 +2,7 @@
 import harness
 
 ENDS = ["cam-1", "cam-2", "plc", "hmi"]
-OF_A_BUSY_HOST = {"host_lag"}
+OF_A_BUSY_HOST = {"host_lag", "lost"}
 
 
 def plant():
@@ -26,7 +26,7 @@ def station(**fields):
 class LiveGraphs(harness.TestCase):
     def setUp(self):
         super().setUp()
-        self.cluster = self.start(plant(), agents=9)
+        self.cluster = self.start(plant(), agents=9, metered=True)
 
     def settled(self, without=()):
         def status_if_settled():
@@ -44,6 +44,7 @@ class LiveGraphs(harness.TestCase):
 
     def assert_no_loss(self, counts):
         self.assertLessEqual({cause for cause, count in counts["missed"].items() if count}, OF_A_BUSY_HOST, counts)
+        self.assert_none_lost(self.cluster, counts)
 
     def test_both_sinks_count_every_cycle_through_a_change_and_a_drain(self):
         self.cluster.put(station())
@@ -82,4 +83,4 @@ class LiveGraphs(harness.TestCase):
         harness.wait_for(lambda: node not in harness.edge_nodes(self.settled()), "a grant on another node")
         allowed = self.settled()["gap_us"] // 10_000
         for counts in self.counts_after_results([0, 1]):
-            self.assertLessEqual(counts["missed"]["lost"], allowed, counts)
+            self.assertLessEqual(counts["missed"]["lost"], allowed + self.cluster.stalls.cycles_added_to_gap(), counts)

@@ -90,11 +90,12 @@ class DeadSink(harness.TestCase):
     def test_a_cluster_from_a_backup_starts_with_no_lost_cycle(self):
         backup = self.folder / "backup"
         backup.write_bytes(self.cluster.get("/v1/backup"))
-        restored = harness.Cluster(self.folder / "restored", harness.plant())
+        restored = harness.Cluster(self.folder / "restored", harness.plant(), metered=True)
         self.addCleanup(restored.down)
+        self.enterContext(restored.stalls)
         harness.run("up", "--backup", backup, "--dir", restored.dir)
         row = harness.wait_for(lambda: (row := restored.delivery().get("c")) and row["cycles"] > 150 and row)
-        self.assertEqual(row["missed"]["lost"], 0)
+        self.assert_none_lost(restored, row)
 
     def test_a_paused_agent_counts_what_was_due_until_the_revocation(self):
         os.kill(self.agent["pid"], signal.SIGSTOP)

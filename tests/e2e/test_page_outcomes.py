@@ -47,13 +47,13 @@ class Trials(test_page_truth.Page, test_changes.TwoLines):
 
 class Graphs(test_page_truth.Page):
     def test_a_graph_is_not_running_again_until_its_sink_is_back(self):
-        cluster = self.start(harness.plant(edges=2), traffic=0, controllers=1)
+        cluster = self.start(harness.plant(edges=2), traffic=0, controllers=1, agents=1)
         cluster.cli("cordon", "edge-2")
         for spec in (fork("free"), fork("slow", startup_us=3_000_000), fork("pinned", on=["edge-1"])):
             cluster.put(spec, wait="running")
         cluster.cli("uncordon", "edge-2")
         browser = self.open(cluster)
-        cluster.kill(cluster.agent("edge-1"))
+        cluster.silence("edge-1")
         browser.wait_text("#failovers", "2 running again1 without some ends")
         browser.click("#failovers .note a[href*=failover]")
         wait_for(lambda: re.fullmatch(r"slow\|edge-1\|edge-2\|≈ [\d.]+ s or more", self.row("slow")), "its row")

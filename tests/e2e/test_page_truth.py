@@ -154,7 +154,7 @@ class Chains(Page):
 
 class Failures(Page):
     def test_a_cut_link_is_not_blamed_on_its_switch(self):
-        cluster = self.start(EXAMPLES / "plant.json", controllers=1)
+        cluster = self.start(EXAMPLES / "plant.json", controllers=1, agents=1)
         browser = self.open(cluster)
         cut = {"at_ms": 0, "links": ["trunk"]}
         cluster.cli("apply", "-f", EXAMPLES / "chain.json")
@@ -170,13 +170,13 @@ class Failures(Page):
         wait_for(lambda: re.search(r"revokedpath_failed: link trunk.*\|≈ [\d.]+ m?s$", self.row("weld-check")))
 
     def test_a_protected_chain_has_one_row_that_ends_where_it_runs(self):
-        cluster = self.start(harness.plant(edges=5), traffic=0, controllers=1)
+        cluster = self.start(harness.plant(edges=5), traffic=0, controllers=1, agents=1)
         for name in ("edge", "full"):
             cluster.put(chain(name, protection=name), wait="running")
         dead = edge_nodes(cluster.status("full"))[0]
         hit = [name for name in ("edge", "full") if dead in edge_nodes(cluster.status(name))]
         browser = self.open(cluster)
-        cluster.kill(cluster.agent(dead))
+        cluster.silence(dead)
         browser.wait_text("#out-of-service", dead + "failed")
         browser.click("#failovers .note a[href*=failover]")
         for name in hit:

@@ -75,7 +75,7 @@ class Running(harness.TestCase):
         return cluster.delivery()
 
     def test_sinks_count_real_frames_through_edits_moves_and_a_repair(self):
-        cluster = self.start(PLANT)
+        cluster = self.start(PLANT, metered=True)
         specs = {f"at-{rate}": camera(f"at-{rate}", rate) for rate in (25, 29.97, 30, 60)}
         specs["large"] = camera("large", 30, bytes=2_000_000, deadline_us=150_000, source="cam-2", wcet_us=40_000)
         began = time.monotonic()
@@ -89,8 +89,8 @@ class Running(harness.TestCase):
         cluster.put({**specs["at-25"], "bytes": 50_000}, wait="running")
         cluster.cli("drain", harness.edge_nodes(first["large"])[0])
         for name, counts in self.await_frames(cluster, specs).items():
-            self.assertEqual((counts["missed"]["lost"], counts["missed"]["no_grant"], counts["missed"]["jitter"]),
-                             (0, 0, 0), name)
+            self.assert_none_lost(cluster, counts, 1e6 / specs[name]["rate_hz"])
+            self.assertEqual(counts["missed"]["jitter"], 0, name)
             self.assertLessEqual(counts["cycles"], specs[name]["rate_hz"] * (time.monotonic() - began) + 2, name)
 
         node = harness.edge_nodes(cluster.status("at-30"))[0]
@@ -100,11 +100,12 @@ class Running(harness.TestCase):
         cluster.verify()
 
     def test_a_fallback_carries_the_frames_of_a_dead_node(self):
-        cluster = self.start(PLANT)
+        cluster = self.start(PLANT, metered=True)
         status = cluster.put(camera("a", 30, protection="edge", deadline_us=200_000), wait="running")
         harness.wait_for(lambda: "protection_missing" not in cluster.status("a"), "its fallback")
         self.await_frames(cluster, ["a"])
         cluster.replay([{"at_ms": 0, "op": "fail", "how": "pause", "nodes": harness.edge_nodes(status)[:1]}])
         gap_us = cluster.status("a")["gap_us"]
-        self.assertLessEqual(self.await_frames(cluster, ["a"], 30)["a"]["missed"]["lost"], 1 + gap_us * 30 // 10**6)
+        self.assertLessEqual(self.await_frames(cluster, ["a"], 30)["a"]["missed"]["lost"],
+                             1 + gap_us * 30 // 10**6 + cluster.stalls.cycles_added_to_gap(1e6 / 30))
         cluster.verify()

@@ -4,8 +4,6 @@ import json
 import harness
 from harness import alive, chain, edge_nodes, run
 
-SIGNS_OF_LOSS = ("no_grant", "lost")  # host_lag is the machine's, and a busy one may show some
-
 
 def put(spec, at_ms=0):
     return {"at_ms": at_ms, "op": "put", "chain": spec}
@@ -20,9 +18,9 @@ def restore(at_ms, **targets):
 
 
 class ReplayTest(harness.TestCase):
-    def assert_no_loss(self, group):
+    def assert_no_loss(self, cluster, group):
         self.assertGreater(group["on_time"], 0)
-        self.assertEqual([group["missed"][cause] for cause in SIGNS_OF_LOSS], [0, 0], group)
+        self.assert_none_lost(cluster, group)
 
     def start_on_edge_1(self, **options):
         """A cluster whose chain c1 runs on edge-1, and is free to run elsewhere."""
@@ -53,14 +51,15 @@ class ReplayTest(harness.TestCase):
     def test_a_move_loses_no_cycle(self):
         moves = [put(chain("c1", on=[f"edge-{i % 3 + 1}"], deadline_us=5000 + 7000 * (i % 4)), 100 * i)
                  for i in range(15)]
-        report = self.start().replay(moves)
+        cluster = self.start(metered=True)
+        report = cluster.replay(moves)
         self.assertEqual(report["changes"]["admitted"], 14)
-        self.assert_no_loss(report["delivery"]["moved"])
+        self.assert_no_loss(cluster, report["delivery"]["moved"])
 
     def test_a_silent_node_costs_an_outage_and_healthy_chains_nothing(self):
         for agents in (None, 1):
             with self.subTest(agents=agents):
-                cluster = self.start_on_edge_1(agents=agents)
+                cluster = self.start_on_edge_1(agents=agents, metered=True)
                 report = cluster.replay([put(chain("bound", on=["edge-1"])), put(chain("far", on=["edge-3"])),
                                          fail(300, nodes=["edge-1"])])
                 fault, = report["faults"]
@@ -69,15 +68,15 @@ class ReplayTest(harness.TestCase):
                 self.assertEqual(fault["outage_ms"]["count"], 1)
                 self.assertGreaterEqual(fault["outage_ms"]["max"], 20)
                 self.assertNotIn("edge-1", edge_nodes(cluster.status("c1")))
-                self.assert_no_loss(report["delivery"]["healthy_paths"])
+                self.assert_no_loss(cluster, report["delivery"]["healthy_paths"])
                 cluster.down()
 
     def test_a_standby_carries_on_with_no_lost_cycle(self):
-        cluster = self.start()
+        cluster = self.start(metered=True)
         first, second = edge_nodes(cluster.put(chain("c1", standby=True), wait="running"))
         report = cluster.replay([fail(300, "kill", nodes=[first])])
         self.assertEqual(report["faults"][0]["on_path"], 1)
-        self.assert_no_loss(report["delivery"]["failed_paths"])
+        self.assert_no_loss(cluster, report["delivery"]["failed_paths"])
         spare, = {"edge-1", "edge-2", "edge-3"} - {first, second}
         harness.wait_for(lambda: set(edge_nodes(cluster.status("c1"))) == {second, spare}, "a new standby")
 
@@ -90,12 +89,12 @@ class ReplayTest(harness.TestCase):
         self.assertNotIn(link, json.dumps(cluster.status("c1")["grants"][0]))
 
     def test_losing_the_management_network_revokes_nothing(self):
-        cluster = self.start()
+        cluster = self.start(metered=True)
         report = cluster.replay([put(chain("bound", on=["edge-1"])), {"at_ms": 100, "op": "cut", "nodes": ["edge-1"]},
                                  put(chain("new", on=["edge-1"]), 3000)])
         self.assertEqual(report["changes"]["refused_by_reason"], {"path_unhealthy": 1})
         self.assertEqual(cluster.status("bound")["state"], "running")
-        self.assert_no_loss(report["delivery"]["healthy_paths"])
+        self.assert_no_loss(cluster, report["delivery"]["healthy_paths"])
         cluster.replay([restore(0, nodes=["edge-1"])])
         cluster.wait_ready()
         cluster.put(chain("new", on=["edge-1"]), wait="running")

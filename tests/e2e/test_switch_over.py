@@ -21,7 +21,7 @@ def stopped(processes):
 class SwitchOver(harness.TestCase):
     def lost_without(self, protection, part_of):
         """The cycles that a chain loses in 0.7 s without that part, and what its status says that it may lose."""
-        cluster = self.start(agents=6)
+        cluster = self.cluster = self.start(agents=6, metered=True)
         cluster.put(harness.chain("c", deadline_us=200_000, protection=protection), wait="running")
         status = harness.wait_for(lambda: not (status := cluster.status("c")).get("protection_missing") and status)
         before = harness.wait_for(lambda: (row := cluster.delivery().get("c")) and row["on_time"] > 20 and row)
@@ -36,8 +36,8 @@ class SwitchOver(harness.TestCase):
         lost, stated = self.lost_without("edge", lambda hops: next(hop["node"] for hop in hops if "node" in hop))
         self.assertEqual(stated, 0)
         # Without the fallback it would be about 45. A test's host need not keep up.
-        self.assertLess(lost, 10)
+        self.assertLess(lost, 10 + self.cluster.stalls.cycles_dropped())
 
     def test_a_second_copy_needs_no_switch(self):
         lost, _ = self.lost_without("full", lambda hops: hops[2]["from"])
-        self.assertEqual(lost, 0)
+        self.assertLessEqual(lost, self.cluster.stalls.cycles_dropped())

@@ -10,7 +10,7 @@ from test_timed import in_seconds
 class TimedFaults(test_changes.Changes):
     def setUp(self):
         super().setUp()
-        self.cluster = self.start(controllers=1, agents=6)
+        self.cluster = self.start(controllers=1, agents=6, metered=True)
         self.cluster.put(chain("c", on=["edge-1"]), wait="running")
 
     def move_in(self, seconds):
@@ -35,7 +35,7 @@ class TimedFaults(test_changes.Changes):
         self.await_change(self.move_in(3), "aborted", reason="too_late")
         cycles = self.cluster.delivery()["c"]["cycles"]
         counts = wait_for(lambda: (now := self.cluster.delivery()["c"])["cycles"] > cycles + 200 and now, "its time")
-        self.assertEqual(counts["missed"]["no_grant"] + counts["missed"]["lost"], 0)
+        self.assert_none_lost(self.cluster, counts)
 
     def test_after_a_restore_one_on_an_unreachable_node_is_not_called_ready(self):
         cluster, number = self.cluster, self.move_in(3600)

@@ -27,14 +27,14 @@ class Pages(test_page_truth.Page):
         browser.wait_text("#detail", "Device..healthy")
 
     def test_a_graph_has_the_gap_of_its_worst_sink(self):
-        cluster = self.start(controllers=1)
+        cluster = self.start(controllers=1, agents=1)
         stage = {"name": "look", "wcet_us": 500, "out_bytes": 64, "on": ["edge-1", "edge-2"], "startup_us": 1_500_000}
         status = cluster.put({"id": "two", "deadline_us": 100_000, "sources": [{"node": "cam-1", "bytes": 600}],
                               "stages": [stage], "sinks": [{"node": "cam-2", "from": "cam-1"}, {"node": "plc-1"}]},
                              wait="running")
         browser = self.open(cluster)
         wait_for(lambda: cluster.delivery().get("two", {}).get("on_time", 0) > 150, "its counts")
-        cluster.kill(cluster.agent(harness.edge_nodes(status)[0]))
+        cluster.silence(harness.edge_nodes(status)[0])
         told = wait_for(lambda: re.search(r"no gap at.*|gap of [\d.]+ m?s at.*", cluster.cli("history", "two").stdout),
                         "the measured gap")
         self.assertRegex(told[0], r"gap of [\d.]+ s at plc-1")

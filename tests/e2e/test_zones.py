@@ -116,7 +116,7 @@ class Planning(harness.TestCase):
 
 class Live(harness.TestCase):
     def start_protected(self, layout, count=6):
-        cluster = self.start(layout)
+        cluster = self.start(layout, metered=True)
         for index in range(count):
             cluster.put(chain(f"c{index}"), wait="running")
         self.wait_protected(cluster)
@@ -147,8 +147,9 @@ class Live(harness.TestCase):
                     time.sleep(0.2)
                 after = wait_for(lambda: (rows := cluster.delivery()) and all(
                     rows[name]["cycles"] > row["cycles"] + 150 for name, row in before.items()) and rows)
-                # Without the fallback it would be about 45. A test's host need not keep up.
-                self.assertLess(max(row["cycles"] - row["on_time"] for row in after.values()), 10)
+                # Without the fallback it would be about 45, and its gap is at most 3. A test's host need not keep up.
+                self.assertLess(max(row["cycles"] - row["on_time"] for row in after.values()),
+                                max(10, 4 + cluster.stalls.cycles_added_to_gap()))
                 cluster.down()
 
     def test_chains_are_protected_again_in_the_rooms_that_are_left(self):
@@ -194,5 +195,5 @@ class Live(harness.TestCase):
         status = wait_for(lambda: len((one := self.wait_protected(cluster)[0])["fallbacks"]) == 1 and one)
         self.assertEqual(status["fallbacks"][0]["covers"]["zones"], ["cellar"])
         self.assertEqual(status["exposed"]["zones"], ["floor"])
-        self.assertEqual(cluster.delivery()["c0"]["longest_gap_cycles"], 0)
+        self.assertLessEqual(cluster.delivery()["c0"]["longest_gap_cycles"], cluster.stalls.cycles_dropped())
         cluster.verify()

@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 from endpoint import Access, wait_for
+from port_claims import claim_ports
 
 BINARY = os.path.abspath(os.environ.get("HOLLOWMERE", Path(__file__).parents[2] / "build/bin/hollowmere"))
 
@@ -83,6 +84,7 @@ class LocalCluster:
         subprocess.run([BINARY, "up", self.folder / "plant.json", "--dir", self.folder / "cluster", "--controllers",
                         str(controllers), "--agents", str(hosts), *["--tls"] * tls],
                        check=True, stdout=subprocess.DEVNULL, env=environment)
+        claim_ports(self.folder / "cluster")
         self.description = json.loads((self.folder / "cluster/cluster.json").read_text())
         self.access = Access([entry["url"] for entry in self.description["controllers"]], self.description["token"],
                              self.description.get("ca"))

@@ -10,12 +10,16 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from math import ceil
 from pathlib import Path
 
+from checker.faults import DROPPED_S, SUSPECT_S, periods_in
 from checker.record import Record, now
 
 LOOK_EVERY_S = 0.02
 LEAST_S = {"agent": 0.001, "program": 0.005, "controller": 0.02, "recorder": 0.02, "disk": 0.05}
+# A node allows a keep-alive the first of these. After stalls it waits twice their length, up to the second.
+KEEP_ALIVE_SLACK_S, MOST_PATIENCE_S = 0.004, 0.062
 
 
 class StallMeter:
@@ -23,6 +27,7 @@ class StallMeter:
 
     def __init__(self, path, disk, watched):
         self._argv, self._watched = [sys.executable, "-B", __file__, path, disk], watched
+        self._path = Path(path)
         self._done, self._thread = threading.Event(), threading.Thread(target=self._inform)
 
     def _inform(self):
@@ -31,6 +36,24 @@ class StallMeter:
             while not self._done.wait(LOOK_EVERY_S):
                 if (watched := self._watched()) != told:
                     meter.stdin.write(json.dumps(told := watched).encode() + b"\n")
+
+    def _of_agents(self):
+        time.sleep(2 * LOOK_EVERY_S)  # for one that has only just ended
+        stalls = map(json.loads, self._path.read_text().split("\n")[:-1] if self._path.exists() else [])
+        return [stall for stall in stalls if stall["of"] == "agent"]
+
+    def may_have_raised_alarms(self):
+        return any(stall["seconds"] >= SUSPECT_S for stall in self._of_agents())
+
+    def cycles_dropped(self, period_us=10_000):
+        """The most that the stalls so far can have cost a simulated chain. Short ones cost nothing."""
+        return periods_in(self._of_agents(), DROPPED_S, period_us / 1e6)
+
+    def cycles_added_to_gap(self, period_us=10_000):
+        """The same for a chain that has switched to a fallback, which short stalls delay too."""
+        longest_s = max((one["seconds"] for one in self._of_agents() if one["seconds"] > KEEP_ALIVE_SLACK_S), default=0)
+        delay_s = min(longest_s, DROPPED_S) + min(2 * longest_s, MOST_PATIENCE_S)
+        return ceil(delay_s * 1e6 / period_us) + self.cycles_dropped(period_us)
 
     def __enter__(self):
         self._thread.start()
@@ -89,6 +112,7 @@ def _longest_s(pid, threads, stolen):
 def _watch_processes(record):
     watched, threads, stolen_before = [], {}, _stolen_s()
     orders = open(sys.stdin.fileno(), "rb", buffering=0)
+    own, asleep_s = Thread(os.getpid()), now() - time.thread_time()
     while True:
         if select.select([orders], [], [], LOOK_EVERY_S)[0]:
             if not (line := orders.readline()):
@@ -99,8 +123,12 @@ def _watch_processes(record):
         stolen = {core: seconds - stolen_before[core] for core, seconds in total.items()
                   if seconds > stolen_before[core]}
         stolen_before = total
+        # No counter shows a pause of the whole machine. It makes the meter late, though that has not waited for a core.
+        before_s, asleep_s = asleep_s, now() - time.thread_time()
+        paused_s = asleep_s - before_s - own.stall_s(stolen)
+        paused_s = paused_s if paused_s > 1.5 * LOOK_EVERY_S else 0
         for pid, of, nodes in watched:
-            if (seconds := _longest_s(pid, threads[pid], stolen)) >= LEAST_S[of]:
+            if (seconds := paused_s + _longest_s(pid, threads[pid], stolen)) >= LEAST_S[of]:
                 record.add("stall", of=of, nodes=nodes, seconds=round(seconds, 4), at=now())
 
 

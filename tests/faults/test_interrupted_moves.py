@@ -1,6 +1,5 @@
 """While a move cannot be completed, both of its grants carry frames. Each period must still count once."""
 import json
-import statistics
 import time
 from contextlib import contextmanager
 
@@ -36,23 +35,10 @@ class CountingTest(ManualTest):
         for name in self.names.values():
             self.run_chain(name, steady("safe-1"))
 
-    def whole_reading(self):
-        """Each chain's cycles, from an answer that has no agent's stale counts in it."""
-        def read():
-            answer = self.expect(200, "GET", "/v1/delivery")
-            return answer["unheard_agents"] == 0 and {row["id"]: row["cycles"] for row in answer["chains"]}
-
-        return self.until(read)
-
     def cycles_ahead(self):
-        """Two sinks' agents may answer some cycles apart. A miscount stays, so it is in every reading."""
         for name in self.names.values():
             self.until(lambda: len(self.get(name)["grants"]) == 1)
-        self.whole_reading()
-        self.await_frames(self.names["still"], 100)
-        readings = [self.whole_reading() for _ in range(5)]
-        return {kind: statistics.median(cycles[self.names[kind]] - cycles[self.names["still"]] for cycles in readings)
-                for kind in MOVES}
+        return dict(zip(MOVES, self.cycles_ahead_of(*self.names.values())))
 
     def move(self, node="safe-2", apart_s=0, **changes):
         """Gives the time of the first release."""

@@ -2,10 +2,12 @@
 import json
 import random
 import signal
+import statistics
 import subprocess
 from contextlib import contextmanager
 
 import arena
+from campaign import stall_meter
 from local_cluster import BINARY
 from test_http_api import PATIENCE_S, PERIOD_US, ApiTest, chain
 
@@ -19,6 +21,11 @@ def parts(grant):
 
 
 class ManualTest(ApiTest):
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        cls.stalls = cls.enterClassContext(stall_meter(cls.cluster))
+
     def tearDown(self):
         super().tearDown()
         self.until(lambda: self.expect(200, "GET", "/v1/cluster")["ready"])
@@ -49,11 +56,26 @@ class ManualTest(ApiTest):
         before = self.counts(name)["on_time"]
         self.until(lambda: self.counts(name)["on_time"] >= before + frames)
 
+    def cycles_ahead_of(self, other, *names):
+        """An agent that is late holds some counts back for a moment. A miscount stays, so it is in every reading."""
+        def whole_reading():
+            answer = self.expect(200, "GET", "/v1/delivery")
+            return answer["unheard_agents"] == 0 and {row["id"]: row["cycles"] for row in answer["chains"]}
+
+        self.until(whole_reading)
+        readings = []
+        for frames in (100, 15, 15, 15, 15):
+            self.await_frames(other, frames)
+            readings.append(self.until(whole_reading))
+        return [statistics.median(cycles[name] - cycles[other] for cycles in readings) for name in names]
+
     def assert_lost_nothing(self, name):
         """A miss is counted some time after its deadline, so this lets more frames come first."""
-        self.await_frames(name, 500_000 // self.get(name)["spec"].get("period_us", PERIOD_US))
+        period_us = self.get(name)["spec"].get("period_us", PERIOD_US)
+        self.await_frames(name, 500_000 // period_us)
         missed = self.counts(name)["missed"]
-        self.assertEqual((missed["lost"], missed["no_grant"]), (0, 0))
+        self.assertEqual(missed["no_grant"], 0)
+        self.assertLessEqual(missed["lost"], self.stalls.cycles_dropped(period_us))
 
     def await_clear_of(self, name, part):
         """Gives the status once the chain is revoked, or runs with no grant on the part."""

@@ -7,16 +7,11 @@ REPORTING_SLACK = 2
 
 
 class Moves(ManualTest):
-    def cycles_behind(self):
-        self.await_frames("moved", 100)
-        cycles = {row["id"]: row["cycles"] for row in self.expect(200, "GET", "/v1/delivery")["chains"]}
-        return cycles["still"] - cycles["moved"]
-
     def test_a_change_of_phase_leaves_no_period_out_of_the_count(self):
         self.run_chain("still", job("safe-1", release_us=0))
         self.run_chain("moved", job("safe-2", release_us=1000))
-        before = self.cycles_behind()
+        [before] = self.cycles_ahead_of("moved", "still")
         for release_us in [1125, 1000, 9000, 1000] * ROUNDS:
             self.run_chain("moved", job("safe-2", release_us=release_us))
-        self.assertAlmostEqual(self.cycles_behind(), before, delta=REPORTING_SLACK)
+        self.assertAlmostEqual(*self.cycles_ahead_of("moved", "still"), before, delta=REPORTING_SLACK)
         self.assert_lost_nothing("moved")
