@@ -62,6 +62,8 @@ class World {
       events_.pop_back();
       const Action action = std::move(actions_[event.slot]);
       free_slots_.push_back(event.slot);
+      steps_now_ = event.time == now_ ? steps_now_ + 1 : 0;
+      require(steps_now_ < kMostStepsAtOnce, "time stands still");
       now_ = event.time;
       action();
     }
@@ -106,6 +108,8 @@ class World {
   }
 
  private:
+  static constexpr std::uint32_t kMostStepsAtOnce = 1'000'000;
+
   struct Event {
     Micros time = 0;
     std::uint32_t order = 0;
@@ -118,6 +122,7 @@ class World {
   std::mt19937_64 random_;
   bool tracing_;
   Micros now_ = 0;
+  std::uint32_t steps_now_ = 0;  // since time last moved
   std::uint32_t order_ = 0;
   std::vector<Event> events_;  // a heap, kept small by leaving the actions where they are
   std::vector<Action> actions_;

@@ -5,8 +5,9 @@
 #include <atomic>
 #include <csetjmp>
 #include <csignal>
+#include <future>
 #include <mutex>
-#include <thread>
+#include <set>
 
 #include "base/check.h"
 #include "simulation/run.h"
@@ -83,8 +84,7 @@ void survive_crashes() {
 
 std::atomic<bool> is_interrupted = false;
 
-// A campaign that is interrupted ends the runs that it has begun, and prints its counts. A second signal ends it at
-// once.
+// A campaign that is interrupted names the seeds that it has begun, prints its counts, and does not wait for them.
 void stop_on_signals() {
   for (const int signal : {SIGINT, SIGTERM}) {
     std::signal(signal, [](int number) {
@@ -99,9 +99,30 @@ class Campaign {
   explicit Campaign(const Plan& plan) : plan_(plan) {}
 
   bool run() {
-    std::vector<std::jthread> threads;
-    for (unsigned thread = 0; thread < plan_.threads; ++thread) threads.emplace_back([this] { work(); });
-    threads.clear();
+    std::vector<std::future<void>> threads(plan_.threads);
+    for (std::future<void>& thread : threads) thread = std::async(std::launch::async, [this] { work(); });
+    for (std::future<void>& thread : threads) {
+      while (thread.wait_for(std::chrono::milliseconds(100)) == std::future_status::timeout) {
+        if (is_interrupted) give_up();
+      }
+      thread.get();
+    }
+    return report();
+  }
+
+ private:
+  using Pair = std::tuple<std::uint64_t, Feature, Feature>;  // that has met in so many runs
+
+  [[noreturn]] void give_up() {
+    const std::lock_guard lock(mutex_);
+    fmt::print("interrupted, with no verdict on seeds {}\n", fmt::join(under_way_, " "));
+    report();
+    std::fflush(stdout);
+    std::_Exit(1);
+  }
+
+  // Returns whether the campaign has passed.
+  bool report() {
     if (!plan_.expect.empty()) return caught_;
     for (const auto& [what, times] : counts_) fmt::print("{:>14} {}\n", times, what);
     fmt::print("{:>14} violations\n", violations_);
@@ -110,9 +131,6 @@ class Campaign {
     const bool all_met = plan_.kind != Kind::mix || report_pairs();
     return !is_interrupted && violations_ == 0 && missed == plan_.reach.end() && (all_met || !plan_.all_pairs);
   }
-
- private:
-  using Pair = std::tuple<std::uint64_t, Feature, Feature>;  // that has met in so many runs
 
   // All that can meet, the rarest first.
   [[nodiscard]] std::vector<Pair> all_pairs() const {
@@ -166,10 +184,15 @@ class Campaign {
       World world(seed, plan_.trace);
       world.traces_frames = plan_.frames;
       Meetings meetings{};
+      {
+        const std::lock_guard lock(mutex_);
+        under_way_.insert(seed);
+      }
       const std::string violation = attempt(world, seed, members, *choice, meetings);
       world.count(fmt::format("runs on {} controllers", members));
       world.count("simulated milliseconds", world.now() / kMillisecond);
       const std::lock_guard lock(mutex_);
+      under_way_.erase(seed);
       for (const auto& [what, number] : world.counts())
         counts_[what] = what.starts_with("longest") ? std::max(counts_[what], number) : counts_[what] + number;
       for (std::size_t a = 0; a < kFeatures; ++a) {
@@ -207,6 +230,7 @@ class Campaign {
   std::atomic<std::uint64_t> next_ = 0;
   std::atomic<bool> caught_ = false;
   std::mutex mutex_;
+  std::set<std::uint64_t> under_way_;
   Counts counts_;
   std::array<std::array<std::uint64_t, kFeatures>, kFeatures> met_{};  // in so many runs
   std::uint64_t violations_ = 0;

@@ -13,6 +13,7 @@ constexpr Micros kPromise = micros(timers::kPromise);
 constexpr Micros kWatchEvery = 50 * kMillisecond;
 // A round may be lost on its way into the log, or be proposed twice.
 constexpr int kMostTries = 25;
+constexpr std::size_t kMostRepairsInASecond = 20;
 
 // In a huge failure only the priorities count, as in the promise.
 bool comes_before(const Spec& one, const Spec& other, bool is_huge) {
@@ -44,6 +45,8 @@ void RepairRules::on_revision(const ledger::StatusChange& change) {
   }
   if (!change.before) return;
   const Chain& before = *change.before;
+  if (action_of<ledger::Repair>(record_.cause()) != nullptr && !new_holdings(change).empty())
+    require_no_endless_repairs(after.id());
   if (was_out && after.state == State::displaced) require_same_two_seconds(before, after);
   if (after.state == State::revoked && !before.over() && !before.is_waiting() && !before.leading().over() &&
       !breakdowns_.time_was_bent() && action_of<ledger::Repair>(record_.cause()) != nullptr &&
@@ -117,6 +120,13 @@ void RepairRules::on_applied(const ledger::Command* command, const ledger::Outco
   reliefs_ = record_.tables().reliefs;
   // A round that waits for a displaced chain does so for two seconds at most.
   if (command != nullptr && !outcome.waits) require_no_tries_in_vain(*command);
+}
+
+void RepairRules::require_no_endless_repairs(const std::string& id) {
+  std::vector<Micros>& times = repaired_at_[id];
+  std::erase_if(times, [&](Micros at) { return at + kSecond < world_.now(); });
+  times.push_back(world_.now());
+  world_.require(times.size() <= kMostRepairsInASecond, "{} gets repairs without end", id);
 }
 
 void RepairRules::require_no_tries_in_vain(const ledger::Command& command) {

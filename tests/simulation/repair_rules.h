@@ -30,6 +30,7 @@ class RepairRules {
   void watch();
   void require_same_two_seconds(const Chain& before, const Chain& after) const;
   void require_no_right_to_room(const Revocation& revocation) const;
+  void require_no_endless_repairs(const std::string& id);
   void require_no_tries_in_vain(const ledger::Command& command);
 
   World& world_;
@@ -40,7 +41,8 @@ class RepairRules {
   std::vector<Revocation> revocations_;      // by the present command
   std::uint64_t reliefs_ = 0;                // of the tables, before it
   Revision tried_at_ = 0;
-  std::map<std::string, int> tries_;  // of each chain's repair, since anything last changed
+  std::map<std::string, int> tries_;                        // of each chain's repair, since anything last changed
+  std::map<std::string, std::vector<Micros>> repaired_at_;  // within the last second
 };
 
 }  // namespace hollowmere::simulation
