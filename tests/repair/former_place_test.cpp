@@ -75,6 +75,14 @@ TEST_F(FormerPlace, AHomeHasOneStandbyThoughAnotherWasAboutToReplaceIt) {
   EXPECT_EQ(edges_of(proven_home(ledger.tables(), chain)), (std::vector{kEdgeA, kEdgeB}));
 }
 
+// Its new grant would become a second copy there, which the ledger may prefer, and which no fallback protects.
+TEST_F(FormerPlace, HasNoGrantThatTheChainWasOnlyMovingTo) {
+  chain.grants.push_back({.id = 100, .generation = chain.generation, .spec = chain.spec, .grant = grant_on(kEdgeB)});
+  judge(kEdgeC, Condition::down);
+  settle(ledger.tables(), chain, true);
+  EXPECT_EQ(edges_of(chain.former_grants), (std::vector{kEdgeA, kEdgeC}));
+}
+
 TEST_F(FormerPlace, LeavesOutADrainingFallbackWhileNoFramesFlow) {
   chain.grants.back().phase = Phase::draining;
   chain.grants.back().stop_us = ledger.tables().time_us + 10'000;
@@ -126,6 +134,32 @@ TEST_F(RepairTest, AGrantThatWasOnceTooCloseGetsOneFallbackThatCounts) {
   for (int round = 0; round < 5 && leader.plan(); ++round) leader.commit();
   EXPECT_EQ(grants("c", true).size(), 1U);
   EXPECT_FALSE(need_of(ledger.tables(), *ledger.find("c")));
+}
+
+// Each new ledger stands for one that has taken the repair, and has let its grants go again.
+TEST_F(RepairTest, AChainWhoseRepairsGoRoundInACircleRestsUntilAPartChanges) {
+  run_on(kEdgeA, "c", 5);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  Ledger same(decode_tables(encode_tables(ledger.tables())));
+  Queue queue;
+  queue.reset(same);
+  const auto repairs = [&] {
+    for (int count = 0;; ++count) {
+      const std::shared_ptr<Round> round = count < 100 ? queue.next_round(same, HostTime()) : nullptr;
+      if (!round) return count;
+      const View view = same.view();
+      job_pool::Progress progress;
+      job_pool::Workspace workspace{planner, view, progress};
+      round->draft(workspace);
+      round->merge(workspace);
+      same = Ledger(decode_tables(encode_tables(same.tables())));
+      queue.on_round(same, *round, false, HostTime());
+    }
+  };
+  EXPECT_EQ(repairs(), 3);
+  queue.on_parts(same, {node_part(kEdgeB)});
+  EXPECT_EQ(repairs(), 3);
 }
 
 }  // namespace

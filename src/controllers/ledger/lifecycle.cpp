@@ -8,6 +8,7 @@
 #include "ledger/exposure.h"
 #include "ledger/failing.h"
 #include "ledger/hit.h"
+#include "ledger/home.h"
 #include "ledger/host_handover.h"
 #include "ledger/need.h"
 #include "ledger/programs.h"
@@ -340,14 +341,6 @@ void explain_lost_sink(const Tables& tables, const Roster& roster, Version& vers
 
 bool stays(const Holding& holding) { return holding.phase != Phase::draining; }
 
-std::vector<GrantPtr> staying_grants(const Version& version) {
-  std::vector<GrantPtr> grants;
-  for (const Holding& holding : version.grants) {
-    if (stays(holding)) grants.push_back(holding.grant);
-  }
-  return grants;
-}
-
 // Its sinks expect its frames, so a grant that has yet to start is no protection. In a trial, and on the way back from
 // one, they do so before it has run.
 bool is_relied_on(const Version& version, const Roster& roster) {
@@ -443,7 +436,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
       explain_lost_sink(tables, roster, version);
     }
     if (is_protected(version)) add_exposure(tables, version, roster, is_relied_on(version, roster), version);
-    if (was_protected && version.protection_missing) version.former_grants = staying_grants(version);
+    if (was_protected && version.protection_missing) version.former_grants = place_of(version);
     version.standby_missing = lacks_its_standby(version, roster);
     keep_grants(tables, version, roster, grants);
   }

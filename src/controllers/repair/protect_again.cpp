@@ -57,12 +57,19 @@ Grants as_a_new_chain(const ledger::Tables& tables, planner::Planner& planner, c
   return grants != nullptr ? if_free(tables, planner, version, *grants) : Grants();
 }
 
+// A graph would not leave its best grant for such a place, even while it has yet to run on that grant.
+bool lacks_more(const Version& version, const Grants& place) {
+  std::size_t least = version.without.size();
+  if (!version.grants.empty() && version.grants.front().phase == Phase::installing)
+    least = std::min(least, version.grants.front().grant->without.size());
+  return place.front()->without.size() > least;
+}
+
 // The search is a heuristic, and a chain's own slots can lead it astray. So two sure signs of room are tried as well:
 // the grants that last protected the chain, and those that a new chain like it would get.
 Grants by_example(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
-  // A graph would not leave its grant for one that lacks more.
   if (Grants former = if_free(tables, planner, version, version.former_grants);
-      !former.empty() && former.front()->without.size() <= version.without.size())
+      !former.empty() && !lacks_more(version, former))
     return former;
   return as_a_new_chain(tables, planner, version);
 }
@@ -99,7 +106,7 @@ Grants next_step(const ledger::Tables& tables, planner::Planner& planner, const 
     without_present.release(present);
     Grants target = find_target();
     without_present.undo_to(0);
-    if (target.empty() || target.front()->without.size() > version.without.size() ||
+    if (target.empty() || lacks_more(version, target) ||
         !exposure_with(*tables.plant, *version.spec, target, {}).missing.empty())
       return Grants();
     if (!if_free(planner, target).empty()) return target;
@@ -178,7 +185,7 @@ bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec)
 }
 
 Grants proven_home(const ledger::Tables& tables, const Version& version) {
-  if (version.home.empty() || version.home.front()->without.size() > version.without.size()) return {};
+  if (version.home.empty() || lacks_more(version, version.home)) return {};
   // It may have been hurt while its standby was being replaced. Of the two, the ledger would keep only the first.
   Grants home;
   std::size_t copies = 0;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "ledger/hit.h"
+#include "ledger/home.h"
 #include "model/timers.h"
 
 namespace hollowmere::repair {
@@ -33,6 +34,8 @@ constexpr std::int64_t kMostHaste = 4;
 // Rest that they have had in advance counts, so a few in a row are not held up.
 constexpr int kRestFactor = 20;
 constexpr Duration kLongestRest = std::chrono::seconds(10);
+// Of one repair. A round may be lost on its way into the log, so a second time shows no circle.
+constexpr int kMostRepeats = 3;
 
 // After a final step that changed nothing. It may have been lost on its way into the log, so it is not given up.
 constexpr Duration kRestInVain = 2 * timers::kGatherFor;
@@ -142,7 +145,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
     refused = entry.refused;
     remove(chain.id());
   }
-  if (!need) return;
+  if (!need) return void(given_.erase(chain.id()));
   constexpr std::array kClassOfKind{Class::candidate, Class::carried,    Class::carried,
                                     Class::escape,    Class::protection, Class::retreat,
                                     Class::retreat,   Class::free_room,  Class::retry};
@@ -172,6 +175,7 @@ void Queue::on_freed(const ledger::Tables& tables, const GrantPtr& grant) {
 void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
   if (parts.empty()) return;
   retries_start_over_ = true;
+  given_.clear();
   for (const PartIndex part : parts) {
     if (!ledger.tables().health[part].takes_grants()) {
       closed_.insert(part);
@@ -468,6 +472,23 @@ void Queue::park(const Task& task, const Started& round) {
   parked_[line].ids.insert(task.chain->id());
 }
 
+// A planner and a ledger that disagree about what is better would repair a chain without end, as fast as the log goes.
+// So one that works, and has got the same grants for the third time, rests until a part changes.
+void Queue::rest_if_circling(const Task& task, HostTime now) {
+  const std::string& id = task.chain->id();
+  const auto entry = entries_.find(id);
+  if (entry == entries_.end() || entry->second.stage != Entry::Stage::due ||
+      std::min(task.need.kind, std::get<Need::Kind>(entry->second.need)) < Need::escape)
+    return;
+  std::vector<job_pool::Grants>& given = given_[id];
+  given.push_back(task.grants);
+  const auto is_same = [&](const job_pool::Grants& grants) { return ledger::is_same_place(grants, task.grants); };
+  if (std::ranges::count_if(given, is_same) < kMostRepeats) return;
+  given_.erase(id);
+  due_.erase(entry->second.urgency);
+  rest(id, now + kLongestRest);
+}
+
 bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
   CHECK(!rounds_.empty());
   const Started& started = rounds_.front();
@@ -496,7 +517,8 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final()) ||
                              (was_held && task.need.has_last_resort());
     is_as_planned &= is_carried_out(task, chain.get());
-    if (task.result == Result::placed && chain != task.chain) {
+    const bool has_moved = task.result == Result::placed && chain != task.chain;
+    if (has_moved) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !started.parts_changed) {
       rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
@@ -511,6 +533,7 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       due_.insert(entry.urgency);
     }
     chain ? on_change(ledger.tables(), *chain) : remove(id);
+    if (has_moved && !waits) rest_if_circling(task, now);
   }
   rounds_.pop_front();
   return is_as_planned;

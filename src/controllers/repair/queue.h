@@ -109,6 +109,7 @@ class Queue {
   void park(const Task& task, const Started& round);
   void put_back(const ledger::Ledger& ledger, const std::string& id);
   void rest(const std::string& id, HostTime until);
+  void rest_if_circling(const Task& task, HostTime now);
   [[nodiscard]] bool has_due() const;
   [[nodiscard]] bool may_begin_round() const;
   [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
@@ -133,6 +134,8 @@ class Queue {
   HostTime doubts_end_ = host_time(kNever);
   HostTime untried_until_ = kLongAgo;         // when the round under way would no longer keep room for untried chains
   absl::flat_hash_set<std::string> flagged_;  // every chain with a flagged repair, and some that had one
+  // The repairs that have not ended the need of a chain that works, since a part last changed.
+  absl::flat_hash_map<std::string, std::vector<job_pool::Grants>> given_;
 
   // The revoked chains that have yet to say what was short, and what has opened since the first of them.
   absl::flat_hash_set<std::string> unexplained_;
