@@ -86,5 +86,15 @@ TEST_F(TurnsInAMove, NothingYieldsToAGrantThatHasYetToRun) {
   EXPECT_THAT(yielding(), IsEmpty());
 }
 
+// Its fallback would go on taking the turns, and the frames on that would be lost when the ledger lets both go.
+TEST_F(TurnsInAMove, AGrantThatFallsSilentBeforeItRunsLeavesTheTurnToOneThatDoes) {
+  chain.grants.clear();
+  add(kEdgeA, 1'000, Phase::installing);
+  add(kEdgeB, 0, Phase::active);
+  EXPECT_THAT(yielding(), IsEmpty());
+  judge(kEdgeA, Condition::down);
+  EXPECT_THAT(yielding(), ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

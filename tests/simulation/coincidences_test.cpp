@@ -270,5 +270,35 @@ TEST_P(Coincidences, AChangeoverOfOneStepInterruptsItsChain) {
   EXPECT_EQ(plant.status("press")->state, State::running);
 }
 
+// The correction aborts the add, so the chain has never been in force, as after a cancel.
+TEST_P(Coincidences, ANewChainThatIsCorrectedOnTrialIsDueOnlyOnceItRuns) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  plant.stop_line(camera_of(0));
+  const ChangeId add =
+      plant.changeover({plant.step(plant.line("press", "old"))}, plant.instant_in(2 * kSecond)).changes.at(0);
+  plant.run(3 * kSecond + shift());
+  ASSERT_EQ(plant.state_of(add), ChangeState::trial);
+  ASSERT_FALSE(plant.put(plant.line("press", "new")).refusal);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("press")->state, State::running);
+  EXPECT_EQ(missed("press"), 0);
+}
+
+// It has the frames until the switch, and a cancel takes the chain back to it.
+TEST_P(Coincidences, AStatusNamesWhatWouldStopAnOldSpecThatHasOnlyJustBegun) {
+  for (const NodeIndex cell : {0, 1, 2}) plant.start_model("old", edge_of(cell));
+  const auto protected_line = [&](NodeIndex cell) {
+    Spec spec = plant.line("press", "old", cell);
+    spec.protection = Protection::edge;
+    return spec;
+  };
+  ASSERT_FALSE(plant.put(protected_line(0)).refusal);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.status("press")->from_us != 0; }));
+  ASSERT_FALSE(plant.put(protected_line(1)).refusal);
+  ASSERT_NE(plant.status("press")->immediate(), nullptr);
+  EXPECT_THAT(plant.status("press")->exposed, ::testing::Contains(node_part(camera_of(0))));
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

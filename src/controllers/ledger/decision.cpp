@@ -244,7 +244,8 @@ class Ledger::Decision {
     } else {
       stop(tables_, chain);
       if (before) clear_the_way(*before, chain);
-      put_at_once(put, wish.chain && wish.chain->duty, chain);
+      // An add that is superseded has been aborted, so this is an add too.
+      put_at_once(put, wish.chain && wish.chain->duty && wish.chain->committed().state != State::retired, chain);
     }
     if (!is_open_) drop_timed_if_done(tables_, chain);
     return ledger_.publish(before, std::move(chain),

@@ -33,7 +33,14 @@ bool yields_turn(const Tables& tables, const Version& version, const Holding& ho
     }
     return least;
   };
-  return std::ranges::any_of(version.grants, runs_at(false)) && std::ranges::any_of(version.grants, runs_at(true)) &&
+  // A phase that is still starting is not judged, unless its path is silent.
+  const auto shows_own_loss = [&](const Holding& other) {
+    if (other.phase != Phase::installing) return runs_at(true)(other);
+    if (other.grant->is_fallback() || other.grant->release_us != holding.grant->release_us) return false;
+    const Grade grade = rank(tables, version, other).own_grade;
+    return grade >= Grade::suspect && grade != Grade::stranded;
+  };
+  return std::ranges::any_of(version.grants, runs_at(false)) && std::ranges::any_of(version.grants, shows_own_loss) &&
          least_loss(false) < least_loss(true);
 }
 

@@ -7,7 +7,7 @@
 
 namespace hollowmere::ledger {
 
-// Sets Holding::yields_turn on the grants of each phase that runs, and brings less than another.
+// Sets Holding::yields_turn on the grants of each phase that runs or has fallen silent, and brings less than another.
 void mark_yielding_grants(const Tables& tables, Version& version);
 
 }  // namespace hollowmere::ledger
