@@ -270,6 +270,7 @@ std::optional<std::string> path_fault(const Plant& plant, const Spec& spec, cons
   if (grant.hops.size() > kMaxHops) return fmt::format("it has more than {} hops", kMaxHops);
   if (!grant.wiring.empty() && grant.wiring.size() != grant.hops.size())
     return "its hops do not all say what they follow";
+  if (grant.is_fallback() && grant.kept_at >= grant.hops.size()) return "it is a fallback with no hop of its own";
   return Follower(plant, spec, grant).follow();
 }
 

@@ -151,13 +151,28 @@ bool has_hop(const Grant& twin, const Hop& hop, Message message) {
   return has_hop_before(twin, twin.hops.size(), hop, message);
 }
 
+std::optional<HopIndex> other_input_of(const Grant& twin, const Grant& way, HopIndex hop) {
+  const auto is_same = [&](HopIndex own, std::size_t other) {
+    return twin.wiring[other].message == way.wiring[own].message && twin.hops[other] == way.hops[own];
+  };
+  for (std::size_t other = 0; other < twin.wiring.size(); ++other) {
+    if (!is_same(hop, other)) continue;
+    for (const HopIndex before : way.wiring[hop].after) {
+      if (std::ranges::none_of(twin.wiring[other].after, [&](HopIndex one) { return is_same(before, one); }))
+        return before;
+    }
+  }
+  return std::nullopt;
+}
+
 std::uint32_t common_hops(const Grant& twin, const Grant& fallback) {
   if (twin.release_us != fallback.release_us) return 0;
   std::uint32_t count = 0;
   if (twin.wiring.empty() || fallback.wiring.empty()) {
     count = std::ranges::mismatch(twin.hops, fallback.hops).in1 - twin.hops.begin();
   } else {
-    while (count < fallback.wiring.size() && has_hop(twin, fallback.hops[count], fallback.wiring[count].message))
+    while (count < fallback.wiring.size() && has_hop(twin, fallback.hops[count], fallback.wiring[count].message) &&
+           !other_input_of(twin, fallback, count))
       ++count;
   }
   // A passive switch keeps no frame, so the two part only where a segment begins.

@@ -2,6 +2,7 @@
 
 // What a chain survives, and at what cost in cycles.
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,9 @@ bool is_named_by(Protection protection, const Plant& plant, PartIndex part);
 
 // Whether the twin has this hop of a graph too, slot for slot.
 bool has_hop(const Grant& twin, const Hop& hop, Message message);
+// The first of the hops before that one of a graph's way, which in the twin does not lead to it. A node may get one
+// message by two links, and a stage takes only the copy that it is wired to.
+std::optional<HopIndex> other_input_of(const Grant& twin, const Grant& way, HopIndex hop);
 
 // How many hops at the start of a fallback are its twin's. In a graph, the twin may list them in another order.
 std::uint32_t common_hops(const Grant& twin, const Grant& fallback);

@@ -47,6 +47,11 @@ std::vector<bool> shared_hops(const Plant& plant, const Grant& way, const Grant&
     const std::vector<HopIndex>& after = way.wiring[hop].after;
     is_shared[hop] = is_shared[hop] && has_hop(twin, way.hops[hop], way.wiring[hop].message) &&
                      std::ranges::all_of(after, [&](HopIndex before) { return is_shared[before]; });
+    if (const auto other_input = is_shared[hop] ? other_input_of(twin, way, hop) : std::nullopt) {
+      hop = *other_input;
+      is_shared[hop] = false;
+      continue;
+    }
     // A passive switch keeps no frame, so a segment is shared as a whole or not at all.
     const bool splits_segment = !is_shared[hop] && way.hops[hop].pacing == Pacing::onward && is_shared[hop - 1];
     const bool is_kept_for =
