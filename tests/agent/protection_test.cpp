@@ -513,6 +513,22 @@ TEST(FalseSwitch, CostsNoCycleEvenToAChainThatNeedsTheSameReserve) {
   EXPECT_EQ(missed(rig.delivery("c")), 0);
 }
 
+// Both fallbacks want the same slots. For a failure of that node, the ledger has kept them for the one around it.
+TEST(FailingProgram, TheReserveIsForTheWayAroundItsNodeAndNotAroundItsLink) {
+  Works works;
+  const Way low = attached(protected_way(1, "c", 0, 1));
+  const Way high = attached(protected_way(2, "d", 125, 9));
+  for (const Way& way : {low, high}) works.admit(way);
+  works.start(fallback_for(low, 4));
+  works.start(fallback_for(high, 4, 0, link_part(1)));
+  works.rig.run(100 * kMs);
+  works.carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == "edge1" ? attachment::Cause::failed : attachment::Cause::none};
+  };
+  works.rig.run(kSecond);
+  EXPECT_EQ(works.counted_misses("c"), 0);
+}
+
 class Reserve : public Fallbacks {
  protected:
   Micros gap_of(const Way& way, const Install& fallback) {

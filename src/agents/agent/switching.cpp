@@ -92,8 +92,10 @@ bool FailedHop::add_switches(PlaceIndex place, Switching& out) const {
     return false;
   }
   if (avoids_far_node) return true;
+  // A way around the link may avoid a failed program too, but the node's failure has no reserve for it.
+  const Bypass::Reserve for_link = is_heard_ ? Bypass::none : Bypass::for_link;
   // The way around an edge node also avoids the link out of it. No reserve is kept for that, so it comes last.
-  if (!switch_to(around_link_, Bypass::for_link)) switch_to(around_near_node_, Bypass::none);
+  if (!switch_to(around_link_, for_link)) switch_to(around_near_node_, Bypass::none);
   return false;
 }
 
