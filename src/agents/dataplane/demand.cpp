@@ -11,9 +11,9 @@ void for_each_draw_on(ResourceIndex resource, const Flow& flow, const Timing& ti
   const std::vector<Flow*>& siblings = flow.siblings->flows;
   absl::InlinedVector<const Grant*, 4> others;
   const bool shares =
-      flow.is_fallback || std::ranges::any_of(flow.legs, [](const Flow::Leg& leg) { return leg.shared != nullptr; });
+      !is_booked(flow) || std::ranges::any_of(flow.legs, [](const Flow::Leg& leg) { return leg.shared != nullptr; });
   for (const Flow* other : siblings) {
-    if (shares && is_booked(*other) && (flow.is_fallback || other->holding.id < flow.holding.id))
+    if (shares && is_booked(*other) && (!is_booked(flow) || other->holding.id < flow.holding.id))
       others.push_back(&other->grant());
   }
   const auto source_of = [&](const Grant& grant) {

@@ -65,7 +65,8 @@ void ease(Flow& flow, std::span<const Flow::Place> places, std::span<const Flow:
 
 void Flow::restart(Micros now_plant) {
   held.clear();
-  for (Leg& leg : legs) leg.served = {};
+  for (Leg& leg : legs) leg.served = {}, leg.taken_until_us = -kNever;
+  installed_us = -kNever;
   defect = Flow{}.defect;
   released_us = -kNever;
   if (next_release_us != kNever)
@@ -87,7 +88,10 @@ void Flows::install(const protocol::Install& message, Micros loaded_local, const
     erase(*flow);
     flow = nullptr;
   }
-  if (flow == nullptr) flow = &add(message, loaded_local);
+  if (flow == nullptr) {
+    flow = &add(message, loaded_local);
+    flow->installed_us = std::max(message.at_us, now.plant);
+  }
   if (const SpecPtr& spec = flow->holding.spec; spec && !spec->attached && *spec != *message.holding.spec) {
     flow->edited_local = now.local;
     edited_.emplace_back(now.local, message.holding.id);
@@ -199,6 +203,7 @@ void Flows::resolve(Flow& flow, const Moment& now) {
     if (leg.node == nullptr) continue;
     leg.runs = {flow.runs.insert(flow.runs.end(), hop.runs().begin(), hop.runs().end()), hop.runs().size()};
     flow.hops_here.push_back(hop.index);
+    if (hop.index < earlier_legs.size()) leg.taken_until_us = earlier_legs[hop.index].taken_until_us;
   }
   resolve_sinks(flow, now);
   if (flow.edited_local) ease(flow, earlier_places, earlier_legs);

@@ -78,7 +78,8 @@ struct Flow {
     std::int32_t work = 0;      // bytes on the wire, or slots of a lane
     std::int32_t queue_us = 0;  // of a segment: the longest stay in all of its queues together
     ReplayWindow served;
-    std::int32_t full_frame = 0;  // of a segment, on the wire
+    Micros taken_until_us = -kNever;  // the end of the last slot that a frame has taken
+    std::int32_t full_frame = 0;      // of a segment, on the wire
     bool is_link = false;
     bool is_paced = false;    // it is a whole segment, with one run
     std::uint8_t inputs = 0;  // the hops that it follows
@@ -104,6 +105,7 @@ struct Flow {
   Micros stop_us = kNever;       // nothing is released from then on
   Micros pause_us = kNever;      // nor from then until the `from_us` of its holding
   Micros until_us = kNever;      // the budget is the grant's own until then
+  Micros installed_us = -kNever;
   Micros loaded_local = 0;
   Micros parcel_local = -kNever;       // when a neighbour last sent a parcel on it
   std::optional<Micros> edited_local;  // while simulated frames of an earlier spec may be on their way

@@ -70,13 +70,17 @@ class Forwarder {
 
   // Capacity is spent only now, when it is known that the slots are still the grant's. `frame` is the one that goes on.
   Passage take_slots(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
-    if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
+    Flow::Leg& leg = flow.legs[frame.hop];
+    if (!leg.served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
     if (!host_is_late && held.due_us <= flow.until_us) {
       const FrameSlots slots(flow, frame, timing_.slot_us);
       // A fallback's segments are booked in full, and not in the reserve.
-      const bool may_pass = !flow.is_fallback || flow.legs[frame.hop].is_paced || arbiter_.admits(flow, held, slots);
+      const bool may_pass = leg.is_paced || arbiter_.admits(flow, held, slots);
       const std::optional<std::int64_t> spent = may_pass ? spend(flow, held, slots, timing_.slot_us) : std::nullopt;
-      if (spent) return *spent > 0 ? Passage::own : Passage::shared;
+      if (spent) {
+        leg.taken_until_us = std::max(leg.taken_until_us, held.due_us);
+        return *spent > 0 ? Passage::own : Passage::shared;
+      }
     }
     frame.fate = host_is_late ? protocol::Fate::host_lag : protocol::Fate::no_grant;
     frame.is_outranked = flow.is_fallback && arbiter_.is_outranked(flow, held);
@@ -107,6 +111,7 @@ class Forwarder {
     });
   }
   void remove(GrantId grant, Micros at_us, const Moment& now) {
+    if (const Flow* flow = flows_.find(grant); flow != nullptr && !flow->removed()) arbiter_.note_freed(*flow, at_us);
     flows_.remove(grant, at_us, now);
     kept_.erase(grant);
   }
@@ -130,6 +135,7 @@ class Forwarder {
   // After a step of the clock.
   void restart(const Moment& now) {
     kept_.clear();
+    arbiter_.forget_freed();
     joins_.forget_if([](auto...) { return true; });
     for (Flow* flow : flows_.all()) flow->restart(now.plant);
   }

@@ -100,6 +100,7 @@ void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   if (std::exchange(claim.version, flows_.version()) == flows_.version()) return;
   const Flow* flow = flows_.find(claim.grant);
   claim.need = flow == nullptr ? Footprint() : footprint_on(index, *flow, timing_);
+  claim.is_freed = flow == nullptr || flow->removed();
   if (flow == nullptr) return;
   claim.priority = flow->holding.spec->priority;
   claim.path = flow->path;
@@ -254,10 +255,10 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
   absl::InlinedVector<Rival, 8> rivals;
   for (Claim* claim : nearby) {
     Claim& other = *claim;
-    if (&other == &own) continue;
+    // The room of one that is freed may be a grant's by now, and must not count twice.
+    if (&other == &own || other.is_freed) continue;
     Rival rival{&other};
-    const Flow* flow = goes_first(other) ? flows_.find(other.grant) : nullptr;
-    if (flow != nullptr) rival.first_until_us = std::min(other.until_us, flow->until_us);
+    if (goes_first(other)) rival.first_until_us = other.until_us;
     for (const Slots& used : other.used) {
       if (used.first < wanted.end && wanted.first < used.end) rival.used.push_back(used);
     }
@@ -267,21 +268,72 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
   return rivals;
 }
 
-bool ReserveArbiter::admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots) {
+void ReserveArbiter::note_freed(const Flow& flow, Micros at_us) {
+  const Micros stale_us = at_us - 2 * micros(timers::kMaxLag);
+  for (const std::uint16_t hop : flow.hops_here) {
+    const Micros taken_until_us = flow.legs[hop].taken_until_us;
+    const ResourceIndex index = flow.grant().hops[hop].resource;
+    // Only a fallback can want its earlier slots.
+    if (taken_until_us < stale_us || (taken_until_us <= at_us && !resources_.contains(index))) continue;
+    if (taken_until_us > at_us) overhangs_until_us_ = std::max(overhangs_until_us_, taken_until_us);
+    std::vector<Freed>& freed = resources_[index].freed;
+    std::erase_if(freed, [&](const Freed& one) { return one.taken_until_us < stale_us; });
+    freed.push_back({flow.holding.id, at_us, std::max(at_us, taken_until_us)});
+  }
+}
+
+void ReserveArbiter::forget_freed() {
+  for (auto& [index, resource] : resources_) resource.freed.clear();
+  overhangs_until_us_ = -kNever;
+}
+
+ReserveArbiter::Slots ReserveArbiter::slots_of(const Flow::Leg& leg, const Flow::Held& held, const FrameSlots& slots) {
+  const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - held.work;
+  return {slots.in_plant_time(first), slots.in_plant_time(held.done)};
+}
+
+bool ReserveArbiter::fits_beside_freed(const Flow& flow, const Flow::Held& held, const FrameSlots& slots,
+                                       Micros freed_by_us) {
+  const ResourceIndex index = flow.grant().hops[held.frame.hop].resource;
+  const auto found = resources_.find(index);
+  if (found == resources_.end()) return true;
+  const Flow::Leg& leg = flow.legs[held.frame.hop];
+  const Slots wanted = slots_of(leg, held, slots);
+  std::vector<std::pair<Footprint, Micros>> needs;
+  for (const Freed& freed : found->second.freed) {
+    if (freed.at_us > freed_by_us || freed.taken_until_us <= wanted.first * timing_.slot_us) continue;
+    if (const Flow* other = flows_.find(freed.grant); other != nullptr && other != &flow && other->removed())
+      needs.emplace_back(footprint_on(index, *other, timing_), freed.taken_until_us);
+  }
+  if (needs.empty()) return true;
+  const std::vector<std::int64_t>& booked = booked_on(index);
+  const Resource& resource = resources_[index];
+  return std::ranges::all_of(std::views::iota(wanted.first, wanted.end), [&](std::int64_t slot) {
+    Demand demand(resource.batches, slot);
+    std::int64_t taken = 0;
+    for (const auto& [need, until_us] : needs) taken += slot * timing_.slot_us < until_us ? demand.add(need) : 0;
+    const std::size_t at = static_cast<std::uint64_t>(slot) % booked.size();
+    const std::int64_t claimed = at < resource.claimed.size() ? resource.claimed[at] : 0;
+    return taken == 0 || booked[at] + claimed + taken <= capacity_of(leg, slot * timing_.slot_us);
+  });
+}
+
+bool ReserveArbiter::admits_fallback(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots) {
   const Flow::Leg& leg = fallback.legs[held.frame.hop];
   const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
   const std::vector<std::int64_t>& booked = booked_on(index);
   Claim& own = claim_of(fallback, held);
   const Resource& resource = resources_[index];
-  const std::int64_t first = leg.is_link ? std::max(held.ready, leg.runs.front().first) : held.done - held.work;
-  const Slots wanted{slots.in_plant_time(first), slots.in_plant_time(held.done)};
+  const Slots wanted = slots_of(leg, held, slots);
   own.outranked = false;
   // Mostly there is room for all, and ranking them would cost the square of their number.
   const bool has_room_for_all = std::ranges::all_of(std::views::iota(wanted.first, wanted.end), [&](std::int64_t slot) {
     const std::size_t at = static_cast<std::uint64_t>(slot) % booked.size();
     return booked[at] + resource.claimed[at] <= capacity_of(leg, slot * timing_.slot_us);
   });
-  if (!has_room_for_all && !wins(own, leg, index, wanted)) return false;
+  own.was_refused = (!has_room_for_all && !wins(own, leg, index, wanted)) ||
+                    !fits_beside_freed(fallback, held, slots, own.was_refused ? kNever : fallback.installed_us);
+  if (own.was_refused) return false;
   const std::int64_t forgotten = wanted.end - 2 * micros(timers::kMaxLag) / timing_.slot_us;
   std::erase_if(own.used, [&](const Slots& old) { return old.end < forgotten; });
   own.used.push_back(wanted);

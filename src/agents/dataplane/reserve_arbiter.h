@@ -22,6 +22,9 @@ namespace hollowmere::dataplane {
 // 2. Of silences that began apart, the older goes first until the newer is confirmed, since most are false alarms.
 //    One that has ended unconfirmed goes after those that last.
 // 3. The higher priority goes first, then the older silence, and then whoever has carried here for longer.
+//
+// A flow may be freed after one of its frames has taken slots. That costs nothing to those who passed beside it before.
+// A newer flow, or a fallback that was refused last time, passes in those slots only if they have room for all.
 class ReserveArbiter {
  public:
   ReserveArbiter(Flows& flows, const Timing& timing) : flows_(flows), timing_(timing) {}
@@ -35,9 +38,17 @@ class ReserveArbiter {
   // Whether its silence is so new that the claims of the fallbacks around the far node, or around a zone that its twin
   // passes, may still be on their way.
   [[nodiscard]] bool may_be_overruled(const Flow& fallback, const Flow::Held& held, Micros now_us);
-  bool admits(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
+  // Whether the frame may take its slots.
+  bool admits(const Flow& flow, const Flow::Held& held, const FrameSlots& slots) {
+    if (flow.is_fallback) return admits_fallback(flow, held, slots);
+    return held.frame.release_us >= overhangs_until_us_ || fits_beside_freed(flow, held, slots, flow.installed_us);
+  }
   // Whether the frame that was just refused lost to a higher rank, and not to a lower one that came first.
   [[nodiscard]] bool is_outranked(const Flow& fallback, const Flow::Held& held);
+  // The flow's budget is no longer its own from that time on.
+  void note_freed(const Flow& flow, Micros at_us);
+  // After a step of the clock.
+  void forget_freed();
 
  private:
   struct Slots {
@@ -60,6 +71,7 @@ class ReserveArbiter {
     protocol::Bypass bypass;
     std::uint32_t told_hop = UINT32_MAX;  // the last for which those two were told
     bool outranked = false;               // at its last frame
+    bool was_refused = false;             // its last frame, for any reason
     bool is_stopped_before = false;       // its last frame was outranked on an earlier hop
     std::int32_t priority = 0;
     Micros first_frame_us = kNever;  // since this silence began
@@ -70,9 +82,17 @@ class ReserveArbiter {
     std::uint64_t search = 0;   // the last that has found it
     std::uint64_t version = 0;  // of the flows, for `need`
     Footprint need;
+    bool is_freed = false;
     std::vector<NodeIndex> path;
     std::vector<PartIndex> covered_zones;
     std::vector<PartIndex> twins_zones;
+  };
+
+  // A removed flow whose frames have used a resource of late.
+  struct Freed {
+    GrantId grant = 0;
+    Micros at_us = 0;
+    Micros taken_until_us = 0;  // they may have slots until then
   };
 
   struct Resource {
@@ -84,6 +104,7 @@ class ReserveArbiter {
     // Those that may need a stretch of the hyperperiod, so that a frame meets only the few around its own slots.
     std::vector<std::vector<Claim*>> by_stretch;
     std::vector<std::int64_t> claimed;  // the sum of their budgets, in each slot of the hyperperiod
+    std::vector<Freed> freed;
     Micros swept_us = 0;
   };
 
@@ -94,6 +115,10 @@ class ReserveArbiter {
     absl::InlinedVector<Slots, 1> used;
   };
 
+  [[nodiscard]] static Slots slots_of(const Flow::Leg& leg, const Flow::Held& held, const FrameSlots& slots);
+  bool admits_fallback(const Flow& fallback, const Flow::Held& held, const FrameSlots& slots);
+  // Whether the frame's slots hold all grants and claims, wherever a flow that was freed by that time has taken some.
+  bool fits_beside_freed(const Flow& flow, const Flow::Held& held, const FrameSlots& slots, Micros freed_by_us);
   [[nodiscard]] absl::InlinedVector<Rival, 8> rivals_of(const Claim& own, ResourceIndex index, Slots wanted);
   // Whether the frame's slots are free of higher ranks, and of what lower ones have taken.
   bool wins(Claim& own, const Flow::Leg& leg, ResourceIndex index, Slots wanted);
@@ -107,8 +132,9 @@ class ReserveArbiter {
 
   Flows& flows_;
   const Timing& timing_;
-  std::uint64_t version_ = 0;   // of the flows, for `grants`, `covered_zones` and `booked`
-  std::uint64_t searches_ = 0;  // for rivals
+  std::uint64_t version_ = 0;            // of the flows, for `grants`, `covered_zones` and `booked`
+  std::uint64_t searches_ = 0;           // for rivals
+  Micros overhangs_until_us_ = -kNever;  // the end of the last slot that a flow has taken beyond its own end
   absl::flat_hash_map<ResourceIndex, Resource> resources_;
 };
 
