@@ -6,7 +6,6 @@
 #include "fallbacks.h"
 #include "model/protection.h"
 #include "model/pulses.h"
-#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -177,8 +176,55 @@ int parcels_sent_around_a_deaf_nodes_neighbour(std::int32_t tick_us) {
 }
 
 TEST(ShortGap, NorDoesOneThatHasRealFrames) {
-  EXPECT_EQ(parcels_sent_around_a_deaf_nodes_neighbour(kGrantTicks.back()), 0);
-  expected_failure("N660", parcels_sent_around_a_deaf_nodes_neighbour(5'000) == 0);
+  for (const std::int32_t tick_us : kGrantTicks)
+    EXPECT_EQ(parcels_sent_around_a_deaf_nodes_neighbour(tick_us), 0) << tick_us;
+}
+
+// A grant that only makes the link out of the first edge node have pulses.
+protocol::Install pulses_out_of_edge1() {
+  protocol::Install install = changed(protected_way(3, "quick", 500).install(0), [](Grant& grant, Spec& spec) {
+    std::tie(spec.source, spec.sink, spec.stages) = std::tuple(kEdge1, kSw2, std::vector<Stage>());
+    grant.hops = {grant.hops[3]};
+    grant.tick_us = kGrantTicks.front();
+  });
+  install.path = {kEdge1, kSw2};
+  return install;
+}
+
+// The rival's fallback leads around the deaf node's live neighbour, and wants the same slots.
+std::uint64_t missed_around_a_deaf_node(bool has_rival, bool has_pulses, NodeIndex restarted, Micros at_us) {
+  Works works;
+  works.rig.restart(restarted);
+  works.carriers.restart(restarted);
+  works.rig.run(200 * kMillisecond);
+  const Way low = attached(protected_way(1, "c", 0, 1));
+  const Way high = attached(protected_way(2, "d", 125, 9));
+  for (const Way& way : {low, high}) works.admit(way);
+  works.start(fallback_for(low, 4));
+  if (has_rival) works.start(fallback_for(high, 4, 0, node_part(kSw2)));
+  if (has_pulses) works.rig.send(pulses_out_of_edge1());
+  works.rig.run(100 * kMillisecond + at_us);
+  works.rig.copies = [](Datagram& one) { return std::stoi(one.to) == int{kEdge1} ? 0 : 1; };
+  works.carriers.delays = [](const Carriers::Sent& parcel) {
+    return std::vector<Micros>(std::stoi(parcel.to) == int{kEdge1} ? 0 : 1);
+  };
+  works.rig.run(100 * kMillisecond);
+  works.rig.copies = [](Datagram&) { return 1; };
+  works.carriers.delays = [](const Carriers::Sent&) { return std::vector<Micros>(1); };
+  works.rig.run(450 * kMillisecond);
+  return works.counted_misses("c");
+}
+
+TEST(ShortGap, WhatADeafNodeStartsLeavesTheReserveToTheWayAroundIt) {
+  for (const bool has_pulses : {false, true}) {
+    for (const NodeIndex restarted : {kSw1, kSw2}) {
+      for (Micros at_us = 0; at_us < kPeriod; at_us += 1'300) {
+        EXPECT_EQ(missed_around_a_deaf_node(true, has_pulses, restarted, at_us),
+                  missed_around_a_deaf_node(false, has_pulses, restarted, at_us))
+            << has_pulses << " " << restarted << " " << at_us;
+      }
+    }
+  }
 }
 
 // Its last keep-alive was sent just before the failure, and then waited in a queue behind the failed part.

@@ -251,6 +251,7 @@ class Agent::Parts final : private dataplane::Listener {
     monitor.receive(port, pulse, arrival, now_);
     if (!dataplane.protects_real_frames()) return;
     // The first pulse on a link may make it overdue sooner than was planned for.
+    if (monitor.is_in_doubt()) next_defect_ = now_.local;
     next_defect_ =
         std::min(next_defect_, now_.local + (pulse.overdue_us > 0 ? 0 : pulse.next_us + micros(timers::kSwitchMargin)));
   }

@@ -13,6 +13,10 @@ using dataplane::Moment;
 using dataplane::PortIndex;
 using protocol::LinkState;
 
+// From a node's last look while it was deaf: one until it hears, one until the last neighbour sends, and one until it
+// looks again.
+constexpr Micros kTicksToHearAllAgain = 3;
+
 LinkMonitor::LinkMonitor(const Settings& settings, dataplane::Dataplane& dataplane, const Ways& ways)
     : dataplane_(dataplane),
       ways_(ways),
@@ -243,11 +247,22 @@ std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, b
   for (PortIndex port = 0; !defects.empty() && port < ports_.size(); ++port)
     judged[ports_[port].node] += is_judged(port) ? 1 : 0;
   std::vector<protocol::LinkNotice> notices;
-  for (const auto& [port, defect] : defects) {
+  doubt_until_ = kNever;
+  for (auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
-    if (missed[node] >= 2 && missed[node] >= judged[node]) continue;
-    // It misses the first of them up to a tick before the last. Real frames with pulses have no time to wait for that.
-    if (!defect.ended && (may_wait || !sessions_[port]->hears_pulses()) && may_be_deaf(port, now)) continue;
+    if (missed[node] >= 2 && missed[node] >= judged[node]) {
+      deaf_local_[node] = now.local;
+      continue;
+    }
+    // It misses the first of them up to a tick before the last, and hears them again as far apart.
+    defect.is_doubted = !defect.ended && may_be_deaf(port, now);
+    const Micros tell_by = may_wait ? kNever : sessions_[port]->must_tell_by(shared_);
+    if (defect.is_doubted && now.local < tell_by) {
+      doubt_until_ = std::min(doubt_until_, tell_by);
+      continue;
+    }
+    if (const auto deaf = deaf_local_.find(node); deaf != deaf_local_.end())
+      defect.is_doubted |= now.local - deaf->second <= kTicksToHearAllAgain * shared_.tick_us;
     const ResourceIndex link = protocol::way_out(ports_[port]);
     notices.push_back({.failed = link,
                        .towards = link,
@@ -259,7 +274,7 @@ std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, b
 }
 
 Micros LinkMonitor::next_defect(const Moment& now) const {
-  Micros next = kNever;
+  Micros next = doubt_until_;
   for (const PortIndex port : active_) {
     const Micros overdue = sessions_[port] ? sessions_[port]->overdue_at(shared_) : kNever;
     if (overdue > now.local) next = std::min(next, overdue);

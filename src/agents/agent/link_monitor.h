@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -67,6 +68,8 @@ class LinkMonitor {
   [[nodiscard]] std::vector<protocol::LinkNotice> take_defects(const dataplane::Moment& now, bool may_wait);
   [[nodiscard]] bool has_backlog() const { return shared_.unread_us > 0; }
 
+  // The last call has held a notice back until its node hears another neighbour.
+  [[nodiscard]] bool is_in_doubt() const { return doubt_until_ != kNever; }
   // When the next defect begins unless a keep-alive comes, by the local clock.
   [[nodiscard]] Micros next_defect(const dataplane::Moment& now) const;
   // Whether a link's state has changed since the last call.
@@ -115,6 +118,8 @@ class LinkMonitor {
   Micros all_read_local_ = -kNever;
   Micros next_look_ = kNever;
   Micros next_pulse_ = kNever;
+  Micros doubt_until_ = kNever;
+  std::map<NodeIndex, Micros> deaf_local_;  // when each node last missed all of its neighbours
   Micros awaited_until_ = -kNever;
   bool has_news_ = false;
   std::uint64_t silences_ = 0;

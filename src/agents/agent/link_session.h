@@ -82,7 +82,11 @@ class LinkSession {
 
   // When anything last came from the other end, by the local clock.
   [[nodiscard]] Micros last_arrival() const { return std::max(arrived_local_, pulses_.last_arrival()); }
-  [[nodiscard]] bool hears_pulses() const { return pulses_.far_every_us() > 0; }
+  // A gap allows real frames two pulses' time, since a far end may have to tell of a silence. This end's own witness
+  // needs only one. Never if it hears no pulses.
+  [[nodiscard]] Micros must_tell_by(const MonitorSettings& settings) const {
+    return pulses_.far_every_us() > 0 ? overdue_at(settings) + pulses_.far_every_us() : kNever;
+  }
 
   // From when it would give one, by the local clock.
   [[nodiscard]] Micros overdue_at(const MonitorSettings& settings) const;

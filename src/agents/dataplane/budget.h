@@ -134,6 +134,7 @@ inline void learn_of(Flow& fallback, const protocol::Defect& defect) {
   known.from_us = std::min(known.from_us, defect.from_us);
   known.until_us = std::max(known.until_us, defect.until_us);
   known.confirmed |= defect.confirmed;
+  known.is_doubted &= defect.is_doubted;
   known.ended = defect.ended;
 }
 

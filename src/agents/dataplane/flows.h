@@ -132,6 +132,8 @@ struct Flow {
   absl::InlinedVector<std::pair<Flow*, protocol::Keeping>, 1> fallbacks;  // whose frames are kept here
   // Of a fallback, where its twin's frames are kept.
   protocol::Defect defect{kNever, -kNever};  // the latest that it stands in for
+  protocol::Bypass bypass;                   // the best of its recent reasons
+  Micros bypass_local = -kNever;             // when that was last given
   std::size_t place = 0;                     // in Flows::all
 
   // After a step of the clock.

@@ -204,7 +204,8 @@ bool ReserveArbiter::Claim::has_reserve(std::span<const Claim* const> around_nod
 }
 
 bool ReserveArbiter::Claim::yields_to_zone_of(const Claim& other) const {
-  if (other.defect.was_only_late || other.bypass.reserve == Bypass::none) return false;
+  if (other.defect.was_only_late || other.bypass.reserve == Bypass::none || other.defect.is_doubted > defect.is_doubted)
+    return false;
   return (other.defect.confirmed || began_together(defect, other.defect)) &&
          std::ranges::any_of(other.covered_zones, [&](PartIndex zone) {
            return std::ranges::binary_search(twins_zones, zone) && !std::ranges::binary_search(covered_zones, zone);
@@ -212,6 +213,7 @@ bool ReserveArbiter::Claim::yields_to_zone_of(const Claim& other) const {
 }
 
 bool ReserveArbiter::Claim::goes_before(const Claim& other) const {
+  if (defect.is_doubted != other.defect.is_doubted) return !defect.is_doubted;
   const auto was_brief = [](const protocol::Defect& one) { return one.ended && !one.confirmed; };
   if (was_brief(defect) != was_brief(other.defect)) return !was_brief(defect);
   if (!began_together(defect, other.defect) && !(defect.confirmed && other.defect.confirmed))

@@ -20,7 +20,7 @@ namespace hollowmere::dataplane {
 //    silences, that is the fallback around the node.
 //    If the loss of a zone does, it is the fallback around that zone.
 // 2. Of silences that began apart, the older goes first until the newer is confirmed, since most are false alarms.
-//    One that has ended unconfirmed goes after those that last.
+//    One that has ended unconfirmed goes after those that last, and one whose witness may be deaf after all.
 // 3. The higher priority goes first, then the older silence, and then whoever has carried here for longer.
 //
 // A flow may be freed after one of its frames has taken slots. That costs nothing to those who passed beside it before.

@@ -1,5 +1,6 @@
 #include "dataplane/simulated.h"
 
+#include <tuple>
 #include <utility>
 #include <variant>
 
@@ -179,12 +180,15 @@ void SimulatedDataplane::pause(GrantId grant, Micros pause_us) { flows_.pause(gr
 void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
                                      const Moment& now) {
   if (!defect.was_only_late) driver_.forwarder().switch_over(fallback, defect, now);
-  const Flow* flow = flows_.find(fallback);
+  Flow* flow = flows_.find(fallback);
   const Flow* twin = flow != nullptr ? flows_.find(flow->holding.twin) : nullptr;
   if (twin == nullptr || !has_frames(*twin, now.plant)) return;
   // It may also stand in for another link, which is still silent.
   if (defect.was_only_late && flow->defect.until_us > defect.until_us) return;
-  const protocol::ReserveClaim claim{fallback, 0, defect.was_only_late ? defect : flow->defect, bypass};
+  // One failure can start it for several reasons, each of which is repeated at every tick.
+  if (bypass.reserve >= flow->bypass.reserve || now.local - flow->bypass_local > 2 * micros(timers::kTick))
+    std::tie(flow->bypass, flow->bypass_local) = std::tie(bypass, now.local);
+  const protocol::ReserveClaim claim{fallback, 0, defect.was_only_late ? defect : flow->defect, flow->bypass};
   for (const auto& [other, keeping] : twin->fallbacks) {
     if (other == flow) pass_claim(*flow, keeping.hop, claim, now);
   }

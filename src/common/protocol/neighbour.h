@@ -83,6 +83,7 @@ struct Defect {
   bool confirmed = false;  // for long enough to be reported as silent
   bool ended = false;
   bool was_only_late = false;  // it has ended and nothing was lost, so no frame is sent for it
+  bool is_doubted = false;     // its witness hears no other neighbour, or has only just begun to, so it may be deaf
   bool operator==(const Defect&) const = default;
   PACKED_FIELDS;
 };
