@@ -529,6 +529,21 @@ TEST(FailingProgram, TheReserveIsForTheWayAroundItsNodeAndNotAroundItsLink) {
   EXPECT_EQ(works.counted_misses("c"), 0);
 }
 
+TEST(FailingProgram, ItsFallbackGoesOnWhileTheRepeatsOfTheNewsAreHeldUp) {
+  Works works;
+  const Way way = attached(protected_way(1, "c"));
+  works.admit(way);
+  works.start(fallback_for(way, 0));
+  works.carriers.answer = [](const Carriers::Called& call) {
+    return Carriers::Answer{0, call.program.node == "edge1" ? attachment::Cause::failed : attachment::Cause::none};
+  };
+  works.rig.run(kSecond);
+  const std::uint64_t gap = works.counted_misses();
+  works.rig.delay = [](const Datagram& datagram) { return std::stoi(datagram.to) == int{kSw1} ? 50 * kMs : 0; };
+  works.rig.run(kSecond);
+  EXPECT_EQ(works.counted_misses(), gap);
+}
+
 class Reserve : public Fallbacks {
  protected:
   Micros gap_of(const Way& way, const Install& fallback) {

@@ -64,7 +64,7 @@ void MixedDataplane::pause(GrantId grant, Micros pause_us) {
 void MixedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
                                  const Moment& now) {
   SimulatedDataplane::switch_over(fallback, defect, bypass, now);
-  if (grants_.contains(fallback) && !defect.was_only_late) orders_.emplace_back(SwitchOver{fallback, defect});
+  if (grants_.contains(fallback)) orders_.emplace_back(SwitchOver{fallback, defect});
 }
 
 // Simulated frames yield to the claims of real ones. They occupy no wire, so the carrier need not know of theirs.

@@ -136,6 +136,7 @@ inline void learn_of(Flow& fallback, const protocol::Defect& defect) {
   known.confirmed |= defect.confirmed;
   known.is_doubted &= defect.is_doubted;
   known.ended = defect.ended;
+  known.was_only_late = false;
 }
 
 }  // namespace hollowmere::dataplane

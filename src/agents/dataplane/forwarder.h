@@ -95,6 +95,10 @@ class Forwarder {
   void switch_over(GrantId grant, const protocol::Defect& defect, const Moment& now) {
     Flow* fallback = flows_.find(grant);
     if (fallback == nullptr) return;
+    if (defect.was_only_late) {
+      fallback->defect.was_only_late = defect.until_us >= fallback->defect.until_us;
+      return;
+    }
     learn_of(*fallback, defect);
     const auto found = kept_.find(grant);
     if (found != kept_.end()) std::erase_if(found->second, [&](Kept& kept) { return send_on(*fallback, kept, now); });
@@ -202,8 +206,11 @@ class Forwarder {
   bool send_on(Flow& fallback, Kept& kept, const Moment& now) {
     const protocol::Defect& defect = fallback.defect;
     // A defect that goes on is told again at each tick, and a real frame cannot wait to learn that it has.
-    const Micros foresight_us = pace_ == Pace::real ? 2 * micros(timers::kTick) : 0;
-    // Nor can it wait for its turn: a neighbour that was only late has lost it too, and no end of that is told.
+    // A busy agent may hold those repeats up, so one that has lasted is taken to last as long again.
+    const Micros lasted_us = defect.was_only_late ? 0 : defect.until_us - std::min(defect.from_us, defect.until_us);
+    const Micros foresight_us =
+        pace_ == Pace::real ? std::clamp(lasted_us, 2 * micros(timers::kTick), micros(timers::kMaxLag)) : 0;
+    // Nor can it wait for its turn: a neighbour that was only late has lost it too.
     const Micros at_us = defect.ended || pace_ == Pace::real ? kept.input.at_us : kept.turn.from_us;
     if (at_us - (defect.ended ? 0 : foresight_us) > defect.until_us) return false;
     return send_from(fallback, kept, pace_ == Pace::real ? now.plant : defect.from_us, now);

@@ -179,7 +179,7 @@ void SimulatedDataplane::pause(GrantId grant, Micros pause_us) { flows_.pause(gr
 
 void SimulatedDataplane::switch_over(GrantId fallback, const protocol::Defect& defect, const protocol::Bypass& bypass,
                                      const Moment& now) {
-  if (!defect.was_only_late) driver_.forwarder().switch_over(fallback, defect, now);
+  driver_.forwarder().switch_over(fallback, defect, now);
   Flow* flow = flows_.find(fallback);
   const Flow* twin = flow != nullptr ? flows_.find(flow->holding.twin) : nullptr;
   if (twin == nullptr || !has_frames(*twin, now.plant)) return;
