@@ -37,3 +37,26 @@ I expected a lack of processor time to do it too. With one core for each control
 A smaller burst (6,000 a second for 6 s through 150 Mbit/s) showed nothing either: the retries must build up first.
 
 A read took up to 1.5 s in the worst run, so a repair on so full a network can still miss its two seconds. That is K27.
+
+## K2 and K27 in simulated time
+
+Both have a marked test in `tests/simulation/management_test.cpp`. Each figure below is the range over eight seeds, with spare heartbeats.
+
+**K2.** For ten seconds all three controllers run and stand still by turns, each for its own random spells. These are the new terms:
+
+| Runs for up to | Stands for up to 50 ms | 150 ms | 250 ms | 400 ms |
+|---|---|---|---|---|
+| 20 ms | 0 to 1 | 0 to 1 | 0 to 1 | 0 to 1 |
+| 100 ms | 0 | 0 to 1 | 0 to 2 | 0 to 2 |
+| 400 ms | 0 | 0 | 0 to 4 | 1 to 6 |
+
+I expected the smallest share of a processor to be worst. But a follower counts its own stall as only two heartbeats, so it gives the leader up only if it runs on while that one stands.
+The test has the last cell. It sends no changes, so it shows that starved hosts cause elections, and not that 20,000 changes a second starve them so.
+
+**K27.** An edge node's agent is killed, while what the controllers send each other is lost and sent again as by TCP. The agents' connections lose nothing, and no queue fills.
+
+| Lost | None | 5% | 10% | 20% | 30%, as in the test | 50% |
+|---|---|---|---|---|---|---|
+| Until the chain runs again, s | 0.05 to 0.06 | 0.05 to 0.44 | 0.05 to 1.0 | 0.05 to 2.3 | 1.4 to 4.0 | 2.2 to 11.2 |
+
+In my first model nothing was lost twice. No repair then took more than 1.9 s, even at 50%.

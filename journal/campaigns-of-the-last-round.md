@@ -67,7 +67,7 @@ At f509ede0, 6 of 4,000 seeds from 91000001 broke a rule. The seeds below 3,000 
 
 ## Tries to repeat K72 to K78
 
-None showed again. That does not show that they are gone: each was rare, and old seeds no longer give the same runs.
+None showed again. That does not show that they are gone: each was rare, and old seeds no longer give the same runs. [Their page](bugs/k72-k78-seen-once.md) says what each was.
 
 | | The try |
 |---|---|

@@ -4,7 +4,7 @@ All were found by [running the target](../the-target-live.md), which has the fig
 
 **N1180, mended: each new leader of a passive campus resigned.** Choosing the probes takes 0.6 s there. A leader did that at its first ruling, between two entries, and was taken for stuck.
 Now every controller does it while it takes the plant in, where computing counts as progress. The fault shows only by the clock, so it has no test: `bench/scale/agents.py` prints the term.
-The time itself stays, as part of N715. Four fifths of it go to `add_distant_witness`.
+The time itself stays, as part of [N715](n715-a-plant-change-builds-all-anew.md). Four fifths of it go to `add_distant_witness`.
 
 **N1181, mended: a passive campus had one planner for repairs.** The pool reckoned with slots on every link, but a paced link has none. The test is `Pool.OnlyLinksWithSlotsMakeItsLanesNarrower`.
 

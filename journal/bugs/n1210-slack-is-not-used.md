@@ -4,4 +4,5 @@ If one call in 50 takes 6 ms too long, four chains miss about 6% of their frames
 
 **Cause.** A turn and its result have only their booked times.
 
-**Open.** `bench/gpu/run.py slow-calls` [shows it](../a-real-gpu.md#the-slow-call). It has no test.
+**Open.** `bench/gpu/run.py slow-calls` [shows it](../a-real-gpu.md#the-slow-call). The marked test is `OpenFrames.ASlowCallOnAnIdleLaneCostsNoFrameWhoseDeadlineHasTimeLeft`.
+It has one chain, so it shows the loss of the slow call's own frame, and not that of the lane's next ones.

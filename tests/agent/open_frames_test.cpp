@@ -103,6 +103,27 @@ TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
   expected_failure("K47", std::ranges::adjacent_find(carriers.calls, overlap) == carriers.calls.end());
 }
 
+TEST_F(OpenFrames, ASlowCallOnAnIdleLaneCostsNoFrameWhoseDeadlineHasTimeLeft) {
+  constexpr Micros kTooLongBy = 6 * kMs;
+  run_us = 1'600;
+  spec = spec_of("c");
+  begin();
+  const Carriers::Heard usual = heard("c").back();
+  ASSERT_LT(usual.at_us + 2 * kTooLongBy, usual.instance_us + spec.deadline_us);
+  ASSERT_LT(run_us + kTooLongBy, kPeriod);
+  Micros slow_us = 0;
+  carriers.answer = [&](const Carriers::Called& call) {
+    if (call.program.role != Role::stage) return Carriers::Answer{};
+    if (slow_us == 0) slow_us = call.instance_us;
+    return Carriers::Answer{run_us + (call.instance_us == slow_us ? kTooLongBy : 0)};
+  };
+  run(300 * kMs);
+  ASSERT_TRUE(each_frame_is_told());
+  for (const Carriers::Heard& result : heard("c"))
+    EXPECT_TRUE(result.is_intact || (result.instance_us == slow_us && result.cause == Cause::overran));
+  expected_failure("N1210", all_are_good());
+}
+
 TEST_F(OpenFrames, AChainWhoseCameraSkipsCanBeMovedToMakeRoom) {
   begin();
   carriers.answer = [](const Carriers::Called&) { return Carriers::Answer{0, Cause::nothing}; };

@@ -1,14 +1,20 @@
 #include "controller/controller.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <map>
 #include <random>
 
+#include "admission/plant_change.h"
 #include "base/codec.h"
 #include "controller/gossip.h"
 #include "ledger/features.h"
 #include "support/inline_workers.h"
+#include "support/known.h"
 #include "support/small_plant.h"
+
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming): the sanitizers choose this name
+extern "C" [[gnu::weak]] std::size_t __sanitizer_get_current_allocated_bytes();
 
 namespace hollowmere::controller {
 namespace {
@@ -517,6 +523,44 @@ TEST_F(Controllers, ADryRunReservesNothing) {
     EXPECT_EQ(replies.at(request).results.at(0).status->grants.size(), 1U);
   }
   EXPECT_EQ(ledger().tables().revision, 0U);
+}
+
+class ControllersOfManyAgents : public Controllers {
+ protected:
+  static constexpr int kAgents = 4'000;
+
+  ControllersOfManyAgents() : Controllers(std::make_shared<const Plant>(layout())) {}
+
+  static void add(Layout& layout, const std::string& id, NodeKind kind) {
+    layout.links.push_back({"to-" + id, static_cast<NodeIndex>(layout.nodes.size()), kSwitch, 1'000, 1, 125'000});
+    layout.nodes.push_back({id, kind});
+  }
+  static Layout layout() {
+    Layout all = small_layout();
+    for (int agent = 0; agent < kAgents; ++agent) add(all, "sw" + std::to_string(agent), NodeKind::network_switch);
+    return all;
+  }
+  static std::int64_t bytes_in_use() {
+    if (__sanitizer_get_current_allocated_bytes != nullptr)
+      return static_cast<std::int64_t>(__sanitizer_get_current_allocated_bytes());
+    const auto heap = mallinfo2();
+    return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+  }
+};
+
+// All decisions wait while an entry is applied. The memory that it fills counts that work without a clock.
+TEST_F(ControllersOfManyAgents, TheEntryThatAddsOneDeviceBuildsNothingForEachAgent) {
+  Layout wanted = layout();
+  add(wanted, "new", NodeKind::device);
+  const PlantPtr old = ledger().tables().plant;  // freeing it would hide its successor
+  lagging = true;
+  ask(0, Write{{std::get<ledger::SetPlant>(admission::change_plant(ledger().tables(), wanted))}});
+  pass(50 * kMillisecond);
+  const std::int64_t before = bytes_in_use();
+  while (!unapplied[0].empty()) apply_next(0);
+  const std::int64_t built = bytes_in_use() - before;
+  ASSERT_EQ(ledger().plant().nodes().size(), old->nodes().size() + 1);
+  expected_failure("N715", built < 32 * std::int64_t{kAgents});
 }
 
 }  // namespace
