@@ -100,6 +100,33 @@ TEST_P(GraphTest, SaysWhichSinkItLacksAndTakesItBackWhileAMoveWaits) {
   EXPECT_THAT(lacks_after(Condition::healthy), IsEmpty());
 }
 
+// Otherwise the abort would take its only grant, and stop the sinks that no failure has touched.
+TEST_P(GraphTest, WhatItRegainsDuringAnEditSuitsTheOldSpecToo) {
+  judge(kLowCamera, Condition::failed);
+  settle();
+  Spec edited = *chain()->spec;
+  edited.stages[1].wcet_us = 1'000;
+  Spec other = chain_spec("other");
+  other.stages.clear();
+  const auto put_other = [&] {
+    return Put{.spec = share(other),
+               .grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(other))};
+  };
+  leader.apply({Decide{.steps = {put_other()}, .plant_version = 1}});
+  leader.apply({Started{"other", ledger.find("other")->grants.front().id, ledger.tables().time_us}});
+  other.sink = kDisplay;
+  const Put edit{.spec = share(edited), .keeps = present_grants(*chain())};
+  const ChangeId change =
+      leader.apply({Decide{.steps = {edit, put_other()}, .changeover = true, .plant_version = 1}}).changes.at(0);
+  judge(kLowCamera, Condition::healthy);
+  settle();
+  ASSERT_NE(chain()->immediate(), nullptr);
+  ASSERT_THAT(chain()->without, IsEmpty());
+  leader.apply({Cancel{.change = change}});
+  EXPECT_EQ(chain()->state, State::running);
+  EXPECT_THAT(chain()->without, IsEmpty());
+}
+
 TEST_P(GraphTest, AMoveThatLosesItsWayToASinkIsTakenBackWhileTheOldSpecServesThat) {
   const Spec old = *chain()->spec;
   Spec next = old;

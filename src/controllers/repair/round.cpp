@@ -61,32 +61,10 @@ GrantPtr way_home(const ledger::Tables& tables, planner::Planner& planner, const
   return !home.empty() && Trial(planner).book(home.front()) ? home.front() : nullptr;
 }
 
-// An open edit may be aborted, so the chain's new place has to prove the old spec too. Only a chain that is out takes
-// one that does not.
-planner::Plan plan_with_way_back(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                                 const Need& need, const planner::PlanOptions& options) {
-  planner::Plan plan = planner.plan(need.spec(), options);
-  const Candidate* edit = chain.immediate();
-  if (edit == nullptr || !edit->previous || need.version != &chain.committed()) return plan;
-  const auto proves = [&](const planner::Plan& one, const Spec& spec) {
-    const auto* grants = std::get_if<job_pool::Grants>(&one);
-    return grants != nullptr && std::ranges::none_of(*grants, [&](const GrantPtr& grant) {
-             return !grant->is_fallback() && analysis::grant_fault(*tables.plant, spec, *grant);
-           });
-  };
-  if (std::holds_alternative<Refusal>(plan) || proves(plan, **edit->previous)) return plan;
-  Spec old = **edit->previous;
-  std::tie(old.standby, old.protection, old.survival_us) =
-      std::tie(need.spec().standby, need.spec().protection, need.spec().survival_us);
-  if (planner::Plan stricter = planner.plan(old, options); proves(stricter, need.spec())) return stricter;
-  if (need.kind != Need::retreat) return plan;
-  return Refusal{.reason = Reason::no_room,
-                 .message = fmt::format("no place suits its specs both before and after change {}", edit->change)};
-}
-
 // Sets `twin` if the grants are to stand beside the chain's best one.
-planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin, const Round::Options& round = {}, Round::Hints hints = {}) {
+planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                            const Need& need, bool explain, GrantId& twin, const Round::Options& round,
+                            Round::Hints hints) {
   twin = 0;
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
@@ -113,7 +91,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
       return plan;
   }
   if (need.kind == Need::protection) return protect_again(tables, planner, *need.version, need, explain, twin);
-  planner::Plan plan = plan_with_way_back(tables, planner, chain, need, options);
+  planner::Plan plan = planner.plan(spec, options);
   // Protection does nothing against a link that loses frames, so a chain leaves that alone rather than not at all.
   if (need.kind == Need::escape && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec)) {
     options.alone = true;
@@ -125,6 +103,37 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
       return spares;
   }
   return plan;
+}
+
+// An open edit may be aborted, so the chain's new place has to prove the old spec too. Only a chain that is losing
+// frames takes one that does not.
+planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
+                       bool explain, GrantId& twin, const Round::Options& round = {}, Round::Hints hints = {}) {
+  planner::Plan plan = plan_for_spec(tables, planner, chain, need, explain, twin, round, hints);
+  const Candidate* edit = chain.immediate();
+  if (edit == nullptr || !edit->previous || need.version != &chain.committed() || twin != 0) return plan;
+  const auto proves = [&](const planner::Plan& one, const Spec& spec, bool with_fallbacks) {
+    const auto* grants = std::get_if<job_pool::Grants>(&one);
+    return grants != nullptr && std::ranges::none_of(*grants, [&](const GrantPtr& grant) {
+             return (with_fallbacks || !grant->is_fallback()) && analysis::grant_fault(*tables.plant, spec, *grant);
+           });
+  };
+  if (std::holds_alternative<Refusal>(plan) || proves(plan, **edit->previous, false)) return plan;
+  Spec old = **edit->previous;
+  std::tie(old.standby, old.protection, old.survival_us) =
+      std::tie(need.spec().standby, need.spec().protection, need.spec().survival_us);
+  Version unedited = *need.version;
+  unedited.spec = std::make_shared<const Spec>(std::move(old));
+  Need old_need = need;
+  old_need.version = &unedited;
+  planner::Plan stricter = plan_for_spec(tables, planner, chain, old_need, false, twin, round, hints);
+  if (twin == 0 && proves(stricter, need.spec(), true)) return stricter;
+  twin = 0;
+  const bool regains_an_end =
+      need.mends_a_graph() && std::get<job_pool::Grants>(plan).front()->without != need.best->grant->without;
+  if (regains_an_end || (need.kind != Need::retreat && need.kind != Need::protection)) return plan;
+  return Refusal{.reason = Reason::no_room,
+                 .message = fmt::format("no place suits its specs both before and after change {}", edit->change)};
 }
 
 // Whether what it lacks cannot be had on the open parts, however empty they were.
