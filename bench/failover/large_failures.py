@@ -5,6 +5,7 @@
 
   room        one of the two server rooms of bench/planner/plants.py goes dark, with its switches
   campus      the same for one of the 20 server rooms of its campus
+  passive-room, passive-campus    those two with passive switches
   halls-67    1,200 neighbouring edge nodes of the site's 10,000 fall silent, with 67% of its compute booked
   halls-90    1,000 of them and the leader, with 90% booked
   works       40 nodes of the steelworks
@@ -32,6 +33,7 @@ from trial import Json, harness
 import batched_outages
 
 PLANTS = Path(__file__).parents[1] / "planner/plants.py"
+PASSIVE_SWITCHES = PLANTS.with_name("passive_switches.py")
 FAILS_AT_MS = 4_000
 ENDS_AT_MS = 7_000
 REST_S = 8  # a load stalls the agents, and for some seconds after a stall they are slower to report a silence
@@ -54,6 +56,14 @@ def of_family(name: str) -> Callable[[Path], object]:
     return lambda folder: subprocess.check_output([sys.executable, "-B", PLANTS, name, folder, "1"])
 
 
+def passive(name: str) -> Callable[[Path], object]:
+    def write(folder: Path) -> None:
+        subprocess.check_output([sys.executable, "-B", PASSIVE_SWITCHES, "--cases", name, "--write", folder])
+        for file in ("plant.json", "scenario.jsonl"):
+            (folder / f"{name}-1" / file).replace(folder / file)
+    return write
+
+
 def in_zone(zone: str) -> Callable[[list[Json]], list[Json]]:
     return lambda nodes: [node for node in nodes if node["zone"] == zone]
 
@@ -66,6 +76,8 @@ SITE = ("--edge-nodes", 10_000, "--changes-per-second", 200)
 CASES = {
     "room": Case(of_family("rooms"), in_zone("east"), 16, 0.1),
     "campus": Case(of_family("campus"), in_zone("block13-it"), 16, 0.01),
+    "passive-room": Case(passive("rooms"), in_zone("east"), 16, 0.1),
+    "passive-campus": Case(passive("campus"), in_zone("block13-it"), 16, 0.01),
     "halls-67": Case(generated(*SITE), first_edges(1_200), 16, 0.01),
     "halls-90": Case(generated(*SITE, "--chains", 102_000), first_edges(1_000), 16, 0.01, with_leader=True),
     "works": Case(generated(), first_edges(40), 16, 1),
