@@ -80,7 +80,7 @@ class Leader final : ledger::CommandLog {
     for (Worker& worker : workers_) worker.core = {};
   }
 
-  void fail(const std::vector<PartIndex>& broken) {
+  void fail(const std::vector<PartIndex>& broken, bool ends_when_settled) {
     for (const auto& [condition, after] :
          {std::pair(Condition::suspect, kDetection), std::pair(Condition::down, timers::kDownAfter),
           std::pair(Condition::failed, timers::kFailAfter)}) {
@@ -89,7 +89,11 @@ class Leader final : ledger::CommandLog {
         set.verdicts.push_back({part, condition, since_us_});
       events_.emplace(after, [this, set] { propose({set}, {}); });
     }
-    while (now_ < kLongestRun && (now_ < timers::kPromise || !out_.empty() || !repairs_.is_idle())) {
+    const auto is_over = [&] {
+      return out_.empty() &&
+             (ends_when_settled ? now_ > timers::kFailAfter : now_ >= timers::kPromise && repairs_.is_idle());
+    };
+    while (now_ < kLongestRun && !is_over()) {
       now_ = std::max(now_, std::min(now_ + 1ms, events_.empty() ? kLongestRun : events_.begin()->first));
       now_ = own_.run(now_, [this] {
         while (!events_.empty() && events_.begin()->first <= now_) events_.extract(events_.begin()).mapped()();
@@ -285,10 +289,12 @@ int main(int count, char** arguments) {
   std::uint32_t planners = 4;
   bool prints_rounds = false;
   bool is_unhurried = false;
+  bool ends_when_settled = false;
   app.add_option("folder", folder, "With plant.json and scenario.jsonl")->required();
   app.add_option("--planners", planners, "Threads for repairs");
   app.add_flag("--rounds", prints_rounds, "Print each round as it is proposed");
   app.add_flag("--unhurried", is_unhurried, "Solve it offline instead, on one thread and with no clock");
+  app.add_flag("--until-settled", ends_when_settled, "End once no chain is out, as for a profile");
   CLI11_PARSE(app, count, arguments);
 
   const PlantPtr plant = format::load_plant(folder / "plant.json");
@@ -300,6 +306,6 @@ int main(int count, char** arguments) {
   std::ranges::transform(failure->links, std::back_inserter(broken), link_part);
   if (is_unhurried) return report_unhurried(loaded(folder, plant, events), broken), 0;
   Leader leader(loaded(folder, plant, events), planners, prints_rounds);
-  leader.fail(broken);
+  leader.fail(broken, ends_when_settled);
   leader.report();
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -32,6 +33,35 @@ TEST(CutOffSource, ReleasesOnceItHearsThatTheTrialIsOverWhichItMissed) {
   works.rig.send(install);
   works.rig.run(200 * kMillisecond);
   EXPECT_FALSE(works.carriers.calls.empty());
+}
+
+TEST(CutOffAgent, TellsANeighbourOfASilenceOverOnlyAFewOfTheLinksThatWork) {
+  std::vector<Link> parallel(40, Rig().plant().links()[1]);
+  Fault cuts{Fault::Kind::silence, {}, {"l1"}};
+  for (std::size_t index = 0; index < parallel.size(); ++index) {
+    parallel[index].id = "p" + std::to_string(index);
+    if (index < 5 || index >= 35) cuts.links.push_back(parallel[index].id);
+  }
+  Rig rig(false, 1, {}, 2, 2 * kPeriod, parallel);
+  std::map<std::pair<LinkIndex, Micros>, int> copies;
+  rig.after_poll = [&](const Rig::Process& sender, const Output& output) {
+    for (const Datagram& datagram : output.datagrams) {
+      if (&sender != &rig.at(kSw1) || datagram.to != Rig::address_of(rig.at(kEdge1))) continue;
+      Decoder decoder(datagram.bytes);
+      for (std::ignore = decoder.get<protocol::Header>(); !decoder.done();) {
+        const auto record = decoder.get<protocol::Record>();
+        const auto* relay = std::get_if<protocol::Relay>(&record);
+        if (relay != nullptr && relay->report.witness == kSw1) ++copies[{relay->report.link, relay->report.at_us}];
+      }
+    }
+  };
+  rig.run(kSecond);
+  rig.fault(kSw1, {Fault::Kind::cut});
+  rig.fault(kSw1, cuts);
+  rig.run(kSecond);
+  EXPECT_EQ(rig.at(kEdge1).links.relayed.size(), cuts.links.size());
+  EXPECT_THAT(copies, ::testing::Each(::testing::Pair(::testing::_, 4)));
+  EXPECT_GE(copies.size(), cuts.links.size());
 }
 
 }  // namespace

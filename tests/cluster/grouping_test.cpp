@@ -55,5 +55,22 @@ TEST(Grouping, AnAgentOfALargePlantHasFewNeighbours) {
   EXPECT_LT(pairs.size(), 7 * groups.size() / 4);
 }
 
+TEST(Grouping, OnPassiveSwitchesEachAgentHasItsShareOfTheEdgeNodes) {
+  Layout layout = workload::generate({.edge_nodes = 40, .chains = 0, .seconds = 0}).plant->layout();
+  for (Node& node : layout.nodes) {
+    node.passive = node.kind == NodeKind::network_switch;
+    node.buffer_bytes = node.passive ? 1'000'000 : 0;
+  }
+  const Plant plant(std::move(layout));
+  const auto is_edge = [&](const std::string& id) {
+    return plant.nodes()[*plant.find_node(id)].kind == NodeKind::edge;
+  };
+  const std::vector<std::string> hosts = hosts_of(plant);
+  EXPECT_EQ(hosts.size(), std::ranges::count(plant.nodes(), false, &Node::passive));
+  EXPECT_EQ(std::set(hosts.begin(), hosts.end()).size(), hosts.size());
+  for (const std::vector<std::string>& group : share_out(&plant, hosts, 8))
+    EXPECT_NEAR(std::ranges::count_if(group, is_edge), 5, 1);
+}
+
 }  // namespace
 }  // namespace hollowmere::cluster

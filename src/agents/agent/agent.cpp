@@ -184,7 +184,7 @@ class Agent::Parts final : private dataplane::Listener {
     notices.poll(now_);
     if (serving()) {
       if (tick && !session.is_served()) hearsay.ask(now_);
-      if (tick) relay_reports();
+      if (tick) dataplane.relay(relay_.tick(session.is_answered(), now_.plant), now_);
       if (tick) devices.tick(now_, output_.pings);
       probe.poll(now_);
       for (const protocol::Checked& fact : facts.take_reports(tick, now_)) session.send(fact);
@@ -297,11 +297,6 @@ class Agent::Parts final : private dataplane::Listener {
     if (session.expects_crowd(host_time(now_.local))) monitor.expect_stalls(micros(timers::kTableStall));
     send_pulses();
     if (serving()) monitor.send_keep_alives(now_, session.expects_table());
-  }
-
-  void relay_reports() {
-    for (const protocol::RelayedReport& report : relay_.tick(session.is_answered(), now_.plant))
-      dataplane.relay(report, now_);
   }
 
   void send_pulses() {

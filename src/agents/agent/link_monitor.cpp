@@ -219,43 +219,51 @@ void LinkMonitor::judge(const Moment& now) {
   }
 }
 
-bool LinkMonitor::may_be_deaf(PortIndex port, const Moment& now) const {
-  const Micros due_local = sessions_[port]->overdue_at(shared_) - micros(timers::kSwitchMargin);
-  bool awaits_another = false;
-  for (PortIndex other = 0; other < ports_.size(); ++other) {
-    const std::optional<LinkSession>& session = sessions_[other];
-    if (!session || ports_[other].node != ports_[port].node || !is_judged(other)) continue;
-    if (session->is_inner() || session->last_arrival() >= due_local) return false;
-    awaits_another |= other != port && session->overdue_at(shared_) > now.local;
+absl::flat_hash_map<NodeIndex, LinkMonitor::Hearing> LinkMonitor::hearing_by_node(const Moment& now) const {
+  absl::flat_hash_map<NodeIndex, Hearing> all;
+  for (PortIndex port = 0; port < ports_.size(); ++port) {
+    if (!is_judged(port)) continue;
+    Hearing& node = all[ports_[port].node];
+    ++node.ports;
+    const std::optional<LinkSession>& session = sessions_[port];
+    if (!session) continue;
+    node.last_arrival = std::max(node.last_arrival, session->is_inner() ? kNever : session->last_arrival());
+    node.awaited += session->overdue_at(shared_) > now.local ? 1 : 0;
   }
-  return awaits_another && now.local > due_local;
+  return all;
+}
+
+bool LinkMonitor::may_be_deaf(const LinkSession& session, const Hearing& node, const Moment& now) const {
+  const Micros overdue_local = session.overdue_at(shared_);
+  const Micros due_local = overdue_local - micros(timers::kSwitchMargin);
+  const bool awaits_another = node.awaited > (overdue_local > now.local ? 1 : 0);
+  return node.last_arrival < due_local && awaits_another && now.local > due_local;
 }
 
 std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, bool may_wait) {
   const MonitorTime time = time_at(now, now.local);
   std::vector<std::pair<PortIndex, protocol::Defect>> defects;
-  std::map<NodeIndex, std::ptrdiff_t> missed;
+  absl::flat_hash_map<NodeIndex, std::ptrdiff_t> missed;
   for (const PortIndex port : active_) {
     const auto defect = sessions_[port] ? sessions_[port]->take_defect(shared_, time) : std::nullopt;
     if (!defect || !is_judged(port)) continue;
     if (!defect->ended) ++missed[ports_[port].node];
     if (!may_wait || !sessions_[port]->may_be_stall(*defect, shared_)) defects.emplace_back(port, *defect);
   }
-  // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take the
-  // reserve from the ones around it.
-  std::map<NodeIndex, std::ptrdiff_t> judged;
-  for (PortIndex port = 0; !defects.empty() && port < ports_.size(); ++port)
-    judged[ports_[port].node] += is_judged(port) ? 1 : 0;
+  if (defects.empty()) return {};
+  const absl::flat_hash_map<NodeIndex, Hearing> hearing = hearing_by_node(now);
   std::vector<protocol::LinkNotice> notices;
   doubt_until_ = kNever;
   for (auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
-    if (missed[node] >= 2 && missed[node] >= judged[node]) {
+    // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take
+    // the reserve from the ones around it.
+    if (missed[node] >= 2 && missed[node] >= hearing.at(node).ports) {
       deaf_local_[node] = now.local;
       continue;
     }
     // It misses the first of them up to a tick before the last, and hears them again as far apart.
-    defect.is_doubted = !defect.ended && may_be_deaf(port, now);
+    defect.is_doubted = !defect.ended && may_be_deaf(*sessions_[port], hearing.at(node), now);
     const Micros tell_by = may_wait ? kNever : sessions_[port]->must_tell_by(shared_);
     if (defect.is_doubted && now.local < tell_by) {
       doubt_until_ = std::min(doubt_until_, tell_by);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <cstdint>
 #include <map>
@@ -86,13 +87,21 @@ class LinkMonitor {
   [[nodiscard]] std::uint64_t silences() const { return silences_; }
 
  private:
+  // What the judged ports of one node have heard.
+  struct Hearing {
+    std::ptrdiff_t ports = 0;
+    std::ptrdiff_t awaited = 0;     // those that are not overdue
+    Micros last_arrival = -kNever;  // a port within the process always hears
+  };
+
   [[nodiscard]] MonitorTime time_at(const dataplane::Moment& now, Micros local) const;
   [[nodiscard]] std::optional<LinkSession> new_session(const protocol::Slice::Port& port, const MonitorTime& now,
                                                        Duration grace = timers::kNewcomerGrace) const;
   [[nodiscard]] bool is_judged(dataplane::PortIndex port) const;
   [[nodiscard]] protocol::LinkReport report_on(dataplane::PortIndex port, const dataplane::Moment& now) const;
+  [[nodiscard]] absl::flat_hash_map<NodeIndex, Hearing> hearing_by_node(const dataplane::Moment& now) const;
   // Whether the node's other neighbours are not overdue yet, but none has been heard since this one was due.
-  [[nodiscard]] bool may_be_deaf(dataplane::PortIndex port, const dataplane::Moment& now) const;
+  [[nodiscard]] bool may_be_deaf(const LinkSession& session, const Hearing& node, const dataplane::Moment& now) const;
   void start_rounds();
   void end_rest(const dataplane::Moment& now);
   // Null if there is none.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <ranges>
 #include <tuple>
+#include <utility>
 
 #include "base/machine.h"
 #include "model/hosted.h"
@@ -33,15 +34,30 @@ std::vector<NodeIndex> depth_first(const Plant& plant) {
   return hosts;
 }
 
+// On passive switches, an edge node exchanges keep-alives with each device that it serves. So all edge nodes together
+// have as much to do as all devices, and each stretch of the list gets its share of both.
+void mix_in_devices(const Plant& plant, std::vector<NodeIndex>& hosts) {
+  const auto is_device = [&](NodeIndex node) { return plant.nodes()[node].kind == NodeKind::device; };
+  std::vector<NodeIndex> devices;
+  std::vector<NodeIndex> others;
+  for (const NodeIndex node : std::exchange(hosts, {})) (is_device(node) ? devices : others).push_back(node);
+  std::size_t next = 0;
+  for (std::size_t other = 0; other < others.size(); ++other) {
+    for (; next < other * devices.size() / others.size(); ++next) hosts.push_back(devices[next]);
+    hosts.push_back(others[other]);
+  }
+  for (; next < devices.size(); ++next) hosts.push_back(devices[next]);
+}
+
 }  // namespace
 
 // An agent's cost goes with the number of other agents that it has links to. So an edge node's switches stay together,
 // and the other switches go with the first of them that they touch, which also spreads a backbone over many agents.
 std::vector<std::string> hosts_of(const Plant& plant) {
-  std::vector<std::string> hosts;
+  std::vector<NodeIndex> hosts;
   std::vector<bool> placed(plant.nodes().size());
   const auto place = [&](NodeIndex node) {
-    if (!placed[node] && has_own_agent(plant, node)) hosts.push_back(plant.nodes()[node].id);
+    if (!placed[node] && has_own_agent(plant, node)) hosts.push_back(node);
     placed[node] = true;
   };
   const auto place_around = [&](NodeIndex node, NodeKind kind) {
@@ -58,7 +74,11 @@ std::vector<std::string> hosts_of(const Plant& plant) {
     }
   }
   std::ranges::for_each(order, place);
-  return hosts;
+  if (plant.has_segments()) mix_in_devices(plant, hosts);
+  std::vector<std::string> ids;
+  ids.reserve(hosts.size());
+  for (const NodeIndex node : hosts) ids.push_back(plant.nodes()[node].id);
+  return ids;
 }
 
 std::vector<std::vector<std::string>> share_out(const Plant* plant, const std::vector<std::string>& hosts,
