@@ -36,6 +36,8 @@ std::int64_t bookable_rate(const Plant& plant, ResourceIndex port) {
   return static_cast<std::int64_t>(bits * kMostBookedPercent / 800);
 }
 
+std::size_t side_of(ResourceIndex port) { return port < opposite(port) ? 0 : 1; }
+
 }  // namespace
 
 std::int64_t highest_rate(const Plant& plant, ResourceIndex port) {
@@ -90,26 +92,38 @@ std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* c
 }
 
 // In t slots an input brings at most the lesser of two lines: its draws' bursts and then their rates, or what its cable
-// can pass. The sum of those, less what the port sends, rises until enough inputs have used up their bursts. The
-// backlog is largest at that corner.
-std::int64_t Queues::backlog_bytes(const Inputs& inputs, std::int64_t capacity) {
-  struct Corner {  // it lies at `bytes / rate` slots
-    std::int64_t bytes;
-    std::int64_t rate;
-  };
-  absl::InlinedVector<Corner, 32> corners;
-  std::int64_t bytes = 0;
-  std::int64_t slope = -capacity;
-  for (const Input& input : inputs) {
-    const Corner corner{input.burst_bytes - input.line_burst_bytes, input.line_rate - input.rate};
-    const bool is_held_back = corner.bytes > 0 && corner.rate > 0;
-    bytes += is_held_back ? input.line_burst_bytes : input.burst_bytes;
-    slope += is_held_back ? input.line_rate : input.rate;
-    if (is_held_back) corners.push_back(corner);
+// can pass.
+void Queues::Arrivals::add(const Input& input, std::int32_t sign) {
+  if (input.rate == 0) return;
+  rate += sign * input.rate;
+  burst_bytes += sign * input.burst_bytes;
+  const Corner corner{input.burst_bytes - input.line_burst_bytes, input.line_rate - input.rate};
+  const bool is_held_back = corner.bytes > 0 && corner.rate > 0;
+  first_bytes += sign * (is_held_back ? input.line_burst_bytes : input.burst_bytes);
+  first_rate += sign * (is_held_back ? input.line_rate : input.rate);
+  const auto is_earlier = [](Corner a, Corner b) { return Wide{a.bytes} * b.rate < Wide{b.bytes} * a.rate; };
+  if (is_held_back && sign > 0) corners.insert(std::ranges::upper_bound(corners, corner, is_earlier), corner);
+  if (is_held_back && sign < 0) corners.erase(std::ranges::find(corners, corner));
+
+  const auto narrow = [](std::int64_t bytes) { return static_cast<std::int32_t>(std::min(bytes, kMostCountedBytes)); };
+  const std::int32_t line_step = narrow(input.line_bytes_in_a_step);
+  std::int32_t line = narrow(input.line_burst_bytes == 0 ? kMostCountedBytes : input.line_burst_bytes);
+  Steps passed = input.bytes_by_step;
+  for (std::uint32_t& bytes : passed) bytes = std::min(line += line_step, static_cast<std::int32_t>(bytes));
+  if (sign > 0) {
+    for (std::size_t step = 0; step < kSteps; ++step) bytes_by_step[step] += passed[step];
+  } else {
+    for (std::size_t step = 0; step < kSteps; ++step) bytes_by_step[step] -= passed[step];
   }
+}
+
+// What has arrived, less what the port sends, rises until enough inputs have used up their bursts. The backlog is
+// largest at that corner.
+std::int64_t Queues::backlog_bytes(const Arrivals& arrivals, std::int64_t capacity) {
+  std::int64_t bytes = arrivals.first_bytes;
+  std::int64_t slope = arrivals.first_rate - capacity;
   if (slope <= 0) return bytes;
-  std::ranges::sort(corners, [](Corner a, Corner b) { return Wide{a.bytes} * b.rate < Wide{b.bytes} * a.rate; });
-  for (const Corner& corner : corners) {
+  for (const Corner& corner : arrivals.corners) {
     bytes += corner.bytes;
     slope -= corner.rate;
     if (slope <= 0) return bytes - static_cast<std::int64_t>(Wide{-slope} * corner.bytes / corner.rate);
@@ -125,69 +139,58 @@ Micros Queues::step_us(ResourceIndex port) const {
 // A slow pacer brings a whole frame or none, so in a short time it brings less than its burst and its rate would.
 // Within a step, the backlog is at most what can have come by the step's end, less what has left by its start. After
 // the last step, the bursts and the rates bound it. Both bounds hold, so this gives the lesser.
-std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Inputs& inputs, std::int64_t to_beat) const {
+std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Arrivals& arrivals, std::int64_t to_beat) const {
   const Micros slot_us = plant_->timing().slot_us;
   const Micros step = step_us(port);
   const std::int64_t capacity = plant_->capacity(port);
-  std::int64_t burst_bytes = 0;
-  std::int64_t rate = 0;
-  for (const Input& input : inputs) {
-    burst_bytes += input.burst_bytes;
-    rate += input.rate;
-  }
-  const std::int64_t in_all_steps = burst_bytes + bytes_in(Micros{kSteps} * step, rate, slot_us);
-  if (in_all_steps > kMostCountedBytes || rate > capacity) return to_beat;
+  const std::int64_t in_all_steps = arrivals.burst_bytes + bytes_in(Micros{kSteps} * step, arrivals.rate, slot_us);
+  if (in_all_steps > kMostCountedBytes || arrivals.rate > capacity) return to_beat;
   // This is in bytes times the microseconds of a slot, which spares a division in each step.
   std::int64_t backlog = in_all_steps * slot_us - Micros{kSteps} * step * capacity;
   if (backlog >= to_beat * slot_us) return to_beat;
-  const auto narrow = [](std::int64_t bytes) { return static_cast<std::int32_t>(std::min(bytes, kMostCountedBytes)); };
-  std::array<std::int32_t, kSteps> come{};
-  for (const Input& input : inputs) {
-    const std::int32_t line_step = narrow(bytes_in(step, input.line_rate, slot_us));
-    std::int32_t line = narrow(input.link == kOwnFrames ? kMostCountedBytes : input.line_burst_bytes);
-    for (std::size_t index = 0; index < kSteps; ++index)
-      come[index] += std::min(line += line_step, static_cast<std::int32_t>(input.bytes_by_step[index]));
+  for (std::int64_t sent = 0; const std::uint32_t come : arrivals.bytes_by_step) {
+    backlog = std::max(backlog, come * slot_us - sent);
+    sent += step * capacity;
   }
-  for (std::size_t index = 0; index < kSteps; ++index)
-    backlog = std::max(backlog, Micros{come[index]} * slot_us - static_cast<Micros>(index) * step * capacity);
   return std::min(ceil_div(backlog, slot_us), to_beat);
 }
 
-void Queues::add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const {
+Queues::Input Queues::new_input(const PortDraw& draw) const {
+  if (draw.input == kOwnFrames) return {};
   const Micros slot_us = plant_->timing().slot_us;
-  Input* input = std::ranges::find(inputs, draw.input, &Input::link);
-  if (input == inputs.end()) {
-    input = &inputs.emplace_back(Input{draw.input});
-    if (draw.input != kOwnFrames) {
-      const double mbps = plant_->links()[index_of_resource(draw.input)].mbps;
-      input->line_rate = static_cast<std::int64_t>(std::ceil(mbps * static_cast<double>(slot_us) / 8));
-      input->line_burst_bytes =
-          full_frame(*plant_) + bytes_in(longest_crossing_us(*plant_, draw.input), input->line_rate, slot_us);
-    }
-  }
-  input->rate += sign * draw.rate;
-  input->burst_bytes += sign * draw.burst_bytes(slot_us);
-  // A frame, and then as many whole units as the rate gives in the lag and the steps so far.
-  const std::int64_t unit = draw.counts_frames ? std::max<std::int64_t>(draw.frame_bytes, 1) : 1;
-  const auto units_in = [&](Micros us) { return std::div(us * draw.rate, unit * slot_us); };
-  const auto in_a_step = units_in(step_us(draw.port));
-  auto units = units_in(draw.lag_us);
-  for (std::uint32_t& bytes : input->bytes_by_step) {
-    const bool carries = (units.rem += in_a_step.rem) >= unit * slot_us;
-    units.rem -= carries ? unit * slot_us : 0;
-    units.quot += in_a_step.quot + (carries ? 1 : 0);
-    bytes += static_cast<std::uint32_t>(sign * (draw.frame_bytes + unit * units.quot));
-  }
-  if (input->rate == 0) inputs.erase(input);
+  const double mbps = plant_->links()[index_of_resource(draw.input)].mbps;
+  const auto rate = static_cast<std::int64_t>(std::ceil(mbps * static_cast<double>(slot_us) / 8));
+  return {.line_rate = rate,
+          .line_burst_bytes = full_frame(*plant_) + bytes_in(longest_crossing_us(*plant_, draw.input), rate, slot_us),
+          .line_bytes_in_a_step = bytes_in(step_us(draw.port), rate, slot_us)};
 }
 
-Queues::Fill Queues::fill_of(ResourceIndex port, const Inputs& inputs) const {
-  Fill fill;
-  if (inputs.empty()) return fill;
-  for (const Input& input : inputs) fill.rate += input.rate;
+void Queues::add_to(Input& input, const PortDraw& draw, std::int32_t sign) const {
+  const Micros slot_us = plant_->timing().slot_us;
+  input.rate += sign * draw.rate;
+  input.burst_bytes += sign * draw.burst_bytes(slot_us);
+  // A frame, and then as many whole units as the rate gives in the lag and the steps so far.
+  const std::int64_t unit = draw.counts_frames ? std::max<std::int64_t>(draw.frame_bytes, 1) : 1;
+  const std::int64_t whole = unit * slot_us;
+  const auto in_a_step = std::div(step_us(draw.port) * draw.rate, whole);
+  const auto in_the_lag = std::div(draw.lag_us * draw.rate, whole);
+  std::int64_t brought = sign * (draw.frame_bytes + unit * in_the_lag.quot);
+  std::int64_t rest = in_the_lag.rem;
+  for (std::uint32_t& bytes : input.bytes_by_step) {
+    rest += in_a_step.rem;
+    const std::int64_t carry = (whole - 1 - rest) >> 63;  // a mask, since no branch here could be predicted
+    rest -= whole & carry;
+    brought += sign * unit * in_a_step.quot + (sign * unit & carry);
+    bytes += static_cast<std::uint32_t>(brought);
+  }
+}
+
+Queues::Fill Queues::fill_of(ResourceIndex port, const Arrivals& arrivals) const {
+  Fill fill{.rate = arrivals.rate};
+  if (fill.rate == 0) return fill;
   const std::int64_t capacity = std::max(plant_->capacity(port), 1);
   const std::int64_t ahead =
-      backlog_of_frames(port, inputs, backlog_bytes(inputs, capacity)) + other_bytes(*plant_, port);
+      backlog_of_frames(port, arrivals, backlog_bytes(arrivals, capacity)) + other_bytes(*plant_, port);
   std::int64_t product = 0;
   fill.stay_us =
       __builtin_mul_overflow(ahead, plant_->timing().slot_us, &product) ? kNever : ceil_div(product, capacity);
@@ -198,25 +201,37 @@ Queues::Fill Queues::fill_of(ResourceIndex port, const Inputs& inputs) const {
 
 void Queues::add(const PortDraw& draw, std::int32_t sign) {
   Port& port = ports_[draw.port];
-  add_to(port.inputs, draw, sign);
-  port.allowances[draw.queue_us] += sign;
-  if (port.allowances[draw.queue_us] == 0) port.allowances.erase(draw.queue_us);
-  const Fill before = std::exchange(port.fill, fill_of(draw.port, port.inputs));
-  port.fill.keep_alives = before.keep_alives + std::int64_t{sign} * draw.keep_alives;
-  memory_bytes_[plant_->from(draw.port)] += port.fill.memory_bytes - before.memory_bytes;
+  const auto place = std::ranges::find(port.links, draw.input) - port.links.begin();
+  if (place == std::ssize(port.links)) {
+    port.links.push_back(draw.input);
+    port.inputs.push_back(new_input(draw));
+  }
+  Input& input = port.inputs[place];
+  port.arrivals.add(input, -1);
+  add_to(input, draw, sign);
+  port.arrivals.add(input, 1);
+  if (input.rate == 0) {
+    port.links.erase(port.links.begin() + place);
+    port.inputs.erase(port.inputs.begin() + place);
+  }
+  if ((port.allowances[draw.queue_us] += sign) == 0) port.allowances.erase(draw.queue_us);
+
+  Fill& fill = fills_[index_of_resource(draw.port)][side_of(draw.port)];
+  const Fill before = std::exchange(fill, fill_of(draw.port, port.arrivals));
+  fill.keep_alives = before.keep_alives + std::int64_t{sign} * draw.keep_alives;
+  memory_bytes_[plant_->from(draw.port)] += fill.memory_bytes - before.memory_bytes;
   if (port.allowances.empty()) {
     ports_.erase(draw.port);
   } else {
-    port.fill.allowed_us = port.allowances.begin()->first;
+    fill.allowed_us = port.allowances.begin()->first;
   }
 }
 
 Queues Queues::excerpt(std::span<const PortDraw> draws) const {
   Queues part(*plant_);
   for (const PortDraw& draw : draws) {
-    for (const ResourceIndex port : {draw.port, opposite(draw.port)}) {
-      if (const auto found = ports_.find(port); found != ports_.end()) part.ports_.insert(*found);
-    }
+    if (const auto found = ports_.find(draw.port); found != ports_.end()) part.ports_.insert(*found);
+    part.fills_[index_of_resource(draw.port)] = fills_around(draw.port);
     part.memory_bytes_[plant_->from(draw.port)] = memory_of(plant_->from(draw.port));
   }
   return part;
@@ -227,12 +242,17 @@ std::int64_t Queues::memory_of(NodeIndex node) const {
   return found == memory_bytes_.end() ? 0 : found->second;
 }
 
-Queues::Fill Queues::with_surroundings(ResourceIndex port, Fill own) const {
+const Queues::Fills& Queues::fills_around(ResourceIndex port) const {
+  static constexpr Fills kIdle{};
+  const auto found = is_link_resource(port) ? fills_.find(index_of_resource(port)) : fills_.end();
+  return found == fills_.end() ? kIdle : found->second;
+}
+
+Queues::Fill Queues::with_surroundings(ResourceIndex port, Fill own, const Fills& both) const {
+  const Fill& other = both[side_of(opposite(port))];
   own.switch_memory_bytes = memory_of(plant_->from(port));
-  if (const auto other = ports_.find(opposite(port)); other != ports_.end()) {
-    own.keep_alives += other->second.fill.keep_alives;
-    own.opposite_rate = other->second.fill.rate;
-  }
+  own.keep_alives += other.keep_alives;
+  own.opposite_rate = other.rate;
   return own;
 }
 
@@ -242,25 +262,33 @@ std::int64_t Queues::rate_with_keep_alives(const Fill& fill) const {
 }
 
 Queues::Fill Queues::fill(ResourceIndex port) const {
-  const auto found = ports_.find(port);
-  return found == ports_.end() ? Fill{} : with_surroundings(port, found->second.fill);
+  const Fills& both = fills_around(port);
+  return both[side_of(port)].rate == 0 ? Fill{} : with_surroundings(port, both[side_of(port)], both);
 }
 
 bool Queues::has_input(ResourceIndex port, ResourceIndex link) const {
   const auto found = ports_.find(port);
-  return found != ports_.end() && std::ranges::count(found->second.inputs, link, &Input::link) > 0;
+  return found != ports_.end() && std::ranges::count(found->second.links, link) > 0;
 }
 
 Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const {
+  static const Port kUnused;
   const auto found = ports_.find(more.port);
-  const Fill before = found == ports_.end() ? Fill{} : found->second.fill;
-  Inputs inputs = found == ports_.end() ? Inputs{} : found->second.inputs;
-  add_to(inputs, more, 1);
-  if (less.rate > 0) add_to(inputs, less, -1);
-  Fill fill = fill_of(more.port, inputs);
+  const Port& port = found == ports_.end() ? kUnused : found->second;
+  const auto place = std::ranges::find(port.links, more.input) - port.links.begin();
+  Input input = place == std::ssize(port.links) ? new_input(more) : port.inputs[place];
+  Arrivals arrivals = port.arrivals;
+  arrivals.add(input, -1);
+  add_to(input, more, 1);
+  if (less.rate > 0) add_to(input, less, -1);
+  arrivals.add(input, 1);
+
+  const Fills& both = fills_around(more.port);
+  const Fill& before = both[side_of(more.port)];
+  Fill fill = fill_of(more.port, arrivals);
   fill.allowed_us = std::min(before.allowed_us, more.queue_us);
   fill.keep_alives = before.keep_alives + more.keep_alives - less.keep_alives;
-  fill = with_surroundings(more.port, fill);
+  fill = with_surroundings(more.port, fill, both);
   fill.switch_memory_bytes += fill.memory_bytes - before.memory_bytes;
   return fill;
 }

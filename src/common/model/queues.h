@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -91,34 +92,59 @@ class Queues {
   // Whole frames are counted at so many instants, which are a step apart.
   static constexpr std::size_t kSteps = 32;
 
+  using Steps = std::array<std::uint32_t, kSteps>;
+
+  // Where an input's burst is used up, and its cable no longer holds it back: after `bytes / rate` slots.
+  struct Corner {
+    std::int64_t bytes = 0;
+    std::int64_t rate = 0;
+    bool operator==(const Corner&) const = default;
+  };
   struct Input {
-    ResourceIndex link = kOwnFrames;
     std::int64_t rate = 0;
     std::int64_t burst_bytes = 0;
-    // The cable itself brings at most this burst, and then its line rate.
+    // The cable itself brings at most this burst, and then its line rate. All are zero for a sender's own frames.
     std::int64_t line_rate = 0;
     std::int64_t line_burst_bytes = 0;
+    std::int64_t line_bytes_in_a_step = 0;
     // The most that its draws bring until the end of each step. The sums may wrap around, and are then not used.
-    std::array<std::uint32_t, kSteps> bytes_by_step{};
+    Steps bytes_by_step{};
   };
-  using Inputs = absl::InlinedVector<Input, 1>;
-  struct Port {
-    Inputs inputs;
-    absl::btree_map<Micros, std::int32_t> allowances;  // how many draws have each queue_us
-    Fill fill;                                         // without the switch's memory and the other direction
-  };
+  // What a port's inputs bring together. A change of one input needs no look at the others.
+  struct Arrivals {
+    void add(const Input& input, std::int32_t sign);
 
-  void add_to(Inputs& inputs, const PortDraw& draw, std::int32_t sign) const;
-  [[nodiscard]] Fill fill_of(ResourceIndex port, const Inputs& inputs) const;
-  [[nodiscard]] static std::int64_t backlog_bytes(const Inputs& inputs, std::int64_t capacity);
-  [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Inputs& inputs, std::int64_t to_beat) const;
+    std::int64_t rate = 0;
+    std::int64_t burst_bytes = 0;
+    std::int64_t first_bytes = 0;  // these two before the first corner
+    std::int64_t first_rate = 0;
+    absl::InlinedVector<Corner, 2> corners;  // the earliest first
+    Steps bytes_by_step{};                   // as far as their cables can pass them
+  };
+  struct Port {
+    absl::InlinedVector<ResourceIndex, 4> links;  // of the inputs
+    absl::InlinedVector<Input, 1> inputs;
+    Arrivals arrivals;
+    absl::btree_map<Micros, std::int32_t> allowances;  // how many draws have each queue_us
+  };
+  // A link's two ports, each without the switch's memory and the other direction.
+  using Fills = std::array<Fill, 2>;
+
+  [[nodiscard]] Input new_input(const PortDraw& draw) const;
+  void add_to(Input& input, const PortDraw& draw, std::int32_t sign) const;
+  [[nodiscard]] Fill fill_of(ResourceIndex port, const Arrivals& arrivals) const;
+  [[nodiscard]] static std::int64_t backlog_bytes(const Arrivals& arrivals, std::int64_t capacity);
+  [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Arrivals& arrivals,
+                                               std::int64_t to_beat) const;
   [[nodiscard]] Micros step_us(ResourceIndex port) const;
-  [[nodiscard]] Fill with_surroundings(ResourceIndex port, Fill own) const;
+  [[nodiscard]] const Fills& fills_around(ResourceIndex port) const;
+  [[nodiscard]] Fill with_surroundings(ResourceIndex port, Fill own, const Fills& both) const;
   [[nodiscard]] std::int64_t rate_with_keep_alives(const Fill& fill) const;
   [[nodiscard]] std::int64_t memory_of(NodeIndex node) const;
 
   const Plant* plant_;
-  absl::flat_hash_map<ResourceIndex, Port> ports_;
+  absl::node_hash_map<ResourceIndex, Port> ports_;
+  absl::flat_hash_map<LinkIndex, Fills> fills_;  // apart from the ports, since most of a search reads only these
   absl::flat_hash_map<NodeIndex, std::int64_t> memory_bytes_;
 };
 
