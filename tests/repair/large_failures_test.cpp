@@ -125,6 +125,31 @@ TEST_F(LargeFailure, OnlyInAHugeOneDoRevocationsStandThoughAChainHasRetiredMeanw
   }
 }
 
+TEST_F(LargeFailure, InAHugeOneASecondTryComesBeforeTheFirstOfALowerPriority) {
+  Leader leader(ledger, 4, kHuge);
+  const auto priority_of = [&](const std::string& id) -> int { return ledger.find(id)->spec->priority; };
+  const auto highest_that_is_out = [&] {
+    int highest = -1;
+    for (const std::string& id : in_state(State::displaced)) {
+      if (need_of(ledger.tables(), *ledger.find(id))) highest = std::max(highest, priority_of(id));
+    }
+    return highest;
+  };
+  judge(leader, Condition::suspect);
+  while (leader.plan(true) && priority_of(leader.proposed().items.front().id) >= highest_that_is_out()) leader.commit();
+  ASSERT_TRUE(leader.plan());
+  const int refused = highest_that_is_out();
+  for (const std::string& id : in_state(State::running)) leader.apply({Decide{.steps = {Retire{id}}}});
+  judge(leader, Condition::down);
+  for (int under_way = 0; under_way < 2 && leader.plan(true); ++under_way) leader.commit();
+
+  std::vector<int> rounds;
+  for (; leader.plan(true); leader.commit()) rounds.push_back(priority_of(leader.proposed().items.front().id));
+  ASSERT_GT(rounds.size(), 2U);
+  EXPECT_LT(rounds.back(), refused);
+  EXPECT_TRUE(std::ranges::is_sorted(rounds, std::greater())) << ::testing::PrintToString(rounds);
+}
+
 // Their grants are freed at the verdict, and a search would not fit all of them into that room again.
 TEST(FullWorks, ChainsWhoseCamerasComeBackJustAfterTheVerdictGetTheirOwnRoomAgain) {
   const Works works(2'000);

@@ -153,7 +153,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (later_needs > 0) rank = std::min(rank, Class::free_room);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
-  } else if (need->is_outage() && refused && need->verdict == Condition::down) {
+  } else if (need->is_outage() && refused && need->verdict == Condition::down && !is_failure_huge()) {
+    // In a huge failure, the lower priorities would fill the room first, and lose it again one by one.
     rank = Class::second_try;
   }
   Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, ledger::turn_of(need->spec())),
@@ -356,7 +357,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     options.doubted = parts_where(tables, is_in_doubt);
   if (time_passes_) options.next_drained_us = ledger.next_drained();
 
-  options.is_huge = time_passes_ && most_outages_ > sizes_.huge_above;
+  options.is_huge = is_failure_huge();
   if (options.is_huge)
     options.effort_divisor =
         std::clamp<std::int64_t>(static_cast<std::int64_t>(most_outages_) / kOutagesPerHaste, 1, kMostHaste);

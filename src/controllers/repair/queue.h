@@ -114,6 +114,7 @@ class Queue {
   [[nodiscard]] bool may_begin_round() const;
   [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
   void weigh_failure();
+  [[nodiscard]] bool is_failure_huge() const { return time_passes_ && most_outages_ > sizes_.huge_above; }
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);

@@ -177,9 +177,9 @@ RefusalPtr revocation_of(const Task& task) {
 }
 
 // The same for chains that would reach for the same seats, or else for the same gaps.
-std::size_t rivals_of(const Plant& plant, const Spec& spec, bool by_switch) {
+std::size_t rivals_of(const Plant& plant, const Spec& spec, bool by_switch, bool splits_programs) {
   const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
-  if (stage != spec.stages.end()) return key_of_name(stage->program);
+  if (stage != spec.stages.end() && !splits_programs) return key_of_name(stage->program);
   if (by_switch) return plant.home(spec.source);
   return plant.zone_of(spec.source);
 }
@@ -266,13 +266,16 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
 
 void Round::group_tasks(const Plant& plant, bool by_switch) {
   groups_.clear();
+  // Their drafts often collide, and only a huge round plans those again on all threads.
+  const bool splits_programs = by_switch && options_.is_huge;
   absl::flat_hash_map<std::size_t, std::size_t> numbers;
   for (std::size_t index = 0; index < tasks_.size(); ++index) {
     if (tasks_[index].only_explains()) {
       tasks_[index].result = Result::no_room;
       continue;
     }
-    const std::size_t key = options_.sifts ? index : rivals_of(plant, *tasks_[index].chain->spec, by_switch);
+    const std::size_t key =
+        options_.sifts ? index : rivals_of(plant, *tasks_[index].chain->spec, by_switch, splits_programs);
     const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
     if (is_new) groups_.emplace_back();
     groups_[number->second].push_back(index);
