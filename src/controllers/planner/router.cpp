@@ -295,7 +295,7 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   labels_.push_back({path, from, arc.resource, arc.to, arc.to_number, 0, key});
   if (!is_passive) return;
   underway_.resize(labels_.size());
-  underway_.back() = ports_.passed(underway_before(from, arc), arc.resource, costs_.paced_bytes());
+  underway_.back().reset();
 }
 
 void Router::reach_sink(LabelIndex from) {
@@ -480,9 +480,12 @@ float Router::node_cost(LabelIndex from, NodeIndex node, const Job& job) {
   return cost;
 }
 
-PortRoom::Underway Router::underway_before(LabelIndex from, const Arc& arc) const {
-  return topology_.plant().is_passive(labels_[from].node) ? underway_[from]
-                                                          : ports_.begin_on(arc.resource, layer_, costs_.paced_bytes());
+PortRoom::Underway Router::underway_before(LabelIndex from, ResourceIndex link) {
+  const Label& label = labels_[from];
+  if (!topology_.plant().is_passive(label.node)) return ports_.begin_on(link, layer_, costs_.paced_bytes());
+  std::optional<PortRoom::Underway>& way = underway_[from];
+  if (!way) way = ports_.passed(underway_before(label.parent, label.resource), label.resource, costs_.paced_bytes());
+  return *way;
 }
 
 // The last link of the way to a label.
@@ -496,7 +499,7 @@ std::optional<CarryRoom::Arrival> Router::arrival_at(LabelIndex index) const {
 bool Router::add_any_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
   if (!topology_.plant().is_paced(arc.resource)) return costs_.add_link(path, arc, cost);
   path.links += cost;
-  path.fixed += ports_.least_slots(underway_before(from, arc), arc.resource, costs_.paced_bytes());
+  path.fixed += ports_.least_slots(underway_before(from, arc.resource), arc.resource, costs_.paced_bytes());
   return costs_.add_transit(path, arc.transit);
 }
 
@@ -510,7 +513,7 @@ float Router::full_cost(LabelIndex from, const Arc& arc) {
     return kUnusable;
   if (!topology_.plant().is_paced(arc.resource)) return cost;
   effort_.spend(60);
-  const PortRoom::Underway way = underway_before(from, arc);
+  const PortRoom::Underway way = underway_before(from, arc.resource);
   // Penalties and fees are far above any price, and stay.
   if (ports_.is_booked(way, arc.resource)) return cost < kLeastPenalty ? costs_.least_link_cost() : cost;
   return cost + ports_.queue_cost(way, arc.resource, costs_.paced_bytes());

@@ -117,7 +117,7 @@ class Router {
     return has_only_slots_ ? costs_.add_link(path, arc, cost) : add_any_link(path, from, arc, cost);
   }
   [[nodiscard]] bool add_any_link(PathCost& path, LabelIndex from, const Arc& arc, float cost);
-  [[nodiscard]] PortRoom::Underway underway_before(LabelIndex from, const Arc& arc) const;
+  [[nodiscard]] PortRoom::Underway underway_before(LabelIndex from, ResourceIndex link);
   [[nodiscard]] std::optional<CarryRoom::Arrival> arrival_at(LabelIndex index) const;
   float node_cost(LabelIndex from, NodeIndex node, const Job& job);
   // Beside the programs of the stages that the way to a label has put there.
@@ -148,7 +148,8 @@ class Router {
   Topology::Distances to_sink_;
   float sink_to_edges_ = 0;
   std::vector<Label> labels_;
-  std::vector<PortRoom::Underway> underway_;  // by label, for those at passive switches
+  // By label, for those at passive switches from which the search has gone on.
+  std::vector<std::optional<PortRoom::Underway>> underway_;
   std::vector<SeatOffer> offers_;
   std::vector<ResourceIndex> clashes_;  // had room for the chain once, but not again
 
