@@ -150,6 +150,23 @@ TEST_F(LargeFailure, InAHugeOneASecondTryComesBeforeTheFirstOfALowerPriority) {
   EXPECT_TRUE(std::ranges::is_sorted(rounds, std::greater())) << ::testing::PrintToString(rounds);
 }
 
+TEST_F(LargeFailure, AHugeOneExplainsItsRevocationsOnlyWhenNoChainIsOut) {
+  Leader leader(ledger, 4, {.large_above = 4, .large_round = 16, .huge_above = 64});
+  judge(leader, Condition::failed);
+  std::size_t revoked = 0;
+  std::size_t explained = 0;
+  for (; explained == 0 && leader.plan(true); leader.commit()) {
+    for (const Repair::Item& item : leader.proposed().items) {
+      if (!item.revocation) continue;
+      const bool is_out = !ledger.find(item.id)->over();
+      EXPECT_EQ((*item.revocation)->message.ends_with("there is no other place"), is_out) << item.id;
+      ++(is_out ? revoked : explained);
+    }
+  }
+  EXPECT_GT(revoked, 300U);
+  EXPECT_GT(explained, 0U);
+}
+
 // Their grants are freed at the verdict, and a search would not fit all of them into that room again.
 TEST(FullWorks, ChainsWhoseCamerasComeBackJustAfterTheVerdictGetTheirOwnRoomAgain) {
   const Works works(2'000);

@@ -429,9 +429,9 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   if (rank == Class::explanation) options.opened = opened_;
   std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
   const auto weigh = [&](const Task& task) { return weight_of(ledger.plant(), task.need.spec()); };
-  if (rank != Class::explanation &&
-      std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(), weigh) > kMostWeightExplained)
-    options.explains = false;
+  const std::size_t weight = std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(), weigh);
+  // The last few chains of a huge failure have no time left for that.
+  if (rank != Class::explanation && (weight > kMostWeightExplained || options.is_huge)) options.explains = false;
   options.are_chains_out = are_chains_out(tasks);
   rounds_.push_back({rank, now, counts_of(ledger.tables()), ledger.tables().revision});
   rounds_.back().was_homecoming = options.is_homecoming;
