@@ -200,8 +200,10 @@ class MaintenanceTest(harness.TestCase):
         for status in cluster.verify()["chains"]:
             self.assertNotIn("edge-1", edge_nodes(status))
             self.assertNotIn("cell:sw-1", json.dumps(status["grants"]))
-        delivery = harness.wait_for(lambda: len(rows := cluster.delivery()) == 8 and rows, "the sink's counts")
-        for counts in delivery.values():
+        drained = harness.wait_for(lambda: len(rows := cluster.delivery()) == 8 and rows, "the sink's counts")
+        harness.wait_for(lambda: cluster.delivery()["c0"]["cycles"] > drained["c0"]["cycles"] + 50,
+                         "any miss to be counted")
+        for counts in cluster.delivery().values():
             self.assert_none_lost(cluster, counts)
 
     def test_a_drain_stops_rather_than_revokes_and_goes_on_when_there_is_room(self):
