@@ -12,8 +12,6 @@ using Frame = Programs::Frame;
 
 // From a source's turn until the sink must have heard of it.
 constexpr Micros kLongestWait = 500 * kMillisecond;
-// No deadline is longer.
-constexpr Micros kLongestFlight = 160 * kMillisecond;
 
 using Heard = std::map<Micros, const Frame*>;  // by instance
 
@@ -77,9 +75,7 @@ class Accounting {
       world_.require(!is_twice || may_have_two_hosts(earlier, later),
                      "the {} of {} had instances {} and {} on two hosts", whose, id_, earlier.instance_us,
                      later.instance_us);
-      // The last result through the old host may take longer than the first through the new one, which is N890.
-      world_.require(earlier.at <= later.at || is_twice || may_have_two_hosts(earlier, later) ||
-                         excuses(whose == "sink" && until - from < kLongestFlight, "results of two hosts out of order"),
+      world_.require(earlier.at <= later.at || is_twice || may_have_two_hosts(earlier, later),
                      "the {} of {} had instance {} after {}, on another host", whose, id_, earlier.instance_us,
                      later.instance_us);
     }
@@ -161,22 +157,12 @@ class Accounting {
     });
   }
 
-  // A host that is out of touch keeps to its table. And neither a repair nor an interruption waits for the old host,
-  // which is N891.
+  // A host that is out of touch keeps to its table, which is N1110.
   [[nodiscard]] bool may_have_two_hosts(const Frame& one, const Frame& other) const {
     const auto is_out_of_touch = [&](const Frame& frame) {
       return breakdowns_.last_in_touch(frame.agent, frame.at) < frame.at;
     };
-    const auto is_out = [](const Chain& chain) {
-      const bool is_interrupted = chain.duty && !chain.leading().has_run && chain.leading().is_held;
-      return is_interrupted || chain.leading().state == State::displaced ||
-             std::ranges::any_of(chain.grants, [](const Holding& holding) {
-               return holding.repairs && holding.phase == Phase::installing && !holding.is_held;
-             });
-    };
-    const auto [from, until] = std::minmax(one.at, other.at);
-    return excuses(is_out_of_touch(one) || is_out_of_touch(other), "a device's former host that was out of touch") ||
-           excuses(had_status(from - kLongestWait, until, is_out), "a device on two hosts during an outage");
+    return excuses(is_out_of_touch(one) || is_out_of_touch(other), "a device's former host that was out of touch");
   }
 
   template <class Test>

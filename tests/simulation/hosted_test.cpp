@@ -8,7 +8,6 @@
 #include "model/hosted.h"
 #include "repair/what_if.h"
 #include "simulation/script.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -125,8 +124,7 @@ TEST_P(Hosted, ThePlcHearsItsResultsInOrderWhenTheNewHostIsQuicker) {
   ASSERT_FALSE(plant.put(spec).refusal);
   plant.run(2 * kSecond);
   ASSERT_NE(sink_host(*plant.status("c")->duty), former);
-  expected_failure("N890",
-                   std::ranges::is_sorted(plant.agents.programs.log_of("c").heard, {}, &Programs::Frame::instance_us));
+  EXPECT_TRUE(std::ranges::is_sorted(plant.agents.programs.log_of("c").heard, {}, &Programs::Frame::instance_us));
 }
 
 TEST_P(Hosted, AHostThatHasLostItsCableTellsThePlcNothingAfterTheNextHostsFirstResult) {
@@ -190,8 +188,7 @@ TEST_P(Hosted, AHostWithAWrongClockStopsTriggeringTheCameraWhenAnotherTakesOver)
   const std::vector<Programs::Frame>& sent = plant.agents.programs.log_of("c").sent;
   std::set<std::int64_t> cycles;
   for (const Programs::Frame& frame : sent) cycles.insert(frame.instance_us / spec.period_us);
-  EXPECT_LE(sent.size() - cycles.size(), 8);  // until the repair's first result
-  expected_failure("N891", cycles.size() == sent.size());
+  EXPECT_EQ(cycles.size(), sent.size());
 }
 
 TEST_P(Hosted, AHostThatWasPausedTakesBackTheCyclesThatAnotherHasCounted) {

@@ -188,6 +188,8 @@ void Record::trace(const Chain& chain) const {
   if (chain.timed) text += fmt::format(" until {}", chain.next().at.plant_us);
   if (chain.trouble) text += ": " + (*chain.trouble)->message;
   for (const PartIndex part : chain.exposed) text += " ~" + plant.part_id(part);
+  for (const Stint& stint : chain.stints)
+    text += fmt::format(" {}@{}:{}", plant.nodes()[stint.end.device].id, plant.nodes()[stint.host].id, stint.from_us);
   for (const Holding& holding : chain.grants) {
     text += fmt::format("\n{:16}{} of {} {} {}..{} +{}", "", holding.id, holding.generation, name_of(holding.phase),
                         holding.start_us, holding.stop_us, holding.grant->release_us);

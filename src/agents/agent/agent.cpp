@@ -43,6 +43,11 @@ void check_duty(const protocol::BeginDuty& begin) {
           "a duty is not consistent");
 }
 
+void check_stints(const protocol::SetStints& news) {
+  for (const Stint& stint : news.stints)
+    require(is_instant(stint.from_us) && is_instant(stint.after_us), "the time is out of range");
+}
+
 void check_end(const protocol::EndDuty& end) { require(is_instant(end.until_us), "the time is out of range"); }
 
 }  // namespace
@@ -67,6 +72,8 @@ class Agent::Parts final : private dataplane::Listener {
     now_.local += gap;
     now_.plant = clock_.at(now_.local);
     if (was_stalled) refresh(gap);
+    // The carrier waits for the answer to a heartbeat.
+    if (gap > micros(timers::kUnsureAfter) / 2 && dataplane.has_stints()) session.note_news();
     return now_;
   }
 
@@ -278,6 +285,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (!terms.is_answer) return hearsay.answer(terms, back, now_);
     if (session.is_served() || !hearsay.follow(terms, now_)) return;
     if (const GrantTable::Entry* entry = grants.find(terms.grant)) follow(*entry);
+    if (!terms.is_removed) dataplane.give(carrier::InferStints{terms.grant});
     // The table is no longer that of its bookmark, and what is on its way from a controller may be older.
     session.renew();
   }
@@ -349,6 +357,8 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Ack& ack) {
     if (!ack.clock) return;
     take(*ack.clock);
+    if (dataplane.has_stints() && session.current() && ack.clock->echo_local_us)
+      dataplane.give(carrier::Informed{*ack.clock->echo_local_us - set_back_us_});
   }
 
   void take(const protocol::Welcome& welcome) {
@@ -441,6 +451,9 @@ class Agent::Parts final : private dataplane::Listener {
     require(is_instant(table.at_us), "the time is out of range");
     std::ranges::for_each(table.duties, check_duty);
     std::ranges::for_each(table.ended, check_end);
+    std::ranges::for_each(table.stints, check_stints);
+    dataplane.set_stints(table);
+    if (dataplane.has_stints()) dataplane.give(carrier::Informed{micros(session.chosen_at()) - set_back_us_});
     table_local_ = now_.local;
     table_parts_.push_back(std::move(table.grants));
     remove_all_but(table.kept, table.at_us);
@@ -495,6 +508,11 @@ class Agent::Parts final : private dataplane::Listener {
     (*meanwhile_)();
     hearsay.on_news(message.at_us);
     remove(message.grant, message.at_us);
+  }
+
+  void take(const protocol::SetStints& news) {
+    check_stints(news);
+    dataplane.set_stints(news);
   }
 
   void take(const protocol::BeginDuty& begin) {

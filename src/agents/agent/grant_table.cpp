@@ -38,6 +38,14 @@ void check(const protocol::Install& message) {
   if (!good) throw DecodeError("a grant is not consistent");
 }
 
+bool differ_in_a_host(const protocol::Install& one, const protocol::Install& other) {
+  for (std::size_t place = 0; place < one.hosts.size(); ++place) {
+    const auto same = std::ranges::find(other.path, one.path[place]);
+    if (same != other.path.end() && other.host_of(same - other.path.begin()) != one.hosts[place]) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Micros GrantTable::Entry::loaded_local(HopIndex hop) const {
@@ -262,8 +270,9 @@ void GrantTable::follow_order(const std::string& chain, const Moment& now) {
   absl::InlinedVector<OrderedGrant, 4> grants;
   for (const Entry* entry : entries) {
     const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.host); };
-    grants.push_back(
-        {&entry->holding, entry->ordered, entry->term, entry->pause_us, std::ranges::all_of(entry->branches, is_here)});
+    const auto differs = [&](const Entry* other) { return differ_in_a_host(*entry, *other); };
+    grants.push_back({&entry->holding, entry->ordered, entry->term, entry->pause_us,
+                      std::ranges::all_of(entry->branches, is_here), std::ranges::any_of(entries, differs)});
   }
   follow_order_at(now.plant, grants);
   for (std::size_t index = 0; index < entries.size(); ++index) {

@@ -14,12 +14,13 @@ using dataplane::Moment;
 // A cancel and a graph's new spec give a second's notice, which is to do for several agents in a row.
 constexpr Micros kAskEvery = 50 * kMillisecond;
 
-// The camera that it replaces is told to stop only once this one has said that it has heard, which it cannot.
+// The camera that it replaces is told to stop only once this one has said that it has heard, which it cannot. A
+// migration to another host is held too, but its old grant stops at the instant in any case.
 bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
   const Spec& spec = *entry.holding.spec;
   const auto had_source = [&](const auto& other) {
     const protocol::HoldingView& old = other.second->holding;
-    return old.generation != entry.holding.generation &&
+    return (old.generation != entry.holding.generation || !old.is_held) &&
            std::ranges::count(sources_of(*old.spec), spec.source, &Source::node) > 0;
   };
   return entry.holding.is_held && senders_of(spec).size() == 1 && grants.is_source(entry) &&

@@ -39,11 +39,12 @@ Term term_in_order(const OrderedGrant& grant, std::span<const OrderedGrant> all)
 bool is_aborted(const OrderedGrant& grant) { return drains(grant) && grant.holding->until_us != 0; }
 
 // An abort near the instant leaves the candidate a short term, since some source may have switched. If this agent has
-// all sources of both versions, and has not, then the old version simply goes on.
+// all sources of both versions, and has not, then the old version simply goes on. But another host of a sink
+// keeps its stint, and needs frames for that.
 bool can_leave_out(const OrderedGrant& candidate, const OrderedGrant& old, Micros now_us) {
   return is_aborted(candidate) && !has_begun(candidate, now_us) &&
          candidate.holding->until_us == old.holding->from_us && candidate.has_all_sources && old.has_all_sources &&
-         old.kept.contains(fixed_until(old, now_us));
+         !candidate.changes_a_host && old.kept.contains(fixed_until(old, now_us));
 }
 
 // Of a grant that has not begun. It may get a later start, and must release nothing until then.

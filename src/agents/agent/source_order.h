@@ -32,6 +32,7 @@ struct OrderedGrant {
   // After an abort near the instant, or if its start is put off, it releases nothing from then until its new `from_us`.
   Micros pause_us = kNever;
   bool has_all_sources = true;  // in this agent
+  bool changes_a_host = false;  // of a device, against another of these grants
 };
 
 // Brings the terms up to date with the holdings. The grants are those of one chain with a source in this agent.

@@ -91,22 +91,6 @@ bool is_of_former_camera(const Flow& flow, Micros release_us) {
          });
 }
 
-// Two hosts of one sink would each tell it the result. So a frame that a repair takes to another host goes only there.
-bool goes_to_other_host(const dataplane::Flows& flows, const Flow& flow, Micros release_us) {
-  const auto is_hosted = [](const auto& sink) { return sink.first != sink.second; };
-  if (std::ranges::none_of(flow.sink_hosts, is_hosted)) return false;
-  const auto is_moved = [&](const auto& sink) {
-    return std::ranges::any_of(flow.sink_hosts,
-                               [&](const auto& own) { return own.first == sink.first && own != sink; });
-  };
-  return std::ranges::any_of(flows.all(), [&](const Flow* repair) {
-    return repair->holding.is_repair && repair->holding.generation == flow.holding.generation &&
-           repair->holding.id > flow.holding.id && std::ranges::any_of(repair->sink_hosts, is_moved) &&
-           releases(*repair,
-                    Cycles(flow).first_release(repair->release_us, Instance(Cycles(flow), release_us).start_us));
-  });
-}
-
 // Where the program of a source has its frame: at the source's own place, or at the end of its stretch.
 std::size_t place_of_program(const Flow& flow, std::size_t source) {
   const auto& next = flow.places[source].next;
@@ -174,10 +158,6 @@ void Carrier::take(const protocol::Install& install) {
     for (Flow* other : flows_.all())
       other->has_own_turns &= other->holding.generation != flow.holding.generation || other->holding.id > grant;
   }
-  flow.sink_hosts.clear();
-  for (std::size_t place = 0; place < flow.places.size(); ++place) {
-    if (flow.places[place].is_sink()) flow.sink_hosts.emplace_back(flow.path[place], install.host_of(place));
-  }
   flow.is_rescue |= install.rescue;
   flow.has_own_turns = (flow.has_own_turns || install.rescue) && !flow.holding.yields_turn;
   if (!has_served_) calls_.inherit(flow, now_);
@@ -219,6 +199,26 @@ void Carrier::take(const protocol::Remove& remove) {
   outlets_.remove(*flow, now_);
 }
 
+void Carrier::take(const protocol::SetStints& news) {
+  stints_.set(news, now_.local);
+  outlets_.follow_stints(news.chain, now_);
+}
+
+void Carrier::take(const InferStints& order) {
+  const Flow* flow = flows_.find(order.grant);
+  if (flow == nullptr || flow->holding.is_held || !brings_its_stints(flow->holding)) return;
+  const protocol::HoldingView& holding = flow->holding;
+  const auto infer = [&](std::size_t place, bool is_source) {
+    if (flow->places[place].node == nullptr) return;
+    stints_.infer(holding.spec->id, {flow->path[place], is_source}, holding.from_us,
+                  holding.until_us != 0 ? holding.until_us : kNever);
+  };
+  for (const protocol::PlaceIndex place : flow->sources) infer(place, !is_state_return(*flow, place));
+  for (std::size_t place = 0; place < flow->places.size(); ++place) {
+    if (flow->places[place].is_sink()) infer(place, false);
+  }
+}
+
 bool Carrier::step(Micros now) {
   set_time(now);
   if (tasks_.empty() || tasks_.begin()->first > now_.plant) {
@@ -244,7 +244,7 @@ bool Carrier::step(Micros now) {
 Micros Carrier::next_step() const {
   const Micros at_us =
       std::min({tasks_.empty() ? kNever : tasks_.begin()->first, outlets_.next_poll(), calls_.next_start()});
-  return at_us == kNever ? kNever : at_us - clock_.offset_us;
+  return std::min(at_us == kNever ? kNever : at_us - clock_.offset_us, stints_.next_look());
 }
 
 void Carrier::sweep() {
@@ -270,6 +270,14 @@ void Carrier::run(CallSource task) {
   Flow* flow = flows_.find(task.grant);
   if (flow == nullptr || flow->next_release_us != task.release_us) return;
   if (const Micros turn_us = first_turn(flows_, *flow); turn_us > now_.plant) return schedule(turn_us, task);
+  const auto window_at = [&](protocol::PlaceIndex place) {
+    return stints_.window_of(flow->holding.spec->id, {flow->path[place], true}, task.release_us);
+  };
+  for (const protocol::PlaceIndex place : flow->sources) {
+    if (stints_.is_unsure_of(flow->path[place])) return schedule(now_.plant + Stints::kRetryAfter, task);
+    if (const auto window = window_at(place); window && window->from_us > now_.plant)
+      return schedule(window->from_us, task);
+  }
   const bool is_due = flow->upcoming_release(now_.plant) == task.release_us;
   if (is_due) flow->take_release();
   schedule_source(*flow);
@@ -281,6 +289,7 @@ void Carrier::run(CallSource task) {
   for (const protocol::PlaceIndex place : flow->sources) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
     if (!is_due || flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
+    if (const auto window = window_at(place); !window || stints_.has_missed(*window, now_.plant)) continue;
     if (leaves_turn(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     const Micros finish_us = last_chance(*flow, frame, place_of_program(*flow, place), slot_us());
     calls_.call_source(*flow, {{frame}}, std::max(task.release_us, finish_us), now_);
@@ -401,7 +410,7 @@ void Carrier::run(Depart task) {
   if (now_.plant > task.until_us) shedder_.note_loss(Shedder::timers, now_.local);
   if (task.sent == 0) {
     // Its source has had the turn, so the sink is told.
-    if (leg.inputs == 0 ? frame.release_us >= flow->stop_us || goes_to_other_host(flows_, *flow, frame.release_us)
+    if (leg.inputs == 0 ? frame.release_us >= flow->stop_us
                         : leg.shared != nullptr && is_of_former_camera(*flow, frame.release_us)) {
       task.message.drop(Fate::no_grant);
       return pass_news(*flow, std::move(task.message));

@@ -109,6 +109,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
 
   void set_time(Micros now) {
     now_ = {now, now + clock_.offset_us};
+    stints_.note_time(now);
     outlets_.note_time(now_);
   }
   void take(const SetClock& clock);
@@ -124,6 +125,9 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const MayMark& order) { marking_ = order; }
   void take(const protocol::AskVacate& ask) { schedule(now_.plant + ask.travel_us, protocol::Vacated{ask.revision}); }
   void take(const protocol::Remove& remove);
+  void take(const protocol::SetStints& news);
+  void take(const InferStints& order);
+  void take(const Informed& order) { stints_.note_informed(order.at); }
   void take(const protocol::BeginDuty& begin) { outlets_.begin(begin, now_); }
   void take(const protocol::EndDuty& end) { outlets_.end(end, now_); }
 
@@ -187,7 +191,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   DropNotes drop_notes_{report_, fabric_.timing()};
   Inbox inbox_{host_};
   Calls calls_{host_, fabric_.timing(), report_};
-  Outlets outlets_{host_, fabric_, report_};
+  Stints stints_{fabric_};
+  Outlets outlets_{host_, fabric_, stints_, report_};
   Pacers pacers_{host_};
   Shedder shedder_{report_};
   Micros overflow_us_ = -kNever;  // the plant time of the last

@@ -22,15 +22,6 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   term.cycles = Cycles(*holding.grant);
   term.period_us = holding.grant->period_us;
   term.source = holding.spec->source;
-  // A sink's other hosts hear of grants that lack it, and of repairs that may never run. They tell it nothing of those.
-  if (way.is_hosted && term.grants.empty() && !term.has_duty) term.hosted_from_us = kNever;
-  if (way.reaches_sink && !holding.is_held && !holding.grant->is_fallback()) {
-    if (holding.from_us > now) {
-      term.hosted_from_us = std::min(term.hosted_from_us, holding.from_us);
-    } else if (term.hosted_from_us == kNever && !holding.is_repair) {
-      term.hosted_from_us = term.grants.contains(holding.id) ? holding.from_us : now;
-    }
-  }
   const bool has_begun = term.from_us <= now && term.from_us < term.until_us;
   if (holding.from_us != 0 && !holding.is_held && (!has_begun || term.from_us > holding.from_us))
     term.from_us = holding.from_us;
@@ -48,9 +39,6 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   // It has been stopped before its instant, but its source may have had its first turn by then.
   if (holding.phase == Phase::draining && until_us == holding.from_us && holding.stop_us < until_us)
     until_us = std::max(until_us, term.cycles.after(holding.stop_us, 1) + 1);
-  // Another host may have the sink soon, and a version that never had a duty is told of no other end.
-  if (way.is_hosted && holding.phase == Phase::draining && holding.until_us == 0)
-    until_us = term.cycles.after(holding.stop_us, 1) + 1;
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
   term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us, protocol::end_of_turns(holding)};
   term.follow_grants();
@@ -76,7 +64,6 @@ void Forecast::begin(const protocol::BeginDuty& begin) {
   if (is_new) term.way = {term.cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us};
   term.from_us = std::min(term.from_us, duty.from_us);
   term.has_duty = true;
-  term.hosted_from_us = std::min(term.hosted_from_us, duty.from_us);
   // After a backup has been restored.
   if (std::exchange(term.ended_us, std::nullopt)) term.until_us = kNever;
   term.follow_grants();
@@ -102,10 +89,13 @@ void Forecast::hear(const Frame& frame) {
   if (found == terms_.end()) return;
   Term& term = found->second;
   term.from_us = std::min(term.from_us, frame.name_us);
-  term.hosted_from_us = std::min(term.hosted_from_us, frame.name_us);
   term.heard_us = std::max(term.heard_us, frame.name_us);
   term.heard_phase_us = frame.name_us - frame.start_us;
   term.follow_grants();
+}
+
+void Forecast::expect_until(Micros until_us) {
+  for (auto& [generation, term] : terms_) term.gone_us = std::max(term.gone_us, std::min(until_us, term.until_us));
 }
 
 void Forecast::restart(Micros now) {
@@ -143,7 +133,7 @@ Forecast::Frame Forecast::frame_after(const Frame& last, Revision generation, co
 
 // At which the source is that term's, or never.
 Micros Forecast::first_release(const Term& term, Micros from_us) const {
-  from_us = std::max({from_us, term.from_us, term.hosted_from_us});
+  from_us = std::max(from_us, term.from_us);
   if (from_us >= term.end_us()) return kNever;
   const Micros release_us = term.release_from(from_us);
   if (term.pause_from_us <= release_us && release_us < term.pause_until_us)
@@ -165,11 +155,9 @@ std::optional<Forecast::Frame> Forecast::next(const Frame& last, Micros from_us)
 
 std::optional<Forecast::Frame> Forecast::unchanged(const Frame& last, Micros from_us) const {
   const auto found = terms_.find(last.generation);
-  if (found == terms_.end() || found->second.grants.empty() || found->second.hosted_from_us == kNever)
-    return std::nullopt;
+  if (found == terms_.end() || found->second.grants.empty()) return std::nullopt;
   const Term& term = found->second;
-  Micros release_us =
-      term.release_from(std::max({last.end_us, term.cycles.first_release(0, from_us), term.hosted_from_us}));
+  Micros release_us = term.release_from(std::max(last.end_us, term.cycles.first_release(0, from_us)));
   // If the aborted version sends to this sink too, each cycle of the pause has a frame of one of the two.
   const auto fills_pause = [&](const auto& other) {
     return &other.second != &term && first_release(other.second, std::max(last.end_us, from_us)) < term.pause_until_us;
@@ -184,8 +172,7 @@ bool Forecast::is_past_its_term(const Frame& frame) const {
   const auto found = terms_.find(frame.generation);
   if (found == terms_.end()) return false;
   const Term& term = found->second;
-  // Without the duty, this host may no longer be the one that serves the sink.
-  return !term.ended_us && frame.name_us >= term.until_us && (term.has_duty || !term.way.is_hosted);
+  return !term.ended_us && frame.name_us >= term.until_us;
 }
 
 Forecast::Chances Forecast::chances_of(const Frame& frame) const {

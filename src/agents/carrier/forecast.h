@@ -42,6 +42,8 @@ class Forecast {
   void end(const protocol::EndDuty& end, Micros now);
   // Its spec has the source by now, whether or not an instant was named for it.
   void hear(const Frame& frame);
+  // The sink is this host's until then, though the frames may be on grants that lead to the next.
+  void expect_until(Micros until_us);
   // After a step of the clock.
   void restart(Micros now);
 
@@ -82,8 +84,7 @@ class Forecast {
     std::int32_t period_us = 0;
     Micros from_us = kNever;
     Micros until_us = kNever;
-    Micros hosted_from_us = -kNever;  // the earlier cycles of a hosted sink were another host's to tell of
-    Micros pause_from_us = 0;         // a version that was aborted has had the source between these two
+    Micros pause_from_us = 0;  // a version that was aborted has had the source between these two
     Micros pause_until_us = 0;
     std::map<GrantId, Held> grants;
     Way way;                    // of the grant that is taken to send, or of the last that it had

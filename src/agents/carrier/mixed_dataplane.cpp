@@ -104,6 +104,19 @@ void MixedDataplane::set_duties(const protocol::Table& table, const Moment& now)
   }
 }
 
+void MixedDataplane::set_stints(const protocol::SetStints& news) {
+  news.stints.empty() ? void(with_stints_.erase(news.chain)) : void(with_stints_.insert(news.chain));
+  orders_.emplace_back(news);
+}
+
+void MixedDataplane::set_stints(const protocol::Table& table) {
+  const auto before = std::exchange(with_stints_, {});
+  for (const protocol::SetStints& news : table.stints) set_stints(news);
+  for (const std::string& chain : before) {
+    if (!with_stints_.contains(chain)) orders_.emplace_back(protocol::SetStints{chain});
+  }
+}
+
 void MixedDataplane::inject(const dataplane::Fault& fault) {
   SimulatedDataplane::inject(fault);
   orders_.emplace_back(fault);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <vector>
 
@@ -35,6 +36,11 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void end_duty(const protocol::EndDuty& end) override;
   void set_duties(const protocol::Table& table, const Moment& now) override;
 
+  void set_stints(const protocol::SetStints& news);
+  // Call it before the table's grants are installed.
+  void set_stints(const protocol::Table& table);
+  [[nodiscard]] bool has_stints() const { return !with_stints_.empty(); }
+
   void inject(const dataplane::Fault& fault);
   // Call it at each poll. It gives an order only if something has changed.
   void set_clock(const SetClock& clock);
@@ -65,7 +71,8 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   absl::flat_hash_map<GrantId, Attached> grants_;
   std::size_t protected_ = 0;
   absl::btree_map<Revision, AttachedDuty> duties_;
-  bool has_real_segments_ = false;  // or has had
+  absl::btree_set<std::string> with_stints_;  // chains
+  bool has_real_segments_ = false;            // or has had
   SetClock clock_;
   // The carrier hears of the ways that have come and gone only before it gets a grant.
   protocol::Slice slice_;

@@ -64,9 +64,19 @@ struct MayMark {
   std::vector<Way> ways;  // those with a further limit
 };
 
+// A neighbour has told of the term that the grant has just been installed with (agent/hearsay.h).
+struct InferStints {
+  GrantId grant = 0;
+};
+
+// The agent's controller has answered a heartbeat of that time, by the host's clock.
+struct Informed {
+  Micros at = 0;
+};
+
 using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
                            SwitchOver, ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest,
-                           MayMark, protocol::AskVacate>;
+                           MayMark, protocol::AskVacate, protocol::SetStints, InferStints, Informed>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {

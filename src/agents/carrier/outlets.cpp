@@ -149,6 +149,13 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
     found->second.forecast.remove(flow.holding, now.plant);
     found->second.givers.erase(flow.holding.id);
     found->second.brought.forget(flow.holding.id);
+  }
+  follow_stints(flow.holding.spec->id, now);
+}
+
+void Outlets::follow_stints(const std::string& chain, const Moment& now) {
+  for (auto found = outlets_.lower_bound({chain, 0}); found != outlets_.end() && found->first.first == chain; ++found) {
+    found->second.forecast.expect_until(stints_.last_handover_us(chain, {found->first.second}));
     wake(found->second, now.plant);
   }
 }
@@ -208,6 +215,11 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
       {Cycles(flow), label.taken_us}, generation, label.frame.grant, flow.period_us, label.taken_us + deadline_us};
   if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
+  if (found != outlets_.end() && !window_of(found->second, frame.name_us)) {
+    if (!flow.holding.is_held || !brings_its_stints(flow.holding)) return;
+    // Its source has heard of an instant that this agent has not.
+    stints_.infer(flow.holding.spec->id, {flow.path[place]}, frame.name_us, frame.name_us + 1);
+  }
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
   if (message.is_alive() &&
       (found == outlets_.end() || (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.is_ending())))
@@ -367,13 +379,29 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   return {until_us + 1, due};
 }
 
+std::optional<Stints::Window> Outlets::window_of(const Outlet& outlet, Micros name_us) const {
+  return stints_.window_of(outlet.key->first, {outlet.key->second}, name_us);
+}
+
+// Another host's frame is not waited for.
+Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const {
+  Next next = next_word(outlet, from_us);
+  if (!next.missing && outlet.waiting.empty()) return next;
+  const Micros name_us = next.missing ? next.missing->name_us : outlet.waiting.begin()->first;
+  const std::optional<Stints::Window> window = window_of(outlet, name_us);
+  next.at_us =
+      window ? std::min(std::max(next.at_us, window->from_us), window->until_us) : std::min(next.at_us, name_us);
+  return next;
+}
+
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
+  if (stints_.is_unsure_of(outlet.key->second)) return wake(outlet, now.plant + Stints::kRetryAfter);
   const Micros deadline_us = outlet.forecast.longest_deadline_us();
   const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
   const Micros from_us = std::max(now.plant - memory_us, untold_from_us(outlet, now));
-  Next next = next_word(outlet, from_us);
-  for (; next.at_us <= now.plant; next = next_word(outlet, from_us)) {
+  Next next = next_in_stint(outlet, from_us);
+  for (; next.at_us <= now.plant; next = next_in_stint(outlet, from_us)) {
     if (!next.missing) {
       tell(outlet, std::move(outlet.waiting.extract(outlet.waiting.begin()).mapped()), now);
       continue;
@@ -408,7 +436,10 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const auto& [chain, sink] = *outlet.key;
   const Forecast::Frame& frame = word.frame;
   const dataplane::SimulatedNode* node = fabric_.node(sink);
-  const bool is_told = node != nullptr && !node->silent && !outlet.may_be_replaced && is_news(outlet, word, now);
+  const std::optional<Stints::Window> window = window_of(outlet, frame.name_us);
+  const bool has_the_say = window && !stints_.has_missed(*window, now.plant);
+  const bool is_told =
+      node != nullptr && !node->silent && has_the_say && !outlet.may_be_replaced && is_news(outlet, word, now);
   if (is_told && word.holding && word.message.is_alive()) pass_keeper(*outlet.keeper, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;

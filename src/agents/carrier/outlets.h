@@ -15,6 +15,7 @@
 #include "carrier/keeper.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
+#include "carrier/stints.h"
 
 namespace hollowmere::carrier {
 
@@ -22,16 +23,19 @@ namespace hollowmere::carrier {
 // as soon as no grant can still bring one. Whatever comes is told if it follows the last word. The forecast only
 // decides how long it waits for earlier frames, and what those are called if they never come. A stage's skip
 // on a grant that has yet to give any result waits for the answer of one that has. So does a result that lacks
-// a stage which another grant's last result had.
+// a stage which another grant's last result had. A hosted sink is told only of the cycles of this agent's stints.
 class Outlets {
  public:
-  Outlets(Host& host, dataplane::Fabric& fabric, Report& report) : host_(host), fabric_(fabric), report_(report) {}
+  Outlets(Host& host, dataplane::Fabric& fabric, Stints& stints, Report& report)
+      : host_(host), fabric_(fabric), stints_(stints), report_(report) {}
 
   // For each of the flow's sinks that is here.
   void install(const Flow& flow, const Moment& now);
   void remove(const Flow& flow, const Moment& now);
   void begin(const protocol::BeginDuty& begin, const Moment& now);
   void end(const protocol::EndDuty& end, const Moment& now);
+  // Call it when those of the chain have changed.
+  void follow_stints(const std::string& chain, const Moment& now);
   // Reports what this copy counts as: at once if it is bad news, and otherwise when the sink has taken it or missed it.
   void arrive(const Flow& flow, Message message, const Moment& now);
   // The payload of the message in which the keeper at that place of the flow sends its states back. None if its sink
@@ -113,6 +117,8 @@ class Outlets {
   static Micros held_until(const Outlet& outlet, const Word& word, const Moment& now);
   ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);
+  [[nodiscard]] std::optional<Stints::Window> window_of(const Outlet& outlet, Micros name_us) const;
+  [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
   void advance(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
   static void pass_keeper(Keeper& keeper, Word& word, const Moment& now);
@@ -121,6 +127,7 @@ class Outlets {
 
   Host& host_;
   dataplane::Fabric& fabric_;
+  Stints& stints_;
   Report& report_;
   std::optional<Micros> began_local_;  // an earlier process may have told the sinks of the cycles before
   std::uint64_t tags_ = 0;

@@ -118,10 +118,8 @@ struct Flow {
   bool is_fallback = false;
   bool has_released = false;   // since it was last started
   bool has_own_turns = false;  // of a real source: it leaves none to another grant, until it is to stop
-  absl::InlinedVector<std::pair<NodeIndex, NodeIndex>, 1>
-      sink_hosts;          // real frames: each sink, with the node that serves it
-  bool is_rescue = false;  // it came to a real source while its chain was displaced
-  bool is_long = false;    // a tick's wait at each link would make its frames lag too far, so they wait for none
+  bool is_rescue = false;      // it came to a real source while its chain was displaced
+  bool is_long = false;        // a tick's wait at each link would make its frames lag too far, so they wait for none
   protocol::HoldingView holding;
   std::vector<Run> runs;  // of the legs that are here
   std::vector<NodeIndex> path;

@@ -113,6 +113,26 @@ struct SinkHost {
   TAGS(sink = 1, host = 2);
 };
 
+// A source or a sink of an attached chain, on a hosted device.
+struct HostedEnd {
+  NodeIndex device = 0;
+  bool is_source = false;
+  auto operator<=>(const HostedEnd&) const = default;
+
+  TAGS(device = 1, is_source = 2);
+};
+
+// One host alone serves the end, from that instance until the next stint's (ledger/stints.h).
+struct Stint {
+  HostedEnd end;
+  NodeIndex host = 0;
+  Micros from_us = 0;
+  Micros after_us = 0;  // the host before has served its last instance by then, and this one begins later; or 0
+  bool operator==(const Stint&) const = default;
+
+  TAGS(end = 1, host = 2, from_us = 3, after_us = 4);
+};
+
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.
 struct Duty {
   Revision generation = 0;
@@ -298,9 +318,11 @@ struct ChainRecord {
   // never had that grant was replaced meanwhile, so the sink has heard later states than its own.
   GrantId served_grant = 0;
 
+  std::vector<Stint> stints;  // by end, and then by time
+
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
-       is_successor = 110, stateful_since_us = 160, served_grant = 161);
+       is_successor = 110, stateful_since_us = 160, served_grant = 161, stints = 170);
 };
 
 // What a status has only while its chain is in an open change.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "model/segment.h"
+#include "model/timers.h"
 
 namespace hollowmere {
 
@@ -43,6 +44,10 @@ NodeIndex host_of_end(const Plant& plant, const Grant& grant, NodeIndex device, 
 NodeIndex sink_host(const Duty& duty) {
   const auto found = std::ranges::find(duty.hosts, duty.sink, &SinkHost::sink);
   return found == duty.hosts.end() ? duty.sink : found->host;
+}
+
+Micros begin_after(const Timing& timing, Micros after_us) {
+  return after_us + timing.clock_error_us + micros(timers::kTickSlack);
 }
 
 absl::InlinedVector<NodeIndex, 2> possible_hosts(const Plant& plant, NodeIndex device) {

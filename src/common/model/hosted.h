@@ -25,6 +25,9 @@ NodeIndex host_of_end(const Plant& plant, const Grant& grant, NodeIndex device, 
 // Where the cycles of `duty.sink` are counted.
 NodeIndex sink_host(const Duty& duty);
 
+// When a host may begin, if the one before has until then by its own clock (Stint::after_us).
+Micros begin_after(const Timing& timing, Micros after_us);
+
 // The hosts that a grant can name for the device, and whether the node is one of them.
 absl::InlinedVector<NodeIndex, 2> possible_hosts(const Plant& plant, NodeIndex device);
 bool may_run_on(const Plant& plant, NodeIndex device, NodeIndex node);

@@ -95,6 +95,15 @@ inline constexpr Duration kRebalanceAfter = 1500ms;
 
 static_assert(kRebalanceAfter > kFailAfter, "a new leader keeps its agents until the repairs that were due are done");
 
+// --- Instants that the ledger names.
+
+// For a commit and the news of it, also in a flood. Sources in different agents then switch at the same instance.
+inline constexpr Duration kTimeToHear = 100ms;
+// A host that has stalled for so long may not have read in time that a device passes to another.
+inline constexpr Duration kUnsureAfter = kTimeToHear - 2 * kTick;
+// No host tells a sink of an instance so long afterwards, so it no longer matters whose that was.
+inline constexpr Duration kStintsKeptFor = 10s;
+
 // --- The two seconds.
 
 inline constexpr Duration kPromise = 2s;

@@ -289,6 +289,13 @@ struct EndDuty {
   TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4, passes_on = 5);
 };
 
+// All that the chain has, for each host of their devices. It comes before the other news of its revision.
+struct SetStints {
+  std::string chain;
+  std::vector<Stint> stints;
+  TAGS(chain = 1, stints = 2);
+};
+
 // The first grants of the Table that follows. A large one comes in parts, so that the agent can pass frames between
 // them.
 struct TablePart {
@@ -306,7 +313,8 @@ struct Table {
   std::vector<EndDuty> ended;   // the recent ones whose time is known
   std::vector<WayView> probes;  // the ways that it watches even while no grant uses them
   std::vector<GrantId> kept;    // further grants, which have not changed since its Bookmark
-  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7, kept = 8);
+  std::vector<SetStints> stints;
+  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7, kept = 8, stints = 9);
 };
 
 struct AskTallies {
@@ -317,6 +325,6 @@ struct AskTallies {
 };
 
 using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
-                             AskTallies, AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses>;
+                             AskTallies, AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses, SetStints>;
 
 }  // namespace hollowmere::protocol

@@ -126,6 +126,15 @@ std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
   return nodes;
 }
 
+std::vector<NodeIndex> audience_of(const Plant& plant, std::span<const Stint> stints) {
+  std::vector<NodeIndex> nodes;
+  for (const Stint& stint : stints) {
+    if (plant.has_part(node_part(stint.end.device)))
+      std::ranges::copy(plant.nodes()[stint.end.device].hosts, std::back_inserter(nodes));
+  }
+  return nodes;
+}
+
 protocol::Update update_for(const Plant& plant, const Chain& chain, const Holding& holding) {
   const auto may_not_know = [&](NodeIndex node) {
     return std::ranges::any_of(senders_of(*holding.spec), [&](const Source& source) {

@@ -174,6 +174,12 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
     if (plant_->has_segments()) introduce_ends(*holding.grant);
     tell_hosts(audience_of(*plant_, holding), make, hold, now);
   };
+  if (before ? before->stints != after.stints : !after.stints.empty()) {
+    std::vector<NodeIndex> hosts = audience_of(*plant_, after.stints);
+    if (before) std::ranges::copy(audience_of(*plant_, before->stints), std::back_inserter(hosts));
+    const auto stints = [&] { return protocol::SetStints{after.id(), after.stints}; };
+    tell_hosts(hosts, stints, hold, now);
+  }
   // What is freed goes first, since what is added may take its slots.
   for_each_only_in(before, change.after, [&](const Holding& holding) {
     // A grant that has drained carries nothing, so that news is not worth waking an agent: it goes with the next.

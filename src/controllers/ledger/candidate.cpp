@@ -16,8 +16,7 @@
 namespace hollowmere::ledger {
 namespace {
 
-// For a commit and the news of it, also in a flood. Sources in different agents then switch at the same instance.
-constexpr Micros kTimeToHear = 100 * kMillisecond;
+constexpr Micros kTimeToHear = micros(timers::kTimeToHear);
 
 // How long before a release its source has its turn.
 Micros lead_of(const Spec& spec) { return spec.attached ? Cycles(spec).length_us() : 0; }

@@ -10,6 +10,7 @@
 #include "ledger/orders.h"
 #include "ledger/roster.h"
 #include "ledger/state_rules.h"
+#include "ledger/stints.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -142,7 +143,9 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   for (Version* version : chain.all_versions()) settle(tables, *version, has_confirmed(tables, chain, *version->spec));
   name_first_instant(tables, chain.committed);
   give_orders(tables, before, chain);
+  give_stints(tables, before, chain);
   settle_duty(tables, chain);
+  follow_stints(before, chain, chain.with_frames());
   if (chain.immediate) note_progress(tables, chain, *chain.immediate);
   if (chain.timed) note_progress(tables, chain, *chain.timed);
   if (!chain.aborting.empty() && has_confirmed(tables, chain)) chain.aborting.clear();
@@ -150,7 +153,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
 
 bool same_status(const Chain& before, const Draft& after) {
   const auto look = [](const ChainRecord& one) {
-    return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room);
+    return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room, one.stints);
   };
   if (look(before) != look(after) || !same_version(before.committed(), after.committed)) return false;
   if (!before.versions) return !after.immediate && !after.timed;

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include "ledger/host_handover.h"
+#include "ledger/orders.h"
 #include "model/graph.h"
 #include "model/hosted.h"
-#include "model/segment.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -40,19 +39,21 @@ const Holding* carrier_of(const Version& version) {
   return nullptr;
 }
 
-// A real grant runs once a frame has reached its sinks' hosts. This is the latest release that the frame can have had.
-Micros first_frame_us(const Plant& plant, const Holding& holding, Micros now_us) {
-  if (!holding.spec->attached) return holding.start_us;
-  const Grant& grant = *holding.grant;
-  Micros way_us = 0;
-  for (HopIndex hop = 0; hop < grant.hops.size(); ++hop) {
-    if (grant.hops[hop].runs.empty() ||
-        (grant.hops[hop].is_paced() && plant.is_hosted(segment_at(grant.hops, hop).receiver(plant))))
-      continue;
-    way_us = std::max(way_us, Micros{grant.hops[hop].runs.front().first} * plant.timing().slot_us - grant.release_us);
+std::vector<SinkHost> hosts_at(const ChainRecord& chain, Micros at_us) {
+  std::vector<SinkHost> hosts = chain.duty->hosts;
+  for (const Stint& stint : chain.stints) {
+    const auto own = std::ranges::find(hosts, stint.end.device, &SinkHost::sink);
+    if (own != hosts.end() && !stint.end.is_source && stint.from_us <= at_us) own->host = stint.host;
   }
-  return std::min(holding.start_us,
-                  Cycles(grant).after(Cycles(grant).first_release(grant.release_us, now_us - way_us + 1), -1));
+  return hosts;
+}
+
+// Of the best grant whose term has that instant.
+Micros phase_at(const Version& version, const Duty& duty, Micros at_us) {
+  const auto best = std::ranges::find_if(version.grants, [&](const Holding& one) {
+    return one.generation == duty.generation && !one.is_held && one.from_us <= at_us && at_us < end_of_term(one);
+  });
+  return best != version.grants.end() ? best->grant->release_us : Cycles(duty).phase_of(duty.from_us);
 }
 
 }  // namespace
@@ -69,9 +70,6 @@ void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, 
   static const Grant kNoGrant;
   const Holding* carrier = carrier_of(version);
   if (carrier == nullptr && best != version.grants.end()) carrier = &*best;
-  if (const Holding* old = carrier != nullptr ? predecessor_of(plant, version, *carrier) : nullptr;
-      old != nullptr && old->stop_us > from_us)
-    carrier = old;
   chain.duty->hosts = hosts_of_sinks(plant, spec, carrier != nullptr ? *carrier->grant : kNoGrant, {});
   if (!has_graph_form(spec)) return;
   const Sinks sinks = sinks_of(spec);
@@ -80,25 +78,38 @@ void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, 
 }
 
 void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version, Micros now_us) {
-  const Holding* carrier = plant.has_segments() ? carrier_of(version) : nullptr;
+  const Holding* carrier = plant.has_segments() && !version.spec->attached ? carrier_of(version) : nullptr;
   Duty& duty = *chain.duty;
   if (carrier == nullptr || carrier->generation != duty.generation) return;
   std::vector<SinkHost> hosts = hosts_of_sinks(plant, *version.spec, *carrier->grant, duty.hosts);
   if (hosts == duty.hosts) return;
   duty.hosts = std::move(hosts);
-  // Each host counts the frames of its own side of the instant, at their own phase.
-  if (const Holding* old = predecessor_of(plant, version, *carrier); old != nullptr && old->stop_us > duty.from_us) {
-    chain.duty_ended_us = Cycles(duty).first_release(old->grant->release_us, old->stop_us);
-    duty.from_us = Cycles(duty).first_release(carrier->grant->release_us, old->stop_us);
-    return;
-  }
-  // In a simulated chain's drain both hosts get the next cycle.
+  // In a drain both hosts get the next cycle.
   std::int64_t cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us)) + 1;
   if (carrier->repairs && carrier->phase == Phase::active) {
     // A repair's frames count from its first, as far as the old host cannot have counted those cycles as missed yet.
-    cycle = cycles_ended_by(duty, std::max(first_frame_us(plant, *carrier, now_us), now_us - micros(timers::kMaxLag)));
+    cycle = cycles_ended_by(duty, std::max(carrier->start_us, now_us - micros(timers::kMaxLag)));
   }
   duty.from_us = chain.duty_ended_us = Cycles(duty).after(duty.from_us, std::max<std::int64_t>(cycle, 1));
+}
+
+void follow_stints(const Chain* before, ChainRecord& chain, const Version* version) {
+  if (!chain.duty || chain.stints.empty() || version == nullptr || !version->spec->attached) return;
+  Duty& duty = *chain.duty;
+  if (before == nullptr || !before->duty || before->duty->generation != duty.generation ||
+      before->duty->from_us != duty.from_us)
+    duty.hosts = hosts_at(chain, duty.from_us);
+  Micros at_us = -kNever;
+  for (const Stint& stint : chain.stints) {
+    if (!stint.end.is_source && (version->until_us == 0 || stint.from_us < version->until_us))
+      at_us = std::max(at_us, stint.from_us);
+  }
+  if (at_us <= duty.from_us || hosts_at(chain, at_us) == duty.hosts) return;
+  duty.hosts = hosts_at(chain, at_us);
+  // Each host counts the frames of its own side of the instant, at their own phase.
+  const Cycles cycles(duty);
+  chain.duty_ended_us = cycles.first_release(cycles.phase_of(duty.from_us), at_us);
+  duty.from_us = cycles.first_release(phase_at(*version, duty, at_us), at_us);
 }
 
 void end_duty(ChainRecord& chain, Micros until_us) {

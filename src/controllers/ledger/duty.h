@@ -9,9 +9,11 @@ namespace hollowmere::ledger {
 
 // The version is due from its first release at or after that time.
 void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, Micros at_us);
-// If the version's best grant has taken a hosted sink to another host, the duty ends between two cycles and a new one
-// begins there. So each cycle is counted by one host.
+// If a simulated version's best grant has taken a hosted sink to another host, the duty ends between two cycles and a
+// new one begins there. So each cycle is counted by one host.
 void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version, Micros now_us);
+// The same for an attached version, whose cycles are counted by the host that tells of them. It may be null.
+void follow_stints(const Chain* before, ChainRecord& chain, const Version* version);
 // Cycles that do not end by then were not due. Does nothing to a chain that has no duty.
 void end_duty(ChainRecord& chain, Micros until_us);
 

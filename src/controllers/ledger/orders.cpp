@@ -54,7 +54,8 @@ void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chai
 }
 
 // A source that is not heard has not heard either that its chain has lost its grants, and may be running on with its
-// hall. So it is named when a client or an abort ends that version. So is a real camera that its graph is without.
+// hall. So it is named when a client or an abort ends that version. So is a real camera that its graph is without, and
+// the former host of one.
 void ask_unheard_sources(const Tables& tables, const Chain& before, const Version& was, Draft& chain) {
   const bool has_ended = &was == &before.committed() ? chain.committed.state == State::retired ||
                                                            chain.committed.spec_revision != was.spec_revision
@@ -62,15 +63,21 @@ void ask_unheard_sources(const Tables& tables, const Chain& before, const Versio
   const bool is_edit = !chain.committed.over() && chain.committed.generation == was.generation;
   const bool was_out = was.state == State::revoked || was.state == State::displaced;
   if (!has_ended || (!was_out && (is_edit || !was.spec->attached))) return;
+  const auto is_unheard = [&](NodeIndex node) {
+    const Condition condition = tables.health[node_part(node)].condition;
+    return is_silent(condition) || is_out_of_touch(condition);
+  };
+  for (const Stint& stint : before.stints) {
+    if (stint.end.is_source && tables.plant->has_part(node_part(stint.host)) && is_unheard(stint.host))
+      ask_source(tables, stint.host, chain);
+  }
   // It takes a while to find that an agent is out of touch.
   const bool is_recent =
       was.state == State::displaced || (was_out && tables.time_us < before.changed_us + micros(timers::kPromise));
   for (const Source& source : sources_of(*was.spec)) {
     if (!was_out && std::ranges::count(was.without, source.node) == 0) continue;
     for (const NodeIndex node : possible_hosts(*tables.plant, source.node)) {
-      const Condition condition = tables.health[node_part(node)].condition;
-      if (is_silent(condition) || is_out_of_touch(condition) || (is_recent && was.spec->attached))
-        ask_source(tables, node, chain);
+      if (is_unheard(node) || (is_recent && was.spec->attached)) ask_source(tables, node, chain);
     }
   }
 }

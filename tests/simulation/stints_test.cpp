@@ -1,0 +1,264 @@
+// A device with two hosts is served once in each cycle, and in order, however it passes from one to the other.
+
+#include <gmock/gmock.h>
+
+#include "model/hosted.h"
+#include "simulation/script.h"
+#include "support/known.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+// The switches are passive, and the first cell's PLC has the first two edge nodes as hosts. Each edge node has "m".
+class TwoHosts : public Script {
+ public:
+  using Kind = Breakdowns::Kind;
+  using Frames = std::vector<Programs::Frame>;
+
+  // The camera has the same two, or else the third alone.
+  explicit TwoHosts(bool camera_too)
+      : Script(1, [camera_too](Layout& layout) {
+          for (Node& node : layout.nodes) {
+            node.passive = node.kind == NodeKind::network_switch;
+            node.buffer_bytes = node.passive ? 2'000'000 : 0;
+          }
+          layout.nodes[plc_of(0)].hosts = {edge_of(0), edge_of(1)};
+          layout.nodes[camera_of(0)].hosts = camera_too ? layout.nodes[plc_of(0)].hosts : std::vector{edge_of(2)};
+        }) {
+    for (const NodeIndex cell : {0, 1, 2}) start_model("m", edge_of(cell));
+    spec.deadline_us = 150'000;
+  }
+
+  void start() {
+    admit(spec);
+    run(500 * kMillisecond);
+    former = plcs_host();
+  }
+  void set_mode(NodeIndex node, Mode mode) { ask(controller::Write{{ledger::SetMode{{node_part(node)}, mode}}}); }
+  void cut_cable(NodeIndex node) { breakdowns.inflict(Kind::silence_link, node, plant->ports(node).front().link); }
+
+  [[nodiscard]] NodeIndex plcs_host() const { return sink_host(*plant, *status("c")->grants.front().grant, plc_of(0)); }
+  [[nodiscard]] const Frames& sent() const { return agents.programs.log_of("c").sent; }
+  [[nodiscard]] Frames heard() const {
+    Frames frames = agents.programs.log_of("c").heard;
+    std::erase_if(frames, [&](const Programs::Frame& frame) { return frame.node != plant->nodes()[plc_of(0)].id; });
+    return frames;
+  }
+  // From each frame's cycle to the next one's, where that is not 1.
+  [[nodiscard]] std::vector<std::int64_t> jumps_in(const Frames& frames) const {
+    std::vector<std::int64_t> jumps;
+    for (std::size_t next = 1; next < frames.size(); ++next)
+      jumps.push_back(frames[next].instance_us / spec.period_us - frames[next - 1].instance_us / spec.period_us);
+    std::erase(jumps, 1);
+    return jumps;
+  }
+  void expect_each_cycle_once() const {
+    EXPECT_THAT(jumps_in(heard()), ::testing::IsEmpty());
+    expect_no_cycle_twice();
+  }
+  void expect_no_cycle_twice() const {
+    EXPECT_THAT(jumps_in(heard()), ::testing::Each(::testing::Gt(1)));
+    EXPECT_THAT(jumps_in(sent()), ::testing::Each(::testing::Gt(1)));
+    EXPECT_EQ(heard().back().cause, attachment::Cause::none);
+  }
+
+  Spec spec = line("c", "m");
+  NodeIndex former = 0;  // the PLC's first host
+};
+
+class Stints : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(CameraToo, Stints, ::testing::Bool());
+
+TEST_P(Stints, ARepairTakesTheDevicesFromAHostThatIsAlive) {
+  TwoHosts plant(GetParam());
+  plant.start();
+  plant.cut_cable(plant.former);
+  plant.run(2 * kSecond);
+  ASSERT_NE(plant.plcs_host(), plant.former);
+  plant.expect_each_cycle_once();
+}
+
+TEST_P(Stints, AnAlarmThatEndsWhileTheRepairLoadsGivesThemBack) {
+  for (Micros cut_us = 60 * kMillisecond; cut_us <= 300 * kMillisecond; cut_us += 40 * kMillisecond) {
+    SCOPED_TRACE(cut_us);
+    TwoHosts plant(GetParam());
+    plant.spec.stages[0].startup_us = 400'000;
+    plant.start();
+    plant.cut_cable(plant.former);
+    plant.run(cut_us);
+    plant.breakdowns.heal();
+    plant.run(2 * kSecond);
+    plant.expect_each_cycle_once();
+  }
+}
+
+TEST_P(Stints, AHostThatWakesFromAPauseRepeatsNothing) {
+  for (Micros pause_us = 60 * kMillisecond; pause_us <= 900 * kMillisecond; pause_us += pause_us / 6) {
+    SCOPED_TRACE(pause_us);
+    TwoHosts plant(GetParam());
+    plant.start();
+    plant.breakdowns.inflict(TwoHosts::Kind::pause, plant.former);
+    plant.run(pause_us);
+    plant.breakdowns.heal();
+    plant.run(kSecond);
+    plant.expect_no_cycle_twice();
+  }
+}
+
+TEST_P(Stints, AHostThatWakesWithNoControllerGoesOn) {
+  TwoHosts plant(GetParam());
+  plant.start();
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+  plant.breakdowns.inflict(TwoHosts::Kind::pause, plant.former);
+  plant.run(150 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(500 * kMillisecond);
+  plant.expect_each_cycle_once();
+}
+
+TEST_P(Stints, AGraphGetsItsSinkBackOnTheOtherHost) {
+  TwoHosts plant(GetParam());
+  plant.spec.source = camera_of(2);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.spec.other_sinks = {{plc_of(2), made_by(0)}};
+  plant.start();
+  plant.set_mode(edge_of(0), Mode::cordoned);
+  plant.set_mode(edge_of(1), Mode::cordoned);
+  plant.cut_cable(plant.former);
+  plant.run(2 * kSecond);
+  ASSERT_THAT(plant.status("c")->without, ::testing::ElementsAre(plc_of(0)));
+  plant.set_mode(edge_of(0) + edge_of(1) - plant.former, Mode{});
+  plant.run(3 * kSecond);
+  ASSERT_THAT(plant.status("c")->without, ::testing::IsEmpty());
+  plant.expect_each_cycle_once();
+}
+
+TEST_P(Stints, ADrainDuringAChangeLosesNothing) {
+  for (Micros wait_us = 0; wait_us <= 300 * kMillisecond; wait_us += 30 * kMillisecond) {
+    SCOPED_TRACE(wait_us);
+    TwoHosts plant(GetParam());
+    plant.start();
+    plant.stop_line(camera_of(0));  // so that the trial lasts
+    plant.spec.stages[0].out_bytes += 1'000;
+    ASSERT_FALSE(plant.put(plant.spec).refusal);
+    plant.run(wait_us);
+    plant.set_mode(plant.former, Mode::draining);
+    plant.run(kSecond);
+    plant.start_line(camera_of(0));
+    plant.run(kSecond);
+    ASSERT_NE(plant.plcs_host(), plant.former);
+    plant.expect_each_cycle_once();
+    EXPECT_THAT(plant.heard(),
+                ::testing::Each(::testing::Field(
+                    &Programs::Frame::cause, ::testing::AnyOf(attachment::Cause::none, attachment::Cause::nothing))));
+  }
+}
+
+TEST_P(Stints, ACancelJustBeforeTheInstantLosesNothing) {
+  for (Micros wait_us = 10 * kMillisecond; wait_us <= 130 * kMillisecond; wait_us += 20 * kMillisecond) {
+    SCOPED_TRACE(wait_us);
+    TwoHosts plant(GetParam());
+    plant.start();
+    plant.set_mode(plant.former, Mode::cordoned);
+    plant.spec.stages[0].out_bytes += 1'000;
+    const ChangeId change = plant.put(plant.spec).changes.at(0);
+    ASSERT_NE(plant.plcs_host(), plant.former);
+    plant.run(wait_us);
+    ASSERT_FALSE(plant.cancel(change).refusal);
+    EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+    plant.expect_each_cycle_once();
+  }
+}
+
+// What the PLC hears after that agent has lost the controllers, just as they name the instant of a drain.
+Script::Words drain_unheard_by(bool is_the_cameras_host) {
+  TwoHosts plant(false);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.start();
+  plant.set_mode(plant.former, Mode::draining);
+  const auto has_instant = [&] { return plant.status("c")->grants.back().phase == Phase::draining; };
+  EXPECT_TRUE(plant.world.run_until(kSecond, has_instant));
+  plant.breakdowns.inflict(TwoHosts::Kind::cut_management,
+                           is_the_cameras_host ? edge_of(2) : edge_of(0) + edge_of(1) - plant.former);
+  Script::Words words = plant.hears("c", 2 * kSecond);
+  plant.expect_each_cycle_once();
+  return words;
+}
+
+TEST(UnheardDrain, LosesNothingAtThePlcsNextHost) { EXPECT_EQ(drain_unheard_by(false), Script::Words{"m"}); }
+
+TEST(UnheardDrain, ReachesTheCamerasHostThroughItsNeighbours) {
+  expected_failure("N1260", drain_unheard_by(true) == Script::Words{"m"});
+}
+
+TEST_P(Stints, ADrainWaitsForTheLastResultOfAFrameRate) {
+  for (Micros wait_us = 0; wait_us < kSecond; wait_us += 250 * kMillisecond) {
+    TwoHosts plant(GetParam());
+    const Timing& timing = plant.plant->timing();
+    plant.spec.rate = Rate::best(24'000, timing.hyperperiod_us / timing.slot_us, timing.slot_us);
+    plant.spec.period_us = plant.spec.rate.period() * timing.slot_us;
+    plant.start();
+    plant.run(wait_us);
+    plant.set_mode(plant.former, Mode::draining);
+    EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"}) << wait_us;
+    EXPECT_NE(plant.plcs_host(), plant.former);
+  }
+}
+
+TEST_P(Stints, AChainThatHasYetToRunTellsItsSinkOfEachFrame) {
+  for (Micros wait_us = 20 * kMillisecond; wait_us <= 220 * kMillisecond; wait_us += 40 * kMillisecond) {
+    SCOPED_TRACE(wait_us);
+    TwoHosts plant(GetParam());
+    ASSERT_FALSE(plant.put(plant.spec).refusal);
+    plant.run(wait_us);
+    plant.cut_cable(plant.plcs_host());
+    plant.run(2 * kSecond);
+    plant.expect_each_cycle_once();
+    EXPECT_LE(plant.heard().front().instance_us / plant.spec.period_us,
+              plant.sent().front().instance_us / plant.spec.period_us);
+  }
+}
+
+TEST_P(Stints, TheCountsHaveTheMissesThatThePlcHad) {
+  for (const auto kind : {TwoHosts::Kind::silence_link, TwoHosts::Kind::pause}) {
+    TwoHosts plant(GetParam());
+    plant.spec.deadline_us = 400'000;
+    plant.start();
+    plant.breakdowns.inflict(kind, plant.former, plant.plant->ports(plant.former).front().link);
+    plant.run(kSecond);
+    plant.breakdowns.heal();
+    plant.run(2 * kSecond);
+    const TwoHosts::Frames heard = plant.heard();
+    const std::int64_t cycles =
+        heard.back().instance_us / plant.spec.period_us - heard.front().instance_us / plant.spec.period_us + 1;
+    std::uint64_t missed = 0;
+    for (const Delivery& row : plant.agents.deliveries()) missed += row.cycles() - row.on_time;
+    EXPECT_EQ(missed, cycles - std::ranges::count(heard, attachment::Cause::none, &Programs::Frame::cause));
+  }
+}
+
+TEST(FormerHost, StopsServingTheDevicesThoughItHearsNobody) {
+  TwoHosts plant(true);
+  plant.start();
+  plant.breakdowns.inflict(TwoHosts::Kind::deaf, plant.former);
+  plant.run(2 * kSecond);
+  ASSERT_NE(plant.plcs_host(), plant.former);
+  expected_failure("N1110", plant.jumps_in(plant.heard()).empty());
+}
+
+TEST(FormerHost, IsNamedAsUnconfirmedByARetireWhileItIsNotHeard) {
+  TwoHosts plant(true);
+  plant.start();
+  const NodeIndex host = source_host(*plant.plant, *plant.status("c")->grants.front().grant, camera_of(0));
+  plant.breakdowns.inflict(TwoHosts::Kind::deaf, host);
+  plant.run(kSecond);
+  plant.retire("c");
+  plant.run(500 * kMillisecond);
+  EXPECT_THAT(plant.status("c")->unconfirmed, ::testing::ElementsAre(host));
+  plant.breakdowns.heal();
+  plant.run(3 * kSecond);
+  EXPECT_THAT(plant.status("c")->unconfirmed, ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
