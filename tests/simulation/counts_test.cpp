@@ -254,6 +254,25 @@ TEST_P(Coincidences, AGraphRunsThoughItLosesTheOnlySinkOfACameraBeforeItsFirstFr
   EXPECT_EQ(plant.status("press")->state, State::running);
 }
 
+TEST_P(Coincidences, ASinkHearsOfMissesAfterATimedChangeHasOvertakenAnAbort) {
+  for (const NodeIndex cell : {0, 2}) plant.start_model("old", edge_of(cell));
+  for (const char* model : {"new", "timed"}) plant.start_model(model, edge_of(1));
+  plant.admit(plant.line("press", "old"));
+  plant.stop_line(camera_of(0));
+  ASSERT_FALSE(plant.put(plant.line("press", "new")).refusal);
+  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "timed"))}, plant.instant_in(2 * kSecond)).refusal);
+  plant.run(4 * kSecond);
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(0))}, Mode::draining}}});
+  plant.run(500 * kMillisecond);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  ASSERT_EQ(plant.hears("press", 200 * kMillisecond), Words{"timed"});
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  plant.run(300 * kMillisecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"lost"});
+}
+
 TEST_P(Coincidences, AGrantThatJoinsAfterAnAbortWaitsForTheWayBackToo) {
   for (const NodeIndex cell : {0, 2}) plant.start_model("old", edge_of(cell));
   plant.start_model("new", edge_of(1));

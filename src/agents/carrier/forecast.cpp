@@ -26,7 +26,9 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   if (holding.from_us != 0 && !holding.is_held && (!has_begun || term.from_us > holding.from_us))
     term.from_us = holding.from_us;
   // An abort has given it the source back. An agent that hears this from a neighbour is told of no duty.
-  if (holding.phase != Phase::draining && holding.from_us >= term.until_us) {
+  // It does not come back if a timed change takes the source first.
+  const bool is_overtaken = holding.until_us != 0 && holding.until_us <= holding.from_us;
+  if (holding.phase != Phase::draining && holding.from_us >= term.until_us && !is_overtaken) {
     term.pause_from_us = std::min(term.until_us, term.ended_us.value_or(kNever));
     term.pause_until_us = holding.from_us;
     term.ended_us.reset();
