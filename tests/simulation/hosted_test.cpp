@@ -66,6 +66,15 @@ TEST_P(Hosted, ADeadDeviceOrItsCutCableRevokesItsChainsUntilItAnswersAgain) {
   }
 }
 
+TEST_P(Hosted, ACameraThatDiesAsItsHostsFreezeIsGivenUpWithinTwoSeconds) {
+  admit(GetParam() == 1);
+  plant.breakdowns.inflict(Kind::silence_node, camera_of(0));
+  plant.run(kMillisecond);
+  for (Agents::Host& host : plant.agents.hosts()) plant.breakdowns.stall(host, 1'300 * kMillisecond);
+  plant.run(1'999 * kMillisecond);
+  EXPECT_EQ(plant.status("c")->state, State::revoked);
+}
+
 TEST(HostedPlc, HearsNoResultOnBothHostsAfterAShortPauseOfOne) {
   int repairs = 0;
   for (Micros pause_us = 100 * kMillisecond; pause_us <= 400 * kMillisecond; pause_us += 20 * kMillisecond) {

@@ -64,7 +64,9 @@ void DeviceWatch::tick(const dataplane::Moment& now, std::vector<Ping>& out) {
 void DeviceWatch::ping(protocol::LinkName name, Stretch& stretch, const dataplane::Moment& now,
                        std::vector<Ping>& out) {
   if (stretch.sent_since_an_answer >= kMostUnanswered && stretch.is_trusted && !stretch.silent_since_local) {
-    stretch.silent_since_local = std::max(stretch.answered_local, now.local - (kMostUnanswered + 1) * kEvery);
+    // As on a cable, a silence that outlasts a stall is taken to have lasted through the end of that.
+    const Micros longest_us = (kMostUnanswered + 1) * kEvery + micros(timers::kMostPatience);
+    stretch.silent_since_local = std::max(stretch.answered_local, now.local - longest_us);
     has_news_ = true;
   }
   stretch.sent_since_an_answer = std::min(stretch.sent_since_an_answer + 1, kMostUnanswered);
