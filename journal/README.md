@@ -73,6 +73,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [judging-passive-switches](judging-passive-switches.md): from silent ways to the failed part.
 - [pinging-hosted-devices](pinging-hosted-devices.md): how a dead camera or PLC is noticed.
 - [changing-hosts](changing-hosts.md): one turn in each period, across two hosts.
+- [stints](stints.md): one host for each instance, also in a repair.
 - [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
 - [reserve-claims](reserve-claims.md): claims that travel ahead of a fallback's frames, and what no arbiter can know.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.

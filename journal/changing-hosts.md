@@ -31,4 +31,4 @@ A repair does not wait, and the old grant is freed as soon as the new one runs. 
 Since [N1104](bugs/n1104-misses-after-results.md), the old host says no more of the repair's cycles once the ledger knows that it runs.
 I also thought of passing the duty as soon as the repair is granted. But after a false alarm the new host would then tell of misses for as long as it loads, beside the old host's results.
 
-Both have marked tests in `tests/simulation/hosted_test.cpp`.
+[Stints](stints.md) have since mended both.

@@ -38,6 +38,7 @@ class TwoHosts : public Script {
   void cut_cable(NodeIndex node) { breakdowns.inflict(Kind::silence_link, node, plant->ports(node).front().link); }
 
   [[nodiscard]] NodeIndex plcs_host() const { return sink_host(*plant, *status("c")->grants.front().grant, plc_of(0)); }
+  [[nodiscard]] NodeIndex spare() const { return edge_of(former == edge_of(0) ? 1 : 0); }
   [[nodiscard]] const Frames& sent() const { return agents.programs.log_of("c").sent; }
   [[nodiscard]] Frames heard() const {
     Frames frames = agents.programs.log_of("c").heard;
@@ -127,7 +128,7 @@ TEST_P(Stints, AGraphGetsItsSinkBackOnTheOtherHost) {
   plant.cut_cable(plant.former);
   plant.run(2 * kSecond);
   ASSERT_THAT(plant.status("c")->without, ::testing::ElementsAre(plc_of(0)));
-  plant.set_mode(edge_of(0) + edge_of(1) - plant.former, Mode{});
+  plant.set_mode(plant.spare(), Mode{});
   plant.run(3 * kSecond);
   ASSERT_THAT(plant.status("c")->without, ::testing::IsEmpty());
   plant.expect_each_cycle_once();
@@ -178,8 +179,7 @@ Script::Words drain_unheard_by(bool is_the_cameras_host) {
   plant.set_mode(plant.former, Mode::draining);
   const auto has_instant = [&] { return plant.status("c")->grants.back().phase == Phase::draining; };
   EXPECT_TRUE(plant.world.run_until(kSecond, has_instant));
-  plant.breakdowns.inflict(TwoHosts::Kind::cut_management,
-                           is_the_cameras_host ? edge_of(2) : edge_of(0) + edge_of(1) - plant.former);
+  plant.breakdowns.inflict(TwoHosts::Kind::cut_management, is_the_cameras_host ? edge_of(2) : plant.spare());
   Script::Words words = plant.hears("c", 2 * kSecond);
   plant.expect_each_cycle_once();
   return words;
@@ -187,9 +187,7 @@ Script::Words drain_unheard_by(bool is_the_cameras_host) {
 
 TEST(UnheardDrain, LosesNothingAtThePlcsNextHost) { EXPECT_EQ(drain_unheard_by(false), Script::Words{"m"}); }
 
-TEST(UnheardDrain, ReachesTheCamerasHostThroughItsNeighbours) {
-  expected_failure("N1260", drain_unheard_by(true) == Script::Words{"m"});
-}
+TEST(UnheardDrain, ReachesTheCamerasHostThroughItsNeighbours) { EXPECT_EQ(drain_unheard_by(true), Script::Words{"m"}); }
 
 TEST_P(Stints, ADrainWaitsForTheLastResultOfAFrameRate) {
   for (Micros wait_us = 0; wait_us < kSecond; wait_us += 250 * kMillisecond) {

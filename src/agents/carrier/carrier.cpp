@@ -211,9 +211,9 @@ void Carrier::take(const InferStints& order) {
   const auto infer = [&](std::size_t place, bool is_source) {
     if (flow->places[place].node == nullptr) return;
     stints_.infer(holding.spec->id, {flow->path[place], is_source}, holding.from_us,
-                  holding.until_us != 0 ? holding.until_us : kNever);
+                  holding.until_us != 0 ? holding.until_us : kNever, is_source ? 0 : flow->places[place].deadline_us);
   };
-  for (const protocol::PlaceIndex place : flow->sources) infer(place, !is_state_return(*flow, place));
+  for (const protocol::PlaceIndex place : flow->sources) infer(place, true);
   for (std::size_t place = 0; place < flow->places.size(); ++place) {
     if (flow->places[place].is_sink()) infer(place, false);
   }

@@ -218,7 +218,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (found != outlets_.end() && !window_of(found->second, frame.name_us)) {
     if (!flow.holding.is_held || !brings_its_stints(flow.holding)) return;
     // Its source has heard of an instant that this agent has not.
-    stints_.infer(flow.holding.spec->id, {flow.path[place]}, frame.name_us, frame.name_us + 1);
+    stints_.infer(flow.holding.spec->id, {flow.path[place]}, frame.name_us, frame.name_us + 1, deadline_us);
   }
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
   if (message.is_alive() &&

@@ -27,13 +27,15 @@ void Stints::set(const protocol::SetStints& news, Micros now_local) {
   }
 }
 
-void Stints::infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us) {
+void Stints::infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us,
+                   Micros deadline_us) {
   const auto found = ends_.find({chain, end});
   if (found == ends_.end() || until_us <= from_us) return;
   std::map<Micros, Span>& spans = found->second.spans;
   const bool is_own_afterwards = std::prev(spans.upper_bound(until_us))->second.is_own;
   spans.erase(spans.lower_bound(from_us), spans.lower_bound(until_us));
-  if (!std::prev(spans.upper_bound(from_us))->second.is_own) spans[from_us] = {};
+  if (!std::prev(spans.upper_bound(from_us))->second.is_own)
+    spans[from_us] = {true, deadline_us != 0 ? from_us + deadline_us - micros(timers::kSwitchMargin) : 0};
   if (until_us != kNever && !is_own_afterwards) spans.try_emplace(until_us, Span{false});
 }
 

@@ -35,8 +35,9 @@ class Stints {
   // An end that it no longer names keeps its stints while its last frames may be told of.
   void set(const protocol::SetStints& news, Micros now_local);
   // This agent has learned from a neighbour or from a frame that one of its grants has the end for that time. The
-  // ledger has then given it the stint too, in news that has yet to come.
-  void infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us);
+  // ledger has then given it the stint too, in news that has yet to come. The host before is taken to need nearly as
+  // long as this one may: the deadline of a sink, or 0 for a source.
+  void infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us, Micros deadline_us);
 
   // Call it whenever the clock has been read, and by `next_look`. These times are local.
   void note_time(Micros now_local);
