@@ -5,9 +5,11 @@
 #include <map>
 #include <set>
 
+#include "analysis/service.h"
 #include "analysis/survival.h"
 #include "model/protection.h"
 #include "planner/desk.h"
+#include "planner/detour.h"
 
 namespace hollowmere::workshop {
 namespace {
@@ -170,6 +172,28 @@ TEST(Ways, ASenderKeepsToOneOfTwoTrunksSoThatEachHasFewInputs) {
     inputs.emplace(camera, desk.admit(spec).front()->hops[1].resource);
   }
   EXPECT_EQ(inputs.size(), 2);
+}
+
+// A fallback is put off by a few slots to shorten its gap. A segment that was just like its twin's then no longer is.
+TEST(Ways, AFallbackThatIsPutOffGetsPacersOfItsOwn) {
+  int proven = 0;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    const Maze maze(seed, {});
+    planner::Planner planner(maze.plant);
+    const planner::Plan plan = planner.plan(maze.spec);
+    const auto* own = std::get_if<std::vector<GrantPtr>>(&plan);
+    if (own == nullptr) continue;
+    Grant later = *own->front();
+    later.covers = {part_of(later.hops.front().resource)};
+    for (Hop& hop : later.hops) {
+      for (auto& run : hop.runs) ++run.first;
+    }
+    const GrantPtr fallback = planner::Detours(planner.search(), maze.spec, *own).proven(later);
+    if (!fallback) continue;
+    ++proven;
+    EXPECT_EQ(analysis::pacer_fault(*maze.plant, *fallback, *own->front()), std::nullopt) << seed;
+  }
+  EXPECT_GT(proven, 0);
 }
 
 }  // namespace

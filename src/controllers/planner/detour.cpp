@@ -298,19 +298,19 @@ Grant Detours::as_fallback(Grant way, std::span<const PartIndex> covers, std::in
   for (Hop& hop : std::span(way.hops).subspan(way.kept_at)) {
     for (Run& run : hop.runs) run.first += shift;
   }
-  for (const Segment& own : segments_of(way.hops)) {
-    const auto needs_the_pacer = [&](const Segment& other) {
-      return other.sender(plant_) == own.sender(plant_) && other.hops.front().pacer == own.hops.front().pacer &&
-             !std::ranges::equal(own.hops, other.hops) &&
-             !(takes_pacers(spec_) && yields_its_pacer(plant_, other, covers));
-    };
-    if (!plant_.is_hosted(own.sender(plant_)) && std::ranges::any_of(segments_of(twin_.hops), needs_the_pacer))
-      give_own_pacer(way, own, spec_.id);
-  }
   return way;
 }
 
 GrantPtr Detours::proven(Grant grant) const {
+  for (const Segment& own : segments_of(grant.hops)) {
+    const auto needs_the_pacer = [&](const Segment& other) {
+      return other.sender(plant_) == own.sender(plant_) && other.hops.front().pacer == own.hops.front().pacer &&
+             !std::ranges::equal(own.hops, other.hops) &&
+             !(takes_pacers(spec_) && yields_its_pacer(plant_, other, grant.covers));
+    };
+    if (!plant_.is_hosted(own.sender(plant_)) && std::ranges::any_of(segments_of(twin_.hops), needs_the_pacer))
+      give_own_pacer(grant, own, spec_.id);
+  }
   grant.books_headers = spec_.books_headers.value;  // its twin may differ, if the chain has a stored grant
   bind_seats(grant, spec_, plant_);
   if (analysis::proof_fault(plant_, spec_, grant)) return nullptr;

@@ -34,7 +34,7 @@ class Detours {
 
   // Makes a way into a fallback whose own hops start so many periods late.
   [[nodiscard]] Grant as_fallback(Grant way, std::span<const PartIndex> covers, std::int32_t late) const;
-  // Whether it proves the spec. Null if not.
+  // Gives it pacers of its own where it differs from the twin. Null if it does not prove the spec.
   [[nodiscard]] GrantPtr proven(Grant grant) const;
 
  private:
