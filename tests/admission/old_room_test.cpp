@@ -171,6 +171,23 @@ TEST_F(KeptRoom, AChainComesBackWithoutAFallbackThatItCannotHave) {
   EXPECT_EQ(*ledger.find("old")->grants.front().grant, *before);
 }
 
+// A chain's grants share their slots, so the new one would fit beside the successor, and stay when that goes.
+TEST_F(KeptRoom, ALaterSpecOfTheSuccessorDoesNotKeepItsSlots) {
+  reuse_a_part_of_the_lane();
+  const Instant later{ledger.tables().time_us / kSecond * kSecond + 60 * kSecond, 1};
+  EXPECT_FALSE(admits({.steps = {simulated("new", 1'500, {kEdgeA})}, .changeover = true, .at = later}));
+  EXPECT_TRUE(admits({.steps = {simulated("new", 1'500, {kEdgeC})}, .changeover = true, .at = later}));
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, NorDoesTheSuccessorIfItIsPutAgainWhileItDrains) {
+  reuse_a_part_of_the_lane();
+  leader.apply({ledger::Cancel{.change = ledger.find("c")->last_change}});
+  EXPECT_FALSE(admits({{simulated("new", 2'000, {kEdgeA})}}));
+  settle_without_frames();
+  EXPECT_EQ(ledger.find("old")->state, State::running);
+}
+
 TEST_F(KeptRoom, ADrainTakesNoneOfIt) {
   reuse_a_part_of_the_lane();
   ASSERT_TRUE(admits({{simulated("guest", 4'500, {kEdgeA, kEdgeC})}}));

@@ -268,8 +268,15 @@ Outcome Ledger::run(const Decide& decide) {
   std::optional<Grants> in_the_way;
   if (tables_.nominations.empty() || spares_nominations(decide, grants, reusable(decide)))
     in_the_way = make_room(decide, wishes, grants);
+  const RefusalPtr harm = in_the_way && !with_old_room_.empty() && !grants.empty()
+                              ? harm_to_old_room(*this, occupancy_, with_old_room_, decide, grants, *in_the_way)
+                              : nullptr;
   for (const GrantPtr& rest : own_room) occupancy_.book(rest);
   if (!in_the_way) return {.again = true};
+  if (harm) {
+    for (const GrantPtr& grant : grants) occupancy_.release(*grant);
+    return {.refusal = harm};
+  }
   if (yields(grants)) return {.again = true, .waits = true};
   end_nominations_of(decide);
   return make(decide, wishes, *in_the_way);

@@ -120,6 +120,17 @@ bool has_same_rest(const OldRoom& one, const OldRoom& other) {
   return std::ranges::equal(one.rest, other.rest, [](const GrantPtr& a, const GrantPtr& b) { return *a == *b; });
 }
 
+// For each of the chains, whether its old grant would fit once those grants are gone.
+std::vector<bool> who_would_return(Occupancy& occupancy, std::span<const ChainPtr> chains,
+                                   std::span<const GrantPtr> gone) {
+  for (const GrantPtr& grant : gone) occupancy.release(*grant);
+  std::vector<bool> fits;
+  for (const ChainPtr& chain : chains) fits.push_back(occupancy.book((*chain->old_room)->grants.front()));
+  for (const ChainPtr& chain : chains) occupancy.release(*(*chain->old_room)->grants.front());
+  for (const GrantPtr& grant : gone) occupancy.book(grant);
+  return fits;
+}
+
 }  // namespace
 
 std::vector<GrantPtr> old_room_for(const Decide& decide, const Wishes& wishes) {
@@ -166,6 +177,54 @@ void work_out_rests(Occupancy& occupancy, const Plant& plant, std::span<OldRoom>
     for (const GrantPtr& grant : room.grants) occupancy.release(*grant);
   }
   for (const GrantPtr& grant : successors) occupancy.book(grant);
+}
+
+std::vector<GrantPtr> successors_in(const Ledger& ledger, ChangeId id) {
+  std::vector<GrantPtr> successors;
+  const ChangePtr change = ledger.find_change(id);
+  for (const std::string& name : change ? change->chains : std::span<const std::string>()) {
+    const ChainPtr chain = ledger.find(name);
+    for (const Holding& holding : chain ? chain->grants : std::span<const Holding>()) {
+      if (holding.is_candidate && !chain->is_upcoming(holding)) successors.push_back(holding.grant);
+    }
+  }
+  return successors;
+}
+
+RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const absl::btree_set<std::string>& retired,
+                            const Decide& decide, std::span<const GrantPtr> booked,
+                            const absl::flat_hash_set<GrantPtr>& leaving) {
+  absl::flat_hash_set<std::string_view> named;
+  bool names_a_candidate = false;
+  for (const Step& step : decide.steps) {
+    const ChainPtr chain = ledger.find(id_of(step));
+    names_a_candidate |= chain && std::ranges::any_of(chain->grants, &Holding::is_candidate);
+    if (!decide.at) named.insert(id_of(step));
+  }
+  if (!names_a_candidate) return nullptr;
+  absl::btree_map<ChangeId, std::vector<ChainPtr>> by_change;
+  for (const std::string& id : retired) {
+    if (const ChainPtr chain = ledger.find(id); !named.contains(id))
+      by_change[(*chain->old_room)->change].push_back(chain);
+  }
+  for (const auto& [change, chains] : by_change) {
+    std::vector<GrantPtr> gone = successors_in(ledger, change);
+    std::erase_if(gone, [&](const GrantPtr& grant) { return leaving.contains(grant); });
+    gone.insert(gone.end(), leaving.begin(), leaving.end());
+    for (const ChainPtr& chain : chains) std::ranges::copy(rest_of_old_room(chain.get()), std::back_inserter(gone));
+    const std::vector<bool> with_it = who_would_return(occupancy, chains, gone);
+    gone.insert(gone.end(), booked.begin(), booked.end());
+    const std::vector<bool> without_it = who_would_return(occupancy, chains, gone);
+    for (std::size_t index = 0; index < chains.size(); ++index) {
+      if (with_it[index] || !without_it[index]) continue;
+      return make_refusal(
+          Reason::change_open,
+          fmt::format("it would keep the room that change {0} has taken from chain {1}; wait until that "
+                      "change is committed or {1} is back, or retire {1} first",
+                      change, chains[index]->id()));
+    }
+  }
+  return nullptr;
 }
 
 std::vector<GrantPtr> Ledger::old_room_for(const Decide& decide) const {
@@ -231,14 +290,7 @@ void Ledger::tend_old_rooms() {
 }
 
 void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
-  std::vector<GrantPtr> successors;
-  const ChangePtr change = find_change(id);
-  for (const std::string& name : change ? change->chains : std::span<const std::string>()) {
-    const ChainPtr chain = find(name);
-    for (const Holding& holding : chain ? chain->grants : std::span<const Holding>()) {
-      if (holding.is_candidate && !chain->is_upcoming(holding)) successors.push_back(holding.grant);
-    }
-  }
+  const std::vector<GrantPtr> successors = successors_in(*this, id);
   // One that returns may cost another a fallback, and so give it a new status.
   std::erase_if(chains, [&](const ChainPtr& listed) {
     const ChainPtr chain = find(listed->id());
