@@ -126,7 +126,7 @@ class Live(harness.TestCase):
         self.assert_lost_nothing(cluster, kept)
 
     def test_controllers_that_race_for_seats_fill_every_one(self):
-        cluster = self.start(harness.plant(lanes=1))
+        cluster = self.start(harness.plant(lanes=1), agents=1)
         with ThreadPoolExecutor(15) as pool:
             replies = pool.map(lambda i: cluster.request("PUT", f"/v1/chains/c{i}", camera(f"c{i}"), i % 3), range(15))
         self.assertEqual(Counter(reply.status for reply in replies), {200: 12, 409: 3})

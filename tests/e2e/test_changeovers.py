@@ -65,9 +65,9 @@ class Offline(harness.TestCase):
 
 
 class Live(harness.TestCase):
-    def with_holes(self):
+    def with_holes(self, **options):
         """One lane, of which two jobs leave two quarters free."""
-        cluster = self.start(harness.plant(edges=1, lanes=1), metered=True)
+        cluster = self.start(harness.plant(edges=1, lanes=1), metered=True, **options)
         for n in range(4):
             cluster.put(job(f"s{n}", 2500), wait="running")
         starts = {n: next(hop["runs"][0][0] for hop in cluster.status(f"s{n}")["grants"][0]["hops"] if "node" in hop)
@@ -86,7 +86,7 @@ class Live(harness.TestCase):
         cluster.verify()
 
     def test_room_is_made_only_when_asked_for(self):
-        cluster, small = self.with_holes()
+        cluster, small = self.with_holes(agents=1)
         file = self.write("big.json", job("big", 5000))
         refusal = cluster.put(job("big", 5000), expect=409, dry_run="true")
         self.assertEqual((refusal["chains"], refusal["make_room_helps"]), (small, True))
@@ -146,7 +146,7 @@ class Live(harness.TestCase):
         self.assert_lost_nothing(cluster, small)
 
     def test_rebalance_gives_its_first_answer_for_a_key(self):
-        cluster, _ = self.with_holes()
+        cluster, _ = self.with_holes(agents=1)
 
         def rebalance(key, controller=0):
             return cluster.request("POST", "/v1/rebalance", controller=controller, headers={"Idempotency-Key": key})
@@ -163,7 +163,7 @@ class Live(harness.TestCase):
 
     def test_rebalance_uses_idle_nodes_and_a_plant_change_leaves_them(self):
         plant = harness.plant(edges=2)
-        cluster = self.start(plant, metered=True)
+        cluster = self.start(plant, agents=1, metered=True)
         names = [f"c{n}" for n in range(8)]
         cluster.cli("cordon", "edge-2")
         cluster.cli("apply", "-f", self.write("chains.json", [job(name, 2000) for name in names]))
@@ -192,7 +192,7 @@ class Live(harness.TestCase):
         self.assertEqual(cluster.status("high")["state"], "running")
 
     def test_an_export_gets_its_own_protection_unless_a_part_of_that_is_missing(self):
-        cluster = self.start()
+        cluster = self.start(agents=1)
         cluster.put(harness.chain("filler", on=["edge-1"], wcet_us=10_000))
         cluster.put(harness.chain("safe", protection="full"), wait="running")
         cluster.cli("retire", "filler")
@@ -210,7 +210,7 @@ class Live(harness.TestCase):
             self.assertNotIn("protection_missing", after)
 
     def test_an_export_gets_its_own_grants_unless_they_prove_nothing(self):
-        cluster, small = self.with_holes()
+        cluster, small = self.with_holes(agents=1)
         export = cluster.cli_json("get")
 
         def places():

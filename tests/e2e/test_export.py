@@ -129,7 +129,7 @@ class ExportTest(harness.TestCase):
         self.assertEqual(listed, booked)
 
     def test_a_running_cluster_gives_the_same_as_its_files(self):
-        cluster = self.start()
+        cluster = self.start(agents=1)
         cluster.call("PUT", "/v1/chains/a?wait=running", harness.chain("a"))
         live = harness.run("export", "--dir", cluster.dir).stdout
         files = self.write("plant.json", cluster.get("/v1/plant")), self.write("ledger.json", cluster.get("/v1/ledger"))

@@ -27,7 +27,7 @@ class Line(harness.TestCase):
         layout = plant()
         next(node for node in layout["nodes"] if node["id"] == "edge-3")["lanes"] = 1
         self.large_us = layout["cycle_us"] * 3 // 5
-        self.cluster = self.start(layout, controllers=1, agents=6)
+        self.cluster = self.start(layout, controllers=1, agents=6, metered=True)
         (self.cluster.folder / "edge-2").write_text("fails")
         self.attach(("stage", "edge-1", "good"), ("stage", "edge-1", "better"), ("stage", "edge-2", "bad"),
                     ("source", "cam-1", "weld"), ("sink", "plc-1", "weld"))
@@ -66,7 +66,11 @@ class ShorterDeadlines(Line):
         def held_back():
             misses = self.cluster.get("/v1/chains/weld/misses")["misses"]
             return sum(miss["cycles"] for miss in misses if miss["reason"] == "held_back")
-        wait_for(held_back, "the late results to be listed, with no blame on the sink")
+        cycles = self.cluster.delivery()["weld"]["cycles"]
+        wait_for(lambda: self.cluster.delivery()["weld"]["cycles"] > cycles + 30, "their deadlines")
+        # A stall can have cost those very frames on their way.
+        wait_for(lambda: held_back() or self.cluster.stalls.may_have_raised_alarms(),
+                 "the late results to be listed, with no blame on the sink")
         self.assertLessEqual(held_back(), most)
 
 

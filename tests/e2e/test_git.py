@@ -14,7 +14,7 @@ class Git(harness.TestCase):
         return {status["id"]: status["spec"] for status in cluster.verify()["chains"] if status["state"] != "retired"}
 
     def test_labels_pick_chains_and_an_edit_keeps_the_grant(self):
-        cluster = self.start()
+        cluster = self.start(agents=1)
         first = cluster.put(on_line("a", "3"), wait="running")
         for spec in (on_line("b", "4"), chain("c")):
             cluster.put(spec)
@@ -32,7 +32,7 @@ class Git(harness.TestCase):
         self.assertEqual(list(self.specs(cluster)), ["c"])
 
     def test_pruning_retires_only_what_the_selector_picks(self):
-        cluster = self.start()
+        cluster = self.start(agents=1)
         for spec in (on_line("stale", "4"), on_line("leaves", "4"), on_line("other", "3"), chain("bare")):
             cluster.put(spec)
         before = self.specs(cluster)
@@ -122,7 +122,7 @@ class Git(harness.TestCase):
         self.assertEqual(self.specs(cluster), before)
 
     def test_a_saved_plan_outlives_a_drain_but_not_another_spec(self):
-        cluster = self.start()
+        cluster = self.start(agents=1)
         [node] = harness.edge_nodes(cluster.put(chain("c"), wait="running"))
         plan = self.folder / "plan.json"
         cluster.cli("plan", "-f", self.write("c.json", chain("c", 2000)), "--save", plan, expect=1)

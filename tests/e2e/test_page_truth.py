@@ -186,6 +186,9 @@ class Failures(Page):
         self.assertIn("its fallback", cluster.cli("history", "full").stdout)
 
     def test_parts_that_still_work_are_not_called_down(self):
+        def loose_link():
+            return cluster.get("/v1/links/edge-3:sw-2")["condition"]
+
         cluster = self.start(traffic=0, controllers=1)
         browser = self.open(cluster)
         cluster.replay([{"at_ms": 0, "op": "cut", "nodes": ["edge-1"]}])
@@ -194,10 +197,11 @@ class Failures(Page):
         ask(cluster.agent("edge-2"), '{"op": "impair", "links": ["edge-2:sw-1"], "loss": 0.2}')
         browser.wait_text("#zones > :nth-child(2)", "1 degraded")
         browser.wait_text("#out-of-service", "edge-2:sw-1degraded")
-        loose = {"links": ["edge-3:sw-2"]}
-        cluster.replay([event for start in (0, 600, 1200) for event in (
-            {"at_ms": start + 1, "op": "fail", "how": "pause", **loose},
-            {"at_ms": start + 350, "op": "restore", **loose})])
+        for _ in range(3):
+            wait_for(lambda: loose_link() in ("healthy", "held"), "the link to be back")
+            ask(cluster.agent("edge-3"), '{"op": "silence", "links": ["edge-3:sw-2"]}')
+            wait_for(lambda: loose_link() != "healthy", "the link to be missed")
+            ask(cluster.agent("edge-3"), '{"op": "restore", "links": ["edge-3:sw-2"]}')
         browser.wait_text("#problems", "1 link held (edge-3:sw-2)")
 
     def test_a_refusal_goes_once_its_chain_is_admitted(self):

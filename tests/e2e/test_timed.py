@@ -61,7 +61,7 @@ class Timed(harness.TestCase):
         cluster.verify()
 
     def test_it_is_set_once_and_can_be_cancelled(self):
-        cluster = self.start()
+        cluster = self.start(agents=1)
         before = cluster.put(chain("c"), wait="running")
         file, at = self.changes(chain("c", bytes=8000), chain("new")), in_seconds(3600)
         self.assertIn("1 to add, 1 to move", cluster.cli("plan", "-f", file, "--at", at, expect=1).stdout)

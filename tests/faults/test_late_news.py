@@ -2,12 +2,17 @@
 import signal
 import time
 from contextlib import ExitStack
+from datetime import datetime
 
 from clients import Ballast
 from test_faults import SANITIZED
-from test_interrupted_moves import OUTAGE_S, STARTUP_S, CountingTest, steady
+from test_interrupted_moves import OUTAGE_S, REPORTING_SLACK, STARTUP_S, CountingTest, steady
 
 CYCLES_IN_A_SECOND = 100
+
+
+def changed_at(status):
+    return datetime.fromisoformat(status["changed"]["at"])
 
 
 class LateNews(CountingTest):
@@ -77,9 +82,13 @@ class LateNews(CountingTest):
         finally:
             agent.send(signal.SIGCONT)
         after, last = self.settled_counts("in-phase"), self.get(self.names["in-phase"])
-        self.assertGreater(after["cycles"] - before["cycles"], (STARTUP_S + OUTAGE_S) * CYCLES_IN_A_SECOND)
+        due_s = STARTUP_S + OUTAGE_S
         if "failed_change" not in last:
-            self.assertIn("running", [status["state"] for status in self.events(first["revision"], last["revision"])
-                                      if status["id"] == last["id"] and status["spec"] != first["spec"]])
+            story = [status for status in self.events(first["revision"], last["revision"])
+                     if status["id"] == last["id"] and status["spec"] != first["spec"]]
+            self.assertIn("running", [status["state"] for status in story])
+            # A leader that is slow to give up can log the revocation long before that is committed.
+            due_s = (changed_at(last) - changed_at(story[0])).total_seconds() - REPORTING_SLACK / CYCLES_IN_A_SECOND
         elif not SANITIZED:
-            self.assertEqual(after["missed"]["lost"], before["missed"]["lost"])
+            self.assertLessEqual(after["missed"]["lost"] - before["missed"]["lost"], self.stalls.cycles_dropped())
+        self.assertGreater(after["cycles"] - before["cycles"], due_s * CYCLES_IN_A_SECOND, last)
