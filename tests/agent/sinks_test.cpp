@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/tallies.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::dataplane {
@@ -138,6 +139,36 @@ TEST(TrialsInARow, AllTheirCyclesCountForTheOldSpec) {
   sinks.note_terms(old);
   const Delivery counted = sinks.tallies(now + kPeriod, kNever).at(0);
   EXPECT_EQ(std::pair(counted.on_time, counted.lost), std::pair(1'500UL, 0UL));
+}
+
+// What a row has told cannot be taken back, so it must not tell the cycles that another row will count.
+TEST(LineThatBecomesAGraph, CountsNoCycleTwiceThoughItIsAskedBeforeItHearsOfTheSwitch) {
+  constexpr Micros kPeriod = 10 * kMillisecond;
+  constexpr Micros kNow = 3 * kSecond + kPeriod;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  Spec spec = chain_spec("c");
+  Grant grant = *grant_on(kEdgeA);
+  bind_to_chain(grant, spec);
+  protocol::HoldingView line{.generation = 1, .spec = share(spec), .grant = std::make_shared<const Grant>(grant)};
+  spec.stages.front().name = "look";
+  const protocol::HoldingView graph{.generation = 2, .spec = share(spec), .grant = line.grant};
+  line.until_us = kSecond;
+  sinks.expect(line, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  sinks.expect(graph, 0, 0);
+  sinks.note_terms(line);
+  for (Micros at_us = 0; at_us < 3 * kSecond; at_us += kPeriod)
+    sinks.arrive({at_us < kSecond ? 1 : 2, 0}, at_us, protocol::Fate::on_time, at_us);
+  const std::vector<Delivery> told = sinks.tallies(kNow, kSecond);
+
+  Duty duty{2, kPlc, kPeriod, kPeriod, kSecond};
+  duty.index = 0;
+  sinks.end({"c", 1, kSecond});
+  sinks.begin({"c", duty}, kNow);
+  Delivery sum;
+  for (const Delivery& row : protocol::follow_tallies(told, sinks.tallies(kNow, kNever))) sum.add(row);
+  EXPECT_EQ(std::pair(sum.on_time, sum.cycles()), std::pair(300UL, 300UL));
 }
 
 // The abort has dated the duty anew, though the source simply went on.

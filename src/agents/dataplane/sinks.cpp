@@ -99,6 +99,7 @@ void Sinks::expect(const protocol::HoldingView& holding, std::size_t sink, Micro
   ++account.grants;
   account.came_running |= holding.phase != Phase::installing;
   account.cycles = Cycles(*holding.grant);
+  if (has_graph_form(*holding.spec)) account.index = sink;
   account.takes_turns |= holding.spec->attached;
   // A chain that needs a new path has not only waited for agents that are starting.
   if (account.open_log() != nullptr && holding.phase == Phase::installing && !holding.grant->is_fallback())
@@ -317,6 +318,12 @@ void Sinks::sweep(Micros now) {
   }
 }
 
+// A row keeps what it has told. So it tells nothing of a successor's frames if another row is going to count them.
+Micros Sinks::countable_until(const Account& account, const CycleLog& log) const {
+  const auto has_other_row = [&](const Key& peer) { return accounts_.at(peer).index != account.index; };
+  return !log.ended() && std::ranges::any_of(account.peers, has_other_row) ? account.until_us : kNever;
+}
+
 std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   absl::btree_map<std::string_view, Delivery> by_chain;
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
@@ -324,7 +331,13 @@ std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
     const Micros until_us = std::min(known_us, account.until_us);
     for (const CycleLog& log : account.logs) {
       Delivery& row = by_chain[account.row];
-      row.add(log.tally(now, until_us));
+      Delivery counts = log.tally(now, until_us);
+      if (countable_until(account, log) < now) {
+        CycleLog own = log;
+        own.end(until_us);
+        counts = own.tally(now);
+      }
+      row.add(counts);
       row.sink_key = account.sink_key;
     }
   }

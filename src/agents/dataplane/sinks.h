@@ -70,7 +70,8 @@ class Sinks {
     absl::InlinedVector<CycleLog, 1> logs;      // oldest first; an abort gives a generation a second duty
     absl::InlinedVector<Arrivals, 1> arrivals;  // the latest frames, since a duty may yet be dated back to them
     std::optional<ChainAtSink> place;
-    std::vector<Key> peers;  // the other generations of its chain at this sink
+    std::optional<std::size_t> index;  // among a graph's sinks, each of which has a row for each index
+    std::vector<Key> peers;            // the other generations of its chain at this sink
     std::string row;
     ChainKey chain = kNoChain;  // once it has had a duty
     std::uint32_t sink_key = 0;
@@ -101,6 +102,7 @@ class Sinks {
   Account& account_of(Key key, Micros now);
   [[nodiscard]] std::uint32_t key_of(NodeIndex sink) const;
   [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
+  [[nodiscard]] Micros countable_until(const Account& account, const CycleLog& log) const;
   void open(Account& account, const Duty& duty, Micros now);
   void close_oldest(Account& account, Micros now);
   void close(Account& account, Micros now);
