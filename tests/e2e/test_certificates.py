@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import time
 
-from harness import PATIENCE_S, chain, run, run_json, wait_for
+from harness import PATIENCE_S, StallMeter, chain, run, run_json, wait_for
 from machines import NODES, Machines
 
 
@@ -84,9 +84,11 @@ class Certificates(Machines):
             *(f"--agent={name}={','.join(nodes)}" for name, nodes in groups.items()))
         run("init", "--data-dir", self.data(0), "--plant", self.plant)
         self.boot(0, 1, 2)
+        agents = []
         for name, nodes in groups.items():
-            self.spawn(name, "agent", "--credentials", self.certs / f"agent-{name}", "--controllers",
-                       ",".join(self.hosts), "--listen", "127.0.0.1:0", "--nodes", *nodes)
+            child = self.spawn(name, "agent", "--credentials", self.certs / f"agent-{name}", "--controllers",
+                               ",".join(self.hosts), "--listen", "127.0.0.1:0", "--nodes", *nodes)
+            agents.append((child.pid, "agent", nodes))
         self.call(0, "PUT", "/v1/chains/a?wait=running", chain("a", on=groups["far"], readmit=True))
 
         def state():
@@ -94,13 +96,18 @@ class Certificates(Machines):
         self.cli("certificate", "revoke", "agent-edge-3")
         wait_for(lambda: state() == "revoked", "its links to fail")
         run("certs", "--dir", self.certs, "--renew")
+        stalls = self.enterContext(StallMeter(self.folder / "stalls.jsonl", "", lambda: agents))
         running = wait_for(lambda: state() == "running" and self.call(0, "GET", "/v1/chains/a"), "the new key")
 
         old = shutil.copy(self.certs / "agent-far/cert.pem", self.folder / "old.pem")
         run("certs", "--dir", self.certs, "--renew")
         self.cli("certificate", "revoke", old)
         time.sleep(4.5)  # past the time that it has to show the new one
-        self.assertEqual(self.call(0, "GET", "/v1/chains/a")["revision"], running["revision"])
+        since = [entry for entry in self.call(0, "GET", "/v1/history?chain=a")["entries"]
+                 if entry["revision"] > running["revision"]]
+        self.assertNotIn("revoked", [entry.get("state") for entry in since])
+        is_untouched = self.call(0, "GET", "/v1/chains/a")["revision"] == running["revision"]
+        self.assertTrue(is_untouched or stalls.may_have_raised_alarms(), since)
 
     def test_files_that_are_no_good_are_not_taken(self):
         self.found()

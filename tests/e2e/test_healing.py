@@ -10,15 +10,14 @@ def protected(name, priority):
 
 class HealingTest(harness.TestCase):
     def test_a_full_plant_gets_its_grants_back_and_the_history_says_why(self):
-        cluster = self.start(plant(edges=3, lanes=1))
+        cluster = self.start(plant(edges=3, lanes=1), agents=1)
         before = {spec["id"]: cluster.put(spec, wait="running") for spec in (protected("a", 1), protected("b", 9))}
         home = edge_nodes(before["a"])[0]
-        agent = cluster.agent(home)
-        cluster.kill(agent)
+        cluster.silence(home)
         wait_for(lambda: cluster.status("b").get("protection_missing"), "the spare to be taken")
         wait_for(lambda: all(hop.get("node") != home for grant in cluster.status("a")["grants"]
                              for hop in grant["hops"]), "the first grant to be given up")
-        cluster.restart(agent)
+        cluster.replay([{"at_ms": 0, "op": "restore", "nodes": [home]}])
 
         def places(status):
             return [[grant["hops"] for grant in status[key]] for key in ("grants", "fallbacks")]

@@ -38,9 +38,11 @@ class Programs(harness.TestCase):
         status = cluster.put(chain())
         self.assertEqual(edge_nodes(status), ["edge-2"])
         self.assertTrue(status["source_missing"] and status["sink_missing"])
-        self.assertIn("has no source and no sink attached", cluster.cli("get").stdout)
-        waited = cluster.cli("apply", "-f", self.write("c.json", chain()), "--timeout", "10ms", expect=5)
-        self.assertIn("c has no source and no sink attached. Waiting for your programs", waited.stderr)
+        # While a false alarm lasts, they tell of that instead.
+        wait_for(lambda: "has no source and no sink attached" in cluster.cli("get").stdout, "get to say so")
+        apply = ("apply", "-f", self.write("c.json", chain()), "--timeout", "10ms")
+        wait_for(lambda: "c has no source and no sink attached. Waiting for your programs"
+                 in cluster.cli(*apply, expect=5).stderr, "apply to say so")
         source = self.attach("source", "cam-1", "c")
         self.attach("sink", "plc-1", "c")
         self.runs_on("edge-2")

@@ -30,6 +30,19 @@ class ManualTest(ApiTest):
         super().tearDown()
         self.until(lambda: self.expect(200, "GET", "/v1/cluster")["ready"])
 
+    def put(self, name, spec, query="", code=200, headers=None):
+        """A part that has stalled is rightly refused for a while, so this waits until it is trusted again."""
+        def answer():
+            reply = self.send("PUT", f"/v1/chains/{name}{query}", {"id": name, **spec})
+            is_doubted = reply.code == 409 and reply.body["reason"] == "path_unhealthy"
+            return not (is_doubted and self.stalls.may_have_raised_alarms()) and reply
+
+        if code != 200 or headers:
+            return super().put(name, spec, query, code, headers)
+        reply = self.until(answer)
+        self.assertEqual(reply.code, 200, reply.body)
+        return reply.body
+
     @contextmanager
     def fault(self, op, node, **more):
         agent = self.cluster.agent_of(node)

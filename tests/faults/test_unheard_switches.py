@@ -38,6 +38,8 @@ class DeviceWithASecondLink(ManualTest):
             with self.told("west", "cut"):
                 time.sleep(LONGER_THAN_ANY_VERDICT_S)
                 status = self.get("healthy")
+                if self.stalls.may_have_raised_alarms():
+                    status = self.until(lambda: (now := self.get("healthy"))["state"] != "displaced" and now)
         self.assertEqual((status["state"], status["grants"]), ("running", [grant]), status.get("message"))
         self.assert_lost_nothing("healthy")
 
