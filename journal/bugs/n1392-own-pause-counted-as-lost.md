@@ -1,0 +1,11 @@
+# N1392: a sink that has been paused counts those cycles as lost
+
+**Open.** All processes of a cluster were stopped once, under a chain with a period of 10 ms and a deadline of 40 ms.
+
+| Pause, ms | 200 | 270 | 300 | 350 | 400 | 600 | 900 |
+|---|---|---|---|---|---|---|---|
+| `host_lag` | 0 | 5 | 6 | 6 | 7 | 6 | 7 |
+| `lost` | 0 | 0 | 1 | 7 | 12 | 31 | 61 |
+
+All of these should be `host_lag`. By the code, the waking sink answers a question for its counts before the late frames have come, and a cause that has been told stands.
+The sums fit the pauses. There is no test.
