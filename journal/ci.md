@@ -70,3 +70,34 @@ These were not timed one by one. Three ways to compile less were tried on single
 | Tests at `-O0` | 13.4, 26.3 | 10.8, 23.7 | The same. |
 
 I found no cache for clang-tidy among Debian's packages. So `scripts/tidy.py` remembers each pass by a hash of the file with its headers, flags and checks. One small file then takes 0.4 s instead of 7.9.
+
+## Tests that failed when the machine stood still
+
+Work failed to land twice, each time on one test that failed by chance. Repeating the suite hardly shows such tests. At a load of 90 on 32 cores, a sleeping process here woke up to 165 ms late.
+So I ran the modules while stopping their own processes at random, with SIGSTOP. The third and fourth passes had the changes that the earlier ones had led to.
+
+| Stalls | Modules | Failed |
+|---|---|---|
+| All processes, for 50 to 400 ms, about every 1.5 s | 107 | 13, and 2 through my own set-up |
+| A third of them, 30 to 190 ms, every second | 100 | 6 |
+| A quarter, 50 to 130 ms, every 0.4 s | 98 | 4 |
+| A third, 200 to 400 ms, every 1.5 s | 98 | 5 |
+| The C++ tests that go by the real clock, 50 to 400 ms, every 0.1 or 0.2 s | 7 | 0, once `recv` was repeated after the signal |
+
+| Kind | Change |
+|---|---|
+| 14 modules or base classes allowed no lost cycle, or no more than a gap | They allow what measured stalls of the agents can have cost (`tests/faults/stalls.py`). Outside a failure, that is nothing for a stall below 180 ms. |
+| The meter saw waits for a core and stolen time, but no pause of the whole machine | It counts its own lateness too, less what it has waited itself. |
+| The checker held a gap against one stall only, and its 99.9% rule knew of none | It adds them up. It took 240 ms as the least that drops a frame, but 230 ms did, since each hop adds a tick. It now takes 180 ms. |
+| The checker dated a displacement from an alarm that had been taken back | It goes by the last one. |
+| A false alarm changed the revisions, grants or story that a test compared | Where agents are not the subject, the cluster has one. Otherwise the test waits the alarm out, or allows it if a stall of 34 ms was measured. |
+| `broken_profile` or `below_promise` appeared in what needs attention | Those tests name the kinds that they mean, or carry no frames. |
+| Three outages of 350 ms were to make a link `held` | Each lasts until it is seen. |
+| Another test's `up` could pick the port of a controller that was down | The harness keeps the claims. This was found by reading, and never seen. |
+| The product was wrong | [N1390](bugs/n1390-late-picture-for-the-next-trigger.md) and [N1391](bugs/n1391-counted-in-two-rows.md) are mended. [N1392](bugs/n1392-own-pause-counted-as-lost.md) is open. |
+
+On a busy machine the tests that allow for measured stalls are less strict than on a quiet one. What is left:
+
+- A pause of the whole machine costs an attached chain more frames than its length, probably all that are on their way. In `test_real_faults`, pauses of 0.25 to 0.4 s around a fault still broke `no_gap_is_longer_than_stated`.
+- `test_the_new_path_dies_while_both_grants_run` twice counted 280 cycles where it wanted 500. My guess is a leader that logged the revocation before it gave up, so the test now goes by the revocation's date. About 50 more runs did not show it again.
+- In `tests/e2e`, a put can still meet a false alarm and be refused, and a few tests hold a repair against 2 s of the real clock. No pass showed either.

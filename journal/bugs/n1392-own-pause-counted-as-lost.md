@@ -9,3 +9,5 @@
 
 All of these should be `host_lag`. By the code, the waking sink answers a question for its counts before the late frames have come, and a cause that has been told stands.
 The sums fit the pauses. There is no test.
+
+Twice a chain in a batch also counted one `no_grant` beside its `host_lag`, while single agents were held up for as much as 0.3 s. That is not traced.

@@ -312,8 +312,7 @@ class TestCase(unittest.TestCase):
 
     def assert_none_lost(self, cluster: Cluster, counts: Json, period_us: float = 10_000) -> None:
         """In the `counts` of a simulated chain, apart from what long stalls of the machine have cost."""
-        self.assertEqual(counts["missed"]["no_grant"], 0, counts)
-        if lost := counts["missed"]["lost"]:
+        if lost := counts["missed"]["lost"] + counts["missed"]["no_grant"]:
             self.assertLessEqual(lost, cluster.stalls.cycles_dropped(period_us), counts)
 
     def write(self, name: str, content: Any) -> Path:

@@ -46,6 +46,15 @@ class Room(ScriptedTest):
             self.tell(LOST, "revoked")
             self.assert_breaks(*broken)
 
+    def test_a_newcomer_may_take_it_while_the_chain_is_thought_to_run_again(self):
+        self.displace(LOST)
+        self.tell(LOST, "running", by_the_racks(0))
+        self.script.time -= 0.5
+        self.admit(TWIN, to_plc_1(20))
+        self.tell(LOST, "displaced", by_the_racks(0))
+        self.tell(LOST, "revoked")
+        self.assertNotIn("room_goes_to_the_right_chain", self.broken_rules())
+
     def test_a_lower_priority_that_takes_it(self):
         for priority, broken in [(4, ["room"]), (5, [])]:
             self.setUp()

@@ -2,6 +2,8 @@
 
 Only a twin shows that a chain could have had a place: any grant for the one would carry the other.
 """
+from itertools import groupby
+
 from checker.faults import PARTIAL, begun, describe
 from checker.rules import Violation
 from checker.statuses import is_live, new_paths, parts_of, present, spec_of
@@ -27,8 +29,9 @@ def _closed_parts(history, at):
 def _thieves(history, lost, faults):
     """Those that took a twin's grant after the failure as a newcomer or a lower priority, and still have it."""
     at = history.told_at[lost["revision"]]
-    reported = next(status for status in history.story(lost["id"], begun(faults[0]), at)
-                    if status["state"] == "displaced")
+    # An earlier alarm may have been taken back.
+    *_, reported = (next(run) for state, run in groupby(history.story(lost["id"], begun(faults[0]), at),
+                                                        lambda status: status["state"]) if state == "displaced")
     useless = _closed_parts(history, at).union(*map(parts_of, faults))
     for revision in range(history.revision_at(begun(faults[0])) + 1, lost["revision"]):
         if not (status := history.events.get(revision)) or status["id"] == lost["id"]:
