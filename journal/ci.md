@@ -90,6 +90,7 @@ So I ran the modules while stopping their own processes at random, with SIGSTOP.
 | The meter saw waits for a core and stolen time, but no pause of the whole machine | It counts its own lateness too, less what it has waited itself. |
 | The checker held a gap against one stall only, and its 99.9% rule knew of none | It adds them up. It took 240 ms as the least that drops a frame, but 230 ms did, since each hop adds a tick. It now takes 180 ms. |
 | The checker dated a displacement from an alarm that had been taken back | It goes by the last one. |
+| The checker wanted one spec at both cameras even during an abort, which one had not heard of just after the controllers' restart | It allows either until the abort is confirmed, as the manual does. This had failed 2 of 4 runs of `test_real_faults` under stalls. |
 | A false alarm changed the revisions, grants or story that a test compared | Where agents are not the subject, the cluster has one. Otherwise the test waits the alarm out, or allows it if a stall of 34 ms was measured. |
 | `broken_profile` or `below_promise` appeared in what needs attention | Those tests name the kinds that they mean, or carry no frames. |
 | Three outages of 350 ms were to make a link `held` | Each lasts until it is seen. |

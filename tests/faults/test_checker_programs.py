@@ -1,4 +1,6 @@
 """The checker passes what attached programs rightly see, and catches each kind of spoiled frame."""
+from checker.history import History
+from checker.rules.programs import payloads_are_true
 from script import ScriptedTest, grant, spec
 
 OLD = {**spec("a", 1), "attached": True}
@@ -50,6 +52,16 @@ class Frames(ScriptedTest):
     def test_a_stage_that_gets_a_corrupt_frame(self):
         self.turns.append({**self.turns[0], "role": "stage", "stage": 1, "version": None, "inputs": [None]})
         self.assert_finds("payloads_are_true")
+
+    def test_two_cameras_may_differ_only_while_one_has_not_confirmed_an_abort(self):
+        abort = {"failed_change": {"reason": "undone"}}
+        for more, is_right in [({}, False), (abort, False), ({"unconfirmed": ["cam-1"]}, False),
+                               ({**abort, "unconfirmed": ["cam-1"]}, True)]:
+            self.setUp()
+            self.script.time -= 1
+            self.script.tell(OLD, "admitted", [0], **more)
+            self.script.entries += [*self.turns, {**self.turns[-1], "node": "cam-1", "version": OLD["bytes"]}]
+            self.assertEqual(not list(payloads_are_true(History(self.script.entries))), is_right)
 
     def test_a_repeated_result(self):
         self.results.insert(2, self.results[2])

@@ -17,6 +17,8 @@ LEAVING_S = 4
 TRIAL_S = 0.5
 # A grant that has been left drains for so long at most.
 OLD_PHASE_S = 1.5
+# A turn and the status that held then may be written down so far apart.
+TOLD_APART_S = 0.3
 
 
 def version(spec):
@@ -50,12 +52,19 @@ def _name(entry):
     return f"instance {entry['instance']} of {entry['chain']} on {entry['node']}, at {entry['at']:.2f},"
 
 
+def _is_being_taken_back(history, turn):
+    """Each camera may have either spec until it has confirmed an abort."""
+    story = history.story(turn["chain"], turn["at"] - TOLD_APART_S, turn["at"] + TOLD_APART_S)
+    return any("failed_change" in status and status.get("unconfirmed") for status in story)
+
+
 def payloads_are_true(history):
     by_version, sent = _specs(history), defaultdict(set)
     for turn in history.entries["turn"]:
         if turn["role"] == "source":
             sent[turn["chain"], turn["instance"]].add(turn["version"])
-            if len(sent[turn["chain"], turn["instance"]]) > 1 and turn["at"] > history.upgraded_at:
+            if (len(sent[turn["chain"], turn["instance"]]) > 1 and turn["at"] > history.upgraded_at
+                    and not _is_being_taken_back(history, turn)):
                 yield Violation(PROMISE, f"{_name(turn)} has two specs at its sources")
             continue
         history.cases["turns of stages"] += 1
