@@ -32,7 +32,7 @@ The random faults found nothing in the state's own protocol. Most bugs came from
 | [N1048](bugs/n1048-result-on-two-hosts.md) | A PLC heard one result on both of its hosts. |
 | [N1049](bugs/n1049-unmarked-camera-passes.md) | `check-network` passed a switch that did not mark a camera's packets. |
 
-`check-network` still takes a lossy cable for missing priorities, and a device that answers no pings for a cut. It does not check the MTU of a device's port.
+`check-network` took a lossy cable for missing priorities ([N1351](bugs/n1351-lossy-cable.md)). It still takes a device that answers no pings for a cut. It does not check the MTU of a device's port.
 
 N712 was mended and had a test already, but was still listed.
 

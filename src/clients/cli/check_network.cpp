@@ -133,6 +133,7 @@ int lead(const Arguments& arguments, const net::Credentials& credentials) {
     meter.show(fmt::format("Flooding port {} of {}", done + 1, ports.size()));
     check_port(*plant, ports[done], paths, *hosts, report);
   }
+  rule_out_lossy_links(*plant, paths, *hosts, report);
   (arguments.json() ? print_as_json : print_for_a_person)(*plant, report);
   return report.faults.empty() ? kOk : kFaultOrChanges;
 }

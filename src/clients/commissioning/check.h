@@ -30,7 +30,7 @@ class Hosts {
 };
 
 struct Finding {
-  std::string kind;                // address, cabling, path, mark, mtu, speed, queue or priority
+  std::string kind;                // address, cabling, loss, path, mark, mtu, speed, queue or priority
   std::vector<std::string> parts;  // the ids of nodes and links
   std::string message;
 };
@@ -63,6 +63,10 @@ std::vector<Path> check_paths(const Plant& plant, std::span<const NodeIndex> nod
 
 // Overloads one port along some of those ways, in at most twelve rounds. It stops at the first fault.
 void check_port(const Plant& plant, ResourceIndex port, std::span<const Path> paths, Hosts& hosts, Report& report);
+
+// Call it after the ports. A link that loses packets makes each port look faulty whose flood crosses it, so it is named
+// in their place.
+void rule_out_lossy_links(const Plant& plant, std::span<const Path> paths, Hosts& hosts, Report& report);
 
 // Such as "sw-1's port of link r1".
 std::string port_text(const Plant& plant, ResourceIndex port);

@@ -4,29 +4,18 @@
 #include <set>
 
 #include "commissioning/check.h"
+#include "commissioning/lossy_links.h"
 #include "commissioning/miswiring.h"
+#include "commissioning/paths.h"
 #include "commissioning/setup.h"
-#include "model/frames.h"
 #include "model/keep_alives.h"
 
 namespace hollowmere::commissioning {
 namespace {
 
 constexpr std::int32_t kSmallPacketBytes = 64;
-
-// Several findings of which any one may be the true one.
-Finding any_of(std::span<const Finding> findings) {
-  constexpr std::size_t kMostShown = 4;
-  Finding all{findings.front().kind};
-  for (const Finding& finding : findings.first(std::min(findings.size(), kMostShown))) {
-    all.message += (all.message.empty() ? "" : ", or ") + finding.message;
-    for (const std::string& part : finding.parts) {
-      if (std::ranges::count(all.parts, part) == 0) all.parts.push_back(part);
-    }
-  }
-  if (findings.size() > kMostShown) all.message += fmt::format(", or any of {} more", findings.size() - kMostShown);
-  return all;
-}
+// Of the slowest link, for all hosts together.
+constexpr double kGentleShare = 0.02;
 
 class PathCheck {
  public:
@@ -38,8 +27,13 @@ class PathCheck {
     std::vector<Path> working = small.marked;
     working.insert(working.end(), small.unmarked.begin(), small.unmarked.end());
     const Outcome large = probe(a_few_for_each_port(working), packets.mtu, packets.dscp);
+    const Outcome lower = probe(a_few_for_each_port(small.marked), kSmallPacketBytes, keep_alive_dscp(packets));
     working.insert(working.end(), small.echoed.begin(), small.echoed.end());
     report_.ways = working.size() + small.silent.size();
+    if (!lossy_.empty()) {
+      std::ranges::copy(lossy_, std::back_inserter(report_.faults));
+      return {};  // which ways were silent is then a matter of chance
+    }
     if (!small.silent.empty()) {
       explain_silence(small.silent, working);
       return {};  // the other ways may have arrived by wrong links, so they would put the blame on wrong parts
@@ -50,7 +44,6 @@ class PathCheck {
       name_receivers(blame_links(bad, good, kind, symptom), kind, symptom);
     };
     blame_all(small.unmarked, small.marked, "mark", "Reserved packets lose their mark");
-    const Outcome lower = probe(a_few_for_each_port(small.marked), kSmallPacketBytes, keep_alive_dscp(packets));
     blame_all(lower.unmarked, lower.marked, "mark", "Keep-alives lose their mark");
     // An answer that is marked for one host has lost its mark further on, which the ways between hosts show.
     for (const auto& [last, is_marked] : is_device_marked_) {
@@ -111,31 +104,13 @@ class PathCheck {
     return paths;
   }
 
-  static std::vector<Path> a_few_for_each_port(const std::vector<Path>& paths) {
-    constexpr int kEnough = 8;
-    std::map<ResourceIndex, int> uses;
-    std::vector<Path> chosen;
-    for (const Path& path : paths) {
-      if (std::ranges::all_of(path.links, [&](ResourceIndex link) { return uses[link] >= kEnough; })) continue;
-      for (const ResourceIndex link : path.links) ++uses[link];
-      chosen.push_back(path);
-    }
-    return chosen;
-  }
-
-  // Sends one packet along each path, and up to two more if it is lost. All hosts together take 2% of the slowest link.
-  Outcome probe(std::vector<Path> paths, std::int32_t ip_bytes, std::int32_t dscp) {
+  // Sends one packet along each path, and up to two more if it is lost.
+  Outcome probe(const std::vector<Path>& paths, std::int32_t ip_bytes, std::int32_t dscp) {
     constexpr int kAttempts = 3;
     constexpr Micros kRound = 500 * kMillisecond;
-    Micros packet_us = 1;
-    for (const Path& path : paths) {
-      for (const ResourceIndex link : path.links) {
-        const double mbps = 0.02 * plant_.links()[index_of_resource(link)].mbps;
-        packet_us =
-            std::max(packet_us, static_cast<Micros>(static_cast<double>(8 * (ip_bytes + kFrameOverhead)) / mbps));
-      }
-    }
-    Outcome outcome{.silent = std::move(paths)};
+    const Micros packet_us = time_for_a_packet(plant_, paths, ip_bytes, kGentleShare);
+    Outcome outcome{.silent = paths};
+    std::size_t lost_at_first = 0;
     for (int attempt = 0; attempt < kAttempts; ++attempt) {
       const std::vector<Path> open = std::exchange(outcome.silent, {});
       for (std::span rest = open; !rest.empty();) {
@@ -143,7 +118,10 @@ class PathCheck {
         probe_once(rest.first(count), ip_bytes, dscp, std::min(count * packet_us, kRound), outcome);
         rest = rest.subspan(count);
       }
+      if (attempt == 0) lost_at_first = outcome.silent.size();
     }
+    if (outcome.silent.size() < lost_at_first && lossy_.empty())
+      lossy_ = find_lossy_links(plant_, a_few_for_each_port(paths), ip_bytes, kGentleShare, hosts_);
     return outcome;
   }
 
@@ -188,23 +166,15 @@ class PathCheck {
     if (working.empty()) fault.message += " Since no way works, see first whether every switch and host is set up.";
   }
 
-  // A ping has to come back too.
-  [[nodiscard]] std::vector<ResourceIndex> links_needed(const Path& path) const {
-    std::vector<ResourceIndex> links(path.links.begin(), path.links.end());
-    if (!plant_.is_hosted(plant_.to(path.way.last))) return links;
-    for (const ResourceIndex link : path.links) links.push_back(opposite(link));
-    return links;
-  }
-
   // Names few links that only bad paths take, and that together lie on as many of them as can be. Returns the rest.
   std::vector<Path> blame_links(std::vector<Path> bad, const std::vector<Path>& good, const char* kind,
                                 const std::string& symptom) {
     std::set<ResourceIndex> cleared;
-    for (const Path& path : good) std::ranges::copy(links_needed(path), std::inserter(cleared, cleared.end()));
+    for (const Path& path : good) std::ranges::copy(links_needed(plant_, path), std::inserter(cleared, cleared.end()));
     for (;;) {
       std::map<ResourceIndex, std::set<Way>> suspects;
       for (const Path& path : bad) {
-        for (const ResourceIndex link : links_needed(path)) {
+        for (const ResourceIndex link : links_needed(plant_, path)) {
           if (!cleared.contains(link)) suspects[link].insert(path.way);
         }
       }
@@ -213,9 +183,7 @@ class PathCheck {
           std::ranges::max_element(suspects, {}, [](const auto& suspect) { return suspect.second.size(); })->second;
       std::vector<Finding> places;
       for (const auto& [link, ways] : suspects) {
-        const std::string& cable = plant_.part_id(part_of(link));
-        const std::string& end = id_of(plant_.to(link));
-        if (ways == most) places.push_back({kind, {end, cable}, fmt::format("where link {} enters {}", cable, end)});
+        if (ways == most) places.push_back(entrance_of(plant_, link, kind));
       }
       Finding& fault = report_.faults.emplace_back(any_of(places));
       fault.message = fmt::format("{} {}.", symptom, fault.message);
@@ -243,6 +211,7 @@ class PathCheck {
   const Plant& plant_;
   Hosts& hosts_;
   Report& report_;
+  std::vector<Finding> lossy_;                      // sought once a packet has arrived only at a later attempt
   std::map<std::uint32_t, bool> addresses_;         // whether its host has it
   std::map<ResourceIndex, bool> is_device_marked_;  // by the link that leads to it
 };

@@ -3,6 +3,8 @@
 #include <map>
 
 #include "commissioning/check.h"
+#include "commissioning/lossy_links.h"
+#include "commissioning/paths.h"
 #include "model/keep_alives.h"
 #include "model/passive.h"
 
@@ -231,6 +233,15 @@ class PortCheck {
 
 void check_port(const Plant& plant, ResourceIndex port, std::span<const Path> paths, Hosts& hosts, Report& report) {
   PortCheck(plant, port, hosts, report).run(paths);
+}
+
+void rule_out_lossy_links(const Plant& plant, std::span<const Path> paths, Hosts& hosts, Report& report) {
+  if (report.faults.empty() || report.ports.empty()) return;
+  std::vector<Finding> lossy =
+      find_lossy_links(plant, a_few_for_each_port(paths), plant.layout().packets.mtu, 2 * kFlowShare, hosts);
+  if (lossy.empty()) return;
+  report.faults = std::move(lossy);
+  report.unchecked.push_back({"priority", {}, "The ports cannot be judged while a link loses packets."});
 }
 
 std::string port_text(const Plant& plant, ResourceIndex port) {
