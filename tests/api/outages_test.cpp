@@ -98,6 +98,26 @@ TEST_F(Joined, ACutLinkIsNotBlamedOnAnEndThatWasSuspectForAMoment) {
   }
 }
 
+TEST(OutageOfAGraph, RemembersTheEndsThatItHasGotBack) {
+  constexpr NodeIndex kSource = 1;
+  constexpr NodeIndex kSink = 2;
+  ledger::Tables tables = ledger::genesis(hollowmere::testing::small_plant(), 1, true);
+  Micros now_us = 0;
+  for (const auto& without : std::vector<std::vector<NodeIndex>>{{kSource, kSink}, {kSource}, {}}) {
+    tables.history.add({.kind = ledger::HistoryEntry::moved,
+                        .plant_us = now_us += kSecond,
+                        .spec = std::make_shared<const Spec>(Spec{.id = "g"}),
+                        .without = without},
+                       10);
+  }
+  Outages outages;
+  outages.catch_up(tables);
+  ASSERT_EQ(outages.all().size(), 1U);
+  EXPECT_TRUE(outages.all()[0].without.empty());
+  EXPECT_EQ(outages.all()[0].was_without, (std::vector{kSink, kSource}));
+  EXPECT_EQ(outages.all()[0].regrown_us, now_us);
+}
+
 TEST(MissesOfAGraph, AreMeasuredAfterAGapOfTenMinutes) {
   const Spec graph{.id = "g", .sink = 1, .other_sinks = {{.node = 2}}};
   RecentMisses misses;

@@ -42,7 +42,7 @@ std::string error_text(const json::value& entry) {
   return fmt::format("{}: {}", text_of(error, "reason"), text_of(error, "message"));
 }
 
-std::string course_of(const json::value& entry) {
+std::string outcome_text(const json::value& entry) {
   const std::string state = text_of(entry, "state");
   if (state == "revoked") return "revoked (" + error_text(entry) + ")";
   if (state == "displaced") return "has no place yet";
@@ -65,6 +65,13 @@ std::string course_of(const json::value& entry) {
   if (is_graph && !measured) return fmt::format("{}; gap of about {} or more", text, gap_text(gap_us));
   if (gap_us == 0) return fmt::format("{}; no gap at {}", text, is_graph ? "any sink" : text_of(entry, "sink"));
   return fmt::format("{}; gap of {}{} at {}", text, measured ? "" : "about ", gap_text(gap_us), text_of(entry, "sink"));
+}
+
+std::string course_of(const json::value& entry) {
+  const json::array& lacked = list_of(entry, "was_without");
+  if (lacked.empty()) return outcome_text(entry);
+  return fmt::format("{}; ran without {} for {}", outcome_text(entry), some_of(lacked),
+                     gap_text(client::number_of(entry, "was_without_us")));
 }
 
 std::string purpose_text(const json::value& entry) {

@@ -178,6 +178,11 @@ bool Outages::take_regrowth(HistoryEntry& entry) {
   }
   const auto is_lacking = [&](const Sink& sink) { return std::ranges::count(outage.without, sink.node) > 0; };
   if (std::ranges::any_of(sinks_of(*outage.spec), is_lacking)) outage.gap_us = entry.plant_us - outage.silent_us;
+  for (const NodeIndex end : outage.without) {
+    if (std::ranges::count(entry.without, end) > 0) continue;
+    outage.was_without.push_back(end);
+    outage.regrown_us = entry.plant_us;
+  }
   note_end(outage, entry);
   if (outage.without.empty()) still_out_.erase(found);
   return true;
@@ -262,6 +267,10 @@ void add_course(Object& out, const Outage& outage, const Plant& plant) {
   add_nodes("was_on", outage.was_on);
   add_nodes("went_to", outage.went_to);
   if (!outage.without.empty()) add_nodes("without", outage.without);
+  if (!outage.was_without.empty()) {
+    add_nodes("was_without", outage.was_without);
+    out.add("was_without_us", outage.regrown_us - outage.silent_us);
+  }
   if (outage.on_fallback) {
     out.add("carried_by", "fallback");
   } else if (outage.is_failure() && !outage.displaced && outage.spec->standby) {

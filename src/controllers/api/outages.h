@@ -30,12 +30,14 @@ struct Outage {
   std::vector<NodeIndex> was_on;
   std::vector<NodeIndex> went_to;
   std::vector<NodeIndex> without;             // of a graph that runs on: the sources and sinks that it has not got back
+  std::vector<NodeIndex> was_without;         // those that it lacked for a while, and has got back
   bool on_fallback = false;                   // a fallback carried it at first
   std::optional<std::vector<NodeIndex>> via;  // the fallback's nodes, if it has taken a grant on others right after
   // In plant time.
   Micros silent_us = 0;  // when the part that failed was last heard
   Micros from_us = 0;
   Micros to_us = kNever;
+  Micros regrown_us = 0;         // when it got the last of `was_without` back
   Micros back_us = kNever;       // when it was admitted again or retired, if it was revoked or lacked an end
   Micros previous_us = -kNever;  // when the chain's outage before this one ended
   Micros next_us = kNever;       // when the one after it began
@@ -73,7 +75,8 @@ class Outages {
   absl::flat_hash_map<std::string, Outage*> still_out_;  // revoked or without an end, and not back yet
 };
 
-// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured"; of a graph also "without", "sink" and "sinks".
+// "was_on", "went_to", "carried_by", "via", "gap_us" and "measured"; of a graph also "without", "was_without",
+// "was_without_us", "sink" and "sinks".
 void add_course(Object& out, const Outage& outage, const Plant& plant);
 // A plant that is older than the entry may lack the part. One that is removed keeps its id.
 bool can_name(const Plant& plant, PartIndex part);
