@@ -53,6 +53,7 @@ TEST(Ways, TakeTheSameLinksBothWaysAndNeedJustTheSwitchesEntries) {
     const Plant& plant = *maze.plant;
     std::set<std::array<std::uint32_t, 3>> entries;
     std::set<std::array<std::uint32_t, 3>> needed;
+    std::map<std::array<std::uint32_t, 3>, ResourceIndex> ports;  // a switch has one for each tree and receiver
     for_each_destination(plant, [&](const Destination& to) {
       for (const ResourceIndex last : to.lasts) {
         for (const ResourceIndex trunk : to.trunks) entries.insert({last, to.tree, trunk});
@@ -63,7 +64,7 @@ TEST(Ways, TakeTheSameLinksBothWaysAndNeedJustTheSwitchesEntries) {
         for (const Way& way : ways_between(plant, sender, receiver)) {
           std::vector<ResourceIndex> links = links_of(plant, way);
           for (const ResourceIndex link : std::span(links).subspan(1)) {
-            EXPECT_EQ(next_link(plant, plant.from(link), way.tree, way.last), link);
+            EXPECT_EQ(ports.try_emplace({plant.from(link), way.tree, way.last}, link).first->second, link);
             if (link != way.last) needed.insert({way.last, way.tree, link});
           }
           std::ranges::reverse(links);

@@ -117,17 +117,6 @@ std::vector<Way> ways_between(const Plant& plant, NodeIndex sender, NodeIndex re
   return ways;
 }
 
-std::optional<ResourceIndex> next_link(const Plant& plant, NodeIndex passive_switch, TreeIndex tree,
-                                       ResourceIndex last) {
-  const NodeIndex far = plant.from(last);
-  const Trees& trees = plant.trees();
-  if (!plant.is_passive(far) || !trees.of(index_of_resource(last))[tree] || !trees.joins(tree, passive_switch, far))
-    return std::nullopt;
-  std::vector<ResourceIndex> links;
-  trees.append_path(tree, passive_switch, far, links);
-  return links.empty() ? last : links.front();
-}
-
 std::optional<std::uint32_t> address_on(const Plant& plant, LinkIndex link, TreeIndex tree) {
   const Link& cable = plant.links()[link];
   if (!cable.address) return std::nullopt;

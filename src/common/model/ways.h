@@ -52,10 +52,6 @@ std::vector<ResourceIndex> links_of(const Plant& plant, const Way& way);
 // Each path once, those with the fewest links first.
 std::vector<Way> ways_between(const Plant& plant, NodeIndex sender, NodeIndex receiver);
 
-// The link by which a passive switch sends on a tree's frames that are to arrive over `last`, if the tree leads there.
-std::optional<ResourceIndex> next_link(const Plant& plant, NodeIndex passive_switch, TreeIndex tree,
-                                       ResourceIndex last);
-
 // The IPv4 address that the node at the end of a way has on that link and tree, if the plant states the link's.
 std::optional<std::uint32_t> address_on(const Plant& plant, LinkIndex link, TreeIndex tree);
 
