@@ -68,8 +68,8 @@ class Verdicts : public ::testing::Test {
         links.reports.push_back({port.link, home, LinkState::silent, micros(*since)});
       }
     }
-    evidence.hear(plant, home + 1, {.plant_us = micros(now), .links = links, .controller = controllers[home]},
-                  now + journey);
+    evidence.hear(plant, 100 * restarts[home] + home + 1,
+                  {.plant_us = micros(now), .links = links, .controller = controllers[home]}, now + journey);
   }
 
   void kill(std::initializer_list<NodeIndex> cells) {
@@ -92,6 +92,7 @@ class Verdicts : public ::testing::Test {
   std::map<LinkIndex, PlantTime> cut;
   std::set<NodeIndex> out_of_touch;
   std::set<NodeIndex> behind;
+  std::map<NodeIndex, std::uint64_t> restarts;
   std::map<NodeIndex, std::optional<std::uint32_t>> controllers;  // that the agents subscribe to
   std::map<std::pair<NodeIndex, LinkIndex>, LinkState> says;
 };
@@ -589,6 +590,24 @@ TEST_F(Verdicts, ARestartDoesNotEndTheSilenceTowardsANeighbourThatIsOutOfTouch) 
   EXPECT_EQ(node(sw(1)), Condition::healthy);
   EXPECT_EQ(link(ring_link(0)), Condition::down);
   pass(110ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::failed);
+}
+
+TEST_F(Verdicts, NorDoesANeighbourThatVouchesForTheNewProcessBeforeThatHasSpoken) {
+  out_of_touch = {sw(0)};
+  pass(2s);
+  dead[sw(1)] = now;
+  pass(500ms);
+  dead.clear();
+  out_of_touch.insert(sw(1));
+  pass(10ms);
+  ASSERT_EQ(node(sw(1)), Condition::healthy);
+  out_of_touch.erase(sw(1));
+  restarts[sw(1)] = 1;
+  says[{sw(1), ring_link(0)}] = LinkState::starting;
+  pass(10ms);
+  EXPECT_EQ(link(ring_link(0)), Condition::down);
+  pass(480ms);
   EXPECT_EQ(link(ring_link(0)), Condition::failed);
 }
 

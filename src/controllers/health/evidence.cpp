@@ -173,6 +173,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
         last_return_ = {now, last.sent(), last.controller};
     }
     newest_word_ = std::max(newest_word_, plant_time(sent_us));
+    if (last.boot != boot && last.has_lease(now))
+      last.restarted_us = std::min(sent_us, micros(last.sent() + timers::kHeartbeatEvery));
     // Nearly always there is nothing to say, and a site has 300,000 such words a second.
     if (!reports.empty() || !programs.empty() || !last.reports.empty() || !last.programs.all.empty()) {
       const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
@@ -189,6 +191,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
       if (word.reports.empty()) reporters_.erase(node);
       if (!word.reports.empty()) reporters_.insert(node);
       word.has_called = last.has_called;
+      word.restarted_us = last.restarted_us;
       last = std::move(word);
     }
     last.node = node;

@@ -27,6 +27,8 @@ struct Testimony {
   bool is_behind = false;   // its host is short of processor time
   PlantTime read_at;
   std::vector<protocol::RelayedReport> relayed;  // what it has said since, by way of other agents
+  Micros restarted_us =
+      -kNever;  // its agent's last process had ended by then, if this one came within that one's lease
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }

@@ -166,8 +166,9 @@ class Evaluation {
       const std::optional<Verdict> word = word_of(end, link, was);
       if (word && (!worst || word->condition > worst->condition)) worst = word;
     }
-    if (worst) return *worst;
-    return has_died_with_an_end(link, was) ? Verdict{Condition::failed, was.since} : judge_unkeyed(link, was);
+    if (worst && is_silent(worst->condition)) return *worst;
+    if (!worst && has_died_with_an_end(link, was)) return {Condition::failed, was.since};
+    return judge_unkeyed(link, was).value_or(worst.value_or(was));
   }
 
   // Its witnesses have fallen silent before their word was final, and chains would wait for that word for ever.
@@ -178,18 +179,28 @@ class Evaluation {
            (has_failed(ends.a) || has_failed(ends.b));
   }
 
+  // The node's own verdict need not show it. Nobody may have missed the old process, or a neighbour may have vouched
+  // for the new one before that has spoken.
+  [[nodiscard]] Verdict silence_before_restart(NodeIndex node) const {
+    const Verdict own = present(node_part(node));
+    const PlantTime ended = plant_time(evidence_.of(node).restarted_us);
+    const bool is_recent = now_ - ended < timers::kLease + timers::kNewcomerGrace;
+    return is_recent && !is_silent(own.condition) ? Verdict{Condition::suspect, ended} : own;
+  }
+
   // An agent that has restarted has a new key, and a neighbour that is out of touch cannot learn it. So their link has
-  // been silent since the old process was missed.
-  [[nodiscard]] Verdict judge_unkeyed(LinkIndex link, const Verdict& was) const {
+  // been silent since the old process ended, though that neighbour's last word vouches for it.
+  [[nodiscard]] std::optional<Verdict> judge_unkeyed(LinkIndex link, const Verdict& was) const {
     const Link& ends = plant_.links()[link];
     for (const auto& [end, other] : {std::pair(ends.a, ends.b), std::pair(ends.b, ends.a)}) {
-      const Verdict silence = is_silent(was.condition) ? was : present(node_part(end));
+      const Verdict silence = is_silent(was.condition) ? was : silence_before_restart(end);
       if (!is_silent(silence.condition) || !is_starting(end, link) || !evidence_.of(other).exists() || is_heard(other))
         continue;
       if (!is_informed() || !is_out_of_touch(present(node_part(other)).condition)) return silence;
-      return {std::max(silence.condition, condition_after(evidence_.of(end).sent() - silence.since)), silence.since};
+      return Verdict{std::max(silence.condition, condition_after(evidence_.of(end).sent() - silence.since)),
+                     silence.since};
     }
-    return was;
+    return std::nullopt;
   }
 
   [[nodiscard]] std::optional<Verdict> word_of(NodeIndex end, LinkIndex link, const Verdict& was) const {
