@@ -166,6 +166,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [cluster-simulation](cluster-simulation.md): the whole cluster from a seed; the next supersedes its scenes.
 - [mixed-simulation](mixed-simulation.md): one run for all features, and what it finds in 0.2.0.
 - [simulated-changes](simulated-changes.md): stopped lines, broken models and scripts as the net under the new life cycle, and what that caught.
+- [interludes](interludes.md): counting the cycles between two duties, after a late abort.
 - [lost-and-miscounted-cycles](lost-and-miscounted-cycles.md): the rare seeds that lost or miscounted cycles, the overload that kept itself going, and the checks that are stricter.
 - [rare-seeds](rare-seeds.md): what the long campaigns found in the new life cycle, the rules that ended it, and what is still open.
 - [long-campaigns](long-campaigns.md): what a run costs, and what tens of thousands of them found.

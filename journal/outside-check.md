@@ -57,8 +57,8 @@ Eight restores lost nothing. Neither did a conversion that was killed before eac
 | [N1010](bugs/n1010-a-dead-sink-stops-the-others.md) | A graph that lost one sink gave the other nothing, and said `running`. | Mended |
 | [N1012](bugs/n1012-false-alarm-takes-a-pacer.md) | False alarms cost protected lines frames. | Mended |
 | [N1011](bugs/n1011-restart-during-a-roll-call.md) | A roll call could hide a restarted node's dead link. | Mended |
-| [N1015](bugs/n1015-neighbour-vouches-first.md) | So can a neighbour's word. | Open |
-| [N1013](bugs/n1013-uncounted-cycles-of-a-cancel.md) | The cycles of a change that is cancelled at its instant are in no count. | Open |
+| [N1015](bugs/n1015-neighbour-vouches-first.md) | So can a neighbour's word. | Mended later |
+| [N1013](bugs/n1013-uncounted-cycles-of-a-cancel.md) | The cycles of a change that is cancelled at its instant are in no count. | Mended later |
 | [N891](changing-hosts.md#what-is-open) | A hosted PLC hears of a few frames on both hosts, in all six runs that had one. Its counts can then lack four or five good results. | Open |
 
 The first three had one root: a fallback took the pacer of a path that still worked. Three smaller things were seen, and left:

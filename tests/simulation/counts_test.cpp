@@ -1,7 +1,6 @@
 // What sinks count while a chain changes its spec in haste, or while its source hears late.
 
 #include "simulation/coincidences.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -68,16 +67,57 @@ TEST_P(Coincidences, ATrialsCyclesStayCountedIfAChangeoverRetiresItsChain) {
   EXPECT_GE(plant.status("press")->duty_ended_us, asked_us);
 }
 
+// Sets the step for a time, and cancels it so long before then.
+void cancel_ahead_by(Script& plant, ledger::Step step, Micros ahead_us) {
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({std::move(step)}, at).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - ahead_us);
+  plant.cancel(at);
+  plant.run(2 * kSecond);
+}
+
+std::uint64_t failures_heard(Script& plant, const std::string& id) {
+  return std::ranges::count(plant.agents.programs.log_of(id).heard, attachment::Cause::failed, &Programs::Frame::cause);
+}
+
 TEST_P(Coincidences, TheFailuresOfAChangeThatIsCancelledJustBeforeItsInstantAreCounted) {
   plant.start_model("old", edge_of(0));
-  plant.start_model("new", edge_of(0), Mood::failing);
   plant.admit(plant.line("press", "old"));
-  const Instant at = plant.instant_in(2 * kSecond);
-  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "new"))}, at).refusal);
-  plant.run(at.plant_us - plant.record.plant_now() - 10 * kMillisecond);
-  ASSERT_FALSE(plant.cancel(at).refusal);
-  const Words heard = plant.hears("press", kSecond);
-  expected_failure("N1013", (heard != Words{"old"}) == (missed("press") > 0));
+  int models = 0;
+  for (const NodeIndex sink : {plc_of(1), plc_of(0)}) {
+    for (const std::int32_t period_us : {20'000, 10'000, 40'000}) {
+      const std::string model = fmt::format("new{}", ++models);
+      plant.start_model(model, edge_of(0), Mood::failing);
+      Spec spec = plant.line("press", model);
+      std::tie(spec.sink, spec.period_us) = std::tie(sink, period_us);
+      const std::uint64_t before = failures_heard(plant, "press");
+      cancel_ahead_by(plant, plant.step(spec), 10 * kMillisecond);
+      ASSERT_GT(failures_heard(plant, "press"), before);
+      EXPECT_EQ(missed("press"), failures_heard(plant, "press")) << model;
+    }
+  }
+}
+
+TEST_P(Coincidences, TheOldSpecsCyclesAreCountedOnceHoweverLateAChangeIsCancelled) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  // Read at the same point of a period, as many cycles are on their way each time.
+  const auto uncounted = [&] {
+    plant.run(kSecond - plant.record.plant_now() % kSecond);
+    std::int64_t count = std::ssize(plant.agents.programs.log_of("press").heard);
+    for (const Delivery& row : plant.agents.deliveries()) count -= static_cast<std::int64_t>(row.cycles());
+    return count;
+  };
+  plant.run(kSecond);
+  const std::int64_t at_first = uncounted();
+  for (const Micros ahead_us : {10 * kMillisecond, 60 * kMillisecond, 110 * kMillisecond}) {
+    cancel_ahead_by(plant, plant.step(plant.line("press", "new")), ahead_us + shift());
+    EXPECT_EQ(uncounted(), at_first) << "a put, " << ahead_us;
+    cancel_ahead_by(plant, ledger::Retire{"press"}, ahead_us + shift());
+    EXPECT_EQ(uncounted(), at_first) << "a retire, " << ahead_us;
+  }
+  EXPECT_EQ(missed("press"), 0);
 }
 
 TEST_P(Coincidences, AMoveLosesNothingIfATimedChangeBehindItIsCancelledAtTheLastMoment) {

@@ -35,6 +35,7 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
   account.over_at = after.over() ? now : kNever;
   if (!change.before) return;
   const Chain& before = *change.before;
+  if (before.interlude != after.interlude) note_interlude(account, after);
   const bool has_same_duty = before.duty && after.duty && before.duty->generation == after.duty->generation &&
                              before.duty->from_us == after.duty->from_us;
   if (has_same_duty) return;
@@ -61,6 +62,20 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
     // The last period may be cut short.
     due.most += cycles_ended_by(duty, after.duty_ended_us) + 1;
   }
+}
+
+// Each cycle between the two duties may count once, for whichever version has had its frame.
+void Dues::note_interlude(Account& account, const Chain& chain) const {
+  std::map<std::string, std::int64_t> most;
+  for (const Holding& holding : chain.grants) {
+    const std::optional<Interlude> interlude = interlude_of(chain, holding);
+    if (!interlude) continue;
+    for (const Duty& duty : duties_of(duty_of(*holding.spec, holding.generation, interlude->from_us))) {
+      std::int64_t& cycles = most[row_of(chain, duty.index, duty.sink)];
+      cycles = std::max(cycles, cycles_ended_by(duty, interlude->until_us) + 1);
+    }
+  }
+  for (const auto& [row, cycles] : most) account.in_interludes[row] += cycles;
 }
 
 // A host may serve one line's sinks one after another, and then names the later ones like a graph's first. Readers add
@@ -96,8 +111,8 @@ void Dues::require_counted(World& world, const std::vector<Delivery>& deliveries
       for (const auto& [node, time_us] : unwatched)
         uncounted += due.sinks.contains(node) ? time_us / due.shortest_period_us : 0;
       if (counted[id] < due.least - uncounted) world.count("excused: backdated cycles that a sink may lack");
-      world.require(counted[id] <= due.most, "{} has counted {} cycles, and only {} were due", id, counted[id],
-                    due.most);
+      const std::int64_t most = due.most + (account.in_interludes.contains(id) ? account.in_interludes.at(id) : 0);
+      world.require(counted[id] <= most, "{} has counted {} cycles, and only {} were due", id, counted[id], most);
       world.require(counted[id] >= due.least - uncounted - forgotten, "{} has counted only {} cycles, and {} were due",
                     id, counted[id], due.least);
       world.count("chains whose count was held against their history");

@@ -47,7 +47,8 @@ class Dues {
     std::int64_t cycles = 0;
   };
   struct Account {
-    std::map<std::string, Due> rows;  // a graph has one for each sink
+    std::map<std::string, Due> rows;                    // a graph has one for each sink
+    std::map<std::string, std::int64_t> in_interludes;  // by row: the most cycles that those can have had
     std::vector<Backdated> backdated;
     Micros over_at = kNever;
   };
@@ -55,6 +56,7 @@ class Dues {
   [[nodiscard]] std::string row_of(const Chain& chain, std::optional<std::uint8_t> index, NodeIndex sink) const {
     return merged(row_id(chain.id(), index, sink, sink_key_of(plant_->nodes()[sink])));
   }
+  void note_interlude(Account& account, const Chain& chain) const;
   [[nodiscard]] std::string merged(const std::string& row) const;
 
   PlantPtr plant_;

@@ -80,6 +80,7 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     index(entry, false);
     entry.holding = std::move(message.holding);
     entry.protects |= message.protects;  // its version may have begun to run while it loads
+    entry.interlude = message.interlude;
     entry.is_withdrawn = false;
   }
   index(entry, true);

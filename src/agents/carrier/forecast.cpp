@@ -2,9 +2,16 @@
 
 #include <algorithm>
 
+#include "model/timers.h"
 #include "protocol/grants.h"
 
 namespace hollowmere::carrier {
+namespace {
+
+// An agent misses its controller, and then asks its neighbours (agent/hearsay.h).
+constexpr Micros kToHearFromANeighbour = micros(timers::kOverdueAfter + timers::kHeartbeatEvery);
+
+}  // namespace
 
 void Forecast::Term::follow_grants() {
   if (grants.empty()) return;
@@ -80,8 +87,12 @@ void Forecast::end(const protocol::EndDuty& end, Micros now) {
   term.has_duty = false;
   term.ended_us = end.until_us;
   // Unless it was told an instant, the source has had turns for a period more than is due.
+  // One that hears late has more. Their frames show that, unless the path brings none.
+  const bool may_go_on_unseen =
+      end.is_last && term.cycles.after(std::max(term.heard_us, Micros{0}), 1) + term.way.patience_us < now;
+  const Micros heard_by_us = now + (may_go_on_unseen ? kToHearFromANeighbour : 0);
   const Micros turns_until_us =
-      term.cycles.after(now, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
+      term.cycles.after(heard_by_us, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
   term.until_us = end.passes_on ? end.until_us : std::max(end.until_us, std::min(term.until_us, turns_until_us));
   term.gone_us = std::max(term.gone_us, term.until_us);
 }

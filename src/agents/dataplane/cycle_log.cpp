@@ -71,6 +71,10 @@ std::int64_t CycleLog::ended_by(Micros time) const { return cycles_ended_by(duty
 
 std::int64_t CycleLog::closed_by(Micros now) const { return ended_by(now - duty_.deadline_us - kMaxLag); }
 
+Micros CycleLog::from_us() const { return Cycles(duty_).start_of(Cycles(duty_).containing(duty_.from_us)); }
+
+Micros CycleLog::until_us() const { return ended() ? Cycles(duty_).after(from_us(), end_) : kNever; }
+
 Fate CycleLog::fate_of(std::int64_t period) const {
   return period - base_ < std::ssize(recent_) ? recent_[period - base_] : Fate::lost;
 }

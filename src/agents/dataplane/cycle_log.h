@@ -42,6 +42,9 @@ class CycleLog {
   // The periods that do not end by then will come again, so they are open to news once more.
   void rewind(Micros to_us);
   [[nodiscard]] bool ended() const { return end_ != kNever; }
+  // The start of the cycle that has its first release, and the end of the one that has its last, or kNever.
+  [[nodiscard]] Micros from_us() const;
+  [[nodiscard]] Micros until_us() const;
   // It has ended, and no frame that counts can still arrive.
   [[nodiscard]] bool settled(Micros now) const { return closed_by(now) >= end_; }
 

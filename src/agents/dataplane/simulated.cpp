@@ -174,6 +174,7 @@ void SimulatedDataplane::install(const protocol::Install& install, Micros loaded
   const Spec& spec = *install.holding.spec;
   if (spec.attached || protocol::carries_frames(spec.id, traffic_)) flows_.install(install, loaded_local, now);
   sinks_.note_terms(install.holding);
+  if (install.interlude) sinks_.note_interlude(install.holding, *install.interlude);
 }
 
 void SimulatedDataplane::start(GrantId grant, Micros first_release_us) { flows_.start(grant, first_release_us); }
@@ -293,6 +294,7 @@ void SimulatedDataplane::poll(const Moment& now, bool tick, std::vector<Datagram
   for (auto& [address, channel] : fabric_.channels()) {
     if (tick || ends_round || channel.hurried(now.local)) channel.flush(now.local, out);
   }
+  sinks_.count_interludes(now.plant);
   if (now.local < next_sweep_) return;
   next_sweep_ = now.local + kSweepEvery;
   sinks_.sweep(now.plant);

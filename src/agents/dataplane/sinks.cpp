@@ -88,6 +88,13 @@ std::string Sinks::row_of(const std::string& chain, const Duty& duty) const {
   return row_id(chain, is_later_sink ? 0 : duty.index, duty.sink, key_of(duty.sink));
 }
 
+void Sinks::name(Account& account, const std::string& chain, const Duty& duty) {
+  account.row = row_of(chain, duty);
+  account.chain = chain_key(chain);
+  account.sink_key = key_of(duty.sink);
+  if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink, account.sink_key);
+}
+
 void Sinks::adopt(NodeIndex node, Micros now) {
   if (watching_since_ != kNever) adopted_us_[node] = now;
 }
@@ -143,9 +150,7 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
     close(account, now);
   const auto known = std::ranges::find(account.logs, message.duty.from_us, start_of);
   if (known != account.logs.end()) return known->follow(message.duty);
-  account.row = row_of(message.chain, message.duty);
-  account.chain = chain_key(message.chain);
-  account.sink_key = key_of(message.duty.sink);
+  name(account, message.chain, message.duty);
   // No grant may have announced these cycles: a graph runs without a sink that it cannot reach, and a chain that
   // interrupts is due at once, though its grant may be gone again before this agent hears of it.
   const auto past = past_.find(account.row);
@@ -161,18 +166,20 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   open(account, message.duty, now);
 }
 
-void Sinks::Account::record_arrivals(const Account& sender, CycleLog& log, Micros now) const {
-  const Cycles& sent = sender.cycles;
-  for (const Arrivals& run : sender.arrivals) {
-    const auto record = [&](Micros at_us) {
-      log.record(release_in(log, sender, at_us), run.fate, std::min(now, at_us));
-    };
+void Sinks::Account::for_each_arrival(Micros from_us, absl::FunctionRef<void(Micros, protocol::Fate)> visit) const {
+  from_us -= cycles.length_us();
+  for (const Arrivals& run : arrivals) {
     Micros at_us = run.first_release_us;
-    if (const Micros from_us = start_of(log) - sent.length_us(); at_us < std::min(run.last_release_us, from_us))
-      at_us = sent.first_release(sent.phase_of(at_us), from_us);
-    for (; at_us < run.last_release_us; at_us = sent.after(at_us, 1)) record(at_us);
-    record(run.last_release_us);
+    if (at_us < std::min(run.last_release_us, from_us)) at_us = cycles.first_release(cycles.phase_of(at_us), from_us);
+    for (; at_us < run.last_release_us; at_us = cycles.after(at_us, 1)) visit(at_us, run.fate);
+    visit(run.last_release_us, run.fate);
   }
+}
+
+void Sinks::Account::record_arrivals(const Account& sender, CycleLog& log, Micros now) const {
+  sender.for_each_arrival(start_of(log), [&](Micros at_us, protocol::Fate fate) {
+    log.record(release_in(log, sender, at_us), fate, std::min(now, at_us));
+  });
 }
 
 void Sinks::open(Account& account, const Duty& duty, Micros now) {
@@ -184,7 +191,6 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
   if (later != account.logs.begin() && !std::prev(later)->ended()) std::prev(later)->end_unknown(duty.from_us);
   CycleLog& log = *account.logs.emplace(later, duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) log.join(watching_since_);
-  if (!duty.index) sinks_of_lines_.try_emplace(account.row, duty.sink, account.sink_key);
   account.record_arrivals(account, log, now);
   for (const Key& key : account.peers) {
     if (const Account& peer = accounts_.at(key); account.takes_turns || peer.takes_turns)
@@ -259,21 +265,32 @@ void Sinks::step(Micros from_us, Micros to_us) {
   }
 }
 
-void Sinks::close_oldest(Account& account, Micros now) {
-  Past& past = past_[account.row];
-  past.delivery.add(account.logs.front().tally(now));
-  remember(account, account.logs.front(), account.logs.front().misses(now));
-  past.last_from_us = std::max(past.last_from_us, start_of(account.logs.front()));
-  past.closed_us = now;
-  past.delivery.sink_key = account.sink_key;
-  past.generation = std::max(past.generation, account.logs.front().duty().generation);
-  past_order_.erase(std::exchange(past.stamp, ++stamp_));
-  past_order_.emplace(stamp_, account.row);
-  if (past_.size() > kMaxPast) {
+Sinks::Past& Sinks::add_to_past(const Account& account, const CycleLog& log, Micros now) {
+  if (past_.size() >= kMaxPast && !past_.contains(account.row)) {
     const std::string oldest = past_order_.extract(past_order_.begin()).mapped();
     past_.erase(oldest);
     sinks_of_lines_.erase(oldest);
   }
+  Past& past = past_[account.row];
+  past.delivery.add(log.tally(now));
+  remember(account, log, log.misses(now));
+  past.delivery.sink_key = account.sink_key;
+  past_order_.erase(std::exchange(past.stamp, ++stamp_));
+  past_order_.emplace(stamp_, account.row);
+  return past;
+}
+
+void Sinks::close_oldest(Account& account, Micros now) {
+  const CycleLog& log = account.logs.front();
+  Past& past = add_to_past(account, log, now);
+  past.last_from_us = std::max(past.last_from_us, start_of(log));
+  past.closed_us = now;
+  past.generation = std::max(past.generation, log.duty().generation);
+  const auto note_counted = [&](Account& one) {
+    one.counted_until_us = std::max(one.counted_until_us, std::min(now, log.until_us()));
+  };
+  note_counted(account);
+  for (const Key& peer : account.peers) note_counted(accounts_.at(peer));
   account.logs.erase(account.logs.begin());
 }
 
@@ -299,7 +316,7 @@ void Sinks::sweep(Micros now) {
     for (CycleLog& log : account.logs) remember(account, log, log.take_old_misses());
   }
   const auto is_over = [&](const Account& account) {
-    return account.grants == 0 &&
+    return account.grants == 0 && account.interlude_until_us <= account.counted_until_us &&
            std::ranges::all_of(account.logs, [&](const CycleLog& log) { return log.settled(now); });
   };
   const auto has_old_log = [&](const Account& account) {

@@ -20,6 +20,7 @@ namespace hollowmere::dataplane {
 //
 // The ledger's duties say which cycles were due, and each has a log. A cycle counts as what reached the sink in it.
 // That may be a frame of another version, from a source that has heard late of a switch.
+// An interlude has no log, and only its frames count (dataplane/interludes.cpp).
 class Sinks {
  public:
   using Key = std::pair<Revision, std::size_t>;  // a generation, and the index of one of its sinks
@@ -32,6 +33,7 @@ class Sinks {
   void unexpect(Key key);
   // Call it whenever such a grant's terms may have changed.
   void note_terms(const protocol::HoldingView& holding);
+  void note_interlude(const protocol::HoldingView& holding, const Interlude& interlude);
   void arrive(Key key, Micros release_us, protocol::Fate fate, Micros now);
   void prefetch(Key key) const { accounts_.prefetch(key); }
 
@@ -45,6 +47,8 @@ class Sinks {
   // is set back has usually just jumped over them.
   void step(Micros from_us, Micros to_us);
 
+  // Counts those that no frame can still reach. It is cheap enough for every tick.
+  void count_interludes(Micros now);
   // Call it now and then, to let go of what has ended.
   void sweep(Micros now);
   // By row_id. Misses that no good cycle follows count only up to `known_us`.
@@ -75,7 +79,9 @@ class Sinks {
     std::string row;
     ChainKey chain = kNoChain;  // once it has had a duty
     std::uint32_t sink_key = 0;
-    Micros until_us = kNever;  // its source may have passed to another spec then, which the ledger will tell
+    Micros until_us = kNever;             // its source may have passed to another spec then, which the ledger will tell
+    Micros counted_until_us = -kNever;    // by logs that are closed, its own or a peer's, or by an interlude
+    Micros interlude_until_us = -kNever;  // of the last that it has been told of
     // Its frames are sent in place of the other versions', and not beside them as in a simulated move that overlaps.
     bool takes_turns = false;
     bool is_in_doubt = false;   // a new epoch or table has not spoken of its last duty
@@ -88,6 +94,8 @@ class Sinks {
     // False if no log covers it.
     bool record(const Account& sender, Micros release_us, protocol::Fate fate, Micros now);
     void record_arrivals(const Account& sender, CycleLog& log, Micros now) const;
+    // From a little before that time on.
+    void for_each_arrival(Micros from_us, absl::FunctionRef<void(Micros, protocol::Fate)> visit) const;
     void keep_arrival(Micros release_us, protocol::Fate fate, std::size_t most_runs);
   };
 
@@ -99,11 +107,21 @@ class Sinks {
     std::uint64_t stamp = 0;        // its key in past_order_
   };
 
+  struct OpenInterlude {
+    std::string chain;
+    Duty terms;  // of one account, from the interlude's start
+    Micros until_us = 0;
+  };
+
   Account& account_of(Key key, Micros now);
   [[nodiscard]] std::uint32_t key_of(NodeIndex sink) const;
   [[nodiscard]] std::string row_of(const std::string& chain, const Duty& duty) const;
   [[nodiscard]] Micros countable_until(const Account& account, const CycleLog& log) const;
   void open(Account& account, const Duty& duty, Micros now);
+  void name(Account& account, const std::string& chain, const Duty& duty);
+  // By release: the best copy of each frame that nothing else counts.
+  [[nodiscard]] absl::btree_map<Micros, protocol::Fate> frames_in(const OpenInterlude& interlude, Key key) const;
+  Past& add_to_past(const Account& account, const CycleLog& log, Micros now);
   void close_oldest(Account& account, Micros now);
   void close(Account& account, Micros now);
   void erase(Key key);
@@ -117,7 +135,8 @@ class Sinks {
   absl::flat_hash_map<std::string, std::pair<NodeIndex, std::uint32_t>> sinks_of_lines_;  // by row, with their keys
   absl::flat_hash_map<NodeIndex, std::uint32_t> sink_keys_;
   absl::btree_map<std::uint64_t, std::string> past_order_;
-  std::deque<protocol::MissedCycles> past_misses_;  // that no log has any more
+  std::deque<protocol::MissedCycles> past_misses_;          // that no log has any more
+  absl::btree_multimap<Micros, OpenInterlude> interludes_;  // by the time at which they can be counted
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;
   Micros restored_us_ = -kNever;  // the cycles before then were counted by the duties of an earlier epoch

@@ -19,6 +19,15 @@ std::string_view name_of(Purpose purpose) {
   return kNames.at(static_cast<std::size_t>(purpose));
 }
 
+Duty duty_of(const Spec& spec, Revision generation, Micros from_us) {
+  Duty duty{generation, spec.sink, spec.period_us, spec.deadline_us, from_us, spec.rate};
+  if (!has_graph_form(spec)) return duty;
+  const Sinks sinks = sinks_of(spec);
+  duty.sinks.assign(sinks.begin(), sinks.end());
+  duty.deadline_us = sinks.front().deadline_us;
+  return duty;
+}
+
 absl::InlinedVector<Duty, 1> duties_of(const Duty& duty) {
   if (duty.sinks.empty()) return {duty};
   absl::InlinedVector<Duty, 1> duties;
@@ -50,12 +59,6 @@ std::string_view name_of(Phase phase) {
 }
 
 std::string_view name_of(ChangeState state) { return kChangeStateNames.at(static_cast<std::size_t>(state)); }
-
-std::optional<ChangeState> change_state_named(std::string_view name) {
-  const auto* found = std::ranges::find(kChangeStateNames, name);
-  if (found == kChangeStateNames.end()) return std::nullopt;
-  return static_cast<ChangeState>(found - kChangeStateNames.begin());
-}
 
 absl::InlinedVector<const Version*, 3> Chain::all_versions() const {
   absl::InlinedVector<const Version*, 3> all{&committed()};
@@ -116,6 +119,13 @@ std::vector<NodeIndex> unconfirmed_of(const Chain& chain) {
 }
 
 bool is_attached_duty(const Chain& chain) { return chain.leading().spec->attached; }
+
+std::optional<Interlude> interlude_of(const Chain& chain, const Holding& holding) {
+  const bool is_aborted =
+      holding.is_candidate && holding.phase == Phase::draining && holding.from_us < holding.until_us;
+  return chain.interlude && (is_aborted || holding.generation == chain.interlude->generation) ? chain.interlude
+                                                                                              : std::nullopt;
+}
 
 bool is_ready_to_switch(const Chain& chain) {
   return (!chain.timed || chain.next().is_armed) && chain.unconfirmed.empty() && !chain.hindrance &&

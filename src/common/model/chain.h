@@ -150,6 +150,8 @@ struct Duty {
        hosts = 9);
 };
 
+// With no hosts.
+Duty duty_of(const Spec& spec, Revision generation, Micros from_us);
 // One for each sink.
 absl::InlinedVector<Duty, 1> duties_of(const Duty& duty);
 // The spec has the duty's sinks.
@@ -159,6 +161,17 @@ void set_deadlines(Duty& duty, const Spec& spec);
 inline std::int64_t cycles_ended_by(const Duty& duty, Micros time) {
   return time <= duty.from_us ? 0 : Cycles(duty).between(duty.from_us, time);
 }
+
+// The time between two duties, after a change was aborted too late for its sources to be sure to hear of that. Nobody
+// knows on which version they send meanwhile, or whether at all. So no cycle is due, and each frame that comes counts.
+struct Interlude {
+  Micros from_us = 0;
+  Micros until_us = 0;
+  Revision generation = 0;  // to which the chain goes back
+  bool operator==(const Interlude&) const = default;
+
+  TAGS(from_us = 1, until_us = 2, generation = 3);
+};
 
 // A time of day that a client has named, and the plant time that it was turned into. Only the latter decides.
 struct Instant {
@@ -225,7 +238,6 @@ using ChangeId = Revision;
 enum class ChangeState : std::uint8_t { preparing, armed, trial, committed, aborting, aborted };
 
 std::string_view name_of(ChangeState state);
-std::optional<ChangeState> change_state_named(std::string_view name);
 
 // What an open change does to one of its chains.
 struct Candidate {
@@ -318,11 +330,12 @@ struct ChainRecord {
   // never had that grant was replaced meanwhile, so the sink has heard later states than its own.
   GrantId served_grant = 0;
 
-  std::vector<Stint> stints;  // by end, and then by time
+  std::vector<Stint> stints;           // by end, and then by time
+  std::optional<Interlude> interlude;  // its last
 
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
-       is_successor = 110, stateful_since_us = 160, served_grant = 161, stints = 170);
+       is_successor = 110, stateful_since_us = 160, served_grant = 161, stints = 170, interlude = 190);
 };
 
 // What a status has only while its chain is in an open change.
@@ -377,6 +390,8 @@ std::vector<std::string> untested_names(const Version& version, const Plant& pla
 // Its sources that have yet to confirm their order, and its versions' awaited agents. Ascending.
 std::vector<NodeIndex> unconfirmed_of(const Chain& chain);
 bool is_attached_duty(const Chain& chain);
+// Its last one, if that grant can have frames in it.
+std::optional<Interlude> interlude_of(const Chain& chain, const Holding& holding);
 // Its timed change is armed, and every upcoming grant is installed and loaded, on a path that it can stay on.
 bool is_ready_to_switch(const Chain& chain);
 

@@ -217,8 +217,9 @@ struct Install {
   // The agent fills in these two when it folds each segment into one hop (agent/fold.h). They are empty without any.
   std::vector<NodeIndex> hosts;         // by place: its node, or the host if that is a hosted device
   std::vector<std::int32_t> queues_us;  // by hop: the longest stay in all of its queues together
+  std::optional<Interlude> interlude;
   TAGS(holding = 1, path = 2, at_us = 3, rescue = 4, in_flood = 5, ids = 10, protects = 11, ways = 12, hosts = 13,
-       queues_us = 14);
+       queues_us = 14, interlude = 30);
 
   // The node whose agent serves that place.
   [[nodiscard]] NodeIndex host_of(std::size_t place) const { return hosts.empty() ? path[place] : hosts[place]; }
@@ -286,7 +287,8 @@ struct EndDuty {
   Micros until_us = 0;
   Micros from_us = kNever;  // a duty that began later is not meant: an abort gives a generation a second one
   bool passes_on = false;   // the version goes on, and the host of the next duty tells the sink of all later cycles
-  TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4, passes_on = 5);
+  bool is_last = false;     // the chain is revoked or retired
+  TAGS(chain = 1, generation = 2, until_us = 3, from_us = 4, passes_on = 5, is_last = 30);
 };
 
 // All that the chain has, for each host of their devices. It comes before the other news of its revision.

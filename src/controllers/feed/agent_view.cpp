@@ -175,7 +175,8 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
       .rescue = version.state == State::displaced && holding.phase == Phase::installing,
       .ids = ids_for(plant, grant),
       .protects = version.state == State::running && holding.generation == version.generation && is_protected,
-      .ways = ways_of(plant, grant)};
+      .ways = ways_of(plant, grant),
+      .interlude = interlude_of(chain, holding)};
   if (const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
       grant.is_fallback() && twin != chain.grants.end())
     install.holding.twins_zones = zones_on(plant, *twin->grant);

@@ -216,7 +216,8 @@ void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold,
   const auto end = [&] {
     const bool passes_on = after.duty && after.duty->generation == before.duty->generation &&
                            after.duty->hosts != before.duty->hosts && after.duty->from_us == after.duty_ended_us;
-    return protocol::EndDuty{after.id(), before.duty->generation, after.duty_ended_us, before.duty->from_us, passes_on};
+    return protocol::EndDuty{after.id(),  before.duty->generation, after.duty_ended_us, before.duty->from_us, passes_on,
+                             after.over()};
   };
   if (before.duty && (!after.duty || after.duty->generation != before.duty->generation ||
                       after.duty->from_us != before.duty->from_us)) {

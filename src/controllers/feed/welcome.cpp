@@ -138,6 +138,7 @@ Welcome::Welcome(ledger::View view, std::vector<Recipient> recipients, const del
     for (const NodeIndex node : recipient.hosted) by_node[node] = &recipient;
   }
   view_->for_each_ended(earliest_us, [&](const ledger::EndedDuty& ended) {
+    if (!ended.was_told()) return;
     for (const Duty& duty : duties_of(ended.duty)) {
       Recipient* sink = by_node.at(sink_host(duty));
       if (sink != nullptr && ended.logged_us >= sink->informed_until && counts.is_counted(ended.chain))

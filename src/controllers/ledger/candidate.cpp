@@ -340,6 +340,8 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     const Micros until_us =
         candidate.switched_us > tables.time_us + lead_us ? candidate.switched_us : std::min(back_us, timed_us);
     if (candidate.version) end_duty(chain, first_withheld(*candidate.version, until_us));
+    if (committed.has_run && (!candidate.version || until_us == candidate.switched_us))
+      chain.interlude = {candidate.switched_us, back_us, committed.generation};
     if (!committed.over() && committed.has_run && back_us < timed_us)
       begin_duty(*tables.plant, chain, committed, back_us);
   } else if (chain.duty && committed.until_us == candidate.from_us && back_us != 0) {
@@ -347,6 +349,7 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     // Nor do they begin the old one before the way back, if they have not yet.
     const bool has_begun = chain.duty->from_us <= tables.time_us + lead_of(*committed.spec);
     end_duty(chain, has_begun ? first_withheld(committed, candidate.from_us) : chain.duty->from_us);
+    chain.interlude = {std::min(candidate.from_us, chain.duty_ended_us), back_us, committed.generation};
     if (back_us < timed_us) begin_duty(*tables.plant, chain, committed, back_us);
   }
   if (candidate.version) {

@@ -66,15 +66,11 @@ void begin_duty(const Plant& plant, ChainRecord& chain, const Version& version, 
   if (best != version.grants.end())
     from_us =
         cycles.first_release(best->is_reported ? cycles.phase_of(best->start_us) : best->grant->release_us, at_us);
-  chain.duty = {version.generation, spec.sink, spec.period_us, spec.deadline_us, from_us, spec.rate};
+  chain.duty = duty_of(spec, version.generation, from_us);
   static const Grant kNoGrant;
   const Holding* carrier = carrier_of(version);
   if (carrier == nullptr && best != version.grants.end()) carrier = &*best;
   chain.duty->hosts = hosts_of_sinks(plant, spec, carrier != nullptr ? *carrier->grant : kNoGrant, {});
-  if (!has_graph_form(spec)) return;
-  const Sinks sinks = sinks_of(spec);
-  chain.duty->sinks.assign(sinks.begin(), sinks.end());
-  chain.duty->deadline_us = sinks.front().deadline_us;
 }
 
 void follow_hosts(const Plant& plant, ChainRecord& chain, const Version& version, Micros now_us) {

@@ -366,10 +366,15 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   after.changed_us = tables_.time_us;
   note_freed_room(tables_, before.get(), after);
   chronicle().record_revision(before.get(), after, telling);
-  if (before && has_ended_its_duty(*before, after)) {
+  if (before && has_ended_its_duty(*before, after))
     tables_.ended.push_back({before->id(), *before->duty, after.duty_ended_us, after.changed_us});
-    if (tables_.ended.size() > remembered_) tables_.ended.pop_front();
+  if (before && before->interlude != after.interlude) {
+    for (const Version* version : before->all_versions()) {
+      if (version->is_candidate)
+        tables_.ended.push_back({before->id(), duty_of(*version->spec, version->generation, 0), 0, after.changed_us});
+    }
   }
+  while (tables_.ended.size() > remembered_) tables_.ended.pop_front();
   ChainPtr published = std::make_shared<const Chain>(std::move(after));
   change_store_.count(before.get(), *published);
   replace_expiry(before.get(), *published);

@@ -36,6 +36,9 @@ struct EndedDuty {
   Duty duty;
   Micros until_us = 0;
   Micros logged_us = 0;
+
+  // If not, it only names the sinks of an aborted version, which may have counted frames in an interlude.
+  [[nodiscard]] bool was_told() const { return until_us != 0; }
   TAGS(chain = 1, duty = 2, until_us = 3, logged_us = 4);
 };
 

@@ -1,0 +1,18 @@
+# N1353: a sink heard nothing of a late camera's frames after a revocation
+
+It was the commonest case of K11.
+
+**How it showed.** A search ran 900 short scenes, each with a change, a dead edge node, and in 40% a camera whose agent was cut off. In 39 a sink heard nothing of up to four frames.
+The simulation's own rule saw one of them, since it excuses all frames of a chain that is over.
+
+**Cause.** The sink let go one period after it had heard of the end. The camera heard of it from a neighbour, later, and no frame got through to show that.
+
+**Fix.** If a chain ends while no frame comes, its sinks go on saying `no_grant` for the 0.4 s in which a neighbour's word arrives. Four scenes of the 900 are left.
+In three the path died at the moment of a retire, and in one at that of an abort.
+
+**Cost.** A sink of such a chain hears `no_grant` for up to 0.4 s of cycles that may have had no frame.
+
+**What stays of K11.** Those cases, and a sink that learns of the end only from a new table. Also two cameras, which cannot agree on an instant if one may be out of touch: either the old one goes on
+until it hears, and a cycle has two frames, or it is stopped first, and cycles are lost if the new one hears late. A word for each frame would give a PLC two in a period. So the simulation's excuses stay.
+
+**Tests.** `Coincidences.ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation`, and the same `OfARetire`.

@@ -1,0 +1,29 @@
+# Counting the cycles between two duties
+
+## The problem
+
+A change that is aborted in the last 0.1 s and a period before its instant may or may not run. The ledger made neither version due until the way back, so those cycles were in no count
+([N1013](bugs/n1013-uncounted-cycles-of-a-cancel.md)). In a scene with six such cancels the sinks heard `failed` 44 times, and counted none. The old spec's cycles were missing too if the source had not switched.
+
+## The options
+
+Only the last was built, so the others have no numbers.
+
+| Option | Why not |
+|---|---|
+| The old duty goes on | It counts false misses if the new spec is slower, has another sink, or is a retire. |
+| The sources always switch, so that the ledger knows | A spec would run that was cancelled in time. |
+| The source confirms what it did, and the ledger adds that duty | A chain has one duty, and the next has begun by then. Two cameras may have done different things. It is the only one that would also count lost frames. |
+| **The sink counts the frames that come** | Chosen. All 44 are counted. Frames that are lost without news are not ([N1350](bugs/n1350-lost-in-an-interlude.md)). |
+
+The ledger keeps a chain's last interlude, which goes to the agents with its grants. The ledger also notes the aborted version's sinks among the ended duties, since a controller takes no row from a sink that never had the chain.
+
+## Wrong guesses
+
+- I first left out the frames that a duty's period covers. A period runs from release to release, so the last one hid two frames of a quicker spec. The test is now by whole cycles.
+- I derived the interlude from the end of the last duty, to store nothing. A later spec that overlapped the old one then counted its first frames too, and so did a chain that was put again after a retire. The simulation found both in 700 seeds.
+- I counted frames that came as `no_grant`. A later order had withheld those, so they were false misses, in 5 of 400 seeds.
+
+## The check
+
+`Dues` now allows each row one count for each cycle of an interlude. It does not demand them; the two scenes do.

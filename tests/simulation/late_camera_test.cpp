@@ -1,0 +1,64 @@
+// What a sink hears of the frames that a camera sends onto a dead path, when it cannot know that there are any.
+
+#include "simulation/coincidences.h"
+#include "support/known.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+void admit_across_cells(Script& plant) {
+  plant.start_model("old", edge_of(1));
+  Spec spec = plant.line("press", "old");
+  spec.sink = plc_of(1);
+  spec.period_us /= 2;
+  plant.admit(spec);
+}
+
+std::ptrdiff_t untold_frames(Script& plant) {
+  const Programs::Log& log = plant.agents.programs.log_of("press");
+  return std::ranges::count_if(log.sent, [&](const Programs::Frame& frame) {
+    return std::ranges::count(log.heard, frame.instance_us, &Programs::Frame::instance_us) != 1;
+  });
+}
+
+TEST_P(Coincidences, ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation) {
+  admit_across_cells(plant);
+  plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  plant.run(shift());
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(1));
+  plant.run(4 * kSecond);
+  ASSERT_EQ(plant.status("press")->state, State::revoked);
+  EXPECT_EQ(untold_frames(plant), 0);
+}
+
+TEST_P(Coincidences, ASinkHearsOfTheFramesOfACameraThatHearsLateOfARetire) {
+  admit_across_cells(plant);
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(1));
+  plant.run(200 * kMillisecond + shift());
+  plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(untold_frames(plant), 0);
+}
+
+TEST_P(Coincidences, FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreToldAndCounted) {
+  admit_across_cells(plant);
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}}, at).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - 200 * kMillisecond);
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(1));
+  plant.run(130 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  plant.run(300 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(kSecond);
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(kSecond);
+  const Programs::Log& log = plant.agents.programs.log_of("press");
+  const std::size_t results = std::ranges::count(log.heard, attachment::Cause::none, &Programs::Frame::cause);
+  EXPECT_EQ(untold_frames(plant), 0);
+  expected_failure("N1350", missed("press") == log.sent.size() - results);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
