@@ -36,6 +36,22 @@ class OwnRows : public ::testing::Test {
   Store store;
 };
 
+TEST_F(OwnRows, ASpecThatHasLostItsGrantsIsCountedWhileOneWithAnotherSinkWaits) {
+  Spec spec = chain_spec("c");
+  spec.sink = kFarPlc;
+  Grant grant = *grant_on(kEdgeB);
+  grant.hops.back().resource = link_resource(*ledger.plant().find_link("trunk"), true);
+  grant.hops.push_back({link_resource(*ledger.plant().find_link("to-far-plc"), true), {{10, 1, 106}}});
+  apply(Put{.spec = share(spec), .grants = {std::make_shared<const Grant>(grant)}});
+  ledger.apply({SetHealth{{{node_part(kEdgeA), Condition::failed, 1}}}});
+  const Revision old = ledger.find("c")->committed().generation;
+  const Repair::Item no_place{
+      .id = "c", .spec_revision = old, .revocation = make_refusal(Reason::path_failed, "no place"), .generation = old};
+  ledger.apply({Repair{{no_place}, 1, ledger.tables().reliefs}});
+  ASSERT_TRUE(ledger.find("c")->duty && ledger.find("c")->committed().grants.empty());
+  EXPECT_TRUE(keeps(kSwitch, {.id = "c", .sink = kPlc}));
+}
+
 TEST_F(OwnRows, AnAgentCountsOnlyForChainsThatEndAtItsDevices) {
   EXPECT_TRUE(keeps(kSwitch, {.id = "c", .sink = kPlc}));
   EXPECT_TRUE(keeps(kSwitch, {.id = row_id("c", 1, kPlc), .sink = kPlc}));

@@ -38,7 +38,8 @@ void keep_own_rows(const ledger::Ledger& ledger, const Store& store, std::uint64
     if (!row.sink || !is_own(*row.sink)) return true;
     const std::string_view id = chain_of(row, find_spec);
     const ChainPtr chain = ledger.find(id);
-    if (chain && (ends_here(chain->spec) || std::ranges::any_of(chain->grants, ends_here, &Holding::spec)))
+    if (chain && (std::ranges::any_of(chain->all_versions(), ends_here, &Version::spec) ||
+                  std::ranges::any_of(chain->grants, ends_here, &Holding::spec)))
       return false;
     return !has_ended_here(id);
   });
