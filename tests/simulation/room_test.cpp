@@ -1,6 +1,7 @@
 // Who has room when a change meets a failure or a drain.
 
 #include "simulation/coincidences.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -205,6 +206,24 @@ TEST_P(Coincidences, ARepairThatIsLoadingIsNotRevokedForALinkThatBecomesDegraded
   plant.run(4 * kSecond);
   EXPECT_EQ(plant.status("press")->state, State::running);
   EXPECT_EQ(plant.status("press")->degraded, link);
+}
+
+// With no frames, the ledger lets the old grant go before any agent has reported the new one.
+TEST_P(Coincidences, ADrainWhileTheCameraIsOffWaitsForAnAgentThatHasJustLostTheControllers) {
+  plant.start_model("old", edge_of(0));
+  Spec spec = plant.line("press", "old");
+  spec.sink = plc_of(1);
+  plant.admit(spec);
+  plant.start_model("old", edge_of(2));
+  plant.set_program("press", camera_of(0), {0, Mood::well});
+  plant.breakdowns.cut_off_hall(1, 5 * kSecond);
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(0))}, Mode::draining}}});
+  plant.run(100 * kMillisecond);
+  plant.set_program("press", camera_of(0), {1, Mood::well});
+  plant.run(2 * kSecond);
+  expected_failure("N1287", plant.hears("press", kSecond) == Words{"old"});
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
 }
 
 }  // namespace
