@@ -75,6 +75,8 @@ class Breakdowns {
   Breakdown* step_clock(NodeIndex node);
   void stall(Agents::Host& host, Micros duration);
   void heal();
+  // A restore starts all of the storm's grants at once. An overload from that has as long to end as one from the storm.
+  void note_restore() { healed_at_ = world_.now(); }
 
   [[nodiscard]] const std::list<Breakdown>& all() const { return breakdowns_; }
   // Those that are not yet over.

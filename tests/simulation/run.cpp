@@ -139,6 +139,7 @@ class Run {
     record_.restore(tables);
     group.seed(world_.below(members_), {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(tables)));
     group.start_all();
+    breakdowns_.note_restore();
     await(10 * kSecond, "a restore");
     controllers_.require_equal_ledgers();
   }
