@@ -91,6 +91,7 @@ So I ran the modules while stopping their own processes at random, with SIGSTOP.
 | The checker held a gap against one stall only, and its 99.9% rule knew of none | It adds them up. It took 240 ms as the least that drops a frame, but 230 ms did, since each hop adds a tick. It now takes 180 ms. |
 | The checker dated a displacement from an alarm that had been taken back | It goes by the last one. |
 | The checker wanted one spec at both cameras even during an abort, which one had not heard of just after the controllers' restart | It allows either until the abort is confirmed, as the manual does. This had failed 2 of 4 runs of `test_real_faults` under stalls. |
+| An edit that was asked for during a false alarm got a new grant, just after the alarm had ended | The checker demands the same grant only if the chain was not displaced during the request. Seen once. |
 | A false alarm changed the revisions, grants or story that a test compared | Where agents are not the subject, the cluster has one. Otherwise the test waits the alarm out, or allows it if a stall of 34 ms was measured. |
 | `broken_profile` or `below_promise` appeared in what needs attention | Those tests name the kinds that they mean, or carry no frames. |
 | Three outages of 350 ms were to make a link `held` | Each lasts until it is seen. |
@@ -99,6 +100,7 @@ So I ran the modules while stopping their own processes at random, with SIGSTOP.
 
 On a busy machine the tests that allow for measured stalls are less strict than on a quiet one. What is left:
 
+- `test_real_faults` showed a new cause in each of its last four batches under stalls, so it probably has more.
 - A pause of the whole machine costs an attached chain more frames than its length, probably all that are on their way. In `test_real_faults`, pauses of 0.25 to 0.4 s around a fault still broke `no_gap_is_longer_than_stated`.
 - `test_the_new_path_dies_while_both_grants_run` twice counted 280 cycles where it wanted 500. My guess is a leader that logged the revocation before it gave up, so the test now goes by the revocation's date. About 50 more runs did not show it again.
 - In `tests/e2e`, a put can still meet a false alarm and be refused, and a few tests hold a repair against 2 s of the real clock. No pass showed either.
