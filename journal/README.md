@@ -76,6 +76,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [stints](stints.md): one host for each instance, also in a repair.
 - [link-notices](link-notices.md): one notice for a silent link, links that fail one way, and what a ring's switch costs.
 - [reserve-claims](reserve-claims.md): claims that travel ahead of a fallback's frames, and what no arbiter can know.
+- [whose-reserve](whose-reserve.md): five ways in which one failure still cost a protected chain its reserve, and why three bugs stay open.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the second design, partly superseded by final-solve.
 - [large-failures](large-failures.md): repairs that grow with the cores: the floor, what each change gave, and what is still too slow.

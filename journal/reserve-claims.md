@@ -60,7 +60,7 @@ So no order avoids both, and only this one keeps the promise. Separate room for 
 The claims' cost in a large failure has not been measured. It is one record for each fallback and hop, in each of the first four ticks and then 16 times a second.
 K41 also noted, from reading, that the ledger can take a graph's wider fallback for the one that carries. Either is a proven path with reserve, no case is known, and that is unchanged.
 
-**N660 (open).** In seed 22002845 of one build, an edge node with two links heard nothing for 58 ms. A real chain's fallback around it got no reserve for four frames, and passed its `gap_us` by a cycle.
+**N660 ([mended since](whose-reserve.md)).** In seed 22002845 of one build, an edge node with two links heard nothing for 58 ms. A real chain's fallback around it got no reserve for four frames, and passed its `gap_us` by a cycle.
 I suspect that the deaf node took its switches for dead, so that its own fallbacks claimed the same reserve. That was not traced, and the seed passes on later builds.
 `ShortGap.NorDoesOneThatHasRealFrames` now shows that cause: with a tick of 5 ms a deaf node starts a fallback around its live neighbour, and with 10 ms it does not. It does not show a rival's loss.
 

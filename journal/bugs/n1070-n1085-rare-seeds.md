@@ -24,9 +24,9 @@ Each test was seen to fail without its fix.
 
 N1080 helps the simulated agent, which reads all that waits before it sends. A real one sends its pulses between its reads, so its neighbours slow down only while it stalls.
 
-## Open
+## Mended later
 
-Both were traced with prints. Neither has a test.
+Both were traced with prints, and [mended later](../whose-reserve.md). This is what was known before.
 
 | Bug | Seeds | What is known |
 |---|---|---|

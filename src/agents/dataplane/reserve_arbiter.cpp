@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <iterator>
 #include <numeric>
 #include <ranges>
 #include <span>
@@ -28,6 +29,17 @@ using protocol::Bypass;
 // Links that fail at one instant are missed up to a tick apart, and the notice is dated later at each hop.
 bool began_together(const protocol::Defect& one, const protocol::Defect& other) {
   return std::abs(one.from_us - other.from_us) < 2 * kTick;
+}
+
+bool may_have_one_cause(const protocol::Defect& one, const protocol::Defect& other) {
+  return !one.was_only_late && !other.was_only_late && !one.is_doubted && !other.is_doubted &&
+         ((one.confirmed && other.confirmed) || began_together(one, other));
+}
+
+std::vector<PartIndex> passives_covered_by(const Flow& fallback) {
+  std::vector<PartIndex> parts;
+  std::ranges::set_intersection(fallback.holding.twins_passives, fallback.grant().covers, std::back_inserter(parts));
+  return parts;
 }
 
 // How long a claim outlasts the last sign of it. Its frames may come later than a rival's, but what may be a false
@@ -107,6 +119,8 @@ void ReserveArbiter::update(Claim& claim, ResourceIndex index) {
   const std::span<const PartIndex> zones = zones_among(flow->grant().covers);
   claim.covered_zones.assign(zones.begin(), zones.end());
   claim.twins_zones = flow->holding.twins_zones;
+  claim.covered_passives = passives_covered_by(*flow);
+  claim.twins_passives = flow->holding.twins_passives;
 }
 
 bool ReserveArbiter::learn(const Flow& fallback, std::uint32_t hop, const protocol::ReserveClaim& told, Micros now_us) {
@@ -150,11 +164,13 @@ bool ReserveArbiter::may_be_overruled(const Flow& fallback, const Flow::Held& he
   if (claim.defect.ended || age_us >= kZonesClaimsSpreadIn) return false;
   if (claim.bypass.reserve != Bypass::for_node && age_us < kClaimsSpreadIn) return true;
   const ResourceIndex index = fallback.grant().hops[held.frame.hop].resource;
-  return std::ranges::any_of(fallback.holding.twins_zones, [&](PartIndex zone) {
-    if (std::ranges::count(fallback.grant().covers, zone) > 0) return false;
+  const auto is_covered_by_another = [&](PartIndex part) {
+    if (std::ranges::count(fallback.grant().covers, part) > 0) return false;
     list_flows();
-    return resources_[index].covered_zones.contains(zone);
-  });
+    return resources_[index].covered.contains(part);
+  };
+  return std::ranges::any_of(fallback.holding.twins_zones, is_covered_by_another) ||
+         std::ranges::any_of(fallback.holding.twins_passives, is_covered_by_another);
 }
 
 bool ReserveArbiter::is_outranked(const Flow& fallback, const Flow::Held& held) {
@@ -163,14 +179,15 @@ bool ReserveArbiter::is_outranked(const Flow& fallback, const Flow::Held& held) 
 
 void ReserveArbiter::list_flows() {
   if (std::exchange(version_, flows_.version()) == flows_.version()) return;
-  for (auto& [each, resource] : resources_)
-    resource.grants.clear(), resource.booked.clear(), resource.covered_zones.clear();
+  for (auto& [each, resource] : resources_) resource.grants.clear(), resource.booked.clear(), resource.covered.clear();
   for (const Flow* flow : flows_.all()) {
     const std::span<const PartIndex> zones = zones_among(flow->grant().covers);
-    for (std::size_t hop = 0; (is_booked(*flow) || !zones.empty()) && hop < flow->hops(); ++hop) {
+    const std::vector<PartIndex> passives = passives_covered_by(*flow);
+    for (std::size_t hop = 0; (is_booked(*flow) || !zones.empty() || !passives.empty()) && hop < flow->hops(); ++hop) {
       if (flow->legs[hop].node == nullptr) continue;
       Resource& resource = resources_[flow->grant().hops[hop].resource];
-      resource.covered_zones.insert(zones.begin(), zones.end());
+      resource.covered.insert(zones.begin(), zones.end());
+      resource.covered.insert(passives.begin(), passives.end());
       if (is_booked(*flow) && (resource.grants.empty() || resource.grants.back() != flow))
         resource.grants.push_back(flow);
     }
@@ -212,6 +229,25 @@ bool ReserveArbiter::Claim::yields_to_zone_of(const Claim& other) const {
          });
 }
 
+std::vector<PartIndex> ReserveArbiter::Claim::suspects(std::span<Claim* const> others, Micros at_us) const {
+  std::vector<PartIndex> parts;
+  std::ranges::copy_if(twins_passives, std::back_inserter(parts), [&](PartIndex part) {
+    return bypass.far_node && std::ranges::any_of(others, [&](const Claim* other) {
+             return other->bypass.far_node && other->bypass.far_node != bypass.far_node && at_us < other->until_us &&
+                    may_have_one_cause(defect, other->defect) &&
+                    std::ranges::binary_search(other->twins_passives, part);
+           });
+  });
+  return parts;
+}
+
+bool ReserveArbiter::Claim::yields_to_passive_of(const Claim& other, std::span<const PartIndex> suspects) const {
+  return may_have_one_cause(defect, other.defect) && std::ranges::any_of(other.covered_passives, [&](PartIndex part) {
+           return std::ranges::binary_search(suspects, part) && std::ranges::binary_search(twins_passives, part) &&
+                  !std::ranges::binary_search(covered_passives, part);
+         });
+}
+
 bool ReserveArbiter::Claim::goes_before(const Claim& other) const {
   if (defect.is_doubted != other.defect.is_doubted) return !defect.is_doubted;
   const auto was_brief = [](const protocol::Defect& one) { return one.ended && !one.confirmed; };
@@ -249,9 +285,12 @@ absl::InlinedVector<ReserveArbiter::Rival, 8> ReserveArbiter::rivals_of(const Cl
       around_nodes.push_back(claim);
   }
   const bool has_reserve = own.has_reserve(around_nodes);
+  const std::vector<PartIndex> suspects = own.suspects(nearby, wanted.first * timing_.slot_us);
   const auto goes_first = [&](const Claim& other) {
     if (other.outranked || other.is_stopped_before) return false;
     if (own.yields_to_zone_of(other) != other.yields_to_zone_of(own)) return own.yields_to_zone_of(other);
+    const bool yields = own.yields_to_passive_of(other, suspects);
+    if (yields != other.yields_to_passive_of(own, suspects)) return yields;
     return other.has_reserve(around_nodes) == has_reserve ? other.goes_before(own) : !has_reserve;
   };
   absl::InlinedVector<Rival, 8> rivals;

@@ -18,7 +18,8 @@ namespace hollowmere::dataplane {
 //
 // 1. A fallback for which reserve was kept goes before one for which none was. If one node's death explains both their
 //    silences, that is the fallback around the node.
-//    If the loss of a zone does, it is the fallback around that zone.
+//    If the loss of a zone does, it is the fallback around that zone. Otherwise, if they lead to several
+//    nodes across one passive switch or trunk, it is the fallback around that.
 // 2. Of silences that began apart, the older goes first until the newer is confirmed, since most are false alarms.
 //    One that has ended unconfirmed goes after those that last, and one whose witness may be deaf after all.
 // 3. The higher priority goes first, then the older silence, and then whoever has carried here for longer.
@@ -63,6 +64,10 @@ class ReserveArbiter {
     [[nodiscard]] bool has_reserve(std::span<const Claim* const> around_nodes) const;
     // Rule 1 again: the other's zone may be lost, which would explain this silence too, and has no reserve for this.
     [[nodiscard]] bool yields_to_zone_of(const Claim& other) const;
+    // The passive parts whose loss would explain both this silence and that of another node. Ascending.
+    [[nodiscard]] std::vector<PartIndex> suspects(std::span<Claim* const> others, Micros at_us) const;
+    // And again: the other leads around one of them that this one's twin crosses, and this one does not.
+    [[nodiscard]] bool yields_to_passive_of(const Claim& other, std::span<const PartIndex> suspects) const;
     // Rules 2 and 3.
     [[nodiscard]] bool goes_before(const Claim& other) const;
 
@@ -86,6 +91,8 @@ class ReserveArbiter {
     std::vector<NodeIndex> path;
     std::vector<PartIndex> covered_zones;
     std::vector<PartIndex> twins_zones;
+    std::vector<PartIndex> covered_passives;
+    std::vector<PartIndex> twins_passives;
   };
 
   // A removed flow whose frames have used a resource of late.
@@ -97,9 +104,9 @@ class ReserveArbiter {
 
   struct Resource {
     std::vector<const Flow*> grants;
-    absl::flat_hash_set<PartIndex> covered_zones;  // by the fallbacks that have a hop here
-    std::vector<std::int64_t> booked;              // by them, in each slot of the hyperperiod; empty until it is needed
-    Batches batches;                               // of their seats
+    absl::flat_hash_set<PartIndex> covered;  // the zones and passive parts, by the fallbacks that have a hop here
+    std::vector<std::int64_t> booked;        // by them, in each slot of the hyperperiod; empty until it is needed
+    Batches batches;                         // of their seats
     absl::node_hash_map<GrantId, Claim> claims;
     // Those that may need a stretch of the hyperperiod, so that a frame meets only the few around its own slots.
     std::vector<std::vector<Claim*>> by_stretch;
@@ -132,7 +139,7 @@ class ReserveArbiter {
 
   Flows& flows_;
   const Timing& timing_;
-  std::uint64_t version_ = 0;            // of the flows, for `grants`, `covered_zones` and `booked`
+  std::uint64_t version_ = 0;            // of the flows, for `grants`, `covered` and `booked`
   std::uint64_t searches_ = 0;           // for rivals
   Micros overhangs_until_us_ = -kNever;  // the end of the last slot that a flow has taken beyond its own end
   absl::flat_hash_map<ResourceIndex, Resource> resources_;

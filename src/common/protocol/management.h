@@ -191,13 +191,14 @@ struct HoldingView {
   bool is_unconfirmed = false;  // one of its sources may not have heard its order; only told of attached grants
   Checklist checklist;
   bool awaits_room = false;
-  std::vector<PartIndex> twins_zones;  // of a fallback: the zones that its twin passes, whose loss may start it
-  Micros stateful_since_us = 0;        // of its chain (ChainRecord)
-  GrantId served_grant = 0;            // likewise
+  std::vector<PartIndex> twins_zones;     // of a fallback: the zones that its twin passes, whose loss may start it
+  std::vector<PartIndex> twins_passives;  // and the passive switches and trunks
+  Micros stateful_since_us = 0;           // of its chain (ChainRecord)
+  GrantId served_grant = 0;               // likewise
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, from_us = 9,
        until_us = 10, is_held = 11, is_candidate = 12, is_repair = 13, yields_turn = 14, is_reported = 15,
-       is_unconfirmed = 16, checklist = 17, awaits_room = 30, twins_zones = 50, stateful_since_us = 40,
-       served_grant = 41);
+       is_unconfirmed = 16, checklist = 17, awaits_room = 30, twins_zones = 50, twins_passives = 51,
+       stateful_since_us = 40, served_grant = 41);
 
   // Its sources have yet to say Started.
   [[nodiscard]] bool awaits_report() const { return phase == Phase::installing && !is_reported; }

@@ -6,7 +6,9 @@
 #include "feed/ways_view.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/protection.h"
 #include "model/state.h"
+#include "model/tree_choice.h"
 #include "model/zones.h"
 #include "protocol/places.h"
 
@@ -19,6 +21,17 @@ std::vector<std::string> ids_for(const Plant& plant, const Grant& grant) {
   for (const NodeIndex node : path_of(plant, grant)) ids.push_back(plant.nodes()[node].id);
   for (const NodeIndex node : grant.without) ids.push_back(plant.nodes()[node].id);
   return ids;
+}
+
+// Its passive switches and trunks, ascending.
+std::vector<PartIndex> passives_on(const Plant& plant, const Grant& grant) {
+  if (!plant.has_segments()) return {};
+  std::vector<PartIndex> parts = parts_on(plant, grant);
+  std::erase_if(parts, [&](PartIndex part) {
+    return is_link_part(part) ? !is_trunk(plant.layout(), plant.links()[index_of_part(part)])
+                              : !plant.is_passive(index_of_part(part));
+  });
+  return parts;
 }
 
 // The committed one also has the grants of the versions that have ended.
@@ -178,8 +191,10 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
       .ways = ways_of(plant, grant),
       .interlude = interlude_of(chain, holding)};
   if (const auto twin = std::ranges::find(chain.grants, holding.twin, &Holding::id);
-      grant.is_fallback() && twin != chain.grants.end())
+      grant.is_fallback() && twin != chain.grants.end()) {
     install.holding.twins_zones = zones_on(plant, *twin->grant);
+    install.holding.twins_passives = passives_on(plant, *twin->grant);
+  }
   update_for(plant, chain, holding).apply_to(install.holding);
   return install;
 }
