@@ -308,7 +308,12 @@ GrantPtr Detours::proven(Grant grant) const {
              !std::ranges::equal(own.hops, other.hops) &&
              !(takes_pacers(spec_) && yields_its_pacer(plant_, other, grant.covers));
     };
-    if (!plant_.is_hosted(own.sender(plant_)) && std::ranges::any_of(segments_of(twin_.hops), needs_the_pacer))
+    // A silent segment starts all fallbacks around its parts, so they must not stop each other either.
+    const auto flows_beside = [&](const GrantPtr& other) {
+      return (other.get() == &twin_ || (!takes_pacers(spec_) && own.first >= grant.kept_at)) &&
+             std::ranges::any_of(segments_of(other->hops), needs_the_pacer);
+    };
+    if (!plant_.is_hosted(own.sender(plant_)) && std::ranges::any_of(own_, flows_beside))
       give_own_pacer(grant, own, spec_.id);
   }
   grant.books_headers = spec_.books_headers.value;  // its twin may differ, if the chain has a stored grant

@@ -1,0 +1,15 @@
+# N1312 and N1314: one failure on passive switches can still cost a chain its reserve
+
+Both are open. [The crowded ring](../whose-reserve.md#the-crowded-ring) found them.
+
+**N1312.** A sender cannot tell which part of a way has failed, so it starts the fallbacks around all of them. The ledger keeps reserve for one part at a time.
+[N1311's rule](n1311-reserve-behind-a-passive-switch.md) needs two silent nodes, and cannot choose between two parts that both ways cross. In the other cases a fallback that the failure does not call for can win.
+`PassiveReserve.AlsoIfOnlyOneNodeFallsSilent` loses 42 cycles so, and is marked as expected to fail.
+
+No order of claims can mend that, since the hop sees the same for either failure. The reserve of a passive part would have to hold every fallback that its failure starts, and not only those that cover it.
+That changes what is stored and what fits, and was not built.
+
+In one more run, two simulated chains lost a cycle each to a fallback around a trunk, which had taken their slots first when an edge node went deaf. That was not traced further.
+
+**N1314.** A trunk failed in one direction. After 34 ms one chain's fallback was made a grant, and took the reserve of three other chains' fallbacks. The trunk was suspected only 35 ms later,
+so the ledger did not know that one of those was carrying. Its chain was displaced, and lost 14 cycles with a `gap_us` of two. That was seen once, and why the first chain was repaired so soon was not traced.
