@@ -250,10 +250,10 @@ std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, b
     if (!defect->ended) ++missed[ports_[port].node];
     if (!may_wait || !sessions_[port]->may_be_stall(*defect, shared_)) defects.emplace_back(port, *defect);
   }
+  doubt_until_ = kNever;
   if (defects.empty()) return {};
   const absl::flat_hash_map<NodeIndex, Hearing> hearing = hearing_by_node(now);
   std::vector<protocol::LinkNotice> notices;
-  doubt_until_ = kNever;
   for (auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
     // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take

@@ -214,7 +214,8 @@ void Queues::add(const PortDraw& draw, std::int32_t sign) {
     port.links.erase(port.links.begin() + place);
     port.inputs.erase(port.inputs.begin() + place);
   }
-  if ((port.allowances[draw.queue_us] += sign) == 0) port.allowances.erase(draw.queue_us);
+  port.allowances[draw.queue_us] += sign;
+  if (port.allowances[draw.queue_us] == 0) port.allowances.erase(draw.queue_us);
 
   Fill& fill = fills_[index_of_resource(draw.port)][side_of(draw.port)];
   const Fill before = std::exchange(fill, fill_of(draw.port, port.arrivals));
