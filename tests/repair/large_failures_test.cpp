@@ -140,6 +140,7 @@ TEST_F(LargeFailure, InAHugeOneASecondTryComesBeforeTheFirstOfALowerPriority) {
   ASSERT_TRUE(leader.plan());
   const int refused = highest_that_is_out();
   for (const std::string& id : in_state(State::running)) leader.apply({Decide{.steps = {Retire{id}}}});
+  leader.pass(250 * kMillisecond);
   judge(leader, Condition::down);
   for (int under_way = 0; under_way < 2 && leader.plan(true); ++under_way) leader.commit();
 
