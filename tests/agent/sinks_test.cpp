@@ -47,6 +47,24 @@ TEST(ALinesSinks, EachHasARowOfItsOwn) {
   EXPECT_EQ(std::tuple(rows[1].id, rows[1].sink, rows[1].lost), std::tuple(row_id("c", 0, kCamera), kCamera, 100U));
 }
 
+// Another sink of its graph has passed to another host, on a grant with an earlier phase.
+TEST(ANextDuty, GetsItsFirstFrameThoughThatLiesInTheLastCycleBefore) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  constexpr Micros kPhase = 8 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kPhase}}, 0);
+  sinks.end({"c", 1, kSecond + kPhase});
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond}}, 0);
+  for (Micros start_us = 0; start_us < 2 * kSecond; start_us += kPeriod) {
+    const Micros at_us = start_us + (start_us < kSecond ? kPhase : 0);
+    sinks.arrive({1, 0}, at_us, protocol::Fate::on_time, at_us);
+  }
+  const Delivery counted = sinks.tallies(2 * kSecond + kPeriod, kNever).at(0);
+  EXPECT_EQ(counted.on_time, 200);
+  EXPECT_EQ(counted.cycles(), 200);
+}
+
 TEST(ALateDuty, IsCountedWholeThoughAStandbyHasBroughtOnlyBadCopies) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   Sinks sinks;

@@ -189,6 +189,30 @@ TEST(UnheardDrain, LosesNothingAtThePlcsNextHost) { EXPECT_EQ(drain_unheard_by(f
 
 TEST(UnheardDrain, ReachesTheCamerasHostThroughItsNeighbours) { EXPECT_EQ(drain_unheard_by(true), Script::Words{"m"}); }
 
+TEST_P(Stints, AnInterruptionPassesThemOnToo) {
+  for (const std::int32_t phase_us : {0, 5'000, 10'000, 15'000}) {
+    SCOPED_TRACE(phase_us);
+    TwoHosts plant(GetParam());
+    plant.spec.stages[0].on = {edge_of(2)};
+    plant.spec.stages[0].wcet_us = 15'000;  // so that no second one fits
+    plant.spec.release_us = 7'000;
+    plant.start_model("n", edge_of(2));
+    plant.start();
+    plant.set_mode(plant.former, Mode::cordoned);
+    plant.run(plant.spec.period_us - plant.record.plant_now() % plant.spec.period_us + kMillisecond);
+    plant.spec.stages[0].wcet_us += 1'000;
+    plant.spec.stages[0].program = "n";
+    plant.spec.stages[0].startup_us = 40'000;
+    plant.spec.release_us = phase_us;
+    ledger::Put put = plant.step(plant.spec);
+    put.interrupt = true;
+    ASSERT_FALSE(plant.changeover({put, plant.step(plant.line("other", "m", 1))}).refusal);
+    plant.run(kSecond);
+    ASSERT_NE(plant.plcs_host(), plant.former);
+    plant.expect_no_cycle_twice();
+  }
+}
+
 TEST_P(Stints, ADrainWaitsForTheLastResultOfAFrameRate) {
   for (Micros wait_us = 0; wait_us < kSecond; wait_us += 250 * kMillisecond) {
     TwoHosts plant(GetParam());
@@ -242,6 +266,38 @@ TEST(FormerHost, StopsServingTheDevicesThoughItHearsNobody) {
   plant.run(2 * kSecond);
   ASSERT_NE(plant.plcs_host(), plant.former);
   expected_failure("N1110", plant.jumps_in(plant.heard()).empty());
+}
+
+TEST(FormerHost, KeepsNoFrameFromAChainThatComesBackThroughAnother) {
+  for (const bool is_readmitted : {false, true}) {
+    SCOPED_TRACE(is_readmitted);
+    TwoHosts plant(false);
+    plant.spec.readmit = true;
+    plant.start();
+    is_readmitted ? void(plant.breakdowns.inflict(TwoHosts::Kind::silence_node, camera_of(0)))
+                  : void(plant.retire("c"));
+    plant.run(2 * kSecond);
+    plant.set_mode(plant.former, Mode::draining);
+    plant.run(kSecond);
+    const std::size_t sent = plant.sent().size();
+    const std::size_t heard = plant.heard().size();
+    is_readmitted ? plant.breakdowns.heal() : void(plant.put(plant.spec));
+    plant.run(5 * kSecond);
+    EXPECT_EQ(plant.heard().at(heard).instance_us, plant.sent().at(sent).instance_us);
+    EXPECT_EQ(plant.heard().at(heard).cause, attachment::Cause::none);
+  }
+}
+
+TEST(FormerHost, IsNotNamedIfItHadHeardOfTheHandover) {
+  TwoHosts plant(true);
+  plant.start();
+  plant.set_mode(plant.former, Mode::draining);
+  plant.run(2 * kSecond);
+  plant.breakdowns.inflict(TwoHosts::Kind::kill, plant.former);
+  plant.run(2 * kSecond);
+  plant.retire("c");
+  plant.run(500 * kMillisecond);
+  EXPECT_THAT(plant.status("c")->unconfirmed, ::testing::IsEmpty());
 }
 
 TEST(FormerHost, IsNamedAsUnconfirmedByARetireWhileItIsNotHeard) {

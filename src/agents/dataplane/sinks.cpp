@@ -41,9 +41,10 @@ bool Sinks::Account::record(const Account& sender, Micros release_us, protocol::
   // The cycles between a slower successor's frames would count as missed, until the ledger ends this duty.
   if (release_us >= until_us && sender.cycles.length_us() > cycles.length_us()) return false;
   const auto covers = [&](const CycleLog& one) { return one.covers(release_in(one, sender, release_us)); };
-  const auto log = std::ranges::find_if(logs, covers);
-  if (log != logs.end()) log->record(release_in(*log, sender, release_us), fate, now);
-  return log != logs.end();
+  // A duty of an earlier phase begins within the last cycle of the one before.
+  const auto log = std::find_if(logs.rbegin(), logs.rend(), covers);
+  if (log != logs.rend()) log->record(release_in(*log, sender, release_us), fate, now);
+  return log != logs.rend();
 }
 
 void Sinks::Account::keep_arrival(Micros release_us, protocol::Fate fate, std::size_t most_runs) {

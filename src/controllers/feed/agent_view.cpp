@@ -139,6 +139,11 @@ std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding) {
   return nodes;
 }
 
+const std::vector<Stint>& stints_for(const Chain& chain) {
+  static const std::vector<Stint> kNone;
+  return chain.over() && chain.grants.empty() ? kNone : chain.stints;
+}
+
 std::vector<NodeIndex> audience_of(const Plant& plant, std::span<const Stint> stints) {
   std::vector<NodeIndex> nodes;
   for (const Stint& stint : stints) {

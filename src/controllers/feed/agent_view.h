@@ -30,6 +30,8 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 // The nodes whose agents get the grant: its path, and the real sinks that it is without, which hear of each frame too.
 // It may name passive switches and hosted devices, which have no agent.
 std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding);
+// None once it is over and its grants have gone, so that agents can forget it.
+const std::vector<Stint>& stints_for(const Chain& chain);
 // The nodes whose agents get the stints: all hosts of their devices.
 std::vector<NodeIndex> audience_of(const Plant& plant, std::span<const Stint> stints);
 

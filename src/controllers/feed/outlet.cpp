@@ -174,10 +174,10 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
     if (plant_->has_segments()) introduce_ends(*holding.grant);
     tell_hosts(audience_of(*plant_, holding), make, hold, now);
   };
-  if (before ? before->stints != after.stints : !after.stints.empty()) {
-    std::vector<NodeIndex> hosts = audience_of(*plant_, after.stints);
-    if (before) std::ranges::copy(audience_of(*plant_, before->stints), std::back_inserter(hosts));
-    const auto stints = [&] { return protocol::SetStints{after.id(), after.stints}; };
+  if (before ? stints_for(*before) != stints_for(after) : !stints_for(after).empty()) {
+    std::vector<NodeIndex> hosts = audience_of(*plant_, stints_for(after));
+    if (before) std::ranges::copy(audience_of(*plant_, stints_for(*before)), std::back_inserter(hosts));
+    const auto stints = [&] { return protocol::SetStints{after.id(), stints_for(after)}; };
     tell_hosts(hosts, stints, hold, now);
   }
   // What is freed goes first, since what is added may take its slots.

@@ -68,10 +68,10 @@ void add_grant(const Plant& plant, const Chain& chain, const Holding& holding, c
 
 void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& drafts) {
   for (const Holding& holding : chain.grants) add_grant(plant, chain, holding, drafts);
-  for (const NodeIndex node : audience_of(plant, chain.stints)) {
+  for (const NodeIndex node : audience_of(plant, stints_for(chain))) {
     Draft* host = drafts[node];
     if (host != nullptr && (host->table.stints.empty() || host->table.stints.back().chain != chain.id()))
-      host->table.stints.push_back({chain.id(), chain.stints});
+      host->table.stints.push_back({chain.id(), stints_for(chain)});
   }
   if (!chain.duty) return;
   for (const Duty& duty : duties_of(*chain.duty)) {

@@ -67,9 +67,12 @@ void ask_unheard_sources(const Tables& tables, const Chain& before, const Versio
     const Condition condition = tables.health[node_part(node)].condition;
     return is_silent(condition) || is_out_of_touch(condition);
   };
-  for (const Stint& stint : before.stints) {
-    if (stint.end.is_source && tables.plant->has_part(node_part(stint.host)) && is_unheard(stint.host))
-      ask_source(tables, stint.host, chain);
+  for (std::size_t next = 1; next < before.stints.size(); ++next) {
+    const Stint& former = before.stints[next - 1];
+    const PartIndex host = node_part(former.host);
+    if (former.end.is_source && former.end == before.stints[next].end && tables.plant->has_part(host) &&
+        is_unheard(former.host) && tables.health[host].since_us < before.stints[next].from_us + micros(timers::kLease))
+      ask_source(tables, former.host, chain);
   }
   // It takes a while to find that an agent is out of touch.
   const bool is_recent =

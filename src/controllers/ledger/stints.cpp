@@ -150,8 +150,8 @@ void follow_bearers(const Tables& tables, const HostedEnd& end, std::span<const 
 void give_stints(const Tables& tables, const Chain* before, Draft& chain) {
   if (!tables.plant->has_segments() || tables.programs->assumed) return chain.stints.clear();
   std::map<HostedEnd, std::vector<Bearer>> bearers = bearers_of(tables, chain);
+  // A chain that is over keeps them, since it may be put again at once.
   for (const Version* version : chain.all_versions()) {
-    if (version->over()) continue;
     for (const HostedEnd& end : hosted_ends_of(*tables.plant, *version->spec)) bearers.try_emplace(end);
   }
   // A duty is known by its first cycle, which it therefore keeps.
@@ -163,6 +163,7 @@ void give_stints(const Tables& tables, const Chain* before, Draft& chain) {
     for (const Stint& stint : known) {
       if (stint.end == end) stints.push_back(stint);
     }
+    if (!stints.empty() && !may_run_on(*tables.plant, end.device, stints.back().host)) stints.clear();
     const Micros counted_us = keeps_duty && !end.is_source ? chain.duty->from_us + 1 : 0;
     if (!own.empty())
       follow_bearers(tables, end, own, std::max(first_open_instant(tables, end, own), counted_us), stints);
