@@ -10,7 +10,10 @@ The seeds that first showed these bugs now have other runs, and pass. Fresh seed
 | N623 | `--drills` 55 | Healing moved a chain aside to a fallback that was too slow, and a repair moved it back. | A place that the ledger would call unprotected is no place to yield to. | That seed, which CI runs |
 | N623 | `--haste` 75002326 | A fallback was copied from a grant that had been a standby too close to its twin, and inherited that mark. The ledger never counted it, so the same one was added without end. | No fallback gets the mark, and a repair adds no fallbacks that the chain holds already. | `RepairTest.AGrantThatWasOnceTooClose…` |
 
-**Still possible.** A repair that was made before the controllers' absence can lose its flag during it. Mending that needs the time of each part's final verdict, which the ledger does not keep.
+**Still possible.** A repair that was made before the controllers' absence can lose its flag during it. I tried renewing the flags when a final verdict comes more than 1.6 s late. That kept the higher priority, in about 45 lines.
+But it takes back a repair after its own two seconds, which `ARepairDoesNotGiveWayAfterItsTwoSeconds` forbids on purpose. The two rules cannot both hold there, so I left it out.
+
+A sixth cause, of repairs without end, is [N1280](n1280-n1287-rare-seeds.md).
 
 Seed 74001949 looked like a graph that stayed without its sink beside free room. The check was wrong: during a trial it planned the old spec.
 

@@ -1,6 +1,6 @@
 # N622: a retired chain did not get its room back after an abort
 
-The seeded simulation has shown four causes. Each test was seen to fail without its fix.
+The seeded simulation has shown five causes. Each test was seen to fail without its fix.
 
 | Seed | Cause | The rule now | Test |
 |---|---|---|---|
@@ -8,5 +8,8 @@ The seeded simulation has shown four causes. Each test was seen to fail without 
 | `--passive` 120000008 | The successor was put again with `interrupt` while it drained, and took its own grant's room. | That room is owed, and only a request that names the retired chain too may take it. | `APutThatInterruptsTakesNoRoom…` |
 | `--passive --zones --states` 120000036 | The successor made a queue longer than the old grant's proof allows. So the rest fitted at no rate, and kept nobody out. | The rest then allows just the present length. | `KeptRate.NoNewcomerLengthensAQueue…` |
 | 110040081 | A newcomer's fallback shared the reserve of a successor's, and stayed when that went. | The old grant takes its slots back from fallbacks that carry nothing. Their chains say `protection_missing`. | `AFallbackThatSharedASuccessorsReserve…` |
+| `--passive --with attached` 132, on an unpublished commit | The successor was put again, or given a timed spec. A chain's grants share slots, so the new one fitted in the owed room, and stayed there. | The ledger plays the abort through with and without the new grants, and refuses a request that makes the difference. | `NorDoesTheSuccessorIfItIsPutAgain…`, `ALaterSpecOfTheSuccessor…` |
+
+The last cause was read from that seed's trace and shown by the two tests; the seed itself was not run with the fix. The planner still prefers a chain's own slots, so such a put can be refused though another place is free.
 
 **Still possible,** by reading and not by a seed: such a fallback carries at the moment of the abort, or a newcomer sits in a successor's batch. The chain then waits for free room. So the bug stays listed.
