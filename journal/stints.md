@@ -41,4 +41,16 @@ Waiting for the old host would narrow it, to hosts that stay unheard for 0.9 s i
 
 ## Results
 
-The outside check judged 22 changes of host with the first version, and found none twice or out of order.
+The outside check ran four times on the passive plant, on a busy machine, as the code grew. Of 86 changes of host, none was twice or out of order. The slowest repair took 851 ms, against 765 ms before.
+
+| Seed | Changes of host | Other departures |
+|---|---|---|
+| 102 | 22 | The last of the wrong guesses above. |
+| 102 | 25 | Two chains of a sink without hosts had 7 and 12 good cycles in no count. In the one that I read, a change was cancelled while its camera was cut off. |
+| 104 | 10 | None. |
+| 105 | 29 | None. |
+
+The simulation no longer excuses two hosts during an outage, or their results out of order. In 300 seeds of `--passive --with attached` it had excused 42 such frames, and those seeds now pass without that.
+It still excuses a host that is out of touch. One of 60 seeds of `--passive --dark-zone` failed and was not traced: a simulated chain, which has no stints, lost 6 cycles with a `gap_us` of two.
+
+I could not make `Stints.AnInterruptionPassesThemOnToo` fail. The fault that it was written for, stints that were forgotten between a retire and a put, showed only in a seed.
