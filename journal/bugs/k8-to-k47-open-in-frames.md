@@ -1,6 +1,6 @@
 # The bugs of frames that stay open
 
-**In 0.5.0.** K14 and K16 are ended by [orders](../orders.md), and K17 by duties that follow the frames. K9, K10, K15 and K39 are stated limits. In K11's scene each frame is now told, and no miss is counted. What is left of K11 needs a lossy path and a late camera at once, and has no test. The rest of this page tells of 0.4.0.
+**In 0.5.0.** K14 and K16 are ended by [orders](../orders.md), and K17 by duties that follow the frames. K9, K10, K15 and K39 are stated limits. In K11's scene each frame is now told, and no miss is counted. [N1353](n1353-frames-after-a-revocation.md) says what is left of K11. The rest of this page tells of 0.4.0.
 
 The simulation and the runs with real faults found them. The tests are in `tests/agent/open_frames_test.cpp` and `open_outages_test.cpp`, and each is expected to fail. Someone who had not
 written the arguments that some cannot be mended has read them again.

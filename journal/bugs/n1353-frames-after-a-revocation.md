@@ -15,4 +15,4 @@ In three the path died at the moment of a retire, and in one at that of an abort
 **What stays of K11.** Those cases, and a sink that learns of the end only from a new table. Also two cameras, which cannot agree on an instant if one may be out of touch: either the old one goes on
 until it hears, and a cycle has two frames, or it is stopped first, and cycles are lost if the new one hears late. A word for each frame would give a PLC two in a period. So the simulation's excuses stay.
 
-**Tests.** `Coincidences.ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation`, and the same `OfARetire`.
+**Tests.** `Coincidences.ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation`, and the same `OfARetire`. `ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire` is marked.

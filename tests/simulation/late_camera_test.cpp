@@ -41,6 +41,15 @@ TEST_P(Coincidences, ASinkHearsOfTheFramesOfACameraThatHearsLateOfARetire) {
   EXPECT_EQ(untold_frames(plant), 0);
 }
 
+TEST_P(Coincidences, ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire) {
+  admit_across_cells(plant);
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(1));
+  plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(2 * kSecond);
+  expected_failure("K11", untold_frames(plant) == 0);
+}
+
 TEST_P(Coincidences, FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreToldAndCounted) {
   admit_across_cells(plant);
   const Instant at = plant.instant_in(2 * kSecond);
