@@ -79,6 +79,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [whose-reserve](whose-reserve.md): five ways in which one failure still cost a protected chain its reserve, and why three bugs stay open.
 - [who-is-revoked](who-is-revoked.md): who is revoked when room is short: the first design.
 - [repairs](repairs.md): repairs that preempt: the second design, partly superseded by final-solve.
+- [passive-campus-live](passive-campus-live.md): why agents of many machines fell behind, and where a lost room's seconds went.
 - [large-failures](large-failures.md): repairs that grow with the cores: the floor, what each change gave, and what is still too slow.
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
