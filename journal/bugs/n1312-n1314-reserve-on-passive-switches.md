@@ -13,3 +13,5 @@ In one more run, two simulated chains lost a cycle each to a fallback around a t
 
 **N1314.** A trunk failed in one direction. After 34 ms one chain's fallback was made a grant, and took the reserve of three other chains' fallbacks. The trunk was suspected only 35 ms later,
 so the ledger did not know that one of those was carrying. Its chain was displaced, and lost 14 cycles with a `gap_us` of two. That was seen once, and why the first chain was repaired so soon was not traced.
+
+On 1ef62254's code just before its last rebase, the disabled test of that ring showed N1312 in seeds 204 and 441, and the deaf node in 374. That run was cut short.
