@@ -96,6 +96,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [orders](orders.md): a source works its turns out from the present order, and confirms it.
 - [checklist-facts](checklist-facts.md): each agent reports on its own programs, and judges no spec.
 - [frames](frames.md): carrying 300,000 simulated frames a second through 524 processes.
+- [state-witnesses](state-witnesses.md): how a state outlasts the machine of its sink.
 - [state](state.md): a tracker's state, which the sink's agent sends back for every turn; recipes; the time of a picture.
 - [real-frames](real-frames.md): carrying real frames in their slots; the next two supersede parts of it.
 - [one-forwarder](one-forwarder.md): one engine for both kinds of frame, with seats and graphs.

@@ -73,6 +73,6 @@ got its standby back before a later chain got its only path. Neither bug needs s
 
 ## What is not done
 
-- The state is lost if the sink's machine loses power ([N971](bugs/n971-state-lost-in-a-boot.md)). The chain's only sink is gone then too, but it is one failure and not two. A second keeper would need to have each state before the sink is told, which adds a round trip to every frame.
-- For the same reason a stage with state may lead to only one sink, on only one host.
+- At first the state was lost if the sink's machine lost power. [Witnesses](state-witnesses.md) mend that.
+- A stage with state may lead to only one sink, on only one host.
 - A chain whose declared jitter makes the loop longer than its period is refused, though its hosts may really be quick enough.

@@ -1,12 +1,11 @@
-# N971: a state is lost when its sink's machine loses power
+# N971: a state was lost when its sink's machine lost power
 
-Open for a loss of power, a crash of the machine and its replacement. An orderly reboot is mended. Known from [the design](../state.md); [the options](../checking-real-frames.md#n971).
+Mended by [witnesses](../state-witnesses.md). Known from [the design](../state.md).
 
-**Symptom.** After the machine of a sink's agent has booted again without an orderly stop, the chain's stages begin with empty states. The turn and the sink are told. But a state should be lost only in a double failure.
+**Symptom.** After the machine of a sink's agent had booted again without an orderly stop, the chain's stages began with empty states. But a state should be lost only in a double failure.
 
-**Cause.** That agent is the state's only keeper. Its file outlasts the process, and is neither synced nor believed after a boot, since an older state would repeat what the sink has heard.
+**Cause.** That agent was the state's only keeper. Its file outlasts the process, and is neither synced nor believed after a boot, since an older state would repeat what the sink has heard.
 
-**A possible fix.** The stage's node has made every state that the sink has heard, so it could keep its last one and offer it to an empty keeper. The ledger would have to say which node had the chain last,
-also across a revocation, and with a standby nobody knows which copy the sink heard last.
+**Fix.** Each node that runs the stage remembers its last states, and the ledger lists those nodes. A keeper that has none asks them. A stage with state now runs on its sink's host only if its spec names no other node, which leaves [N1331](n1331-both-copies-on-one-machine.md).
 
-**Test.** `Tracker.OutlastsABootOfTheSinksMachine`, which is expected to fail.
+**Tests.** `PowerLoss.*` in `tests/simulation/state_test.cpp`, the simulation's `--states`, and `test_a_spare_machine_goes_on_with_the_state_and_so_does_the_first_when_it_comes_back`.

@@ -138,22 +138,26 @@ class Counter(harness.TestCase):
         (until or self.settled_node)()
         self.cluster.restart(agent)
 
-    def check_counts(self, resets=0):
-        """Each count is the next, apart from results that the sink's own program took too late."""
+    def check_counts(self, resets=0, power_losses=0):
+        """Each count is the next, apart from results that the sink's own program took too late, and one that was on its
+        way at each loss of power."""
         self.settled_node()
         heard = self.heard()
         print(dict(collections.Counter(line["cause"] or "result" for line in heard)))
         results = [line for line in heard if not line["cause"]]
         self.assertEqual(sum(line["reset"] for line in results[1:]), resets)
         for before, line in zip(results, results[1:]):
+            gap = line["cycle"] - before["cycle"] - 1
             between = [one["cause"] for one in heard if before["cycle"] < one["cycle"] < line["cycle"]]
             if line["reset"]:
                 self.assertLessEqual(line["count"], 1 + between.count("late"), line)
             elif "late" in between:
                 self.assertIn(line["count"] - before["count"], range(1, 2 + between.count("late")), line)
+            elif power_losses and len(between) < gap and line["count"] == before["count"] + 2:
+                power_losses -= 1
+                self.assertLess(line["missed"], gap, line)
             else:
-                self.assertEqual((line["count"], line["missed"]),
-                                 (before["count"] + 1, line["cycle"] - before["cycle"] - 1), line)
+                self.assertEqual((line["count"], line["missed"]), (before["count"] + 1, gap), line)
         self.assertAlmostEqual(sorted(line["age_us"] for line in results)[len(results) // 2], 200_000, delta=2_000)
 
     def test_through_a_drain_a_dead_program_and_dead_agents(self):
@@ -188,10 +192,15 @@ class Counter(harness.TestCase):
         self.cluster.verify()
         layout["nodes"][2]["host"].append("edge-2")
         self.assertIn("may have only one host", self.cluster.call("PUT", "/v1/plant", layout, expect=409)["message"])
+        self.assertIn("would be lost with that one machine", self.cluster.put(chain(id="d"), expect=400)["message"])
         refusal = self.cluster.put({**spec, "id": "d", "sink": "cam-1"}, expect=400)
         self.assertIn("cannot also be a source", refusal["message"])
         self.kill_agent(self.settled_node())
         self.check_counts()
+        self.cluster.kill(self.cluster.agent("edge-3"))
+        wait_for(lambda: not self.cluster.status("c")["grants"], "the revocation")
+        layout["nodes"][2]["host"] = ["edge-2"]
+        self.assertIn("host may not be edge-2", self.cluster.call("PUT", "/v1/plant", layout, expect=409)["message"])
 
     def test_a_new_program_begins_empty_and_a_state_that_is_too_large_fails_its_trial(self):
         self.run_chain(chain())
@@ -229,7 +238,12 @@ class Counter(harness.TestCase):
         self.run_chain(chain())
         self.settled_node()
         self.sink.kill()
-        self.replace_keeper(Path.unlink)
+
+        def lose_every_copy(file):
+            file.unlink()
+            for node in EDGES:
+                self.kill_agent(node, until=lambda: None)
+        self.replace_keeper(lose_every_copy)
         wait_for(lambda: self.cluster.status("c").get("untested") == ["plc-1"], "results that nobody takes")
         for resets in (1, 0):
             first = len(self.heard())
@@ -239,13 +253,13 @@ class Counter(harness.TestCase):
             self.sink.wait()
             self.assertEqual(sum(line["reset"] for line in self.heard()[first:]), resets)
 
-    def test_a_machine_that_comes_back_after_a_spare_does_not_bring_its_old_state(self):
+    def test_a_spare_machine_goes_on_with_the_state_and_so_does_the_first_when_it_comes_back(self):
         self.run_chain(chain())
         self.settled_node()
         self.replace_keeper(lambda file: file.rename(self.folder / "first machine"))
         self.settled_node()
         self.replace_keeper((self.folder / "first machine").rename)
-        self.check_counts(resets=2)
+        self.check_counts(power_losses=2)
 
 
 class Booked(Planned):
@@ -253,10 +267,14 @@ class Booked(Planned):
         held = 0
         for seed in range(8):
             layout, events = plant_and_scenario(seed)
-            has_hosts = {node["id"] for node in layout["nodes"] if len(node.get("host", [])) > 1}
+            hosts = {node["id"]: node.get("host", []) for node in layout["nodes"]}
+            edges = [node["id"] for node in layout["nodes"] if node["kind"] == "edge"]
             for number, spec in enumerate(event["chain"] for event in events if event["op"] == "put"):
-                if spec["stages"] and "sink" in spec and spec["sink"] not in {spec["source"], *has_hosts}:
-                    spec["stages"][number % len(spec["stages"])]["state_bytes"] = (8, 1_500, 9_000)[number % 3]
+                if spec["stages"] and "sink" in spec and spec["sink"] != spec["source"] and len(hosts[spec["sink"]]) < 2:
+                    stage = spec["stages"][number % len(spec["stages"])]
+                    if allowed := [node for node in stage.get("on") or edges if node not in hosts[spec["sink"]]]:
+                        stage["state_bytes"] = (8, 1_500, 9_000)[number % 3]
+                        stage.update({"on": allowed} if hosts[spec["sink"]] else {})
             with self.subTest(seed=seed):
                 self.plan(layout, events)
                 self.assertEqual(sum(row["missed"]["lost"] for row in self.simulate()["chains"]), 0)

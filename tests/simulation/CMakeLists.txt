@@ -102,6 +102,10 @@ endfunction()
 add_long_seeds(states 150 --states --with attached
                REACH "results that went on with the state of the last" "turns that were told of missed frames"
                      "states that began anew for a reason")
+add_long_seeds(states_in_power_losses 40 --states --with attached agent_killed readmit
+               --without agent_paused node_silent link_silent clock_skewed agent_deaf link_one_way program_dies program_hangs
+                         program_fails program_overruns process_dies agent_cut_off bad_link agent_clock_stepped agent_stalled
+               REACH "states that outlasted their keeper's machine")
 add_long_seeds(large_failures 150 --large-failures REACH "chains revoked")
 add_long_seeds(dark_zone 150 --dark-zone
                REACH "chains that outlived a zone" "chains that outlived a zone with no controller"

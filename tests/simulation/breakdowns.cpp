@@ -6,6 +6,7 @@
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/protection.h"
+#include "model/state.h"
 #include "model/timers.h"
 
 namespace hollowmere::simulation {
@@ -141,6 +142,8 @@ Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
                         : of_a_link    ? world_.below(plant_->links().size())
                                        : std::uint32_t{of_an_edge ? edge_of(cell) : switch_of(cell)};
   if (!of_a_link) index = victim_near(index, kind);
+  if (kind == Kind::kill && aim != nullptr && has_state(*aim->spec) && world_.percent(70))
+    index = agents_.host_of(senders_of(*aim->spec).back().node).node;  // a keeper's
   switch (kind) {
     case Kind::silence_link:
       return inflict(kind, plant_->links()[index].a, index);
@@ -242,7 +245,10 @@ Breakdowns::Breakdown* Breakdowns::inflict(Kind kind, NodeIndex node, LinkIndex 
   if (kind == Kind::kill || kind == Kind::pause) {
     breakdown.parts = parts_in(host);
     if (kind == Kind::kill) dues_.keep_counts(host.core->tallies(host.process.now()));
-    kind == Kind::kill ? agents_.kill(host, world_.percent(50)) : host.process.pause();
+    // If only the process dies, its machine closes its sockets and keeps its files.
+    const bool is_machine_dead = kind == Kind::kill && !world_.percent(50);
+    kind == Kind::kill ? agents_.kill(host, !is_machine_dead) : host.process.pause();
+    if (is_machine_dead && mix_.state_seed) agents_.programs.states.lose_power(host.node);
   } else {
     if (kind == Kind::silence_link) breakdown = {kind, &host, {.links = {plant_->links()[link].id}}, {link_part(link)}};
     if (kind == Kind::skew)

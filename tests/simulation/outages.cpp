@@ -604,7 +604,16 @@ void Outages::require_allowed(const std::string& id, Outlet& outlet) const {
 void Outages::require_no_lost_cycle() {
   ended_ = true;
   for (auto& [id, account] : accounts_) {
-    for (auto& [sink, outlet] : account.outlets) require_allowed(id, outlet);
+    for (auto& [sink, outlet] : account.outlets) {
+      for (const Breakdowns::Breakdown& breakdown : breakdowns_.all()) {
+        if (agents_.programs.states.waits_for_a_witness(record_, breakdowns_, id, sink, breakdown.struck_at,
+                                                        breakdown.over_at)) {
+          outlet.allowed.push_back({breakdown.struck_at, breakdown.over_at + micros(timers::kPromise), kAnyNumber,
+                                    "cycles of a keeper that has lost its power and a witness"});
+        }
+      }
+      require_allowed(id, outlet);
+    }
   }
   for (const Delivery& row : agents_.deliveries()) world_.count("cycles on time", row.on_time);
 }

@@ -121,7 +121,7 @@ class Run {
   void check_whole_history() {
     controllers_.require_equal_ledgers();
     clients_.require_refusals_stood();
-    agents_.programs.states.require_one_line(record_);
+    agents_.programs.states.require_one_line(record_, breakdowns_);
     change_rules_.require_frames_of_specs_in_force();
     breakdowns_.require_each_cycle_counted_once();
     outages_.require_no_lost_cycle();

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "simulation/script.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -16,14 +15,12 @@ using Kind = Breakdowns::Kind;
 
 class Tracker : public ::testing::TestWithParam<std::uint64_t> {
  protected:
-  Tracker() {
+  explicit Tracker(void (*adapt)(Layout&) = nullptr) : plant(GetParam(), adapt) {
     for (const NodeIndex cell : {0, 1, 2}) {
       for (const char* model : {"detect0", "track0", "other0"}) plant.start_model(model, edge_of(cell));
     }
   }
-  void TearDown() override {
-    if (keeps_its_state) plant.agents.programs.states.require_one_line(plant.record);
-  }
+  void TearDown() override { plant.agents.programs.states.require_one_line(plant.record, plant.breakdowns); }
 
   // Its deadline is four periods, so several frames are on their way at any time.
   [[nodiscard]] Spec line(std::string tracker = "track0") const {
@@ -70,8 +67,7 @@ class Tracker : public ::testing::TestWithParam<std::uint64_t> {
     return all;
   }
 
-  Script plant{GetParam()};
-  bool keeps_its_state = true;
+  Script plant;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Tracker, ::testing::Values(1, 2, 3));
@@ -141,27 +137,6 @@ TEST_P(Tracker, OutlastsTheSinksAgentAndARevocation) {
   plant.breakdowns.heal();
   plant.run(10 * kSecond);
   EXPECT_TRUE(counts_without_a_break());
-}
-
-TEST_P(Tracker, OutlastsABootOfTheSinksMachine) {
-  keeps_its_state = false;
-  Spec spec = line();
-  spec.readmit = true;
-  start(spec);
-  plant.breakdowns.inflict(Kind::kill, switch_of(0));
-  plant.agents.programs.states.empty_shelves();
-  plant.run(3 * kSecond);
-  const Micros booted_us = plant.record.plant_now();
-  std::optional<PlantTime> told_since;
-  plant.agents.programs.on_result = [&](const attachment::Result& result) {
-    if (result.state_since) told_since = result.state_since;
-  };
-  plant.breakdowns.heal();
-  plant.run(10 * kSecond);
-  ASSERT_TRUE(told_since);
-  const bool goes_on = counts_without_a_break();
-  EXPECT_EQ(*told_since > plant_time(booted_us), !goes_on) << "the sink must be told if the state began anew";
-  expected_failure("N971", goes_on);
 }
 
 TEST_P(Tracker, HasMissedNothingWhileTheLineWasStopped) {
@@ -258,6 +233,155 @@ TEST_P(Tracker, TheSinkHearsWhenTheOldestPictureWasTaken) {
   ASSERT_FALSE(ages.empty());
   // Each host's clock is corrected now and then, by a fraction of a millisecond.
   EXPECT_THAT(ages, testing::Each(testing::AllOf(testing::Gt(69'000), testing::Lt(71'000))));
+}
+
+// The sink's machine loses power. The seed says where in the period, and the odd ones have passive switches, on which
+// the first edge node hosts the PLC.
+class PowerLoss : public Tracker {
+ protected:
+  PowerLoss() : Tracker(is_passive() ? host_first_plc : nullptr) {
+    spec.readmit = true;
+    spec.period_us *= 2;
+    spec.deadline_us *= 2;
+    spec.stages[1].on = {edge_of(1), edge_of(2)};
+  }
+
+  static bool is_passive() { return GetParam() % 2 == 1; }
+  static void host_first_plc(Layout& layout) {
+    for (Node& node : layout.nodes) {
+      node.passive = node.kind == NodeKind::network_switch;
+      node.buffer_bytes = node.passive ? 2'000'000 : 0;
+    }
+    layout.nodes[plc_of(0)].hosts = {edge_of(0)};
+  }
+
+  void cut_power() {
+    plant.run(static_cast<Micros>(GetParam()) * 5'100);
+    const NodeIndex machine = is_passive() ? edge_of(0) : switch_of(0);
+    ASSERT_TRUE(plant.breakdowns.inflict(Kind::kill, machine));
+    plant.agents.programs.states.lose_power(machine);
+    plant.agents.programs.on_result = [this](const attachment::Result& result) {
+      was_told_of_reset |= result.state_since.has_value();
+    };
+  }
+  void boot_after(Micros outage_us) {
+    plant.run(outage_us);
+    plant.breakdowns.heal();
+    plant.run(10 * kSecond);
+  }
+  void drain(NodeIndex node) { plant.ask(controller::Write{{ledger::SetMode{{node_part(node)}, Mode::draining}}}); }
+  void expect_it_goes_on() {
+    const std::size_t before = heard().size();
+    plant.run(200 * kMillisecond);
+    const std::vector<States::Turn> turns = heard();
+    EXPECT_GT(turns.size(), before);
+    EXPECT_TRUE(std::ranges::adjacent_find(turns, std::greater_equal(), &States::Turn::count) == turns.end());
+    EXPECT_FALSE(was_told_of_reset);
+  }
+
+  Spec spec = line();
+  bool was_told_of_reset = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerLoss, ::testing::Range<std::uint64_t>(0, 8));
+
+TEST_P(PowerLoss, CostsNoStateWhetherOrNotTheChainIsRevoked) {
+  start(spec);
+  for (const Micros outage_us : {3 * kSecond, kMillisecond}) {
+    cut_power();
+    boot_after(outage_us);
+    expect_it_goes_on();
+  }
+}
+
+TEST_P(PowerLoss, CostsNoStateIfTheChainComesBackOnAnotherNode) {
+  start(spec);
+  const NodeIndex first = node_of_tracker();
+  cut_power();
+  plant.run(3 * kSecond);
+  drain(first);
+  boot_after(0);
+  EXPECT_NE(node_of_tracker(), first);
+  expect_it_goes_on();
+}
+
+TEST_P(PowerLoss, CostsNoStateAfterARepairWhoseFirstNodeHasLostItsMemory) {
+  start(spec);
+  plant.breakdowns.inflict(Kind::kill, node_of_tracker());
+  plant.run(3 * kSecond);
+  cut_power();
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+TEST_P(PowerLoss, CostsNoStateInTheMiddleOfADrain) {
+  start(spec);
+  drain(node_of_tracker());
+  plant.run(static_cast<Micros>(GetParam()) * spec.period_us);
+  cut_power();
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+TEST_P(PowerLoss, CostsNoStateOnAFallback) {
+  spec.protection = Protection::edge;
+  spec.deadline_us = 10 * spec.period_us;
+  start(spec);
+  plant.breakdowns.inflict(Kind::pause, node_of_tracker());
+  plant.run(5 * spec.period_us);
+  cut_power();
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+class PowerLossWithAStandby : public PowerLoss {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossWithAStandby, ::testing::Range<std::uint64_t>(0, 16, 2));
+
+TEST_P(PowerLossWithAStandby, LeavesTheStateOfTheCopyThatWasHeard) {
+  spec.standby = true;
+  start(spec);
+  cut_power();
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+TEST_P(PowerLoss, CostsNoStateThatHasMovedWhileTheLineWasStopped) {
+  start(spec);
+  plant.stop_line(camera_of(0));
+  plant.run(kSecond);
+  plant.breakdowns.inflict(Kind::kill, node_of_tracker());
+  plant.run(3 * kSecond);
+  cut_power();
+  plant.start_line(camera_of(0));
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+TEST_P(PowerLoss, DoesNotHideThatAStateHasBegunAnew) {
+  plant.agents.programs.on_work = [](const auto& program, const auto&, attachment::Done& done) {
+    if (program.name == "track0")
+      std::tie(done.cause, done.output) = std::pair(attachment::Cause::nothing, attachment::Buffer());
+  };
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(3 * kSecond);
+  cut_power();
+  plant.agents.programs.on_work = [](const auto&, const auto&, const auto&) {};
+  boot_after(3 * kSecond);
+  EXPECT_GT(heard().at(0).count, 10);
+  EXPECT_TRUE(was_told_of_reset);
+}
+
+TEST_P(PowerLoss, BringsNoOldStateBackIfTheStagesNodeFailsToo) {
+  start(spec);
+  drain(node_of_tracker());
+  plant.run(2 * kSecond);
+  const NodeIndex second = node_of_tracker();
+  cut_power();
+  plant.breakdowns.inflict(Kind::kill, second);
+  boot_after(3 * kSecond);
+  EXPECT_EQ(std::ranges::count(heard(), 1, &States::Turn::count), 2);
+  EXPECT_TRUE(was_told_of_reset);
 }
 
 }  // namespace

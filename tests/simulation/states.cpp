@@ -3,8 +3,11 @@
 #include <cstring>
 #include <set>
 
+#include "analysis/proof.h"
 #include "base/sorted.h"
+#include "model/hosted.h"
 #include "model/state.h"
+#include "simulation/breakdowns.h"
 #include "simulation/record.h"
 #include "simulation/small_plant.h"
 
@@ -34,6 +37,21 @@ bool may_have_state(const Plant& plant, const Spec& spec, std::size_t stage) {
          plant.nodes()[keeper_of(spec, stage).node].hosts.size() <= 1;
 }
 
+void keep_off_keepers_host(const Plant& plant, Spec& spec, std::size_t index) {
+  Stage& stage = spec.stages[index];
+  const NodeIndex host = possible_hosts(plant, keeper_of(spec, index).node).front();
+  if (!analysis::may_run(plant, stage, host)) return;
+  std::vector<NodeIndex> others;
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+    if (node != host && analysis::may_run(plant, stage, node)) others.push_back(node);
+  }
+  if (others.empty()) {
+    stage.state_bytes = 0;
+  } else {
+    stage.on = std::move(others);
+  }
+}
+
 // Whether the spec has room for a state of that program and size, which that sink keeps.
 bool goes_on_with(const Plant& plant, const Spec& spec, const States::Turn& turn, const std::string& sink) {
   for (std::size_t stage = 0; spec.attached && stage < spec.stages.size(); ++stage) {
@@ -60,6 +78,23 @@ bool had_reason_to_begin_anew(const Record& record, const States::Turn& turn, co
   return false;
 }
 
+// Whether the agent of a node that had the stage in that time was broken in it.
+bool has_lost_a_witness(const Record& record, const Breakdowns& breakdowns, const std::string& chain, Micros from,
+                        Micros until) {
+  const std::vector<Record::Status>& history = record.history(chain);
+  for (auto status = history.begin(); status != history.end() && status->at <= until; ++status) {
+    if (status + 1 != history.end() && (status + 1)->at < from) continue;
+    for (const Holding& holding : status->chain->grants) {
+      for (const WalkedHop& job : jobs_of(*holding.grant)) {
+        if (holding.spec->stages[job.stage()].state_bytes > 0 &&
+            breakdowns.was_broken(index_of_resource(job.resource), from, until))
+          return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Spec with_states(const Plant& plant, Spec spec, std::uint64_t seed) {
@@ -71,6 +106,7 @@ Spec with_states(const Plant& plant, Spec spec, std::uint64_t seed) {
     if (dice.percent(had_state ? 10 : 60)) stage.state_bytes = dice.any_of(std::array{0, 8, 8, 100, 100, 2'000});
     if (!may_have_state(plant, spec, index) || (stage.state_bytes > 0 && !programs.insert(stage.program).second))
       stage.state_bytes = 0;
+    if (stage.state_bytes > 0) keep_off_keepers_host(plant, spec, index);
   }
   if (dice.percent(40)) spec.params = fmt::format(R"({{"recipe":{}}})", dice.below(1'000));
   return spec;
@@ -112,12 +148,32 @@ std::unique_ptr<carrier::Shelf> States::shelf_for(NodeIndex agent, const attachm
   return std::make_unique<MemoryShelf>(shelves_[{agent, sink}]);
 }
 
+void States::lose_power(NodeIndex agent) {
+  for (auto& [owner, bytes] : shelves_) {
+    if (owner.first != agent) continue;
+    bytes.clear();
+    power_losses_.emplace_back(owner.second.node, world_.now());
+  }
+}
+
+bool States::has_lost_power(const Heard& before, const Heard& after) const {
+  return std::ranges::any_of(power_losses_, [&](const auto& loss) {
+    return loss.first == after.sink && before.at <= loss.second && loss.second <= after.at;
+  });
+}
+
+bool States::waits_for_a_witness(const Record& record, const Breakdowns& breakdowns, const std::string& chain,
+                                 NodeIndex sink, Micros from, Micros until) const {
+  return std::ranges::count(power_losses_, std::pair(record.tables().plant->nodes()[sink].id, from)) > 0 &&
+         has_lost_a_witness(record, breakdowns, chain, from - kLongestWait, until);
+}
+
 bool States::descends_from(std::size_t turn, std::size_t ancestor) const {
   while (turn > ancestor) turn = turns_[turn].parent;
   return turn == ancestor;
 }
 
-void States::require_one_line(const Record& record) const {
+void States::require_one_line(const Record& record, const Breakdowns& breakdowns) const {
   std::map<std::tuple<std::string, std::string, std::string>, Heard> last;  // by chain, program and sink
   for (const Heard& heard : heard_) {
     const Turn& turn = turns_[heard.turn];
@@ -127,6 +183,7 @@ void States::require_one_line(const Record& record) const {
     const Turn& earlier = turns_[before.turn];
     if (heard.turn != before.turn && descends_from(heard.turn, before.turn)) {
       world_.count("results that went on with the state of the last");
+      if (has_lost_power(before, heard)) world_.count("states that outlasted their keeper's machine");
       if (turn.missed > 0) world_.count("turns that were told of missed frames");
       continue;
     }
@@ -135,6 +192,11 @@ void States::require_one_line(const Record& record) const {
     world_.require(first > before.turn && heard.since_us >= turns_[first].instance_us,
                    "the sink of {} heard the count {} of {} at {}, after {}, and was not told of a new state",
                    turn.chain, turn.count, turn.program, heard.at, earlier.count);
+    if (has_lost_power(before, heard) &&
+        has_lost_a_witness(record, breakdowns, earlier.chain, before.at - kLongestWait, heard.at)) {
+      world_.count("states lost in a double failure");
+      continue;
+    }
     world_.require(had_reason_to_begin_anew(record, earlier, heard.sink, before.at, heard.at),
                    "{} of {} has lost its state without a reason, before {}", turn.program, turn.chain, heard.at);
     world_.count("states that began anew for a reason");

@@ -14,6 +14,7 @@
 
 namespace hollowmere::simulation {
 
+class Breakdowns;
 class Record;
 
 // Gives some of the spec's stages state and perhaps the spec params, and takes state from those that may have none.
@@ -48,26 +49,32 @@ class States {
   void hear(const attachment::Program& sink, const attachment::Result& result, Past past);
   // What an agent keeps for the sink outlasts its process.
   std::unique_ptr<carrier::Shelf> shelf_for(NodeIndex agent, const attachment::Program& sink);
-  // As when those agents' machines boot again.
-  void empty_shelves() {
-    for (auto& [owner, bytes] : shelves_) bytes.clear();
-  }
+  // That agent has died with its machine, so its shelves are empty.
+  void lose_power(NodeIndex agent);
 
   // Each sink has heard one line of states for each program, which has begun anew only for a reason, and with its
   // knowledge. So no count has come twice.
-  void require_one_line(const Record& record) const;
+  void require_one_line(const Record& record, const Breakdowns& breakdowns) const;
+
+  // Whether the sink's machine lost power at `from`, and a node of one of the chain's stages with state was broken
+  // before it was back.
+  [[nodiscard]] bool waits_for_a_witness(const Record& record, const Breakdowns& breakdowns, const std::string& chain,
+                                         NodeIndex sink, Micros from, Micros until) const;
 
   // The turns whose results the chain's sinks have heard, in order.
   [[nodiscard]] std::vector<Turn> heard_of(const std::string& chain) const;
 
  private:
   [[nodiscard]] bool descends_from(std::size_t turn, std::size_t ancestor) const;
+  // Between the two results.
+  [[nodiscard]] bool has_lost_power(const Heard& before, const Heard& after) const;
 
   World& world_;
   std::vector<Turn> turns_{1};
   std::vector<std::vector<std::size_t>> pasts_{1};
   std::vector<Heard> heard_;
   std::map<std::pair<NodeIndex, attachment::Program>, std::string> shelves_;
+  std::vector<std::pair<std::string, Micros>> power_losses_;  // each with a sink that it has hit
 };
 
 }  // namespace hollowmere::simulation

@@ -127,6 +127,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     for (const carrier::ResultAge& age : report.ages) stopwatch_.add_age(age, now_.local);
     stopwatch_.note_shed(report.counters.messages_shed, now_.local);
+    for (const protocol::Testimony& testimony : report.testimonies) session.send(testimony);
     if (report.vacated != 0) session.send(protocol::Vacated{report.vacated});
     for (const carrier::Observation& seen : report.observations) facts.note(seen, now_);
     for (const carrier::TurnEnd& turn : report.turns) {
@@ -501,6 +502,8 @@ class Agent::Parts final : private dataplane::Listener {
     require(is_instant(ask.travel_us), "the time is out of range");
     dataplane.give(ask);
   }
+
+  void take(protocol::Testimony testimony) { dataplane.give(std::move(testimony)); }
 
   void take(protocol::AskConfirm ask) { to_confirm_.push_back(std::move(ask)); }
 

@@ -76,7 +76,8 @@ Duration Session::stretched(Duration duration) const {
 bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message) {
   Line& line = lines_[controller];
   if (!line.open) return false;
-  if (std::holds_alternative<protocol::Rejected>(message) || std::holds_alternative<protocol::AskMisses>(message))
+  if (std::holds_alternative<protocol::Rejected>(message) || std::holds_alternative<protocol::AskMisses>(message) ||
+      std::holds_alternative<protocol::Testimony>(message))
     return true;
   line.missed = line.unconfirmed = 0;
   if (const auto* ack = std::get_if<protocol::Ack>(&message)) {

@@ -33,8 +33,8 @@ class Session {
   [[nodiscard]] std::uint8_t rank_of(std::uint32_t controller) const;
 
   // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
-  // all but a rejection and a question about misses from the other controllers. Throws DecodeError if it is out of
-  // order.
+  // all but a rejection, a testimony and a question about misses from the other controllers. Throws DecodeError if it
+  // is out of order.
   bool accept(std::uint32_t controller, const protocol::ToAgent& message);
   // The connection has closed, or must.
   void failed(std::uint32_t controller, HostTime now);

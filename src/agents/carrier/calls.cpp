@@ -207,7 +207,7 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   }
   const std::size_t stage = stage_of(flow.places[hop + 1].message);
   // From here on only the frames count as inputs. The message may stand for the state's return, if that came last.
-  TurnStates states(flow, stage, inputs);
+  TurnStates states(flow, stage, inputs, witness_);
   const std::size_t returns = flow.holding.spec->stages[stage].state_bytes > 0 ? 1 : 0;
   if (returns > 0 && !inputs.empty()) {
     const protocol::Frame frame = message.label.frame;

@@ -31,7 +31,8 @@ class Calls {
     Micros for_all_us = kNever;  // a later answer misses some branch of a graph
   };
 
-  Calls(Host& host, const Timing& timing, Report& report) : host_(host), timing_(timing), report_(report) {}
+  Calls(Host& host, const Timing& timing, Report& report, Witness& witness)
+      : host_(host), timing_(timing), report_(report), witness_(witness) {}
 
   // The process before this one may have given the flow's sources their turns, up to a period ahead.
   void inherit(const Flow& flow, const Moment& now);
@@ -162,6 +163,7 @@ class Calls {
   Host& host_;
   const Timing& timing_;
   Report& report_;
+  Witness& witness_;
   std::uint64_t tags_ = 0;
   absl::btree_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
   absl::btree_map<Key, std::uint64_t> by_key_;

@@ -118,8 +118,9 @@ void Carrier::obey(const Order& order, Micros now) {
 
 void Carrier::take(const SetClock& clock) {
   clock_ = clock;
-  has_served_ |= clock.serving;
   set_time(now_.local);
+  if (clock.stepped || !has_served_) witness_.begin_anew(now_);
+  has_served_ |= clock.serving;
   if (!clock.stepped) return;
   tasks_.clear();
   crossings_.clear();
@@ -190,6 +191,11 @@ void Carrier::take(const SwitchOver& order) {
 void Carrier::take(const ClaimReserve& order) {
   if (const Flow* flow = flows_.find(order.claim.grant); flow != nullptr && order.hop < flow->hops())
     forwarder_.arbiter().learn(*flow, order.hop, order.claim, now_.plant);
+}
+
+void Carrier::take(const protocol::Testimony& testimony) {
+  if (testimony.answer) return outlets_.hear(testimony, now_);
+  if (has_served_) report_.testimonies.push_back(witness_.answer(testimony, now_));
 }
 
 void Carrier::take(const protocol::Remove& remove) {

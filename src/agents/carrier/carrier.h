@@ -124,6 +124,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const SendTest& order);
   void take(const MayMark& order) { marking_ = order; }
   void take(const protocol::AskVacate& ask) { schedule(now_.plant + ask.travel_us, protocol::Vacated{ask.revision}); }
+  void take(const protocol::Testimony& testimony);
   void take(const protocol::Remove& remove);
   void take(const protocol::SetStints& news);
   void take(const InferStints& order);
@@ -190,7 +191,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
                                            report_.counters.messages_switched};
   DropNotes drop_notes_{report_, fabric_.timing()};
   Inbox inbox_{host_};
-  Calls calls_{host_, fabric_.timing(), report_};
+  Witness witness_;
+  Calls calls_{host_, fabric_.timing(), report_, witness_};
   Stints stints_{fabric_};
   Outlets outlets_{host_, fabric_, stints_, report_};
   Pacers pacers_{host_};

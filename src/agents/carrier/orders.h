@@ -74,9 +74,10 @@ struct Informed {
   Micros at = 0;
 };
 
-using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
-                           SwitchOver, ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest,
-                           MayMark, protocol::AskVacate, protocol::SetStints, InferStints, Informed>;
+using Order =
+    std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause, SwitchOver,
+                 ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest, MayMark,
+                 protocol::AskVacate, protocol::SetStints, InferStints, Informed, protocol::Testimony>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {
@@ -222,7 +223,8 @@ struct Report {
   std::vector<ResultAge> ages;
   std::vector<Dropped> drops;
   std::vector<LateAnswer> late_answers;
-  Revision vacated = 0;  // answers the latest AskVacate, or is 0
+  std::vector<protocol::Testimony> testimonies;  // for other agents
+  Revision vacated = 0;                          // answers the latest AskVacate, or is 0
   Counters counters;
 };
 

@@ -108,10 +108,14 @@ Outlets::Outlet& Outlets::outlet_of(Key key) {
   return outlet;
 }
 
+Micros Outlets::began_us(const Moment& now) {
+  if (!began_local_) began_local_ = now.local;
+  return now.plant - (now.local - *began_local_);
+}
+
 // No process tells of a cycle before its release. So an earlier one has told of none that starts from then on.
 Micros Outlets::untold_from_us(const Outlet& outlet, const Moment& now) {
-  if (!began_local_) began_local_ = now.local;
-  return now.plant - (now.local - *began_local_) - outlet.forecast.least_phase_us();
+  return began_us(now) - outlet.forecast.least_phase_us();
 }
 
 std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& flow) const {
@@ -137,7 +141,7 @@ void Outlets::install(const Flow& flow, const Moment& now) {
     if (!outlet.keeper && is_state_return(*flow.holding.spec, sent_by(sink)))
       outlet.keeper.emplace(
           host_.shelf_for({attachment::Role::sink, fabric_.node(sink)->spec.id, flow.holding.spec->id}));
-    if (outlet.keeper) outlet.keeper->note_grant(flow.holding);
+    if (outlet.keeper) outlet.keeper->note_grant(flow.holding, sink, began_us(now), now);
     wake(outlet, now.plant);
   }
 }
@@ -267,6 +271,11 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (!is_alive) word.hop = hop_text(flow, message);
   if (is_stale) word.receipt->fate = Fate::no_grant;
   if (keeper != nullptr) std::tie(word.holding, word.states) = std::pair(flow.holding, std::move(states));
+  if (message.is_alive() && !are_unrivalled(word.states)) {
+    const Forecast::Chances chances = outlet.forecast.chances_of(frame);
+    if (chances.has_other_grant)
+      word.rival_until_us = std::min(chances.until_us, std::midpoint(now.plant, frame.deadline_us));
+  }
   word.used = stages_passed(flow, message);
   if (message.cause() == Cause::none) (word.subject = arrival_of(flow, label))->check.kind = Check::sink;
   if (message.is_alive() && label.content != Content::no_frame) word.held_until_us = held_until(outlet, word, now);
@@ -299,7 +308,10 @@ Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) 
       other.held_until_us = -kNever;
     }
     const bool is_less = other.message.is_nothing() || (other.used != 0 && has_more(word.used, other.used));
-    if (is_less && word.message.cause() == Cause::none && word.frame.generation == other.frame.generation) {
+    const bool are_rivals = word.message.is_alive() && other.message.is_alive();
+    if (are_rivals && have_greater_names(other.states, word.states)) return other.receipt;
+    if ((are_rivals && have_greater_names(word.states, other.states)) ||
+        (is_less && word.message.cause() == Cause::none && word.frame.generation == other.frame.generation)) {
       word.receipt = other.receipt;
     } else if (word.message.label.frame.fate <= other.message.label.frame.fate) {
       return other.receipt;
@@ -312,8 +324,16 @@ Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) 
 
 std::optional<attachment::Buffer> Outlets::states_to_return(const Flow& flow, std::size_t place) const {
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
-  if (found == outlets_.end() || !found->second.keeper) return std::nullopt;
+  if (found == outlets_.end() || !found->second.keeper || found->second.keeper->has_inquest()) return std::nullopt;
   return found->second.keeper->to_return(flow.holding, flow.places[place].message);
+}
+
+void Outlets::hear(const protocol::Testimony& testimony, const Moment& now) {
+  for (auto& [key, outlet] : outlets_) {
+    if (!outlet.keeper || !outlet.keeper->has_inquest()) continue;
+    outlet.keeper->hear(testimony);
+    wake(outlet, now.plant);
+  }
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
@@ -363,7 +383,7 @@ Outlets::Next Outlets::next_word(const Outlet& outlet, Micros from_us) {
   };
   if (first != nullptr && (!fits(due) || (unchanged && first->frame.has_cycle_of(*unchanged)))) {
     const Forecast::Chances chances = forecast.chances_of(first->frame);
-    if (first->message.is_alive()) return {first->held_until_us};
+    if (first->message.is_alive()) return {std::max(first->held_until_us, first->rival_until_us)};
     // Another grant may do better than bad news.
     if (chances.has_other_grant) return {chances.until_us + 1};
     // It needs no slots, so it overtakes results, and this agent may not have heard when they were to begin.
@@ -397,6 +417,7 @@ Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
   if (stints_.is_unsure_of(outlet.key->second)) return wake(outlet, now.plant + Stints::kRetryAfter);
+  const Micros ask_us = outlet.keeper ? outlet.keeper->inquire(now, report_.testimonies) : kNever;
   const Micros deadline_us = outlet.forecast.longest_deadline_us();
   const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
   const Micros from_us = std::max(now.plant - memory_us, untold_from_us(outlet, now));
@@ -413,7 +434,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
-  wake(outlet, std::min(next.at_us, over_us == kNever ? kNever : over_us + memory_us + 1));
+  wake(outlet, std::min({next.at_us, ask_us, over_us == kNever ? kNever : over_us + memory_us + 1}));
   if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
 }
 

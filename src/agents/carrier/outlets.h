@@ -23,7 +23,8 @@ namespace hollowmere::carrier {
 // as soon as no grant can still bring one. Whatever comes is told if it follows the last word. The forecast only
 // decides how long it waits for earlier frames, and what those are called if they never come. A stage's skip
 // on a grant that has yet to give any result waits for the answer of one that has. So does a result that lacks
-// a stage which another grant's last result had. A hosted sink is told only of the cycles of this agent's stints.
+// a stage which another grant's last result had, and one whose states may have a rival (name_of_state).
+// A hosted sink is told only of the cycles of this agent's stints.
 class Outlets {
  public:
   Outlets(Host& host, dataplane::Fabric& fabric, Stints& stints, Report& report)
@@ -39,8 +40,10 @@ class Outlets {
   // Reports what this copy counts as: at once if it is bad news, and otherwise when the sink has taken it or missed it.
   void arrive(const Flow& flow, Message message, const Moment& now);
   // The payload of the message in which the keeper at that place of the flow sends its states back. None if its sink
-  // is not served here.
+  // is not served here, or while it asks its witnesses.
   [[nodiscard]] std::optional<attachment::Buffer> states_to_return(const Flow& flow, std::size_t place) const;
+  // A witness has answered a keeper.
+  void hear(const protocol::Testimony& testimony, const Moment& now);
   void on_taken(const attachment::Taken& taken);
 
   // Call it whenever the clock has been read, before all else.
@@ -73,9 +76,10 @@ class Outlets {
     StageSet used = 0;                   // those that have had a part in a result
     std::optional<Observation> subject;  // as in its receipt
     std::string hop;                     // on which it was dropped
-    // These two only if the sink has a keeper.
+    // These three only if the sink has a keeper.
     std::optional<protocol::HoldingView> holding;
     StageStates states;
+    Micros rival_until_us = -kNever;  // a copy with states of greater names may still come
   };
 
   // The last message of a grant that has brought a result.
@@ -112,6 +116,7 @@ class Outlets {
   // To each of its spec's sinks that is here.
   [[nodiscard]] std::vector<std::pair<NodeIndex, Forecast::Way>> ways_of(const Flow& flow) const;
   Outlet& outlet_of(Key key);
+  [[nodiscard]] Micros began_us(const Moment& now);
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
   static Micros held_until(const Outlet& outlet, const Word& word, const Moment& now);

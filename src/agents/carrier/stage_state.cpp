@@ -15,6 +15,12 @@ constexpr std::size_t kLengthBytes = 4;
 // Five numbers of 64 bits, one of 32, the length of the bytes, and the count of the states, all as varints.
 static_assert(5 * 10 + 5 + 3 + 1 + kLengthBytes <= kStateHeadBytes);
 
+// From its highest bit, a name holds: whether its node made the parent, 15 bits of its grant, 16 of its node, and a
+// hash.
+constexpr int kStaysBit = 63;
+constexpr int kGrantBit = 48;
+constexpr int kNodeBit = 32;
+
 // Each is of another of the stages whose states the message holds, and is no longer than that allows.
 bool fit(const StageStates& states, const Flow& flow, hollowmere::Message message) {
   const Spec& spec = *flow.holding.spec;
@@ -30,6 +36,26 @@ bool fit(const StageStates& states, const Flow& flow, hollowmere::Message messag
 
 std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage) {
   return simulator::mix(identity_of_state(*holding.spec, stage)) + holding.stateful_since_us;
+}
+
+std::uint64_t name_of_state(const protocol::HoldingView& holding, NodeIndex node, Micros instance_us,
+                            std::uint64_t parent) {
+  const std::uint64_t maker = node & 0xFFFF;
+  const std::uint64_t stays = parent != 0 && (parent >> kNodeBit & 0xFFFF) == maker ? 1 : 0;
+  const std::uint64_t hash = simulator::mix(simulator::mix(simulator::mix(holding.generation) + node) + instance_us);
+  return stays << kStaysBit | (~holding.id & 0x7FFF) << kGrantBit | maker << kNodeBit | hash >> kNodeBit | 1;
+}
+
+bool are_unrivalled(const StageStates& states) {
+  return std::ranges::all_of(states, [](const StageState& state) { return state.name >> kStaysBit != 0; });
+}
+
+bool have_greater_names(const StageStates& states, const StageStates& others) {
+  for (const StageState& state : states) {
+    const StageState* other = find_state(others, state.key);
+    if (other != nullptr && other->name != state.name) return state.name > other->name;
+  }
+  return false;
 }
 
 const StageState* find_state(const StageStates& states, std::uint64_t key) {

@@ -30,6 +30,16 @@ using StageStates = std::vector<StageState>;
 // The stage's identity_of_state, within this life of its chain.
 std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage);
 
+// For the state that a turn on that node makes from the parent. Never 0.
+//
+// Two copies of a stage make two states from one. The sink hears the one with the greater name, so that its witnesses
+// can tell which that was. It is that of the node which also made the parent, and otherwise that of the older grant.
+std::uint64_t name_of_state(const protocol::HoldingView& holding, NodeIndex node, Micros instance_us,
+                            std::uint64_t parent);
+// Whether each was made on the same node as its parent, so that no other copy's can have greater names.
+bool are_unrivalled(const StageStates& states);
+bool have_greater_names(const StageStates& states, const StageStates& others);
+
 // Null if there is none with that key.
 const StageState* find_state(const StageStates& states, std::uint64_t key);
 

@@ -3,15 +3,20 @@
 #include <algorithm>
 
 #include "model/state.h"
-#include "simulator/physics.h"
 
 namespace hollowmere::carrier {
 
-TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>& inputs) {
+TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>& inputs, Witness& witness) {
   const Spec& spec = *flow.holding.spec;
   holds_states_ = !states_in(spec, made_by(stage)).empty();
   if (!holds_states_) return;
   has_own_ = spec.stages[stage].state_bytes > 0;
+  if (has_own_) {
+    const Sink keeper = keeper_of(spec, stage);
+    witness_ = &witness;
+    keeper_ = {flow.grant().chain, keeper.node};
+    deadline_us_ = keeper.deadline_us;
+  }
   const auto is_return = [&](const Message& input) { return is_state_return(flow, input.label.frame.hop); };
   bool has_returned = false;
   for (Message& input : inputs) {
@@ -19,7 +24,9 @@ TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>
     if (is_return(input)) {
       has_returned = input.is_alive();
       const auto own = std::ranges::find(states, state_key(flow.holding, stage), &StageState::key);
-      if (own != states.end()) returned_ = std::move(*own);
+      if (own != states.end()) returned_ = *own;
+      const Micros returned_us = input.label.taken_us + delay_of(spec, sent_by(keeper_.second));
+      if (has_returned) witness.note(keeper_, {returned_us, std::move(states)});
       continue;
     }
     for (StageState& state : states) {
@@ -36,11 +43,12 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
   if (!has_own_) return;
   const std::size_t stage = stage_of(flow.places[place].message);
   const Micros instance_us = micros(turn.instance.name);
-  const std::uint64_t maker = simulator::mix(flow.holding.generation) + flow.path[place];
-  StageState& next = states_.emplace_back(StageState{.key = state_key(flow.holding, stage),
-                                                     .name = simulator::mix(simulator::mix(maker) + instance_us) | 1,
-                                                     .instance_us = instance_us,
-                                                     .since_us = instance_us});
+  has_turn_ = true;
+  StageState& next = states_.emplace_back(
+      StageState{.key = state_key(flow.holding, stage),
+                 .name = name_of_state(flow.holding, flow.path[place], instance_us, returned_ ? returned_->name : 0),
+                 .instance_us = instance_us,
+                 .since_us = instance_us});
   if (returned_) {
     const Cycles cycles(flow);
     const std::int64_t between = cycles.containing(instance_us) - cycles.containing(returned_->instance_us) - 1;
@@ -58,6 +66,7 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
 attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept) {
   if (!holds_states_) return made;
   if (kept && has_own_) states_.back().bytes = kept->text();
+  if (has_turn_) witness_->note(keeper_, {.made = {{states_.back().instance_us + deadline_us_, states_.back()}}});
   return with_states(made, std::exchange(states_, {}));
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "carrier/stage_state.h"
+#include "carrier/witness.h"
 
 namespace hollowmere::carrier {
 
@@ -13,7 +14,8 @@ class TurnStates {
  public:
   TurnStates() = default;
   // Takes the states off the stage's inputs, and the keeper's message out of them. Each input names its place.
-  TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>& inputs);
+  // The witness is shown that message, and the state that the turn leaves.
+  TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>& inputs, Witness& witness);
 
   // False if the stage's own state has not come, or if its inputs stem from two different turns of an earlier stage.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
@@ -28,7 +30,12 @@ class TurnStates {
   std::optional<StageState> returned_;  // none if the keeper has none for this stage
   bool holds_states_ = false;           // the stage's message ends with states
   bool has_own_ = false;
+  bool has_turn_ = false;  // and so leaves a state
   bool is_whole_ = true;
+  // These three only if the stage has a state of its own.
+  Witness* witness_ = nullptr;
+  Witness::Key keeper_;
+  Micros deadline_us_ = 0;  // of that sink
 };
 
 }  // namespace hollowmere::carrier

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <map>
 
+#include "analysis/state_host.h"
 #include "format/text.h"
 #include "model/state.h"
 
@@ -63,6 +64,13 @@ void check_state(const Field& state_bytes, const Plant& plant, const Spec& spec,
         fmt::format("the agent of the sink {} keeps this state, which would be lost when the sink went to "
                     "another of its hosts. Give that device one host, or an agent of its own",
                     id_of(keeper)));
+  }
+  if (const std::optional<NodeIndex> host = analysis::host_shared_with_keeper(plant, spec, stage)) {
+    state_bytes.fail(
+        fmt::format("{} hosts the sink {} and keeps this state, which would be lost with that one machine if the "
+                    R"(stage ran there too. Give the stage an "on" or "needs" that leaves it out, )"
+                    R"(or an "on" with that node alone if you accept that loss)",
+                    id_of(*host), id_of(keeper)));
   }
   for (std::size_t later = stage; later < spec.stages.size(); ++later) {
     if (!leads_to(spec, made_by(stage), made_by(later))) continue;

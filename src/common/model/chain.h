@@ -104,6 +104,17 @@ struct Holding {
        is_flagged = 121, awaits_room = 130);
 };
 
+// An edge node on which a grant has had a stage with state, and the sink that keeps that state (model/state.h).
+struct StateWitness {
+  NodeIndex sink = 0;
+  NodeIndex node = 0;
+  Micros since_us = 0;       // when the first grant of this stay was made
+  Micros until_us = kNever;  // when the last was freed
+  bool operator==(const StateWitness&) const = default;
+
+  TAGS(sink = 1, node = 2, since_us = 3, until_us = 4);
+};
+
 // A sink on a hosted device is counted by the agent of its host. A repair or a drain may take it to another.
 struct SinkHost {
   NodeIndex sink = 0;
@@ -329,13 +340,15 @@ struct ChainRecord {
   // Since then, the newest grant that has brought a result and has passed all keepers of states. A keeper that has
   // never had that grant was replaced meanwhile, so the sink has heard later states than its own.
   GrantId served_grant = 0;
+  std::vector<StateWitness> state_witnesses;  // since then, for the sinks that still keep states
 
   std::vector<Stint> stints;           // by end, and then by time
   std::optional<Interlude> interlude;  // its last
 
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
-       is_successor = 110, stateful_since_us = 160, served_grant = 161, stints = 170, interlude = 190);
+       is_successor = 110, stateful_since_us = 160, served_grant = 161, state_witnesses = 162, stints = 170,
+       interlude = 190);
 };
 
 // What a status has only while its chain is in an open change.

@@ -1,6 +1,6 @@
 #pragma once
 
-// How a stage's state travels. No edge node keeps it. It goes with the stage's result to the sink, whose agent is its
+// How a stage's state travels. It goes with the stage's result to the sink, whose agent is its
 // keeper. For each frame the keeper sends it back to the stage, at the deadline of the frame before:
 //
 //   camera ──► detector ──► tracker ──result and state──► keeper ──result──► sink
@@ -9,6 +9,9 @@
 //
 // So whichever node runs the turn, it begins with the state of the last result that the sink has heard. To the planner,
 // the proof and the agents' control side, the keeper is one more source of a graph, and the stage is a join.
+//
+// The nodes that have run the stage are its witnesses. Between them they have made every state that the sink has heard
+// of. So a keeper whose machine has lost its memory asks them, through a controller (carrier/inquest.h).
 
 #include <absl/container/inlined_vector.h>
 #include <cstdint>

@@ -17,6 +17,7 @@
 #include "protocol/clock.h"
 #include "protocol/link_report.h"
 #include "protocol/misses.h"
+#include "protocol/testimony.h"
 #include "protocol/timings.h"
 #include "protocol/way.h"
 
@@ -110,7 +111,7 @@ struct Tallies {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed,
-                                  Checked, Vacated, Misses>;
+                                  Checked, Vacated, Misses, Testimony>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
@@ -191,14 +192,15 @@ struct HoldingView {
   bool is_unconfirmed = false;  // one of its sources may not have heard its order; only told of attached grants
   Checklist checklist;
   bool awaits_room = false;
-  std::vector<PartIndex> twins_zones;     // of a fallback: the zones that its twin passes, whose loss may start it
-  std::vector<PartIndex> twins_passives;  // and the passive switches and trunks
-  Micros stateful_since_us = 0;           // of its chain (ChainRecord)
-  GrantId served_grant = 0;               // likewise
+  std::vector<PartIndex> twins_zones;         // of a fallback: the zones that its twin passes, whose loss may start it
+  std::vector<PartIndex> twins_passives;      // and the passive switches and trunks
+  Micros stateful_since_us = 0;               // of its chain (ChainRecord)
+  GrantId served_grant = 0;                   // likewise
+  std::vector<StateWitness> state_witnesses;  // likewise
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, from_us = 9,
        until_us = 10, is_held = 11, is_candidate = 12, is_repair = 13, yields_turn = 14, is_reported = 15,
        is_unconfirmed = 16, checklist = 17, awaits_room = 30, twins_zones = 50, twins_passives = 51,
-       stateful_since_us = 40, served_grant = 41);
+       stateful_since_us = 40, served_grant = 41, state_witnesses = 42);
 
   // Its sources have yet to say Started.
   [[nodiscard]] bool awaits_report() const { return phase == Phase::installing && !is_reported; }
@@ -327,7 +329,8 @@ struct AskTallies {
   TAGS(query = 1, known_us = 2, plant_us = 3);
 };
 
-using ToAgent = std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty,
-                             AskTallies, AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses, SetStints>;
+using ToAgent =
+    std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty, AskTallies,
+                 AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses, SetStints, Testimony>;
 
 }  // namespace hollowmere::protocol

@@ -58,6 +58,7 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
         },
         [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
         [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
+        [&](protocol::Testimony& testimony) { testimonies_.emplace_back(id, std::move(testimony)); },
         [&](protocol::Vacated& answer) {
           if (found->second.fed) vacating_.note(found->second.hosted, answer);
         },
@@ -242,6 +243,7 @@ void Feed::work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
     if (found != sessions_.end() && found->second.fed)
       std::visit([&](auto& one) { propose(ledger, found->second, std::move(one)); }, report);
   }
+  if (!testimonies_.empty()) pass_on_testimonies(ledger.tables());
   vacating_.work(ledger.tables(), now, log_, [this](NodeIndex sender, const protocol::AskVacate& ask) {
     if (owners_[sender] != nullptr) tell(*owners_[sender], ask);
   });
@@ -494,6 +496,21 @@ std::vector<std::string> Feed::ask_misses(const protocol::AskMisses& ask, const 
     asked.push_back(session.hello.address);
   }
   return asked;
+}
+
+void Feed::pass_on_testimonies(const ledger::Tables& tables) {
+  std::vector<const Session*> agents(tables.plant->nodes().size());
+  for (const auto& [id, session] : sessions_) {
+    if (!session.is_registered(tables)) continue;
+    for (const NodeIndex node : session.hosted) agents[node] = &session;
+  }
+  for (const auto& [id, testimony] : std::exchange(testimonies_, {})) {
+    if (std::max(testimony.sink, testimony.witness) >= agents.size()) continue;
+    const Session* from = agents[possible_hosts(*tables.plant, testimony.sink).front()];
+    const Session* to = agents[testimony.witness];
+    if (testimony.answer) std::swap(from, to);
+    if (from != nullptr && from->id == id && to != nullptr) tell(*to, testimony, true);
+  }
 }
 
 bool Feed::has_devices(const Session& session) const {

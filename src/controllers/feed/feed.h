@@ -120,6 +120,8 @@ class Feed {
   void ask_for_confirmations(const ledger::Ledger& ledger, PlantTime unchanged_since);
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
   bool is_common(const Grant& grant, Start& start, PlantTime now);
+  // Between registered agents that are connected here, whichever controller feeds them.
+  void pass_on_testimonies(const ledger::Tables& tables);
   void count_returning_agents(const ledger::Tables& tables, HostTime now);
   void follow_plant(const ledger::Tables& tables, bool renews_all_tables);
   // The subscribers that are waiting for a table, and get every change from now on.
@@ -149,6 +151,7 @@ class Feed {
   std::map<GrantId, PartialStart> partial_starts_;
   std::vector<std::pair<SessionId, std::variant<protocol::Confirmed, protocol::Checked>>> reports_;
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription
+  std::vector<std::pair<SessionId, protocol::Testimony>> testimonies_;
   std::vector<SessionId> joining_;
   std::vector<SessionId> old_slices_;
   std::vector<NodeIndex> old_contacts_;  // the outlets may have an outdated address for these

@@ -146,6 +146,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   give_stints(tables, before, chain);
   settle_duty(tables, chain);
   follow_stints(before, chain, chain.with_frames());
+  note_witnesses(tables, chain);
   if (chain.immediate) note_progress(tables, chain, *chain.immediate);
   if (chain.timed) note_progress(tables, chain, *chain.timed);
   if (!chain.aborting.empty() && has_confirmed(tables, chain)) chain.aborting.clear();

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "analysis/state_host.h"
 #include "ledger/ledger.h"
 #include "model/state.h"
+#include "model/walk.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -53,6 +55,26 @@ bool passes_all_keepers(const Holding& holding) {
   });
 }
 
+// A node is listed at most twice: for its last stay, and for all earlier ones together.
+void add_witnesses(const Holding& holding, Micros now_us, std::vector<StateWitness>& witnesses) {
+  const Spec& spec = *holding.spec;
+  for (const WalkedHop& job : spec.attached ? jobs_of(*holding.grant) : Walk()) {
+    if (spec.stages[job.stage()].state_bytes == 0) continue;
+    const StateWitness present{keeper_of(spec, job.stage()).node, index_of_resource(job.resource), now_us};
+    const auto is_same = [&](const StateWitness& one) { return one.sink == present.sink && one.node == present.node; };
+    const auto last = std::find_if(witnesses.rbegin(), witnesses.rend(), is_same);
+    if (last != witnesses.rend() && last->until_us >= now_us) {
+      last->until_us = kNever;
+      continue;
+    }
+    if (std::ranges::count_if(witnesses, is_same) > 1) {
+      std::ranges::find_if(witnesses, is_same)->until_us = last->until_us;
+      witnesses.erase(std::prev(last.base()));
+    }
+    witnesses.push_back(present);
+  }
+}
+
 }  // namespace
 
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step) {
@@ -81,6 +103,7 @@ void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) 
     if (std::exchange(is_new, false)) {
       chain.stateful_since_us = 0;
       chain.served_grant = 0;
+      chain.state_witnesses.clear();
     }
     if (chain.stateful_since_us == 0 && has_state(*version->spec)) chain.stateful_since_us = tables.time_us;
     if (chain.stateful_since_us == 0) continue;
@@ -91,6 +114,22 @@ void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) 
   }
 }
 
+void note_witnesses(const Tables& tables, Draft& chain) {
+  if (chain.stateful_since_us == 0) return;
+  std::vector<StateWitness>& witnesses = chain.state_witnesses;
+  for (StateWitness& witness : witnesses) witness.until_us = std::min(witness.until_us, tables.time_us);
+  for (const Version* version : chain.all_versions()) {
+    if (version->state == State::retired) continue;
+    for (const Holding& holding : version->grants) add_witnesses(holding, tables.time_us, witnesses);
+  }
+  std::erase_if(witnesses, [&](const StateWitness& witness) {
+    return witness.until_us != kNever && std::ranges::none_of(chain.all_versions(), [&](const Version* version) {
+             return version->state != State::retired && version->spec->attached &&
+                    is_state_return(*version->spec, sent_by(witness.sink));
+           });
+  });
+}
+
 std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain) {
   for (const Version* version : chain.all_versions()) {
     const Spec& spec = *version->spec;
@@ -99,6 +138,10 @@ std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain) 
       const Node& sink = next.nodes()[keeper_of(spec, stage).node];
       if (sink.hosts.size() > 1)
         return fmt::format("{} keeps the state of stages[{}], so it may have only one host", sink.id, stage);
+      if (const std::optional<NodeIndex> host = analysis::host_shared_with_keeper(next, spec, stage)) {
+        return fmt::format("{} keeps the state of stages[{}], so its host may not be {}, where that stage can run",
+                           sink.id, stage, next.nodes()[*host].id);
+      }
     }
   }
   return std::nullopt;

@@ -16,6 +16,9 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step);
 // Why the chain could not keep its states in the next plant, if it could not.
 std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain);
 
+// Keeps ChainRecord::state_witnesses. Call it when the grants are settled.
+void note_witnesses(const Tables& tables, Draft& chain);
+
 // Keeps ChainRecord::stateful_since_us and served_grant.
 void note_statefulness(const Tables& tables, const Chain* before, Draft& chain);
 

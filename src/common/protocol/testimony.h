@@ -1,0 +1,25 @@
+#pragma once
+
+// How a keeper that has lost its states gets them back from their witnesses (model/state.h).
+
+#include <optional>
+#include <string>
+
+#include "base/tags.h"
+#include "model/chain.h"
+
+namespace hollowmere::protocol {
+
+// A question from the agent of a sink to that of a witness, or the same with its answer. A controller only passes it
+// on. It may be lost, so the keeper asks again.
+struct Testimony {
+  ChainKey chain = kNoChain;
+  NodeIndex sink = 0;
+  NodeIndex witness = 0;
+  Micros asked_us = 0;                // tells the answers to two inquests apart
+  std::optional<std::string> answer;  // an encoded carrier::Recollection
+  Micros remembers_from_us = 0;       // what the witness's node did before then is not in the answer
+  TAGS(chain = 1, sink = 2, witness = 3, asked_us = 4, answer = 5, remembers_from_us = 6);
+};
+
+}  // namespace hollowmere::protocol
