@@ -334,11 +334,7 @@ TEST_P(PowerLoss, CostsNoStateOnAFallback) {
   expect_it_goes_on();
 }
 
-class PowerLossWithAStandby : public PowerLoss {};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossWithAStandby, ::testing::Range<std::uint64_t>(0, 16, 2));
-
-TEST_P(PowerLossWithAStandby, LeavesTheStateOfTheCopyThatWasHeard) {
+TEST_P(PowerLoss, LeavesTheStateOfTheCopyThatWasHeard) {
   spec.standby = true;
   start(spec);
   cut_power();

@@ -261,7 +261,8 @@ std::optional<Grant> SegmentFitter::place(const Ladder& ladder, bool anywhere) {
   set_services();
   const Micros slot_us = plant_.timing().slot_us;
   if (repeated_) {
-    const Slots arrival = arrival_slot(plant_, *repeated_) - spec_->release_us.value_or(0) / slot_us;
+    const Slots arrival =
+        arrival_slot(plant_, *repeated_) - shift_of_repeated() - spec_->release_us.value_or(0) / slot_us;
     route_->front().service = std::max<Slots>(arrival - ladder.rungs[0].lead - ladder.rungs[1].lead, 1);
   }
   Slots slack = deadline_slots(plant_, *spec_) - ladder.span;
@@ -308,8 +309,17 @@ void SegmentFitter::use_waits(const Grant& grant, const Ladder& ladder) {
   }
 }
 
+// A branch counts its slots from the period in which it starts. The return of a state can start periods after the
+// release, from which the twin counts.
+Slots SegmentFitter::shift_of_repeated() const {
+  return (repeated_->run().first - spec_->release_us.value_or(0) / plant_.timing().slot_us) / period_ * period_;
+}
+
 void SegmentFitter::write_hops(Grant& grant) const {
-  if (repeated_) std::ranges::copy(repeated_->hops, grant.hops.begin());
+  for (std::size_t leg = 0; repeated_ && leg < repeated_->hops.size(); ++leg) {
+    grant.hops[leg] = repeated_->hops[leg];
+    for (Run& run : grant.hops[leg].runs) run.first -= static_cast<std::int32_t>(shift_of_repeated());
+  }
   for (const Draft& draft : drafts_) {
     const Run run{grant.hops[draft.first].runs.front().first, static_cast<std::int32_t>(draft.sending() + draft.spare),
                   static_cast<std::int32_t>(draft.draw.rate)};

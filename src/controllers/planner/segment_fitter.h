@@ -67,6 +67,7 @@ class SegmentFitter {
   Placer::Miss miss_at(const Block& block);
   std::nullopt_t note_miss();
   void use_waits(const Grant& grant, const Ladder& ladder);
+  [[nodiscard]] Slots shift_of_repeated() const;
   void write_hops(Grant& grant) const;
 
   const Topology& topology_;
