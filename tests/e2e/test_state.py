@@ -270,11 +270,11 @@ class Booked(Planned):
             hosts = {node["id"]: node.get("host", []) for node in layout["nodes"]}
             edges = [node["id"] for node in layout["nodes"] if node["kind"] == "edge"]
             for number, spec in enumerate(event["chain"] for event in events if event["op"] == "put"):
-                if spec["stages"] and "sink" in spec and spec["sink"] != spec["source"] and len(hosts[spec["sink"]]) < 2:
+                if spec["stages"] and (sink := spec.get("sink")) and sink != spec["source"] and len(hosts[sink]) < 2:
                     stage = spec["stages"][number % len(spec["stages"])]
-                    if allowed := [node for node in stage.get("on") or edges if node not in hosts[spec["sink"]]]:
+                    if allowed := [node for node in stage.get("on") or edges if node not in hosts[sink]]:
                         stage["state_bytes"] = (8, 1_500, 9_000)[number % 3]
-                        stage.update({"on": allowed} if hosts[spec["sink"]] else {})
+                        stage.update({"on": allowed} if hosts[sink] else {})
             with self.subTest(seed=seed):
                 self.plan(layout, events)
                 self.assertEqual(sum(row["missed"]["lost"] for row in self.simulate()["chains"]), 0)
