@@ -55,3 +55,30 @@ These and the two tightened above raised no alarm in their tests and in the seed
 | The sanitizers run 12 seeds of each long set | The ordinary build runs them all. |
 
 The other changed assertions are as strict as before, or stricter. `RepairRules` still skips a revocation whose leading version was over. Without that exception, the 1,000 mixes of CI showed no new fault, but the rule would plan the wrong spec.
+
+## A later reading, from 08ddaa71 on
+
+Another model, which wrote none of these changes, read the changed tests and checkers, and most of the changes of the product. It ran no sanitizer.
+
+It planted two faults in the agents: one lost cycle in each duty, and a fallback that never starts. On a busy machine, 14 of 16 tests that now allow for stalls failed as they should.
+The drain in `test_commands` read its counts [too early](bugs/n1451-drain-test-read-too-early.md), and now fails too. The restore in `test_losses` passed, probably because it counts from a later cycle than the planted one.
+The other verdicts come from reading.
+
+| Change | Verdict for a machine that does not stall |
+|---|---|
+| `test_measure_host` runs alone, and stops the command (9f9c5a44) | Stricter. |
+| Lost cycles and gaps allow for measured stalls (5b71cbc8, 549ed96f, 00927dc1) | As strict. In the end-to-end tests, a stall of any agent at any time counts. |
+| Four tests silence a node in place of killing its agent | They still test what their names say. `test_healing` no longer tries a return to an agent that has restarted. |
+| One agent in place of several (5b71cbc8, 71855bf6) | The assertions are the same. Two tests of `test_changeovers` that count lost cycles no longer send frames between processes, but others there do. |
+| Waits after a stall of 34 ms (71855bf6, 489230c9) | As strict. On a busy machine such a stall is common, so `held_back` and the revision in `test_certificates` may go unchecked there. |
+| `test_changes` ignores lateness, `test_programs` waits for its messages, `test_late_news` goes by the revocation's date | A little weaker, in what the tests are not about. |
+| The checker's rules for room, two cameras and edits (00927dc1, 9b8c8fc2, baf995b7) | Weaker, because the old rules were wrong. The rule for room starts anew after any state but `displaced`, though only `running` needs that. |
+| An overload has two seconds from a restore (33f1c152) | Weaker, because the old check was wrong. A run that ends within those two seconds does not check that overload. |
+| Each cycle of an interlude may count once (eedd9b59) | The upper bound is wider by those cycles and one more. Two scripts hold the counts exactly. |
+| `ways_test` without `next_link` (1cadb05f) | As strict: a switch must still have one port for each tree and receiver. |
+| Stints (b1f0d057) | Stricter: two excuses are gone. |
+| States after a loss of power | Stricter: no reset in place of two. The new excuses need the new fault and a broken witness together. |
+| Twelve seeds of each long set under a sanitizer | No promise is checked less, since the ordinary build runs all seeds and demands their paths. A memory error on a rare path can pass. |
+| An hour for long tests under a sanitizer (3ed0e5f6) | As strict. The limit only ends a test that hangs, and CI does not run those tests under a sanitizer. |
+
+The reader also suspected that a chain which is put again through another host would lose its first frames in silence. Two scripts showed that it does not, since its first instant is named far enough ahead.
