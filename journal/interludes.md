@@ -27,3 +27,8 @@ The ledger keeps a chain's last interlude, which goes to the agents with its gra
 ## The check
 
 `Dues` now allows each row one count for each cycle of an interlude. It does not demand them; the two scenes do.
+
+## An open seed
+
+`--seed 1075 --controllers 5 --with attached move other_camera timed_change cancel agent_cut_off` loses cycles on a healthy path, with and without interludes.
+A change was aborted 0.2 s before its instant, which is in time, but that entry was applied 0.34 s later. The camera had stopped by then. No fix was tried.
