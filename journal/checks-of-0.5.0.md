@@ -12,6 +12,8 @@ All of these ran on the product's code of 5f9e4e4c, after its last fix, in a fre
 | The next 250, from seed 130005501 | **One did not end** within 23 minutes of processor time, so there is no verdict on any of them. We do not know which. Its one stack sample had an agent installing a grant, which would fit repairs without end (N623). |
 | [The outside check](outside-check.md), once more | Agents on the switches, restores and the conversion showed nothing. **Both plants with passive switches did**; see below. |
 
+Those three seeds were [traced later](rare-seeds.md#the-campaigns-after-08ddaa71).
+
 The seeds' checks excused 11,127 cycles of a source that could not confirm its order, 73 frames of a former camera, and 28 results behind a slower spec.
 They judged the frames of 222 runs only until plant time was bent.
 

@@ -100,6 +100,43 @@ In seed 110001012 plant time went back by 2.9 s. All agents but one had been kil
 **Wrong guesses.** I first took the jumps of plant time for a quirk of the simulation's evenly spaced clocks, but one wrong clock on the leader would do the same (N1076).
 The first scene for N1072 passed without the fix, since the camera was still named for a drain.
 
+## The campaigns after 08ddaa71
+
+| Commit | Kind | First seed | Seeds | Violations | Causes |
+|---|---|---|---|---|---|
+| 08ddaa71 | Mix | 140000001 | 5,000 | 9 | N1281, N1282, N1283, N1287, N1310, N1354, and three below |
+| 08ddaa71 | Full plants of protected, simulated graphs | 141000001 | 2,000 | 2 | N1284, N1285 |
+| d41ae003, before its rebase | Mix | 142000001 | 4,100 | 2 | K11; 142003147, a gap after a program hung, which passes on aca36971 |
+| aca36971, before its rebase | `--passive --with protection graphs` | 143000001 | 375 | 3 | N1286, and two below |
+| The same | `--zones --states --with protection graphs` | 144000001 | 875 | 0 | |
+| 65371321, before its rebase | Successors and cancels on full plants | 145000001 | 925 | 0 | |
+| 65371321 | Mix | 146000001 | 2,775 | 0 | |
+| 33f1c152 | Mix | 147000001 | 3,250 | 6 | Below |
+| 33f1c152 | `--states --with attached` | 148000001 | 475 | 2 | Below |
+| 33f1c152 | `--zones --with protection` | 149000001 | 850 | 0 | |
+| 33f1c152 | `--passive` | 150000001 | 375 | 1 | Below |
+
+The clean run of 2,775 was luck: five of the next six seeds fail on that commit too. So the mixes still break a rule about once in 1,000.
+The causes are in [N1280 to N1287](bugs/n1280-n1287-rare-seeds.md), with the seed that did not end and 130002091. Seed 130002012 has a former camera that heard late, as in K11.
+The two worst finds after that came from campaigns aimed at protected graphs, which the default mix seldom stresses.
+
+One check lets more pass: an overload has two seconds to end after a restore too. In seed 875 on d41ae003 the restore began a backlog, which showed in one sample.
+
+These are not mended. Only those with a cause were read.
+
+| Seed | What breaks |
+|---|---|
+| 147002403 | A chain moved twice without gaining a fallback, and then stayed unprotected on an empty plant (N623). |
+| 147000607 | A change was committed while the old camera's path was dead, and its last frame had no word (K11). |
+| 147003063, 143000321 | A sink never heard of a frame. |
+| 148000157 | A graph with two sources was corrected 10 ms after its switch, and lost its first cycle. |
+| 147002958, 148000227 | One cycle was lost on a healthy path. |
+| 147001976 | Three cycles too many were counted. This seed passes on 65371321. |
+| 147001898 | A frame is listed as dropped, though its sink got the result. |
+| 140002648, 140004623 | A program is blamed for a frame that it answered well. |
+| 140003456 | An agent's monotonic clock stepped by 64 ms just after a cold start, and a chain lost its cycles for 3 s. |
+| 143000303, 150000269 | A sink on two hosts heard of a cycle twice, or out of order. |
+
 ## What is open
 
 The seeds are of the long campaign, and most were not traced. Later commits may give them other runs.
