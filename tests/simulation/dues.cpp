@@ -66,16 +66,16 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
 
 // Each cycle between the two duties may count once, for whichever version has had its frame.
 void Dues::note_interlude(Account& account, const Chain& chain) const {
-  std::map<std::string, std::int64_t> most;
+  std::map<std::pair<std::string, NodeIndex>, std::int64_t> most;  // a line's two sinks have rows of one name
   for (const Holding& holding : chain.grants) {
     const std::optional<Interlude> interlude = interlude_of(chain, holding);
     if (!interlude) continue;
     for (const Duty& duty : duties_of(duty_of(*holding.spec, holding.generation, interlude->from_us))) {
-      std::int64_t& cycles = most[row_of(chain, duty.index, duty.sink)];
+      std::int64_t& cycles = most[{row_of(chain, duty.index, duty.sink), duty.sink}];
       cycles = std::max(cycles, cycles_ended_by(duty, interlude->until_us) + 1);
     }
   }
-  for (const auto& [row, cycles] : most) account.in_interludes[row] += cycles;
+  for (const auto& [place, cycles] : most) account.in_interludes[place.first] += cycles;
 }
 
 // A host may serve one line's sinks one after another, and then names the later ones like a graph's first. Readers add
