@@ -17,6 +17,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
 | With 128 kB for each port of a passive switch, the 30th refusal comes at 71 to 90% of the chains that agents hold. | 80% | [Figures](../docs/figures.md#on-passive-switches) |
+| With attached, protected chains and 512 kB, it comes at 57 to 65%. | 85% | [Figures](../docs/figures.md#on-passive-switches) |
 | Rings hold 96 to 98% of the best order's chains, and a mix of cameras 71% of a batcher's. | 98%, and 90% | [Figures](../docs/figures.md#chains-held) |
 | An agent carries frames on one thread, and a turn uses none of its deadline's slack. Nothing was tried against either, since wrong answers came first. | 25 Gbit/s, and no miss for a slow call | [a-real-gpu](a-real-gpu.md) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
@@ -25,7 +26,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | p99 at 20,000 changes a second with 1,000 agents: 67 to 119 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
 | p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured since 0.2.0 | 5 ms | [earlier-figures](earlier-figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| `src/` has grown from 62,000 lines to 77,000, and in 0.5.0 to 110,000. | 57,000 | [tree-by-process](tree-by-process.md#size) |
+| `src/` has grown from 62,000 lines to 77,000, and in 0.5.0 to 113,000. | 57,000 | [tree-by-process](tree-by-process.md#size) |
 
 ## Limits of the design
 
