@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -378,6 +379,20 @@ TEST_P(PowerLoss, BringsNoOldStateBackIfTheStagesNodeFailsToo) {
   boot_after(3 * kSecond);
   EXPECT_EQ(std::ranges::count(heard(), 1, &States::Turn::count), 2);
   EXPECT_TRUE(was_told_of_reset);
+}
+
+class PowerLossOfAHost : public PowerLoss {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossOfAHost, ::testing::Values(1));
+
+TEST_P(PowerLossOfAHost, N1331CostsNoStateOfAStageThatIsPinnedToIt) {
+  spec.stages[1].on = {edge_of(0)};
+  start(spec);
+  cut_power();
+  const std::size_t before = heard().size();
+  boot_after(3 * kSecond);
+  ASSERT_GT(heard().size(), before);
+  expected_failure("N1331", !was_told_of_reset);
 }
 
 }  // namespace
