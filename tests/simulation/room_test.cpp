@@ -226,5 +226,37 @@ TEST_P(Coincidences, ADrainWhileTheCameraIsOffWaitsForAnAgentThatHasJustLostTheC
   EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
 }
 
+// Each version that gets the frames may wait for grants that drain, and on a busy plant some always do.
+TEST(SlowChain, IsRevokedInTimeIfItsPathFailsDuringAChangeOnABusyPlant) {
+  constexpr std::int32_t kPeriod = 1'200'000;
+  for (Micros wait_us = 100 * kMillisecond; wait_us < 3 * kSecond; wait_us += 400 * kMillisecond) {
+    SCOPED_TRACE(wait_us);
+    Script plant(1, [](Layout& layout) { layout.timing.hyperperiod_us = kPeriod; });
+    for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+    Spec saw = plant.line("saw", "m", 1);
+    saw.stages[0].on = {edge_of(1)};
+    saw.stages[0].wcet_us = saw.period_us * 9 / 10;
+    plant.admit(saw);
+    Spec press = plant.line("press", "m");
+    press.period_us = kPeriod;
+    plant.admit(press);
+    press.stages[0].wcet_us += 2'000;
+    ASSERT_FALSE(plant.put(press).refusal);
+    plant.run(wait_us);
+
+    plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(0));
+    std::optional<State> state;
+    plant.world.after(2 * kSecond, [&] { state = plant.status("press")->state; });
+    for (int count = 0; !state; ++count) {
+      Spec brief = plant.line("brief" + std::to_string(count), "", 2);
+      brief.attached = false;
+      brief.stages.clear();
+      plant.admit(brief);
+      plant.retire(brief.id);
+    }
+    EXPECT_EQ(state, State::revoked);
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

@@ -91,13 +91,17 @@ Micros beginning_of(const Version& committed) {
   return from_us;
 }
 
-// Its two seconds begin when its frames are due.
-void give_frames(const Tables& tables, Version& version) {
+// Its two seconds begin when its frames are due, unless they are running for `former`, which has had the frames.
+void give_frames(const Tables& tables, Version& version, const Version* former) {
   const bool was_out = std::exchange(version.has_frames, true) && !version.has_no_place;
   // If no failure took its room, its own change did. It then waits for that change's grants to drain.
   version.has_no_place &= !version.displacement;
-  if (version.displacement && !was_out)
-    version.displacement->delay_us = tables.time_us - version.displacement->since_us;
+  if (!version.displacement || was_out) return;
+  Micros began_us = tables.time_us;
+  if (former != nullptr && former->state == State::displaced && former->displacement &&
+      tables.time_us < former->displacement->began_us() + micros(timers::kPromise))
+    began_us = std::max(former->displacement->began_us(), version.displacement->began_us());
+  version.displacement->delay_us = began_us - version.displacement->since_us;
 }
 
 void arm(const Plant& plant, const Version& committed, Candidate& candidate, Micros instant_us) {
@@ -262,7 +266,7 @@ void pass_frames(const Tables& tables, Draft& chain) {
   candidate.has_switched = true;
   chain.committed.has_frames = false;
   if (!candidate.version) return;
-  give_frames(tables, *candidate.version);
+  give_frames(tables, *candidate.version, &chain.committed);
   if (is_due) begin_duty(*tables.plant, chain, *candidate.version, at_us);
 }
 
@@ -358,7 +362,8 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
     if (committed.state == State::retired) committed.spec = candidate.version->spec;
     if (was_shown) committed.spec_revision = tables.revision + 1;
   }
-  if (was_shown) give_frames(tables, committed);
+  if (was_shown)
+    give_frames(tables, committed, candidate.has_switched && candidate.version ? &*candidate.version : nullptr);
   if (back_us == 0 || committed.over() || committed.is_held || committed.until_us != candidate.from_us) return;
   // It has been told to stop, and is `running` again once its sources have confirmed the way back.
   committed.from_us = back_us;

@@ -154,13 +154,17 @@ bool awaits_a_part(const ledger::Tables& tables, planner::Planner& planner, cons
 }
 
 // What ended when a version got the frames may still be draining, and its room is worth a wait.
+// A slow chain's instant can lie seconds ahead. Without older grants, nothing carries its frames until then.
 bool awaits_drains(const Need& need, Micros now_us, Micros next_drained_us) {
   const Version& version = *need.version;
   if (!need.is_last_chance() || !version.has_frames) return false;
   Micros since_us = version.from_us;
   const auto is_older = [&](const Holding& holding) { return holding.generation != version.generation; };
   const bool has_own = std::ranges::any_of(version.grants, is_older);
-  if (has_own && version.displacement) since_us = std::max(since_us, version.displacement->began_us());
+  if (version.displacement) {
+    const Micros began_us = version.displacement->began_us();
+    since_us = has_own ? std::max(since_us, began_us) : std::min(since_us, began_us);
+  }
   const Micros until_us = since_us + micros(timers::kRecheckUntil);
   return since_us != 0 && now_us < until_us && (has_own || next_drained_us < until_us);
 }
