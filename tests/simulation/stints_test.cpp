@@ -16,8 +16,9 @@ class TwoHosts : public Script {
   using Frames = std::vector<Programs::Frame>;
 
   // The camera has the same two, or else the third alone.
-  explicit TwoHosts(bool camera_too)
-      : Script(1, [camera_too](Layout& layout) {
+  explicit TwoHosts(bool camera_too, std::optional<std::int32_t> period_us = {})
+      : Script(1, [camera_too, period_us](Layout& layout) {
+          if (period_us) layout.timing.hyperperiod_us = *period_us;
           for (Node& node : layout.nodes) {
             node.passive = node.kind == NodeKind::network_switch;
             node.buffer_bytes = node.passive ? 2'000'000 : 0;
@@ -27,6 +28,7 @@ class TwoHosts : public Script {
         }) {
     for (const NodeIndex cell : {0, 1, 2}) start_model("m", edge_of(cell));
     spec.deadline_us = 150'000;
+    if (period_us) spec.period_us = *period_us;
   }
 
   void start() {
@@ -257,6 +259,31 @@ TEST_P(Stints, TheCountsHaveTheMissesThatThePlcHad) {
     for (const Delivery& row : plant.agents.deliveries()) missed += row.cycles() - row.on_time;
     EXPECT_EQ(missed, cycles - std::ranges::count(heard, attachment::Cause::none, &Programs::Frame::cause));
   }
+}
+
+// Wherever in a cycle the host fails. A stint begins with a cycle, so a release at its end is the worst.
+bool changes_hosts_in_time(bool camera_too, std::int32_t period_us) {
+  for (Micros wait_us = 0; wait_us < period_us; wait_us += period_us / 5) {
+    TwoHosts plant(camera_too, period_us);
+    plant.spec.release_us = period_us - 10'000;
+    plant.start();
+    plant.run(wait_us);
+    plant.cut_cable(plant.former);
+    try {
+      plant.run(2 * kSecond);
+    } catch (const Violation& violation) {
+      EXPECT_THAT(violation.what(), ::testing::HasSubstr("is on a failed path after two seconds"));
+    }
+    EXPECT_NE(plant.plcs_host(), plant.former);
+    if (plant.status("c")->state != State::running) return false;
+  }
+  return true;
+}
+
+TEST_P(Stints, ARepairIsInTimeWithAPeriodOfHalfASecond) { EXPECT_TRUE(changes_hosts_in_time(GetParam(), 500'000)); }
+
+TEST_P(Stints, ARepairIsInTimeWithAPeriodOfASecond) {
+  expected_failure("N1480", changes_hosts_in_time(GetParam(), 1'000'000));
 }
 
 TEST(FormerHost, StopsServingTheDevicesThoughItHearsNobody) {
