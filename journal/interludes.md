@@ -26,7 +26,16 @@ The ledger keeps a chain's last interlude, which goes to the agents with its gra
 
 ## The check
 
-`Dues` now allows each row one count for each cycle of an interlude. It does not demand them; the two scenes do.
+`Dues` now allows each row one count for each cycle of an interlude. It does not demand them; the scenes do.
+
+Seed 147001976 seemed to count three cycles too many on 33f1c152, but the check was wrong. In a cancelled change both cameras sent, each to its own sink, and the sinks counted 24 and 6 frames.
+Their rows have one name, and the check allowed the larger of their bounds, 25, and not the sum. With only that mended, the seed passes on that commit.
+
+## A camera that has switched by hearsay
+
+A check on real processes, from before interludes, found 7 and 12 good cycles in no count. A change was cancelled while its camera was cut off from the controllers and had switched on a neighbour's word.
+`TheCyclesOfACameraThatHasSwitchedByHearsayAreCountedIfTheChangeIsCancelled` stages that, and those cycles are now counted.
+In 6 of its 96 cancels, a quicker spec's last frame lay in the first cycle of the way back. That cycle counts once, so the frame is in no count.
 
 ## An open seed
 

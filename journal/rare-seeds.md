@@ -111,7 +111,7 @@ The first scene for N1072 passed without the fix, since the camera was still nam
 | The same | `--zones --states --with protection graphs` | 144000001 | 875 | 0 | |
 | 65371321, before its rebase | Successors and cancels on full plants | 145000001 | 925 | 0 | |
 | 65371321 | Mix | 146000001 | 2,775 | 0 | |
-| 33f1c152 | Mix | 147000001 | 3,250 | 6 | Below |
+| 33f1c152 | Mix | 147000001 | 3,250 | 6 | [A wrong check](interludes.md#the-check), and five below |
 | 33f1c152 | `--states --with attached` | 148000001 | 475 | 2 | Below |
 | 33f1c152 | `--zones --with protection` | 149000001 | 850 | 0 | |
 | 33f1c152 | `--passive` | 150000001 | 375 | 1 | Below |
@@ -131,7 +131,6 @@ These are not mended. Only those with a cause were read.
 | 147003063, 143000321 | A sink never heard of a frame. |
 | 148000157 | A graph with two sources was corrected 10 ms after its switch, and lost its first cycle. |
 | 147002958, 148000227 | One cycle was lost on a healthy path. |
-| 147001976 | Three cycles too many were counted. This seed passes on 65371321. |
 | 147001898 | A frame is listed as dropped, though its sink got the result. |
 | 140002648, 140004623 | A program is blamed for a frame that it answered well. |
 | 140003456 | An agent's monotonic clock stepped by 64 ms just after a cold start, and a chain lost its cycles for 3 s. |

@@ -120,6 +120,54 @@ TEST_P(Coincidences, TheOldSpecsCyclesAreCountedOnceHoweverLateAChangeIsCancelle
   EXPECT_EQ(missed("press"), 0);
 }
 
+TEST_P(Coincidences, TheCyclesOfACameraThatHasSwitchedByHearsayAreCountedIfTheChangeIsCancelled) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(0));
+  bool cuts = false;
+  plant.record.on_revision.emplace_back([&](const auto& change) {
+    if (cuts && !change.after->unconfirmed.empty() && std::exchange(cuts, false))
+      plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
+  });
+  for (const NodeIndex cell : {0, 1}) {
+    for (const std::int32_t period_us : {20'000, 10'000, 40'000}) {
+      for (const Micros wait_us : {100 * kMillisecond, kSecond}) {
+        const std::string id = fmt::format("press-{}-{}-{}", cell, period_us, wait_us);
+        SCOPED_TRACE(id);
+        Spec spec = plant.line(id, "old");
+        spec.sink = plc_of(cell);
+        plant.admit(spec);
+        const Micros first_us = plant.status(id)->duty->from_us;
+        spec.stages[0].program = "new";
+        spec.period_us = period_us;
+        cuts = true;
+        const ChangeId change = plant.put(spec).changes.at(0);
+        for (int tries = 0; plant.hears(id, 50 * kMillisecond) != Words{"new"}; ++tries) ASSERT_LT(tries, 60);
+        plant.run(wait_us + shift());
+        ASSERT_THAT(plant.status(id)->unconfirmed, testing::ElementsAre(camera_of(0)));
+        ASSERT_FALSE(plant.cancel(change).refusal);
+        EXPECT_EQ(plant.hears(id, kSecond), (Words{"new", "old"}));
+        plant.breakdowns.heal();
+        plant.run(3 * kSecond);
+        const Duty back = *plant.status(id)->duty;
+        ASSERT_FALSE(plant.retire(id).refusal);
+        plant.run(2 * kSecond);
+        std::int64_t counted = 0;
+        for (const Delivery& row : delivery::add_up(plant.ask(controller::ReadDelivery{}).tallies))
+          counted += row.id == id ? static_cast<std::int64_t>(row.on_time) : 0;
+        // A quicker spec's last frame may lie in the first cycle of the way back, which counts once.
+        const auto is_a_good_cycle = [&, cycles = Cycles(back)](const Programs::Frame& frame) {
+          const Micros at_us = frame.instance_us;
+          const bool is_extra = at_us < back.from_us && cycles.containing(at_us) == cycles.containing(back.from_us);
+          const bool is_in_its_life = at_us >= first_us && at_us + back.period_us <= plant.status(id)->duty_ended_us;
+          return frame.cause == attachment::Cause::none && is_in_its_life && !is_extra;
+        };
+        EXPECT_EQ(counted, std::ranges::count_if(plant.agents.programs.log_of(id).heard, is_a_good_cycle));
+        EXPECT_EQ(missed(id), 0);
+      }
+    }
+  }
+}
+
 TEST_P(Coincidences, AMoveLosesNothingIfATimedChangeBehindItIsCancelledAtTheLastMoment) {
   plant.start_model("old", edge_of(0));
   plant.start_model("new", edge_of(0));
