@@ -9,6 +9,6 @@
 namespace hollowmere {
 
 // The highest that this build supports.
-inline constexpr std::uint32_t kSupportedFeatureVersion = 4;
+inline constexpr std::uint32_t kSupportedFeatureVersion = 5;
 
 }  // namespace hollowmere
