@@ -9,6 +9,6 @@ all: $(OUT)/hollowmere-gige-source $(OUT)/hollowmere-opcua-sink
 $(OUT)/hollowmere-gige-source: gige_source.c
 	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $< $$(pkg-config --cflags --libs aravis-0.8)
 
-# A static open62541 does not say that it needs OpenSSL.
+# The sink compares certificates with OpenSSL, and a static open62541 needs it too.
 $(OUT)/hollowmere-opcua-sink: opcua_sink.c
 	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $< $$(pkg-config --cflags --libs open62541) -Wl,--as-needed -lssl -lcrypto -lm

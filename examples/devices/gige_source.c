@@ -19,9 +19,11 @@ static const char usage[] =
     "  --link-mbps N      The speed of the camera's cable, for its packet delay [default: 1000]\n";
 
 enum { LOST_CAMERA = 1, BAD_INPUT = 2 };
-enum { BUFFERS = 4 };
-/* A picture that is this late for its turn will never come: the camera has ignored the trigger. */
-enum { LATEST_PICTURE_US = 500000 };
+enum { BUFFERS = 4, LEAST_SOCKET_BYTES = 4 << 20 };
+/* How long to wait for a picture that has missed its turn, before the camera is triggered again. */
+enum { LEAST_PATIENCE_US = 500000, MOST_PATIENCE_US = 10000000 };
+/* Aravis gives a picture up, and asks for a packet again, after such pauses. The packet delay is added to both. */
+enum { PICTURE_TIMEOUT_US = 100000, PACKET_TIMEOUT_US = 20000 };
 /* What Ethernet adds to each IP packet on the wire, with a VLAN tag, the preamble and the gap. */
 enum { FRAME_OVERHEAD = 42 };
 
@@ -32,12 +34,18 @@ struct options {
   int64_t lead_us, link_mbps;
 };
 
+/* Triggers whose pictures have not come in their turns. The camera may have ignored them, or may still answer. */
+struct owed_pictures {
+  int count, has_any_come;
+  int64_t first_trigger_us, last_trigger_us, patience_us;
+};
+
 struct camera {
   ArvCamera* control;
   ArvStream* stream;
-  int64_t exposure_us;
-  guint64 last_id;       /* of the last picture that was taken from the stream, or 0 */
-  int64_t owed_until_us; /* until then a triggered picture that has missed its turn may still come */
+  int64_t exposure_us, packet_delay_ns;
+  guint64 last_id; /* of the last picture that was taken from the stream, or 0 */
+  struct owed_pictures owed;
   uint32_t pace_kbps;
   int is_running;
 };
@@ -116,11 +124,42 @@ static ArvCamera* connect_to(const char* address) {
   return camera;
 }
 
+/* A camera keeps its features, and nobody would give it the software trigger that an earlier run has asked for. */
+static void end_software_trigger(ArvCamera* camera, GError** error) {
+  if (g_strcmp0(arv_camera_get_trigger_source(camera, NULL), "Software") == 0)
+    arv_camera_set_string(camera, "TriggerMode", "Off", error);
+}
+
+static void allow_for_packet_delay(const struct camera* camera) {
+  const guint pause_us = (guint)(2 * camera->packet_delay_ns / 1000);
+  g_object_set(camera->stream, "frame-retention", PICTURE_TIMEOUT_US + pause_us, "packet-timeout",
+               PACKET_TIMEOUT_US + pause_us, NULL);
+}
+
+/* Returns the bytes of a picture. */
+static guint open_stream(struct camera* camera) {
+  GError* error = NULL;
+  g_clear_object(&camera->stream);
+  camera->last_id = 0;
+  camera->owed.count = 0;
+  const guint bytes = arv_camera_get_payload(camera->control, &error);
+  if (!error) camera->stream = arv_camera_create_stream(camera->control, NULL, NULL, &error);
+  if (error) quit(LOST_CAMERA, "cannot open the camera's stream: %s", error->message);
+  /* The socket holds what comes while this process waits for a core. Linux charges a small packet several times its
+   * size. */
+  g_object_set(camera->stream, "socket-buffer", ARV_GV_STREAM_SOCKET_BUFFER_FIXED, "socket-buffer-size",
+               (int)CLAMP((gint64)BUFFERS * bytes, LEAST_SOCKET_BYTES, G_MAXINT / 2), NULL);
+  for (int index = 0; index < BUFFERS; ++index) arv_stream_push_buffer(camera->stream, arv_buffer_new(bytes, NULL));
+  allow_for_packet_delay(camera);
+  return bytes;
+}
+
 static struct camera open_camera(const struct options* options) {
   struct camera camera = {.control = connect_to(options->camera)};
   GError* error = NULL;
   arv_camera_set_acquisition_mode(camera.control, ARV_ACQUISITION_MODE_CONTINUOUS, &error);
   if (!error && options->triggers) arv_camera_set_trigger(camera.control, "Software", &error);
+  if (!error && !options->triggers) end_software_trigger(camera.control, &error);
   for (guint index = 0; !error && index < options->features->len; ++index)
     arv_device_set_features_from_string(arv_camera_get_device(camera.control), options->features->pdata[index], &error);
   if (error) {
@@ -128,13 +167,7 @@ static struct camera open_camera(const struct options* options) {
     quit(BAD_INPUT, "cannot set the camera up: %s", error->message);
   }
   camera.exposure_us = (int64_t)arv_camera_get_exposure_time(camera.control, NULL);
-  const guint bytes = arv_camera_get_payload(camera.control, &error);
-  if (!error) camera.stream = arv_camera_create_stream(camera.control, NULL, NULL, &error);
-  if (error) quit(LOST_CAMERA, "cannot open the camera's stream: %s", error->message);
-  /* Linux's default holds only a tenth of a large picture, which is then lost whenever this process waits for a core.
-   */
-  g_object_set(camera.stream, "socket-buffer", ARV_GV_STREAM_SOCKET_BUFFER_AUTO, NULL);
-  for (int index = 0; index < BUFFERS; ++index) arv_stream_push_buffer(camera.stream, arv_buffer_new(bytes, NULL));
+  const guint bytes = open_stream(&camera);
   fprintf(stderr, "hollowmere-gige-source: the camera at %s sends pictures of %u bytes\n", options->camera, bytes);
   return camera;
 }
@@ -145,10 +178,14 @@ static void keep_pace(struct camera* camera, uint32_t pace_kbps, int64_t link_mb
   GError* error = NULL;
   const int64_t bits = 8 * ((int64_t)arv_camera_gv_get_packet_size(camera->control, &error) + FRAME_OVERHEAD);
   const int64_t delay_ns = MAX(0, (bits * 1000000 + pace_kbps - 1) / pace_kbps - bits * 1000 / link_mbps);
-  if (!error) arv_camera_gv_set_packet_delay(camera->control, delay_ns, &error);
+  /* Aravis rounds down to the camera's ticks, which would be faster than is booked. */
+  const gint64 ticks_hz = error ? 0 : arv_camera_get_integer(camera->control, "ArvGevTimestampTickFrequency", &error);
+  if (!error) arv_camera_gv_set_packet_delay(camera->control, delay_ns + 999999999 / MAX(ticks_hz, 1), &error);
   if (error) quit(LOST_CAMERA, "cannot set the camera's packet delay: %s", error->message);
   fprintf(stderr, "hollowmere-gige-source: the packet delay is now %" G_GINT64_FORMAT " ns\n", delay_ns);
   camera->pace_kbps = pace_kbps;
+  camera->packet_delay_ns = delay_ns;
+  allow_for_packet_delay(camera);
 }
 
 /* The switches give all of a hosted camera's packets priority, so it must send none while no room is booked for it. */
@@ -158,16 +195,21 @@ static void set_running(struct camera* camera, int is_running) {
   (is_running ? arv_camera_start_acquisition : arv_camera_stop_acquisition)(camera->control, &error);
   if (error) quit(LOST_CAMERA, "cannot %s the camera: %s", is_running ? "start" : "stop", error->message);
   camera->is_running = is_running;
+  /* A camera may number its pictures anew at the next start, and the old stream would drop them as late. */
+  if (!is_running) open_stream(camera);
 }
 
 static void discard_waiting_pictures(struct camera* camera) {
-  for (ArvBuffer* old; (old = arv_stream_try_pop_buffer(camera->stream));) arv_stream_push_buffer(camera->stream, old);
-  camera->last_id = 0;
+  for (ArvBuffer* old; (old = arv_stream_try_pop_buffer(camera->stream));) {
+    camera->last_id = arv_buffer_get_frame_id(old);
+    arv_stream_push_buffer(camera->stream, old);
+  }
 }
 
+/* No signal cuts this short, since a picture that is triggered early shows another piece. */
 static void sleep_until(int64_t at_us) {
   const struct timespec at = {at_us / 1000000, at_us % 1000000 * 1000};
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, NULL);
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, NULL) == EINTR) continue;
 }
 
 /* The host stamps a picture's first packet by its wall clock, and a camera sends that when the exposure has ended. */
@@ -198,22 +240,46 @@ static ArvBuffer* await_picture(struct camera* camera, int64_t until_us) {
   return arv_stream_timeout_pop_buffer(camera->stream, MAX(0, until_us - hm_now_us()));
 }
 
-static void send_triggered(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
-  /* One that was too late for its own turn must not pass for this one's, so no trigger goes out before it has come. */
-  if (hm_now_us() < camera->owed_until_us) {
-    ArvBuffer* late = await_picture(camera, turn->finish_by_us);
-    if (!late) return hm_fail(source);
-    arv_stream_push_buffer(camera->stream, late);
-    camera->owed_until_us = 0;
-  }
-  discard_waiting_pictures(camera);
-  const int64_t triggered_us = hm_now_us();
+static void trigger(struct camera* camera) {
   GError* error = NULL;
   arv_camera_software_trigger(camera->control, &error);
   if (error) quit(LOST_CAMERA, "cannot trigger the camera: %s", error->message);
+}
+
+/* A picture does not name its trigger, so none counts while any is owed. Once one has come, the others get half as long
+ * again as that can have taken. If none comes, a further trigger asks for one. Returns whether none is owed any more.
+ */
+static int settle_owed_pictures(struct camera* camera, int64_t until_us) {
+  struct owed_pictures* owed = &camera->owed;
+  while (owed->count > 0) {
+    const int is_overdue = hm_now_us() >= owed->last_trigger_us + owed->patience_us;
+    ArvBuffer* late = await_picture(camera, is_overdue ? 0 : until_us);
+    if (late) {
+      arv_stream_push_buffer(camera->stream, late);
+      --owed->count;
+      owed->has_any_come = 1;
+      owed->patience_us = CLAMP((hm_now_us() - owed->first_trigger_us) * 3 / 2, LEAST_PATIENCE_US, MOST_PATIENCE_US);
+    } else if (!is_overdue) {
+      return 0;
+    } else if (owed->has_any_come) {
+      owed->count = 0;
+    } else {
+      owed->last_trigger_us = hm_now_us();
+      ++owed->count;
+      trigger(camera);
+    }
+  }
+  return 1;
+}
+
+static void send_triggered(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
+  if (!settle_owed_pictures(camera, turn->finish_by_us)) return hm_fail(source);
+  discard_waiting_pictures(camera);
+  const int64_t triggered_us = hm_now_us();
+  trigger(camera);
   ArvBuffer* picture = await_picture(camera, turn->finish_by_us);
   if (picture) return send_picture(source, turn, camera, picture, triggered_us);
-  camera->owed_until_us = hm_now_us() + LATEST_PICTURE_US;
+  camera->owed = (struct owed_pictures){1, 0, triggered_us, triggered_us, LEAST_PATIENCE_US + camera->exposure_us};
   complain("a picture has not come in time; raise --lead-us");
   hm_fail(source);
 }

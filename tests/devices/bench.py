@@ -15,6 +15,8 @@ import harness  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 PERIOD_US = 100_000
+# As under the packaged unit. With root's capabilities Aravis would read a packet socket instead of its UDP socket.
+UNPRIVILEGED = "setpriv", "--bounding-set=-all", "--inh-caps=-all"
 
 
 def plant():
@@ -61,8 +63,8 @@ class Bench(harness.TestCase):
     def lines(self, name):
         return (self.folder / name).read_text().split("\n")[:-1]
 
-    def start_fake(self, *arguments):
-        child = self.spawn("fake", self.fake, *arguments)
+    def start_fake(self, *arguments, **environment):
+        child = self.spawn("fake", self.fake, *arguments, **environment)
         harness.wait_for(lambda: "ready" in self.lines("fake"), "the fake device")
         return child
 

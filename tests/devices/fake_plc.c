@@ -2,12 +2,24 @@
  *
  *   fake_plc [CERTIFICATE KEY CLIENT-CERTIFICATE]
  *
- * With those files it takes only encrypted sessions of that client, as the user "line" with the password "secret". */
+ * With those files it takes only encrypted sessions of that client, as the user "line" with the password "secret".
+ *
+ * Small takes only 0 to 9, and LockedCause nothing. With $HIDES_CERTIFICATE the server leaves its certificate out of
+ * its first encrypted answer. With $PRINTS_REQUESTS a line "request" follows each request's writes. With $SCAN_US it
+ * answers only that often. SIGUSR1 clears Counter. */
 #include <open62541/plugin/accesscontrol_default.h>
 #include <open62541/plugin/log_stdout.h>
 #include <open62541/server.h>
 #include <open62541/server_config_default.h>
+#include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static int has_written;
+static volatile sig_atomic_t clears_counter;
+
+static void clear_counter(int signal_number) { clears_counter = signal_number; }
 
 static UA_ByteString contents_of(const char* path) {
   UA_ByteString bytes;
@@ -24,6 +36,46 @@ static void print_write(UA_Server* server, const UA_NodeId* session, void* sessi
   printf("%s ", (char*)name);
   for (size_t index = 0; index < bytes.length; ++index) printf("%02x", bytes.data[index]);
   puts("");
+  has_written = 1;
+}
+
+static UA_StatusCode read_small(UA_Server* server, const UA_NodeId* session, void* session_context,
+                                const UA_NodeId* node, void* name, UA_Boolean with_time, const UA_NumericRange* range,
+                                UA_DataValue* data) {
+  data->hasValue = true;
+  return UA_Variant_setScalarCopy(&data->value, &(UA_Byte){0}, &UA_TYPES[UA_TYPES_BYTE]);
+}
+
+static UA_StatusCode write_small(UA_Server* server, const UA_NodeId* session, void* session_context,
+                                 const UA_NodeId* node, void* name, const UA_NumericRange* range,
+                                 const UA_DataValue* data) {
+  if (*(UA_Byte*)data->value.data > 9) return UA_STATUSCODE_BADOUTOFRANGE;
+  print_write(server, session, session_context, node, name, range, data);
+  return UA_STATUSCODE_GOOD;
+}
+
+static UA_SecurityPolicy *hiding, honest;
+
+static UA_StatusCode hide_certificate(const UA_SecurityPolicy* policy, const UA_ByteString* remote, void** context) {
+  hiding->channelModule.newContext = honest.channelModule.newContext;
+  const UA_StatusCode status = honest.channelModule.newContext(policy, remote, context);
+  hiding->localCertificate.length = 0;
+  return status;
+}
+
+static UA_StatusCode show_certificate(void* context, UA_ByteString* data) {
+  hiding->localCertificate = honest.localCertificate;
+  return honest.asymmetricModule.cryptoModule.encryptionAlgorithm.encrypt(context, data);
+}
+
+/* A client takes the last endpoint of the highest level. */
+static void hide_certificate_once(UA_ServerConfig* config) {
+  hiding = &config->securityPolicies[config->securityPoliciesSize - 1];
+  honest = *hiding;
+  hiding->channelModule.newContext = hide_certificate;
+  hiding->asymmetricModule.cryptoModule.encryptionAlgorithm.encrypt = show_certificate;
+  for (UA_EndpointDescription* one = config->endpoints; one < config->endpoints + config->endpointsSize; ++one)
+    one->securityLevel = UA_String_equal(&one->securityPolicyUri, &hiding->policyUri) ? 200 : 0;
 }
 
 static void add(UA_Server* server, char* name, int type, size_t array_length, UA_Byte access) {
@@ -49,6 +101,7 @@ int main(int count, char** arguments) {
     UA_ServerConfig_setDefaultWithSecurityPolicies(&config, 4840, &own, &key, &client, 1, NULL, 0, NULL, 0);
     config.securityPolicyNoneDiscoveryOnly = true;
     UA_AccessControl_default(&config, false, NULL, 1, &login);
+    if (getenv("HIDES_CERTIFICATE")) hide_certificate_once(&config);
   } else {
     UA_ServerConfig_setMinimal(&config, 4840, NULL);
   }
@@ -62,7 +115,21 @@ int main(int count, char** arguments) {
   add(server, "Counter", UA_TYPES_UINT32, 0, UA_ACCESSLEVELMASK_WRITE);
   add(server, "Label", UA_TYPES_STRING, 0, UA_ACCESSLEVELMASK_WRITE);
   add(server, "Locked", UA_TYPES_BOOLEAN, 0, 0);
+  add(server, "LockedCause", UA_TYPES_BYTE, 0, 0);
+  add(server, "Small", UA_TYPES_BYTE, 0, UA_ACCESSLEVELMASK_WRITE);
+  UA_Server_setVariableNode_dataSource(server, UA_NODEID_STRING(1, "Small"), (UA_DataSource){read_small, write_small});
   if (UA_Server_run_startup(server) != UA_STATUSCODE_GOOD) return 1;
+  signal(SIGUSR1, clear_counter);
   puts("ready");
-  for (;;) UA_Server_run_iterate(server, true);
+  for (;; has_written = 0) {
+    UA_Server_run_iterate(server, true);
+    if (clears_counter && !has_written) {
+      UA_Variant zero;
+      UA_Variant_setScalar(&zero, &(UA_UInt32){0}, &UA_TYPES[UA_TYPES_UINT32]);
+      UA_Server_writeValue(server, UA_NODEID_STRING(1, "Counter"), zero);
+      clears_counter = 0;
+    }
+    if (getenv("SCAN_US")) usleep(atoi(getenv("SCAN_US")));
+    if (has_written && getenv("PRINTS_REQUESTS")) puts("request");
+  }
 }

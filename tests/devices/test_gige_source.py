@@ -2,6 +2,7 @@
 import json
 import re
 import signal
+import subprocess
 import sys
 import time
 
@@ -19,23 +20,37 @@ for result in hollowmere.sink("plc-1", "c"):
                   for row in range(1, {SIDE})) and len(set(picture)) > {SIDE}
     print(json.dumps({{"cause": result.cause, "hop": result.hop, "bytes": len(picture), "is_ramp": is_ramp,
                       "corner": picture[0] if picture else None, "instance": result.instance,
+                      "exposed_us": int.from_bytes(picture[:8], "little"), "taken_us": result.taken_us,
                       "lead_us": result.taken_us and result.release_us - result.taken_us}}), flush=True)
 """
+
+
+def hosted_plant(period_us=bench.PERIOD_US):
+    return {"cycle_us": period_us, "slot_us": 500, "jitter": {"host": {"table": [[40_000, 0]]}}, "nodes": [
+        {"id": "sw-1", "kind": "switch", "passive": True, "buffer_bytes": 2_000_000},
+        {"id": "edge-1", "kind": "edge", "lanes": 1, "jitter": "host"},
+        *({"id": name, "kind": "device", "host": ["edge-1"], "jitter": "host"} for name in ("cam-1", "plc-1"))],
+        "links": [{"id": name, "a": "sw-1", "b": name, "mbps": 1000} for name in ("edge-1", "cam-1", "plc-1")]}
 
 
 class GigeSource(bench.Bench):
     LIBRARY, PROGRAM, FAKE = "aravis-0.8", "hollowmere-gige-source", "fake_camera"
 
     def source(self, *options):
-        return self.spawn("program", self.program, "--node", "cam-1", "--chain", "c", "--camera", "127.0.0.1",
-                          "--set", f"Width={SIDE} Height={SIDE}", *options)
+        return self.spawn("program", *bench.UNPRIVILEGED, self.program, "--node", "cam-1", "--chain", "c", "--camera",
+                          "127.0.0.1", "--set", f"Width={SIDE} Height={SIDE}", *options)
 
-    def run_chain(self, *options, size=SIDE * SIDE, plant=None):
-        self.camera = self.start_fake()
+    def run_chain(self, *options, size=SIDE * SIDE, plant=None, quirks=None, **spec):
+        """With `quirks`, the camera is timed_camera.py with those options."""
+        if quirks is None:
+            self.camera = self.start_fake()
+        else:
+            self.spawn("fake", sys.executable, bench.HERE / "timed_camera.py", *quirks)
+            wait_for(lambda: "ready" in self.lines("fake"), "the camera")
         self.cluster = self.start(plant or bench.plant(), controllers=1, agents=1)
         self.spawn("sink", sys.executable, "-c", SINK)
         source = self.source(*options)
-        self.cluster.put(bench.chain(size))
+        self.cluster.put({**bench.chain(size), **spec})
         return source
 
     def heard(self, cause, count):
@@ -85,13 +100,75 @@ class GigeSource(bench.Bench):
             words = self.heard(None, sum(not word["cause"] for word in words) + 4)
         self.require_no_silent_loss(words)
 
+    def test_n1569_a_stop_triggers_no_picture_before_its_time(self):
+        options = "--trigger", "--lead-us", 20_000, "--set", "AcquisitionFrameRate=200"
+        source = self.run_chain(*options)
+        words = self.heard(None, 2)
+        for delay_ms in range(0, 100, 15):
+            time.sleep(delay_ms / 1000)
+            source.send_signal(signal.SIGTERM)
+            self.assertEqual(source.wait(harness.PATIENCE_S), 0)
+            source = self.source(*options)
+            words = self.heard(None, sum(not word["cause"] for word in words) + 6)
+        self.assertLessEqual(max(word["lead_us"] for word in words if not word["cause"]), 21_000)
+
+    def test_n1578_the_socket_holds_many_small_pictures(self):
+        self.run_chain("--set", "AcquisitionFrameRate=6")
+        self.heard("nothing", 6)
+        sockets = subprocess.check_output(["ss", "--udp", "--all", "--memory", "--processes", "--oneline"], text=True)
+        with open("/proc/sys/net/core/rmem_default") as default:
+            self.assertGreaterEqual(min(map(int, re.findall(r"hollowmere-gige.*\brb(\d+)", sockets))),
+                                    min(int(default.read()), 212_992))
+
+    def test_n1582_a_run_without_trigger_ends_the_software_trigger_of_an_earlier_one(self):
+        source = self.run_chain("--trigger", "--lead-us", 60_000, "--set", "AcquisitionFrameRate=8")
+        results = sum(not word["cause"] for word in self.heard(None, 2))
+        source.send_signal(signal.SIGTERM)
+        source.wait(harness.PATIENCE_S)
+        self.source()
+        self.heard(None, results + 8)
+
+    def camera_log(self, field):
+        return [json.loads(line) for line in self.lines("fake") if field in line]
+
+    def test_n1703_a_very_late_picture_does_not_pass_for_a_later_frame(self):
+        self.run_chain("--trigger", "--lead-us", 60_000, "--set", "ExposureTimeAbs=100", quirks=["--readout-ms=640"])
+        wait_for(lambda: len(self.camera_log("block")) >= 6, "pictures")
+        self.assertEqual([word for word in self.heard("failed", 1) if not word["cause"]], [])
+
+    def test_n1703_pictures_count_again_after_one_that_never_came(self):
+        self.run_chain("--trigger", "--lead-us", 60_000, "--set", "ExposureTimeAbs=100", quirks=["--drop", 3])
+        for word in self.heard(None, 8):
+            self.assertTrue(word["cause"] or word["exposed_us"] > word["taken_us"] - 10_000, word)
+
+    def test_n1706_the_sink_hears_of_each_of_two_lost_pictures(self):
+        self.run_chain("--set", "AcquisitionFrameRate=2", quirks=["--drop", 4, 6])
+        wait_for(lambda: len(self.camera_log("block")) >= 12, "pictures")
+        words = self.heard(None, 1)
+        self.assertGreaterEqual(sum(word["cause"] not in (None, "nothing") for word in words), 2, words)
+
+    def test_n1707_a_camera_may_number_its_pictures_anew_when_it_starts_again(self):
+        self.run_chain("--set", "AcquisitionFrameRate=8", quirks=["--ids-anew"])
+        self.heard(None, 30)
+        self.cluster.call("DELETE", "/v1/chains/c")
+        wait_for(lambda: "stopped" in self.lines("fake")[-2:], "the camera to stop")
+        stopped_us = time.monotonic_ns() // 1000
+        self.cluster.put(bench.chain(SIDE * SIDE))
+        [first, *_] = wait_for(lambda: [word for word in self.heard(None, 1) if word["exposed_us"] > stopped_us])
+        [block] = [line["block"] for line in self.camera_log("block") if line["exposed"] == first["exposed_us"]]
+        self.assertLess(block, 20)
+
+    def test_n1580_n1594_a_long_packet_delay_loses_no_picture_and_is_rounded_up(self):
+        self.run_chain("--set", "AcquisitionFrameRate=0.5 GevSCPSPacketSize=9000 Width=256 Height=256", size=66_000,
+                       plant={**hosted_plant(1_000_000), "mtu": 9000}, quirks=["--ticks=997"], deadline_us=2_000_000)
+        booked = self.cluster.get("/v1/chains/c/explain")["grants"][0]["hops"][0]["packet_delay_ns"]
+        self.assertGreater(booked, 100_000_000)
+        with self.subTest("N1594"):
+            self.assertGreaterEqual(wait_for(lambda: self.camera_log("delay_ns"))[-1]["delay_ns"], booked)
+        self.heard(None, 2)
+
     def test_a_hosted_camera_gets_the_packet_delay_that_explain_shows(self):
-        layout = {"cycle_us": bench.PERIOD_US, "slot_us": 500, "jitter": {"host": {"table": [[40_000, 0]]}}, "nodes": [
-            {"id": "sw-1", "kind": "switch", "passive": True, "buffer_bytes": 2_000_000},
-            {"id": "edge-1", "kind": "edge", "lanes": 1, "jitter": "host"},
-            *({"id": name, "kind": "device", "host": ["edge-1"], "jitter": "host"} for name in ("cam-1", "plc-1"))],
-            "links": [{"id": name, "a": "sw-1", "b": name, "mbps": 1000} for name in ("edge-1", "cam-1", "plc-1")]}
-        self.run_chain("--set", "AcquisitionFrameRate=6 GevSCPSPacketSize=1500", plant=layout)
+        self.run_chain("--set", "AcquisitionFrameRate=6 GevSCPSPacketSize=1500", plant=hosted_plant())
         self.heard(None, 3)
         [delay] = re.findall(r"packet delay is now (\d+) ns", "".join(self.lines("program")))
         booked = self.cluster.get("/v1/chains/c/explain")["grants"][0]["hops"][0]["packet_delay_ns"]

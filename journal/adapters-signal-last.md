@@ -1,0 +1,17 @@
+# The counter is the last word
+
+**The problem.** A PLC acts when the OPC UA sink moves its counter. The sink sent values, cause and counter in one request, and took that for a transaction. It is none: a server may reorder the items, refuse some, or sit on all of them.
+That one belief was N1566, N1567, N1568 and N1576.
+
+**The rule.** The counter has a request of its own. It goes out only when the server has taken the values and the cause, and the clock says that they still hold. Otherwise the sink first writes zeros and the true cause.
+
+| Option | Verdict |
+|---|---|
+| Check each variable's access level at the start | It finds N1567 alone, and a level can change later. |
+| Write one structure | It would be whole, but every PLC program would have to change. |
+| **A second request** | Chosen. |
+
+**Cost.** Three requests in each period, where there were two. For a hosted PLC that is more reserved traffic, of which too little is booked (N1595).
+
+**A hazard that the rule made.** The next result's values now arrive before their count. In a burst, a PLC that saw one count could read the next result's values, and then act on them again.
+So a good result stays for half a period, or 50 ms at most. That came from reading, and has no test.

@@ -1,0 +1,9 @@
+# N1598: a PLC's certificate from an authority was refused
+
+**Found by** an independent tester, which is a model. `--trust` had that very certificate.
+
+**Cause.** open62541 also wanted the issuer.
+
+**Fix.** The sink compares the certificate itself, as for N1565.
+
+**Test.** `test_n1598_*` in `tests/devices/test_opcua_sink.py` failed before the fix.
