@@ -135,6 +135,7 @@ class Printer {
     }
     out["queue_bytes"] = port.queue_bytes;
     out["marks_packets_to"] = json::value_from(marked_destinations(port));
+    if (!plant_.is_passive(node)) out["routed_devices"] = json_of(port.routed_devices);
     out["entries"] = json_of(port.entries);
     if (port.subnets.empty()) return out;
     std::ranges::transform(port.subnets, std::back_inserter(out["subnets"].emplace_array()),
@@ -194,6 +195,8 @@ class Printer {
     for (const PortSetup& card : setup.ports) {
       if (!card.marked_destinations.empty())
         say("  It marks what it sends by {} to {}.", card.name, fmt::join(marked_destinations(card), ", "));
+      for (const TreeAddress& device : card.routed_devices)
+        say("  Its programs reach {} at {}, by {}.", id_of(device.node), ip_text(device.ip), card.name);
     }
   }
 

@@ -252,6 +252,9 @@ class Script {
     add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, name);
     add("ip route replace default dev {} table {}", name, table);
     add("ip rule show from {0} | grep -q . || ip rule add from {0} table {1}", ip_text(own.ip), table);
+    for (const TreeAddress& device : port.routed_devices) {
+      if (device.tree == own.tree) add("ip route replace {} dev {} src {}", ip_text(device.ip), name, ip_text(own.ip));
+    }
     for (const TreeAddress& entry : port.entries) {
       if (entry.tree == own.tree && method_.pinning != Pinning::routes)
         add("ip neighbour replace {} lladdr {} dev {}", ip_text(entry.ip), entry.mac, name);

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "format/text.h"
 #include "model/passive.h"
+#include "model/routed_way.h"
 #include "model/tree_choice.h"
 #include "model/ways.h"
 
@@ -75,6 +76,7 @@ class SetupBuilder {
         add_marks(setup.node, port);
       }
     }
+    for (NodeIndex device = 0; device < plant_.nodes().size(); ++device) add_routes_to(device);
     return std::move(setups_);
   }
 
@@ -127,6 +129,15 @@ class SetupBuilder {
       for (const TreeAddress& other : by_tree_[own.tree]) {
         if (plant_.is_hosted(other.node) ? is_host_of(own.node, other.node) : other.node != own.node)
           add_entry(&card, other);
+      }
+    }
+  }
+
+  void add_routes_to(NodeIndex device) {
+    for (const NodeIndex host : plant_.nodes()[device].hosts) {
+      for (const Way& way : bookable_ways(plant_, device, host, true)) {
+        if (PortSetup* card = find_port(opposite(way.last)))
+          card->routed_devices.push_back(address_at(plant_, opposite(way.first), way.tree));
       }
     }
   }

@@ -8,6 +8,7 @@
 #include "analysis/survival.h"
 #include "model/protection.h"
 #include "model/pulses.h"
+#include "model/routed_way.h"
 #include "model/seats.h"
 
 namespace hollowmere::analysis {
@@ -76,7 +77,7 @@ std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const st
   std::vector<Grant> bound;
   for (const GrantPtr& grant : grants) {
     const Grant& copy = bound.emplace_back(bound_to(plant, spec, *grant));
-    if (copy.cuts_frames || path_fault(plant, spec, copy)) return {};
+    if (copy.cuts_frames || path_fault(plant, spec, copy) || unrouted_stretch(plant, spec, copy)) return {};
     if (bound.size() > 1 && !goes_with(plant, spec, copy, bound.front())) return {};
   }
   const std::vector<PartIndex> unavoidable = unavoidable_for(plant, spec, bound);

@@ -9,13 +9,14 @@
 #include "ledger/ways_around.h"
 #include "model/graph.h"
 #include "model/protection.h"
+#include "model/routed_way.h"
 
 namespace hollowmere::admission {
 namespace {
 
 // Other programs would have to be loaded, and other sizes booked.
 bool still_serves(const Plant& plant, const Spec& spec, const Grant& grant) {
-  if (analysis::grant_fault(plant, spec, grant)) return false;
+  if (analysis::grant_fault(plant, spec, grant) || unrouted_stretch(plant, spec, grant)) return false;
   Grant rebound = grant;
   bind_to_chain(rebound, spec);
   return rebound.programs == grant.programs;

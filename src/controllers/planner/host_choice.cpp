@@ -5,6 +5,7 @@
 
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/routed_way.h"
 #include "model/state.h"
 
 namespace hollowmere::planner {
@@ -15,12 +16,12 @@ constexpr double kClosedCost = 1e6;
 constexpr double kPriceWeight = 20;
 
 // The cheapest way to each of the device's hosts, the cheapest first.
-Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, NodeIndex device,
-                        bool from_device) {
+Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
+                        NodeIndex device, bool from_device) {
   const Plant& plant = topology.plant();
   std::vector<std::pair<double, Stretch>> priced;
   for (const NodeIndex host : plant.nodes()[device].hosts) {
-    for (const Way& way : ways_between(plant, device, host)) {
+    for (const Way& way : bookable_ways(plant, device, host, spec.attached)) {
       Stretch stretch{device, host, from_device, links_of(plant, from_device ? way : reversed(way))};
       double cost = is_closed(plant, marks, stretch) ? kClosedCost : 0;
       for (const ResourceIndex link : stretch.links)
@@ -59,11 +60,11 @@ std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings
     for (const GrantPtr& own : bookings.booked_for(chain_key(spec.id))) {
       const Stretches booked = stretches_of(plant, *own);
       const Stretch* way = find_stretch(booked, device, from_device);
-      if (way != nullptr && is_suited(*way) && !is_closed(plant, marks, *way) &&
+      if (way != nullptr && is_suited(*way) && is_bookable(plant, spec, *way) && !is_closed(plant, marks, *way) &&
           (ways.empty() || way->links < ways.front().links))
         ways = {*way};
     }
-    Stretches open = ways_to_hosts(topology, bookings, marks, device, from_device);
+    Stretches open = ways_to_hosts(topology, bookings, marks, spec, device, from_device);
     if (std::ranges::any_of(open, is_suited)) std::erase_if(open, std::not_fn(is_suited));
     for (Stretch& way : open) {
       if (ways.empty() || (way != ways.front() && !is_closed(plant, marks, way))) ways.push_back(std::move(way));

@@ -8,6 +8,7 @@
 #include "model/hosts.h"
 #include "model/protection.h"
 #include "model/remnant.h"
+#include "model/routed_way.h"
 #include "model/walk.h"
 #include "model/ways.h"
 #include "repair/connectivity.h"
@@ -71,7 +72,7 @@ std::vector<NodeIndex> with_stranded_devices(const Plant& plant, const Spec& spe
   };
   for (const NodeIndex end : ends_of(spec)) {
     const auto is_reached = [&](NodeIndex host) {
-      return std::ranges::any_of(ways_between(plant, end, host),
+      return std::ranges::any_of(bookable_ways(plant, end, host, spec.attached),
                                  [&](const Way& way) { return std::ranges::none_of(links_of(plant, way), is_cut); });
     };
     if (plant.is_hosted(end) && std::ranges::none_of(plant.nodes()[end].hosts, is_reached)) without.push_back(end);
