@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "simulation/open_seeds.h"
 #include "simulation/run.h"
 
 namespace hollowmere {
@@ -188,7 +189,8 @@ class Campaign {
         const std::lock_guard lock(mutex_);
         under_way_.insert(seed);
       }
-      const std::string violation = attempt(world, seed, members, *choice, meetings);
+      const std::string options = options_of(seed, members, *choice);
+      const std::string violation = unless_expected(world, options, attempt(world, seed, members, *choice, meetings));
       world.count(fmt::format("runs on {} controllers", members));
       world.count("simulated milliseconds", world.now() / kMillisecond);
       const std::lock_guard lock(mutex_);
@@ -200,14 +202,30 @@ class Campaign {
       }
       if (violation.empty()) continue;
       ++violations_;
-      fmt::print("--seed {} --controllers {} {}{}{}{}{}{}{}: {}\n", seed, members,
-                 kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
-                 plan_.zones ? " --zones" : "", plan_.states ? " --states" : "",
-                 plan_.large_failures ? " --large-failures" : "", as_option("--with", choice->with),
-                 as_option("--without", choice->without), violation);
+      fmt::print("{}: {}\n", options, violation);
       std::fflush(stdout);
       if (!plan_.expect.empty() && violation.find(plan_.expect) != std::string::npos) caught_ = true;
     }
+  }
+
+  // Those that repeat the run.
+  [[nodiscard]] std::string options_of(std::uint64_t seed, std::uint32_t members, const Choice& choice) const {
+    return fmt::format("--seed {} --controllers {} {}{}{}{}{}{}{}", seed, members,
+                       kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
+                       plan_.zones ? " --zones" : "", plan_.states ? " --states" : "",
+                       plan_.large_failures ? " --large-failures" : "", as_option("--with", choice.with),
+                       as_option("--without", choice.without));
+  }
+
+  // A build with a planted bug runs other scenes, so the open seeds say nothing of it.
+  std::string unless_expected(World& world, std::string_view options, std::string violation) const {
+    const OpenSeed* open = plan_.expect.empty() ? find_open_seed(options) : nullptr;
+    if (open == nullptr) return violation;
+    if (violation.empty()) return fmt::format("{} no longer shows here, so take the seed off the list", open->bug);
+    if (violation.find(open->symptom) == std::string::npos) return violation;
+    fmt::print("expected failure, {}: {}: {}\n", open->bug, options, violation);
+    world.count(fmt::format("expected failures: {}", open->bug));
+    return {};
   }
 
   std::string attempt(World& world, std::uint64_t seed, std::uint32_t members, const Choice& choice,
