@@ -92,6 +92,11 @@ class CheckNetwork(BedTest):
                 bed.shell(node, f"nft insert rule bridge hollowmere marks iifname {link} {rule}")
                 self.assert_faults(self.check(bed), (kind, {node, link}))
 
+    def test_n1695_a_wrong_mark_for_a_camera_is_named(self):
+        bed = self.build(three_servers())
+        bed.shell("sw-1", "nft insert rule bridge hollowmere marks iifname to-cam-2 ip dscp set 26 accept")
+        self.assert_faults(self.check(bed), ("mark", {"sw-1", "to-cam-2"}))
+
     def test_a_missing_priority_is_named(self):
         bed = self.build(three_servers())
         for node, port in [("sw-2", "r2"), ("edge-3", "eth1")]:

@@ -1,6 +1,7 @@
 """What `export --switches` writes, and what Linux does when it is set up with that."""
 import contextlib
 import itertools
+import shutil
 import socket
 
 from rings import BedTest, edge, harness, ring, three_servers
@@ -76,6 +77,54 @@ class SetUpNetworks(BedTest):
         bed = self.build(plant)
         for link, source in [("to-edge-1", "198.18.0.11"), ("spare", "198.18.0.99")]:
             self.assertIn(("edge-1", link), self.ports_passed(bed, "edge-1", source, "edge-2", "198.18.0.12", MARK))
+
+    def set_up_again(self, **fields):
+        bed = self.build(three_servers())
+        self.write("plant.json", {**three_servers(), **fields})
+        bed.build()
+        return bed
+
+    def test_n1693_a_second_run_sets_the_new_mtu(self):
+        bed = self.set_up_again(mtu=9000)
+        self.assertIn("mtu 9000", bed.shell("edge-1", "ip link show dev hm0t0"))
+
+    def test_n1694_a_second_run_reserves_the_new_dscp_and_not_the_old(self):
+        bed = self.set_up_again(dscp=32)
+        for dscp, reserved in [(46, 0), (32, 1)]:
+            self.send(bed, "edge-1", bed.address("edge-1"), "edge-2", bed.address("edge-2"), dscp << 2)
+            self.assertEqual(bed.queues()["sw-2", "to-edge-2"]["packets"], reserved, dscp)
+
+    def broadcast(self, bed, ether_type_and_body):
+        """From a foreign machine. The packet that follows shows that it has passed."""
+        with bed.inside("pc@sw-1"), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as caller:
+            caller.bind(("eth0", 0))
+            caller.send(bytes.fromhex("ffffffffffff020000000099" + ether_type_and_body).ljust(100, b"\0"))
+        self.send(bed, "pc@sw-1", "", "edge-1", self.ordinary_address(bed, "edge-1"))
+
+    def test_n1692_arp_stays_out_of_the_queue_of_keep_alives(self):
+        bed = self.build(three_servers())
+        self.broadcast(bed, "08060001080006040001")
+        self.assertEqual(bed.queues("keep-alives")["sw-1", "to-edge-1"]["packets"], 0)
+
+    def test_n1699_a_frame_that_is_not_ip_is_never_reserved(self):
+        bed = self.build(three_servers())
+        self.broadcast(bed, "88ba40b80066")
+        self.assertEqual(bed.queues()["sw-1", "to-edge-1"]["packets"], 0)
+
+    def test_a_hosts_packet_with_a_vlan_tag_is_reserved_by_its_dscp(self):
+        bed = self.build(three_servers())
+        with bed.inside("edge-1"), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as sender:
+            sender.bind(("eth1", 0))
+            sender.send(bytes.fromhex("ffffffffffff020000000099" "8100a064" "080045b8").ljust(100, b"\0"))
+        harness.wait_for(lambda: bed.queues()["sw-2", "to-edge-2"]["packets"] == 1, "the packet in the reserved queue")
+
+    def test_n1702_a_script_needs_only_iproute2_nft_and_grep(self):
+        bed = self.build(three_servers(), pin="routes")
+        for tool in ("ip", "tc", "nft", "grep"):
+            (self.folder / tool).symlink_to(shutil.which(tool))
+        for node in ("edge-1", "sw-1"):
+            script = harness.run("export", bed.plant, "--switches", "--linux", "--pin", "routes", "--node", node).stdout
+            self.assertEqual(bed.shell(node, f"PATH={self.folder}\n{script}\necho done"), "done\n")
 
 
 class Export(harness.TestCase):

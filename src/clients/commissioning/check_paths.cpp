@@ -52,8 +52,9 @@ class PathCheck {
       report_.faults.push_back(
           {"mark",
            {id_of(plant_.from(last)), cable},
-           fmt::format("What {} sends reaches its hosts with no mark. {} must set that on its port of link {}.",
-                       id_of(plant_.to(last)), id_of(plant_.from(last)), cable)});
+           fmt::format(
+               "What {} sends reaches its hosts without the right mark. {} must set that on its port of link {}.",
+               id_of(plant_.to(last)), id_of(plant_.from(last)), cable)});
     }
     std::vector<Path> roomy = large.marked;
     roomy.insert(roomy.end(), large.unmarked.begin(), large.unmarked.end());
@@ -131,9 +132,9 @@ class PathCheck {
     for (const Path& path : paths) {
       const auto kind = plant_.is_hosted(plant_.to(path.way.last)) ? Flow::Kind::ping : Flow::Kind::even;
       // A device would copy the mark of a ping into its answer.
-      sendings.push_back(
-          {plant_.from(path.way.first),
-           {0, kind, kind == Flow::Kind::ping ? 0 : dscp, path.from, path.to, ip_bytes, 1, spread * 1'000}});
+      sendings.push_back({plant_.from(path.way.first),
+                          {0, kind, kind == Flow::Kind::ping ? keep_alive_dscp(plant_.layout().packets) : dscp,
+                           path.from, path.to, ip_bytes, 1, spread * 1'000}});
     }
     const std::vector<Count> counts = hosts_.play(sendings, kLongestRound);
     for (std::size_t i = 0; i < paths.size(); ++i) {

@@ -69,27 +69,35 @@ class Script {
   }
 
   void define_queues() {
-    const auto start_of_header = [](std::int32_t dscp) { return fmt::format("{:08x}", 0x4000'0000 | dscp << 18); };
-    const std::string mark = start_of_header(packets_.dscp);
+    add("");
+    add("# Usage: sort_packets PORT PREFERENCE");
+    add("# Replaces the filters of that preference. They go by the EtherType, and for IPv4 by the DSCP.");
+    add("sort_packets() {{");
+    add(R"(  tc filter delete dev "$1" parent 2: prio "$2" 2>/dev/null || true)");
+    const std::string_view filter = R"(  tc filter add dev "$1" parent 2: protocol all prio "$2" u32 match u16)";
+    for (int queue = 0;
+         const std::int32_t dscp : {std::int32_t{packets_.dscp}, std::int32_t{keep_alive_dscp(packets_)}})
+      add("{} 0x0800 0xffff at -2 match u32 0x{:08x} 0xf0fc0000 flowid 2:{}", filter, 0x4000'0000 | dscp << 18,
+          ++queue);
+    add("{} 0x0806 0xffff at -2 flowid 2:4", filter);
+    add("}}");
     add("");
     add("# Usage: queues PORT KBIT/S BURST_BYTES RESERVED_BYTES ORDINARY_BYTES");
-    add("# Reserved packets go first, then keep-alives and ARP, then the rest. The limit on the rate keeps packets");
+    add("# Reserved packets go first, then keep-alives, then ARP, then the rest. The limit on the rate keeps packets");
     add("# waiting here, and not in the card, which knows no priority. Sizes count 42 bytes of framing.");
     add("queues() {{");
     add(R"(  tc qdisc replace dev "$1" root handle 1: stab overhead 28 tbf rate "$2kbit" burst "$3" limit "$5")");
-    add(R"(  if ! tc filter show dev "$1" parent 2: | grep -q {}; then)", mark);
-    add(R"(    tc qdisc delete dev "$1" parent 1:1 handle 2: 2>/dev/null || true)");
-    add(R"(    tc qdisc add dev "$1" parent 1:1 handle 2: htb default 3)");
-    add(R"(    tc filter add dev "$1" parent 2: protocol all prio 1 u32 match u32 0x{} 0xf0fc0000 flowid 2:1)", mark);
-    add(R"(    tc filter add dev "$1" parent 2: protocol all prio 1 u32 match u32 0x00010800 0xffffffff flowid 2:2)");
-    add(R"(    tc filter add dev "$1" parent 2: protocol all prio 1 u32 match u32 0x{} 0xf0fc0000 flowid 2:2)",
-        start_of_header(keep_alive_dscp(packets_)));
-    add("  fi");
-    add(R"(  for class in 1:"$4" 2:16000 3:"$5"; do)");
-    add("    n=${{class%:*}}");
-    add(R"(    tc class replace dev "$1" parent 2: classid "2:$n" htb rate 400gbit burst 8m cburst 8m quantum 9042 prio "$n")");
+    add(R"(  tc qdisc show dev "$1" | grep -q 'htb 2:' || tc qdisc add dev "$1" parent 1:1 handle 2: htb default 3)");
+    add("  rank=0");
+    add(R"(  for class in 1:"$4" 2:16000 4:16000 3:"$5"; do)");
+    add("    n=${{class%:*}} rank=$((rank + 1))");
+    add(R"(    tc class replace dev "$1" parent 2: classid "2:$n" htb rate 400gbit burst 8m cburst 8m quantum 9042 prio "$rank")");
     add(R"(    tc qdisc replace dev "$1" parent "2:$n" handle "2$n:" bfifo limit "${{class#*:}}")");
     add("  done");
+    add("  # The second set sorts the packets of running chains while the first is replaced.");
+    add(R"(  sort_packets "$1" 2)");
+    add(R"(  sort_packets "$1" 1)");
+    add(R"(  tc filter delete dev "$1" parent 2: prio 2)");
     add("}}");
   }
 
@@ -125,7 +133,7 @@ class Script {
     write_trust();
     add("");
     if (method_.pinning == Pinning::routes) {
-      add("sysctl -qw net.ipv4.ip_forward=1");
+      add("echo 1 >/proc/sys/net/ipv4/ip_forward");
     } else {
       add("ip link show dev hollowmere >/dev/null 2>&1 || ip link add name hollowmere up type bridge{}",
           method_.pinning == Pinning::vlans ? " vlan_filtering 1" : "");
@@ -202,7 +210,8 @@ class Script {
         add("ip route replace {}/{} via {} dev {} onlink", ip_text(subnet.ip), subnet.prefix_bits, kNextHop, port.name);
       return;
     }
-    add("sysctl -qw net/ipv4/conf/{0}/proxy_arp=1 net/ipv4/neigh/{0}/proxy_delay=0", port.name);
+    add("echo 1 >/proc/sys/net/ipv4/conf/{}/proxy_arp", port.name);
+    add("echo 0 >/proc/sys/net/ipv4/neigh/{}/proxy_delay", port.name);
     for (const TreeAddress& entry : port.entries) {
       add("ip neighbour replace {} lladdr {} dev {}", ip_text(entry.ip), entry.mac, port.name);
       add("ip route replace {} dev {}", ip_text(entry.ip), port.name);
@@ -226,10 +235,10 @@ class Script {
     add_rules("ip", "output", rules);
     if (std::ranges::any_of(setup_.ports, [](const PortSetup& card) { return !card.marked_destinations.empty(); })) {
       add("# The agent pings those devices, and runs without privileges.");
-      add("sysctl -qw net.ipv4.ping_group_range='0 65534' || true");
+      add("echo 0 65534 >/proc/sys/net/ipv4/ping_group_range || true");
     }
     add("# Only the interface that has an address answers ARP for it, since its MAC address stands for its tree.");
-    add("sysctl -qw net.ipv4.conf.all.arp_ignore=1");
+    add("echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore");
     for (std::size_t card = 0; card < setup_.ports.size(); ++card) {
       const PortSetup& port = setup_.ports[card];
       begin_port(port);
@@ -245,10 +254,12 @@ class Script {
     const std::size_t table = kFirstRoutingTable + (card << 8) + own.tree;
     add("ip link show dev {0} >/dev/null 2>&1 || ip link add name {0} link {1} address {2} up type {3}", name,
         port.name, own.mac,
-        method_.pinning == Pinning::vlans
-            ? fmt::format("vlan id {} egress-qos-map {}:{} {}:{}", method_.vlan_of(own.tree), kReservedPriority,
-                          packets_.pcp, kKeepAlivePriority, keep_alive_pcp(packets_))
-            : "macvlan");
+        method_.pinning == Pinning::vlans ? fmt::format("vlan id {}", method_.vlan_of(own.tree)) : "macvlan");
+    add("ip link set dev {} mtu {} up", name, packets_.mtu);
+    if (method_.pinning == Pinning::vlans) {
+      add("ip link set dev {} type vlan egress-qos-map {}:{} {}:{}", name, kReservedPriority, packets_.pcp,
+          kKeepAlivePriority, keep_alive_pcp(packets_));
+    }
     add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, name);
     add("ip route replace default dev {} table {}", name, table);
     add("ip rule show from {0} | grep -q . || ip rule add from {0} table {1}", ip_text(own.ip), table);

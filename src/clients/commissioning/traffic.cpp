@@ -142,7 +142,7 @@ std::vector<Count> ping(const TrafficSettings& settings, const std::vector<Flow>
       for (std::size_t i = 0; i < counts.size(); ++i) {
         if (flows[i].to != ntohl(reply.ip.saddr) || flows[i].from != ntohl(reply.ip.daddr)) continue;
         counts[i].heard = 1;
-        counts[i].heard_with_mark = reply.ip.tos >> 2 != 0 ? 1 : 0;
+        counts[i].heard_with_mark = reply.ip.tos >> 2 == flows[i].dscp ? 1 : 0;
       }
     }
   };

@@ -42,7 +42,7 @@ struct Count {
   std::uint32_t flow = 0;
   std::int64_t sent = 0;  // also those that the sender's own card turned away
   std::int64_t heard = 0;
-  std::int64_t heard_with_mark = 0;  // with the DSCP that they were sent with; the answer to a ping, with any
+  std::int64_t heard_with_mark = 0;  // with the flow's DSCP; a ping leaves unmarked, and a switch marks its answer
   // How much longer than the quickest packet those took that came right after a loss: the median. They had found the
   // queue full. With no loss it is that of the last packet. Being a difference of delays, it needs no common clock.
   std::int64_t queued_ns = 0;

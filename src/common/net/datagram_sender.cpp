@@ -51,10 +51,12 @@ void add_option(msghdr& message, int level, int type, Value value) {
 }
 
 // Reserved datagrams go first in the host's own card. They are never fragmented, which would take more than is booked.
+// Their size is the plant's, so a smaller MTU that the kernel remembers from a port that has been mended must not stop
+// them.
 void set_up_for_reserved(int socket, bool is_v4) {
   constexpr int kPriority = 6;  // the highest that needs no privilege
-  constexpr int kNoFragments = IP_PMTUDISC_DO;
-  static_assert(kNoFragments == IPV6_PMTUDISC_DO);
+  constexpr int kNoFragments = IP_PMTUDISC_PROBE;
+  static_assert(kNoFragments == IPV6_PMTUDISC_PROBE);
   setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &kPriority, sizeof kPriority);
   setsockopt(socket, is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_MTU_DISCOVER : IPV6_MTU_DISCOVER, &kNoFragments,
              sizeof kNoFragments);

@@ -21,7 +21,7 @@ from typing import Any, Iterator
 
 CLONE_NEWNET = 0x40000000
 MANAGEMENT, ORDINARY = "198.19.0", "198.19.1"  # from the range that is set aside for tests of networks
-QUEUES = {"reserved": "21:", "ordinary": "23:"}  # the handles that the export gives them
+QUEUES = {"reserved": "21:", "keep-alives": "22:", "ordinary": "23:"}  # the handles that the export gives them
 MOST_CORES = 12  # each is kept busy, and a virtual machine may not really have all of its own
 Plug = tuple[str, str]  # a node and one of its links
 
@@ -163,7 +163,7 @@ class Bed(contextlib.ExitStack):
             self.shell(node, f"nft delete table netdev fault_{part.encode().hex()}")
 
     def queues(self, kind: str = "reserved") -> dict[Plug, Any]:
-        """The `packets` that each port's "reserved" or "ordinary" queue has sent, and its `drops`."""
+        """The `packets` that each port's queue of that kind has sent, and its `drops`."""
         found = {}
         for node in self.nodes:
             links = {port["port"]: port["link"] for port in self.nodes[node]["ports"]}
