@@ -7,3 +7,5 @@
 **Fix.** Agents ignore it too for reserved packets, whose size the plant states.
 
 **Test.** `tests/networks/test_mended_port.py` failed before the fix.
+
+**What failed.** On a whole ring that test passed without the fix, since the chain had another way. Its ring is open now.

@@ -1,4 +1,5 @@
 """A change is kept whole or not made, says what it waits for, and is never called done before it is."""
+import concurrent.futures
 import json
 import subprocess
 import sys
@@ -278,6 +279,35 @@ class Confirmations(Changes):
         self.tell_the_cameras_agent("restore")
         self.assertIn("Cancelled", self.cluster.cli("cancel", "--id", number, "--timeout", "1m").stdout)
         self.assertEqual(self.change(number)["state"], "aborted")
+
+    def test_n1666_nor_is_a_second_cancel_of_all(self):
+        self.await_change(self.send(put(chain("new")), at=in_seconds(3600)), "armed", unconfirmed=[])
+        self.tell_the_cameras_agent("cut")
+        for _ in range(2):
+            done = self.cluster.cli("cancel", "--all", "--timeout", "1s", expect=5)
+            self.assertIn("Not confirmed by cam-1", done.stderr)
+        self.tell_the_cameras_agent("restore")
+        self.cluster.cli("cancel", "--all", "--timeout", "1m")
+
+    def test_n1665_the_cancel_of_a_corrected_change_names_the_correction(self):
+        at = in_seconds(3600)
+        first, second = (self.send(put(chain("new", priority=priority)), at=at) for priority in (1, 2))
+        done = self.cluster.cli("cancel", "--id", first, expect=3)
+        self.assertNotIn("Cancelled", done.stdout)
+        self.assertIn(f"change {second} has taken its place", done.stdout)
+
+    def test_n1679_a_cancel_of_all_goes_on_past_a_changeover_that_has_gone(self):
+        numbers = [self.send(put(chain(f"new-{n}")), at=in_seconds(3600 + 60 * n)) for n in range(5)]
+        for number in numbers:
+            self.await_change(number, "armed", unconfirmed=[])
+        self.tell_the_cameras_agent("cut")  # so that each cancel takes a second
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            command = pool.submit(self.cluster.cli, "cancel", "--all", "--timeout", "1s", expect=None)
+            self.await_change(numbers[0], "aborting")
+            self.cluster.call("DELETE", f"/v1/changes/{numbers[3]}", expect=202)
+        self.assertIn(command.result().returncode, (3, 5))
+        self.assertEqual({self.change(number)["state"] for number in numbers}, {"aborting"})
+        self.assertGreaterEqual(command.result().stdout.count("is recorded"), 4)
 
     def test_a_retire_is_not_done_until_its_source_has_confirmed_it(self):
         self.tell_the_cameras_agent("cut")

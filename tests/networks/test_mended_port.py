@@ -7,7 +7,9 @@ from rings import BedTest, harness
 
 class MendedPort(BedTest):
     def test_a_remembered_mtu_stops_no_frame(self):
-        bed = self.build(running_ring.plant(40_000), pin="routes")
+        plant = running_ring.plant(40_000)
+        plant["links"] = [link for link in plant["links"] if link["id"] != "r1"]  # so that no repair goes around
+        bed = self.build(plant, pin="routes")
         bed.shell("sw-1", "ip link set dev r4 mtu 1300")
         tree = min(bed.ports["sw-1", "r4"]["trees"])
         near, far = (next(own["ip"] for own in bed.ports[node, f"to-{node}"]["addresses"] if own["tree"] == tree)
@@ -17,5 +19,5 @@ class MendedPort(BedTest):
             sender.sendto(bytes(1400), (far, 9))
             harness.wait_for(lambda: "mtu 1300" in bed.shell("cam-c", f"ip route get {far} from {near}"),
                              "the kernel to learn the MTU")
-        bed.build()
+        bed.shell("sw-1", "ip link set dev r4 mtu 1500")
         running_ring.RunningRing(bed, self.folder).up().run_chains(1_500_000).await_results("c")

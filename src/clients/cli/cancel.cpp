@@ -97,7 +97,23 @@ json::array unconfirmed_in(client::Client& client, json::array& changes) {
   return sources;
 }
 
+// It had ended before the cancel, and the change that ended it stands.
+bool was_superseded(const json::value& change) { return text_of(change, "reason") == "superseded"; }
+
+// An earlier cancel has taken these off the list of timed changeovers, but their sources may still switch.
+json::array timed_changes_aborting(client::Client& client) {
+  json::array aborting;
+  const json::value open = client::get(client, "/v1/changes?limit=0");
+  for (const json::value& change : list_of(open, "changes")) {
+    if (text_of(change, "state") == "aborting" && field_of(change, "at").is_string() && !was_superseded(change))
+      aborting.push_back(change);
+  }
+  return aborting;
+}
+
 void print_outcome(const json::value& change) {
+  if (was_superseded(change))
+    return say("Change {} is not there to cancel: {}.", text_of(change, "id"), harmless(text_of(change, "message")));
   const std::string name = field_of(change, "at").is_string()
                                ? "the changeover at " + local_time_text(text_of(change, "at"))
                                : "change " + text_of(change, "id");
@@ -110,19 +126,39 @@ int cancel(const Arguments& arguments) {
   const Micros end_us = monotonic_now() + arguments.duration("--timeout");
   client::Client client(settings_of(arguments));
   json::array cancelled;
-  json::array changes;
-  for (const Request& request :
-       requests_for(arguments, list_of(client::get(client, "/v1/changeovers"), "changeovers"))) {
-    const json::value answer = client::body_of(client.call({"DELETE", request.target}));
-    if (field_of(answer, "state").is_string()) changes.push_back(answer);
-    std::ranges::copy(list_of(answer, "changes"), std::back_inserter(changes));
-    cancelled.push_back(request.subject);
+  json::array changes =
+      arguments.has("--all") && !arguments.has("TIME") ? timed_changes_aborting(client) : json::array();
+  const std::vector<Request> requests =
+      requests_for(arguments, list_of(client::get(client, "/v1/changeovers"), "changeovers"));
+  int code = kOk;
+  Unconfirmed sources;
+  try {
+    for (const Request& request : requests) {
+      const client::Response response = client.call({"DELETE", request.target});
+      // It has fallen due or been cancelled since it was listed, which is no reason to leave the others set.
+      if (requests.size() > 1 && (response.status == 404 || response.status == 409)) {
+        complain(harmless(client::ApiError(response).what()));
+        code = kRefused;
+        continue;
+      }
+      const json::value answer = client::body_of(response);
+      if (field_of(answer, "state").is_string()) changes.push_back(answer);
+      std::ranges::copy(list_of(answer, "changes"), std::back_inserter(changes));
+      if (!was_superseded(answer)) cancelled.push_back(request.subject);
+    }
+    sources = await_confirmations(client, end_us, [&] { return unconfirmed_in(client, changes); });
+    if (!sources.awaited.empty()) code = kFailed;
+    if (std::ranges::any_of(changes, was_superseded)) code = kRefused;
+  } catch (const client::ApiError& error) {
+    if (cancelled.empty()) throw;
+    complain(harmless(fmt::format("the listed cancels stand, but it got no further ({}). Run it again to finish",
+                                  text_of(error.body(), "reason"))));
+    code = error.outcome_unknown() ? kOutcomeUnknown : kFailed;
   }
-  const Unconfirmed sources = await_confirmations(client, end_us, [&] { return unconfirmed_in(client, changes); });
   arguments.json() ? print_json({{"cancelled", cancelled}, {"changes", changes}})
                    : void(std::ranges::for_each(changes, print_outcome));
   print_unconfirmed(sources);
-  return sources.awaited.empty() ? kOk : kFailed;
+  return code;
 }
 
 const Registration kCancel({

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "client/interrupt.h"
+#include "format/real.h"
 #include "format/text.h"
 
 namespace hollowmere::cli {
@@ -41,7 +42,7 @@ void write_value(std::string& out, const json::value& value) {
     case json::kind::uint64:
       return format::write_number(out, value.get_uint64());
     case json::kind::double_:
-      return format::write_number(out, value.get_double());
+      return format::write_real(out, value.get_double());
     case json::kind::array:
       return format::write_list(out, value.get_array(), [&](const json::value& item) { write_value(out, item); });
     case json::kind::object:

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <xxhash.h>
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <filesystem>
 
@@ -29,7 +30,9 @@ UndoFile::UndoFile(std::string path, std::string_view changeover, PlantPtr plant
   if (fs::is_regular_file(path_, absent)) replaced_ = format::naming(path_, [&] { return format::read_text(path_); });
   if (!fs::exists(draft_path_, absent)) return;
   format::naming(draft_path_, [&] {
-    const json::value draft = format::parse_reply(format::read_text(draft_path_));
+    // Its texts are whole files, so the limits of our own parser do not fit it. One that is no JSON reads as null.
+    json::error_code malformed;
+    const json::value draft = json::parse(format::read_text(draft_path_), malformed);
     if (!field_of(draft, "changeover").is_string())
       throw InputError("may be the undo of a changeover that was cut short. Move it away, or name another file");
     if (text_of(draft, "changeover") != fingerprint_) return;

@@ -264,18 +264,21 @@ bool has_an_ending(const std::filesystem::path& file) {
 
 bool is_hidden(const std::filesystem::path& name) { return name.string().starts_with('.'); }
 
+// All that is not hidden, also behind links. Throws std::filesystem::filesystem_error.
+std::vector<std::filesystem::directory_entry> entries_under(const std::string& directory) {
+  std::vector<std::filesystem::directory_entry> entries;
+  constexpr auto kFollow = std::filesystem::directory_options::follow_directory_symlink;
+  for (std::filesystem::recursive_directory_iterator entry(directory, kFollow), end; entry != end; ++entry)
+    is_hidden(entry->path().filename()) ? entry.disable_recursion_pending() : entries.push_back(*entry);
+  return entries;
+}
+
 // A folder that cannot be read is an error, since its chains would otherwise be pruned.
 std::vector<std::string> files_under(const std::string& directory) try {
   std::vector<std::string> paths;
-  constexpr auto kFollow = std::filesystem::directory_options::follow_directory_symlink;
-  for (std::filesystem::recursive_directory_iterator entry(directory, kFollow), end; entry != end; ++entry) {
-    if (is_hidden(entry->path().filename())) {
-      entry.disable_recursion_pending();
-    } else if (!entry->exists()) {
-      throw InputError(fmt::format("{}: is a link to nothing", entry->path().string()));
-    } else if (!entry->is_directory() && has_an_ending(entry->path())) {
-      paths.push_back(entry->path().string());
-    }
+  for (const std::filesystem::directory_entry& entry : entries_under(directory)) {
+    if (!entry.exists()) throw InputError(fmt::format("{}: is a link to nothing", entry.path().string()));
+    if (!entry.is_directory() && has_an_ending(entry.path())) paths.push_back(entry.path().string());
   }
   if (paths.empty())
     throw InputError(fmt::format("{}: has no file that ends in {}", directory, fmt::join(kEndings, ", ")));
@@ -367,13 +370,19 @@ void parse_changes(std::string_view text, std::string_view path, const Plant& pl
   }
 }
 
-bool stands_for(const std::string& path, const std::string& file) {
+bool stands_for(const std::string& path, const std::string& file) try {
   namespace fs = std::filesystem;
-  std::error_code unreadable;
-  if (!fs::is_directory(path, unreadable) || !has_an_ending(file)) return false;
-  // The way out of the directory starts with a dot too.
-  const fs::path way = fs::relative(fs::absolute(file, unreadable), fs::absolute(path, unreadable), unreadable);
-  return !way.empty() && std::ranges::none_of(way, is_hidden);
+  const fs::path whole = fs::absolute(file);
+  if (!fs::is_directory(path)) return false;
+  const auto leads_to_it = [&](const fs::path& entry) {
+    std::error_code absent;
+    return (fs::equivalent(entry, whole.parent_path(), absent) && has_an_ending(whole) &&
+            !is_hidden(whole.filename())) ||
+           (fs::equivalent(entry, whole, absent) && has_an_ending(entry));
+  };
+  return leads_to_it(path) || std::ranges::any_of(entries_under(path), leads_to_it);
+} catch (const std::filesystem::filesystem_error&) {
+  return false;  // reading the folder will report that
 }
 
 void load_changes(const std::string& path, const Plant& plant, Changes& changes) {

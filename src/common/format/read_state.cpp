@@ -6,6 +6,7 @@
 #include <map>
 
 #include "analysis/state_host.h"
+#include "format/real.h"
 #include "format/text.h"
 #include "model/state.h"
 
@@ -15,7 +16,7 @@ namespace {
 // A status holds a spec some levels down, and must stay within kMaxDepth.
 constexpr std::size_t kMaxParamsDepth = 16;
 
-// With the keys in order. A number that was written with a fraction keeps one, so that programs get the same type.
+// With the keys in order.
 void write_value(std::string& out, const Field& field, std::size_t depth) {
   const boost::json::value& value = field.value();
   if (value.is_structured() && depth == kMaxParamsDepth)
@@ -35,9 +36,7 @@ void write_value(std::string& out, const Field& field, std::size_t depth) {
   } else if (value.is_string()) {
     write_string(out, value.get_string());
   } else if (value.is_double()) {
-    const std::size_t start = out.size();
-    write_number(out, value.get_double());
-    if (out.find_first_not_of("-0123456789", start) == std::string::npos) out += ".0";
+    write_real(out, value.get_double());
   } else {
     out += boost::json::serialize(value);
   }

@@ -42,6 +42,7 @@ json::value bare_word(std::string_view word, const json::storage_ptr& storage) {
   if (word == "false" || word == "False" || word == "FALSE") return json::value(false, storage);
   if (is_plain_decimal(word)) {
     if (const auto whole = number_in<std::int64_t>(word)) return json::value(*whole, storage);
+    if (const auto whole = number_in<std::uint64_t>(word)) return json::value(*whole, storage);
     if (const auto real = number_in<double>(word)) return json::value(*real, storage);
   }
   return json::value(word, storage);
