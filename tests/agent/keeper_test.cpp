@@ -27,68 +27,155 @@ StageStates child_of(std::uint64_t parent) {
   return {{.key = state_key(holding_with_state(), 0), .name = parent + 1, .parent = parent}};
 }
 
-TEST(Keeper, KeepsItsStatesWhileAGrantToAnotherSinkBringsResults) {
-  protocol::HoldingView holding = holding_with_state();
-  Keeper keeper(nullptr);
-  keeper.note_grant(holding, kPlc, 0, {});
-  keeper.keep(holding, child_of(0));
-  holding.served_grant = holding.id + 1;
-  keeper.note_grant(holding, kPlc, 0, {});
-  EXPECT_TRUE(keeper.continues(holding, child_of(1)));
-}
+class MemoryShelf final : public Shelf {
+ public:
+  explicit MemoryShelf(std::string& bytes) : bytes_(bytes) {}
+  [[nodiscard]] std::string read() const override { return bytes_; }
+  void write(std::string_view bytes) override { bytes_ = bytes; }
 
-// Its process has begun in the twentieth second, with an empty shelf.
-class NewKeeper : public ::testing::Test {
+ private:
+  std::string& bytes_;
+};
+
+// It is the twentieth second.
+class Keepers : public ::testing::Test {
  protected:
-  NewKeeper() {
-    keeper.note_grant(holding, kPlc, now, {now, now});
+  Keepers() { questions.set_served(true, now); }
+
+  void start_process(Micros changed_us = 10 * kSecond) {
+    keeper.emplace(kPlc, std::make_unique<MemoryShelf>(shelf), service, questions);
+    keeper->note_grant(holding, changed_us, {now, now});
     wait(0);
   }
 
   void wait(Micros time) {
-    for (const Micros end = now + time; now <= end; now += 10 * kMillisecond) keeper.inquire({now, now}, questions);
+    for (const Micros end = now + time; now <= end; now += 10 * kMillisecond) {
+      std::vector<protocol::Testimony> claims;
+      keeper->inquire({now, now}, claims);
+      questions.poll(now, asked);
+      if (claims.empty() || !takes_claims) continue;
+      holding.state_claims = {{kPlc, claims[0].asked_us}};
+      keeper->note_grant(holding, now, {now, now});
+    }
   }
 
   // The state that the witness has last seen is named for that second.
   void hear(NodeIndex witness, int second, Micros remembers_from_us = 0) {
-    protocol::Testimony testimony = questions.at(0);
+    protocol::Testimony testimony = asked.at(asked.size() - 1);
     testimony.witness = witness;
     testimony.answer = encode(second == 0 ? Recollection() : Recollection{second * kSecond, child_of(second - 1)});
     testimony.remembers_from_us = remembers_from_us;
-    keeper.hear(testimony);
+    questions.hear(testimony, now);
     wait(0);
   }
 
-  const protocol::HoldingView holding = holding_with_state();
-  Keeper keeper{nullptr};
+  protocol::HoldingView holding = holding_with_state();
   Micros now = 20 * kSecond;
-  std::vector<protocol::Testimony> questions;
+  Service service{true, 1, kSupportedFeatureVersion};
+  bool takes_claims = true;  // the ledger
+  Questions questions;
+  std::string shelf;
+  std::optional<Keeper> keeper;
+  std::vector<protocol::Testimony> asked;
+};
+
+TEST_F(Keepers, KeepTheirStatesWhileAGrantToAnotherSinkBringsResults) {
+  start_process(kSecond);
+  keeper->keep(holding, child_of(0), Content::frame);
+  holding.served_grant = holding.id + 1;
+  keeper->note_grant(holding, now, {now, now});
+  EXPECT_TRUE(keeper->continues(holding, child_of(1)));
+}
+
+TEST_F(Keepers, N1556EndAStateOnlyWithAResultOfAnotherProgram) {
+  start_process(kSecond);
+  keeper->keep(holding, child_of(0), Content::frame);
+  keeper->note_told(keeper->untold_reset_us().value());
+  protocol::HoldingView other = holding;
+  other.state_identities = {99};
+  keeper->keep(other, {}, Content::no_frame);
+  keeper->keep(other, {{.key = state_key(other, 0), .name = 50, .since_us = now}}, Content::stage_skip);
+  ASSERT_TRUE(keeper->continues(holding, child_of(1)));
+  keeper->keep(holding, child_of(1), Content::frame);
+  EXPECT_FALSE(keeper->untold_reset_us());
+  keeper->keep(other, {{.key = state_key(other, 0), .name = 60, .since_us = now}}, Content::frame);
+  EXPECT_TRUE(keeper->continues(holding, child_of(0)));
+}
+
+struct HeadOfRelease050 {
+  Micros life = 0;
+  GrantId newest_grant = 0;
+  TAGS(life = 2, newest_grant = 3);
+};
+
+TEST_F(Keepers, GoOnWithWhatRelease050HasSaved) {
+  service.epoch = 77;
+  shelf = encode(HeadOfRelease050{kSecond, holding.id}) + encode(child_of(3));
+  start_process();
+  EXPECT_TRUE(keeper->continues(holding, child_of(4)));
+}
+
+TEST_F(Keepers, MakeNoClaimUntilTheUpgradeIsFinished) {
+  service.feature_version = 4;
+  start_process();
+  hear(kEdgeB, 10);
+  EXPECT_TRUE(holding.state_claims.empty());
+  EXPECT_TRUE(keeper->continues(holding, child_of(10)));
+}
+
+TEST_F(Keepers, N1042ServeOnlyWhileTheLedgerHasTheirClaim) {
+  takes_claims = false;
+  start_process();
+  hear(kEdgeB, 10);
+  EXPECT_TRUE(keeper->has_inquest());
+  takes_claims = true;
+  wait(200 * kMillisecond);
+  start_process();
+  EXPECT_TRUE(keeper->continues(holding, child_of(10)));
+  ++holding.state_claims.at(0).number;
+  keeper->note_grant(holding, now, {now, now});
+  EXPECT_TRUE(keeper->has_inquest());
+}
+
+// Its process has begun with an empty shelf.
+class NewKeeper : public Keepers {
+ protected:
+  NewKeeper() { start_process(); }
 };
 
 TEST_F(NewKeeper, NeedsNoWitnessThatHadLeftBeforeTheNewestState) {
   hear(kEdgeB, 10);
-  EXPECT_TRUE(keeper.continues(holding, child_of(10)));
+  EXPECT_TRUE(keeper->continues(holding, child_of(10)));
 }
 
 TEST_F(NewKeeper, WaitsForAWitnessThatMayKnowBetter) {
   hear(kEdgeB, 4);
-  EXPECT_TRUE(keeper.has_inquest());
+  EXPECT_TRUE(keeper->has_inquest());
   hear(kEdgeA, 5);
-  EXPECT_TRUE(keeper.continues(holding, child_of(5)));
+  EXPECT_TRUE(keeper->continues(holding, child_of(5)));
 }
 
 TEST_F(NewKeeper, BeginsAnewIfThatWitnessHasRestarted) {
   hear(kEdgeA, 5);
   hear(kEdgeB, 0, 15 * kSecond);
-  EXPECT_TRUE(keeper.continues(holding, child_of(0)));
+  EXPECT_TRUE(keeper->continues(holding, child_of(0)));
 }
 
 TEST_F(NewKeeper, BeginsAnewIfThatWitnessIsSilentForTwoSeconds) {
   hear(kEdgeA, 5);
   wait(1'900 * kMillisecond);
-  EXPECT_TRUE(keeper.has_inquest());
+  EXPECT_TRUE(keeper->has_inquest());
   wait(100 * kMillisecond);
-  EXPECT_TRUE(keeper.continues(holding, child_of(0)));
+  EXPECT_TRUE(keeper->continues(holding, child_of(0)));
+}
+
+TEST_F(NewKeeper, N1334TakesNoWitnessForSilentWhileItHasNoController) {
+  questions.set_served(false, now);
+  wait(5 * kSecond);
+  questions.set_served(true, now);
+  wait(kSecond);
+  hear(kEdgeB, 10);
+  EXPECT_TRUE(keeper->continues(holding, child_of(10)));
 }
 
 }  // namespace

@@ -68,19 +68,33 @@ TEST_F(Shelves, OfAnotherAgentAreNotCopied) {
   EXPECT_TRUE(fs::is_empty(disk));
 }
 
-TEST_F(Shelves, AreRemovedWhenLongOutOfUse) {
+TEST_F(Shelves, N1562AreKeptWhateverTheDate) {
+  write("kept");
+  fs::remove(only_file());
+  fs::last_write_time(fs::directory_iterator(disk)->path(), fs::file_time_type::clock::now() - std::chrono::years(20));
+  EXPECT_EQ(read(), "kept");
+}
+
+TEST_F(Shelves, AreRemovedWhenTooManyOthersHaveBeenUsedSince) {
   auto shelf = StateFiles(folder, "").open(kPlc);
+  const fs::path file = only_file();
   const auto is_kept_after = [&](std::chrono::days age) {
-    fs::last_write_time(only_file(), fs::file_time_type::clock::now() - age);
+    fs::last_write_time(file, fs::file_time_type::clock::now() - age);
     const StateFiles files(folder, "");
-    return !fs::is_empty(folder);
+    return fs::exists(file);
   };
+  for (std::size_t index = 0; index < StateFiles::kMostIdleFiles; ++index) {
+    const fs::path other = folder + "/" + std::to_string(index) + ".state";
+    std::ofstream(other).flush();
+    fs::last_write_time(other, fs::file_time_type::clock::now() - std::chrono::days(90));
+  }
   ASSERT_TRUE(is_kept_after(std::chrono::days(91)));
-  fs::copy(only_file(), disk + "/as a killed agent leaves it");
+  fs::copy(file, disk + "/as a killed agent leaves it");
   shelf.reset();
-  fs::rename(disk + "/as a killed agent leaves it", only_file());
+  fs::rename(disk + "/as a killed agent leaves it", file);
   ASSERT_TRUE(is_kept_after(std::chrono::days(91)));
-  ASSERT_TRUE(is_kept_after(std::chrono::days(89)));
+  ASSERT_TRUE(is_kept_after(std::chrono::days(91))) << "one of the others has gone in its place";
+  std::ofstream(folder + "/one more.state").flush();
   EXPECT_FALSE(is_kept_after(std::chrono::days(91)));
 }
 

@@ -141,6 +141,7 @@ class Run {
     group.start_all();
     breakdowns_.note_restore();
     await(10 * kSecond, "a restore");
+    agents_.programs.states.require_no_old_state();
     controllers_.require_equal_ledgers();
   }
 

@@ -118,17 +118,20 @@ States::Past States::work(const std::string& program, const attachment::Turn& tu
   for (const Past input : inputs) std::ranges::copy(pasts_.at(input), std::back_inserter(past));
   if (turn.state_bytes > 0) {
     Turn own{turn.instance.chain, program, micros(turn.instance.name), 0, 1, turn.missed};
+    if (goes_by_input) own.input = turn.origins.front().name;
     if (turn.state.size() > 0) std::memcpy(&own.parent, turn.state.data(), sizeof own.parent);
     const Turn& parent = turns_.at(own.parent);
     world_.require((own.parent == 0) == (turn.state_since == turn.instance.name),
                    "a turn of {} is not told truly whether its state begins anew", own.chain);
     if (own.parent != 0) {
-      world_.require(parent.chain == own.chain && parent.program == program && turn.state.size() == parent.kept_bytes,
+      world_.require(parent.chain == own.chain && parent.program == program && parent.input == own.input &&
+                         turn.state.size() == parent.kept_bytes,
                      "{} of {} got another state than one that it has left", program, own.chain);
       own.count = parent.count + 1;
     }
     const std::size_t number = past.emplace_back(turns_.size());
-    own.kept_bytes = number % 2 == 0 ? turn.state_bytes : sizeof number;
+    const std::size_t room = outgrows_trials ? turn.state_bytes : std::min(turn.state_bytes, turn.trial_state_bytes);
+    own.kept_bytes = number % 2 == 0 ? room : sizeof number;
     std::ranges::fill(done.kept.emplace(own.kept_bytes).bytes(), std::byte());
     std::memcpy(done.kept->data(), &number, sizeof number);
     turns_.push_back(std::move(own));
@@ -156,6 +159,14 @@ void States::lose_power(NodeIndex agent) {
   }
 }
 
+void States::swap_machine(NodeIndex agent) {
+  for (auto& [owner, bytes] : shelves_) {
+    if (owner.first != agent) continue;
+    bytes.swap(spare_shelves_[owner]);
+    power_losses_.emplace_back(owner.second.node, world_.now());
+  }
+}
+
 bool States::has_lost_power(const Heard& before, const Heard& after) const {
   return std::ranges::any_of(power_losses_, [&](const auto& loss) {
     return loss.first == after.sink && before.at <= loss.second && loss.second <= after.at;
@@ -173,11 +184,12 @@ bool States::descends_from(std::size_t turn, std::size_t ancestor) const {
   return turn == ancestor;
 }
 
-void States::require_one_line(const Record& record, const Breakdowns& breakdowns) const {
-  std::map<std::tuple<std::string, std::string, std::string>, Heard> last;  // by chain, program and sink
+std::vector<std::pair<States::Heard, States::Heard>> States::breaks() const {
+  std::vector<std::pair<Heard, Heard>> found;
+  std::map<std::array<std::string, 4>, Heard> last;  // by chain, program, input and sink
   for (const Heard& heard : heard_) {
     const Turn& turn = turns_[heard.turn];
-    const auto [entry, is_first] = last.try_emplace({turn.chain, turn.program, heard.sink}, heard);
+    const auto [entry, is_first] = last.try_emplace({turn.chain, turn.program, turn.input, heard.sink}, heard);
     const Heard before = std::exchange(entry->second, heard);
     if (is_first) continue;
     const Turn& earlier = turns_[before.turn];
@@ -192,13 +204,21 @@ void States::require_one_line(const Record& record, const Breakdowns& breakdowns
     world_.require(first > before.turn && heard.since_us >= turns_[first].instance_us,
                    "the sink of {} heard the count {} of {} at {}, after {}, and was not told of a new state",
                    turn.chain, turn.count, turn.program, heard.at, earlier.count);
+    found.emplace_back(before, heard);
+  }
+  return found;
+}
+
+void States::require_one_line(const Record& record, const Breakdowns& breakdowns) const {
+  for (const auto& [before, heard] : breaks()) {
+    const Turn& earlier = turns_[before.turn];
     if (has_lost_power(before, heard) &&
         has_lost_a_witness(record, breakdowns, earlier.chain, before.at - kLongestWait, heard.at)) {
       world_.count("states lost in a double failure");
       continue;
     }
     world_.require(had_reason_to_begin_anew(record, earlier, heard.sink, before.at, heard.at),
-                   "{} of {} has lost its state without a reason, before {}", turn.program, turn.chain, heard.at);
+                   "{} of {} has lost its state without a reason, before {}", earlier.program, earlier.chain, heard.at);
     world_.count("states that began anew for a reason");
   }
 }

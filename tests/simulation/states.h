@@ -33,6 +33,7 @@ class States {
     std::int64_t count = 1;  // of the turns in its line
     std::uint32_t missed = 0;
     std::size_t kept_bytes = 0;
+    std::string input;  // the name of its first, if `goes_by_input`
   };
   struct Heard {
     std::string sink;
@@ -51,10 +52,14 @@ class States {
   std::unique_ptr<carrier::Shelf> shelf_for(NodeIndex agent, const attachment::Program& sink);
   // That agent has died with its machine, so its shelves are empty.
   void lose_power(NodeIndex agent);
+  // That agent is down, and its machine changes places with a spare, which has shelves of its own.
+  void swap_machine(NodeIndex agent);
 
   // Each sink has heard one line of states for each program, which has begun anew only for a reason, and with its
   // knowledge. So no count has come twice.
   void require_one_line(const Record& record, const Breakdowns& breakdowns) const;
+  // The same without the reasons, which the record no longer has after a restore.
+  void require_no_old_state() const { std::ignore = breaks(); }
 
   // Whether the sink's machine lost power at `from`, and a node of one of the chain's stages with state was broken
   // before it was back.
@@ -64,7 +69,14 @@ class States {
   // The turns whose results the chain's sinks have heard, in order.
   [[nodiscard]] std::vector<Turn> heard_of(const std::string& chain) const;
 
+  // For a story with several stages of one program, each of which has its own camera.
+  bool goes_by_input = false;
+  // Stages use a larger `state_bytes` before its change is committed, which costs those frames.
+  bool outgrows_trials = false;
+
  private:
+  // The results before and after each new beginning of a line. Requires that the sink was told of it.
+  [[nodiscard]] std::vector<std::pair<Heard, Heard>> breaks() const;
   [[nodiscard]] bool descends_from(std::size_t turn, std::size_t ancestor) const;
   // Between the two results.
   [[nodiscard]] bool has_lost_power(const Heard& before, const Heard& after) const;
@@ -74,6 +86,7 @@ class States {
   std::vector<std::vector<std::size_t>> pasts_{1};
   std::vector<Heard> heard_;
   std::map<std::pair<NodeIndex, attachment::Program>, std::string> shelves_;
+  decltype(shelves_) spare_shelves_;
   std::vector<std::pair<std::string, Micros>> power_losses_;  // each with a sink that it has hit
 };
 

@@ -212,6 +212,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (auto timings = stopwatch_.take_report(now_.local)) session.send_to_all(std::move(*timings));
     session.poll(host_time(now_.local), output_);
     tell_time(false);
+    tell_service(session.current(), service_.epoch);
     if (dataplane.has_real_segments() && marking_.is_due(now_.local)) renew_marking();
     output_.for_carrier = dataplane.take_orders();
     return std::exchange(output_, {});
@@ -333,6 +334,11 @@ class Agent::Parts final : private dataplane::Listener {
 
   void tell_time(bool stepped) { dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving()}); }
 
+  void tell_service(bool is_served, std::uint64_t epoch) {
+    const carrier::Service service{is_served, epoch, feature_version_};
+    if (std::exchange(service_, service) != service) dataplane.give(service);
+  }
+
   void renew_marking() {
     carrier::MayMark order =
         marking_.renew(monitor.silent_ways(now_), session.is_served() && session.current(), now_.local);
@@ -357,6 +363,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::Ack& ack) {
     if (!ack.clock) return;
+    feature_version_ = ack.feature_version;
     take(*ack.clock);
     if (dataplane.has_stints() && session.current() && ack.clock->echo_local_us)
       dataplane.give(carrier::Informed{*ack.clock->echo_local_us - set_back_us_});
@@ -453,6 +460,7 @@ class Agent::Parts final : private dataplane::Listener {
     std::ranges::for_each(table.duties, check_duty);
     std::ranges::for_each(table.ended, check_end);
     std::ranges::for_each(table.stints, check_stints);
+    tell_service(false, table.epoch);
     dataplane.set_stints(table);
     if (dataplane.has_stints()) dataplane.give(carrier::Informed{micros(session.chosen_at()) - set_back_us_});
     table_local_ = now_.local;
@@ -466,6 +474,7 @@ class Agent::Parts final : private dataplane::Listener {
       sent += part.size();
     }
     dataplane.set_duties(table, now_);
+    tell_service(true, table.epoch);
     hearsay.on_table(table.at_us);
     ++tables_;
     if (!std::exchange(has_table_, true)) {
@@ -567,6 +576,8 @@ class Agent::Parts final : private dataplane::Listener {
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   std::optional<protocol::Slice> slice_;                         // without the ways
   bool has_table_ = false;
+  std::uint32_t feature_version_ = 0;  // the cluster's
+  carrier::Service service_;           // as the carrier was last told
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
   Micros started_local_ = 0;

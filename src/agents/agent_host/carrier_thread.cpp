@@ -275,6 +275,8 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
       slice_ = std::move(*slice);
     } else if (const auto* clock = std::get_if<carrier::SetClock>(&order)) {
       clock_ = *clock;
+    } else if (const auto* service = std::get_if<carrier::Service>(&order)) {
+      service_ = *service;
     } else if (std::holds_alternative<dataplane::Fault>(order)) {
       faults_.push_back(std::move(order));
     } else {
@@ -288,6 +290,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     mailbox_.emplace();
     CHECK(mailbox_->bell);
     mailbox_->orders.emplace_back(clock_);
+    mailbox_->orders.emplace_back(service_);
     if (slice_) mailbox_->orders.emplace_back(*std::exchange(slice_, std::nullopt));
     move_to(mailbox_->orders, faults_);
     thread_ = std::thread([this] { run(); });
@@ -310,8 +313,9 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   std::optional<Attachments> programs_;
   std::optional<StateFiles> states_;
   boost::asio::posix::stream_descriptor watcher_;
-  // These three until the thread starts.
+  // These four until the thread starts.
   carrier::SetClock clock_;
+  carrier::Service service_;
   std::optional<protocol::Slice> slice_;
   std::vector<carrier::Order> faults_;
   std::optional<Mailbox> mailbox_;

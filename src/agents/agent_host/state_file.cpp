@@ -23,7 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kExtension = ".state";
 constexpr std::string_view kCopyExtension = ".saved";
-constexpr auto kKeptFor = std::chrono::days(90);  // longer than a plant's yearly shutdown
 constexpr std::size_t kMostBytes = kMaxGraphStages * (kMaxStateBytes + kStateHeadBytes);
 
 // A write goes to the copy that is not the present one. So a process that is killed in the middle leaves a whole one.
@@ -87,7 +86,7 @@ class StateFile final : public carrier::Shelf {
   }
 
   void write(std::string_view bytes) override {
-    if (!make_room(bytes.size())) {
+    if (bytes.size() > kMostBytes || !make_room(bytes.size())) {
       layout_->copies[layout_->present % 2].length = 0;  // no state is better than an old one
       return;
     }
@@ -185,10 +184,11 @@ StateFiles::StateFiles(fs::path folder, const fs::path& data_dir) : folder_(std:
     owner_ = key_of_name(data_dir_.string());
     for (const fs::path& copy : files_in(data_dir_, kCopyExtension)) take_back(copy);
   }
+  std::vector<IdleFile> own = idle_files_in(folder_);
+  std::erase_if(own, [this](const IdleFile& file) { return file.owner != owner_; });
+  std::ranges::sort(own, std::greater(), &IdleFile::used);
   std::error_code ignored;
-  for (const IdleFile& file : idle_files_in(folder_)) {
-    if (file.used < fs::file_time_type::clock::now() - kKeptFor) fs::remove(file.path, ignored);
-  }
+  for (std::size_t index = kMostIdleFiles; index < own.size(); ++index) fs::remove(own[index].path, ignored);
 }
 
 // The copy must be gone for good before the sink hears a later state, which a loss of power would then take back.

@@ -12,8 +12,12 @@ namespace hollowmere::agent_host {
 // boot. So between an orderly stop and the next start, and only then, there is a copy on the disk.
 class StateFiles {
  public:
-  // Takes back the copies in `data_dir`, which may be empty for none. Deletes the files that no agent has had open for
-  // 90 days, which are those of chains that have ended. Throws if `data_dir` cannot be used.
+  // An agent is not told that a chain has ended for good, and its machine's date may be wrong. So files are dropped
+  // only by their number, which is twice that of the chains that a witness remembers.
+  static constexpr std::size_t kMostIdleFiles = 4'096;
+
+  // Takes back the copies in `data_dir`, which may be empty for none. Deletes the files that are too many, beginning
+  // with the one that has been out of use for longest. Throws if `data_dir` cannot be used.
   StateFiles(std::filesystem::path folder, const std::filesystem::path& data_dir);
   // Makes the copies. All of its shelves must have ended.
   ~StateFiles();

@@ -69,9 +69,10 @@ struct Turn {
   std::optional<HostTime> taken;      // when the oldest picture behind its inputs was taken, if a source has said so
   // The rest is for a stage with state.
   Buffer state;
-  std::size_t state_bytes = 0;           // the most that it may keep
-  std::optional<PlantTime> state_since;  // its own instance, if it begins with no state
-  std::uint32_t missed = 0;              // frames since the turn that left the state
+  std::size_t state_bytes = 0;               // the most that it may keep
+  std::size_t trial_state_bytes = SIZE_MAX;  // if it keeps more while an abort can follow, its frame is `too_large`
+  std::optional<PlantTime> state_since;      // its own instance, if it begins with no state
+  std::uint32_t missed = 0;                  // frames since the turn that left the state
 };
 
 // How a turn ended.

@@ -425,6 +425,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   const auto found = calls_.find(done.tag);
   if (found == calls_.end() || found->second.fate) return;
   Call& call = found->second;
+  if (fate_of(done.cause, false) == Fate::on_time && !call.states.may_keep(done.kept)) done.cause = Cause::too_large;
   call.fate = fate_of(done.cause, is_host_to_blame(call, now));
   if (done.is_at_work) {
     Slowness& slow = slow_jobs_.try_emplace(call.job(), Slowness{call.called_us + call.owed_us()}).first->second;

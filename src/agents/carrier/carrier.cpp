@@ -97,6 +97,20 @@ std::size_t place_of_program(const Flow& flow, std::size_t source) {
   return !next.empty() && is_stretch(flow.legs[next.front()]) ? next.front() + 1 : source;
 }
 
+// A retired chain's grant that is sent again after a new put names the new chain's states. Its last frames carry the
+// old chain's, so it goes on with those. None for any other grant.
+std::optional<protocol::HoldingView> in_its_own_life(const Flow* known, const protocol::HoldingView& holding) {
+  if (known == nullptr || known->removed() || holding.phase != Phase::draining ||
+      known->holding.stateful_since_us == holding.stateful_since_us)
+    return std::nullopt;
+  protocol::HoldingView own = holding;
+  own.stateful_since_us = known->holding.stateful_since_us;
+  own.state_witnesses = known->holding.state_witnesses;
+  own.state_claims = known->holding.state_claims;
+  own.state_identities = known->holding.state_identities;
+  return own;
+}
+
 // Of the hop that the frame names.
 std::size_t inputs_lacking(const Flow& flow, const Frame& frame, const dataplane::Joins<Message>& joins) {
   const Flow::Leg& leg = flow.legs[frame.hop];
@@ -153,8 +167,10 @@ void Carrier::take(const protocol::Install& install) {
       return depart != nullptr && depart->message.label.frame.grant == grant;
     });
   }
+  const std::optional<protocol::HoldingView> ending = in_its_own_life(flows_.find(grant), install.holding);
   flows_.install(install, -kNever, now_);
   Flow& flow = *flows_.find(grant);
+  if (ending) flow.holding = *ending;
   if (has_taken_over(flow) && !flow.sources.empty()) {
     for (Flow* other : flows_.all())
       other->has_own_turns &= other->holding.generation != flow.holding.generation || other->holding.id > grant;
@@ -162,7 +178,7 @@ void Carrier::take(const protocol::Install& install) {
   flow.is_rescue |= install.rescue;
   flow.has_own_turns = (flow.has_own_turns || install.rescue) && !flow.holding.yields_turn;
   if (!has_served_) calls_.inherit(flow, now_);
-  outlets_.install(flow, now_);
+  outlets_.install(flow, install.at_us, now_);
 }
 
 void Carrier::take(const Start& start) {
@@ -195,7 +211,13 @@ void Carrier::take(const ClaimReserve& order) {
 
 void Carrier::take(const protocol::Testimony& testimony) {
   if (testimony.answer) return outlets_.hear(testimony, now_);
-  if (has_served_) report_.testimonies.push_back(witness_.answer(testimony, now_));
+  // Without its table it may not have heard of a restore.
+  if (has_served_ && outlets_.service().is_served) witness_.ask(testimony);
+}
+
+void Carrier::take(const Service& service) {
+  if (service.epoch != outlets_.service().epoch) witness_.begin_anew(now_);
+  outlets_.set_service(service, now_);
 }
 
 void Carrier::take(const protocol::Remove& remove) {
@@ -231,6 +253,7 @@ bool Carrier::step(Micros now) {
     calls_.start_waiting(now_);
     // Only now, since a result that was among the tasks beats the news that there is none.
     outlets_.poll(now_);
+    witness_.answer(now_, report_.testimonies);
     sweep();
     return false;
   }
@@ -250,7 +273,8 @@ bool Carrier::step(Micros now) {
 Micros Carrier::next_step() const {
   const Micros at_us =
       std::min({tasks_.empty() ? kNever : tasks_.begin()->first, outlets_.next_poll(), calls_.next_start()});
-  return std::min(at_us == kNever ? kNever : at_us - clock_.offset_us, stints_.next_look());
+  return std::min({at_us == kNever ? kNever : at_us - clock_.offset_us, stints_.next_look(),
+                   outlets_.next_question_local(), witness_.next_answer_local()});
 }
 
 void Carrier::sweep() {
@@ -305,7 +329,7 @@ void Carrier::run(CallSource task) {
 void Carrier::run(ReturnStates task) {
   const Flow* flow = flow_at_place(task.frame);
   if (flow == nullptr) return;
-  if (auto states = outlets_.states_to_return(*flow, task.frame.hop))
+  if (auto states = outlets_.states_to_return(*flow, task.frame))
     run(Arrive{{{task.frame, task.frame.release_us}, std::move(*states)}, task.at_us});
 }
 
@@ -366,10 +390,19 @@ void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
   schedule(at_us, Arrive{std::move(message), at_us});
 }
 
+// A node must witness a state also while no frame comes for its stage, or the keeper would have the only copy.
+void Carrier::show_witness(const Flow& flow, Message returned) {
+  const auto is_link = [&](std::uint32_t hop) { return flow.legs[hop].is_link; };
+  if (std::ranges::all_of(flow.places[returned.label.frame.hop].next, is_link)) return;
+  StageStates states = take_states(flow, returned);
+  if (returned.is_alive()) witness_.note_return(flow, returned.label, std::move(states));
+}
+
 void Carrier::run(Arrive task) {
   const Label label = task.message.label;
   Flow* flow = flow_at_place(label.frame);
   if (flow == nullptr) return;
+  if (is_state_return(*flow, label.frame.hop)) show_witness(*flow, task.message);
   // If this host is late with a message that came in time, the lateness counts on the next hop.
   forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
   // A state that waits for a frame does not show that one was sent.

@@ -125,6 +125,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const MayMark& order) { marking_ = order; }
   void take(const protocol::AskVacate& ask) { schedule(now_.plant + ask.travel_us, protocol::Vacated{ask.revision}); }
   void take(const protocol::Testimony& testimony);
+  void take(const Service& service);
   void take(const protocol::Remove& remove);
   void take(const protocol::SetStints& news);
   void take(const InferStints& order);
@@ -149,6 +150,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   bool refuses(const Flow& flow, const ParcelHead& head);
   bool is_unwanted(const Flow& flow, const Message& message);
   void take_answers();
+  void show_witness(const Flow& flow, Message returned);
   void cross(const Flow& flow, Message message, Micros at_us);
   void hold(Flow& flow, Message message, const Flow::Held& held) override;
   void pass_news(Flow& flow, Message message) override;

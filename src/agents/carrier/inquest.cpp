@@ -6,23 +6,33 @@
 #include "model/timers.h"
 
 namespace hollowmere::carrier {
-namespace {
-
-constexpr Micros kAskEvery = 100 * kMillisecond;
-// The chain gives no result meanwhile, and a witness that is silent for so long has failed too.
-constexpr int kMostRounds = micros(timers::kPromise) / kAskEvery;
-
-}  // namespace
 
 // A keeper can take a state for up to a period after it was made, and a grant runs on until its agents hear of its end.
-Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, const Moment& now)
-    : question_{.chain = holding.grant->chain, .sink = sink, .asked_us = now.plant},
-      life_(holding.stateful_since_us),
+Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, bool may_claim, Questions& questions,
+                 const Moment& now)
+    : questions_(&questions),
       margin_us_(holding.spec->period_us + micros(timers::kMaxLag)),
-      next_ask_local_(now.local) {
+      claim_(claim_of(holding.state_claims, sink)),
+      next_claim_local_(now.local) {
+  protocol::Testimony message{.chain = holding.grant->chain, .sink = sink, .asked_us = std::max(now.plant, claim_ + 1)};
+  const std::int32_t stated_bytes = state_bytes_in(*holding.spec, sent_by(sink));
+  const std::size_t bytes = stated_bytes > 0 ? stated_bytes : kMaxStateBytes;  // else they are another spec's states
   for (const StateWitness& witness : holding.state_witnesses) {
-    if (witness.sink == sink) summoned_.push_back({witness, witness.until_us});
+    if (witness.sink != sink) continue;
+    message.witness = witness.node;
+    const auto same = std::ranges::find(summoned_, witness.node, [](const Summoned& one) { return one.witness.node; });
+    summoned_.push_back({witness, witness.until_us,
+                         same != summoned_.end() ? same->question : questions.add(message, bytes, now.local)});
   }
+  if (may_claim) own_claim_.emplace(message).replaced_claim = claim_;
+}
+
+bool Inquest::follow_claim(std::int64_t claim) {
+  if (own_claim_ && claim == own_claim_->asked_us) {
+    claim_ = claim;
+    own_claim_.reset();
+  }
+  return claim == claim_;
 }
 
 bool Inquest::may_hide_newer(const Summoned& one) const {
@@ -30,36 +40,31 @@ bool Inquest::may_hide_newer(const Summoned& one) const {
          one.unknown_until_us > std::max<Micros>(known_.returned_us, 0) - margin_us_;
 }
 
-void Inquest::ask(const Moment& now, std::vector<protocol::Testimony>& questions) {
-  if (now.local < next_ask_local_) return;
-  next_ask_local_ = now.local + kAskEvery;
-  ++rounds_;
-  for (const Summoned& one : summoned_) {
-    if (!one.has_answered) questions.emplace_back(question_).witness = one.witness.node;
-  }
-}
-
-void Inquest::hear(const protocol::Testimony& testimony) try {
-  if (testimony.chain != question_.chain || testimony.sink != question_.sink ||
-      testimony.asked_us != question_.asked_us)
-    return;
-  const auto told = decode<Recollection>(*testimony.answer);
-  for (Summoned& one : summoned_) {
-    if (one.witness.node != testimony.witness) continue;
-    // What is older is of an earlier life of the chain, or of a time after which the sink gave its states up.
-    if (told.returned_us >= one.witness.since_us) known_.add(told);
-    one.unknown_until_us = std::min(one.unknown_until_us, testimony.remembers_from_us);
-    one.has_answered = true;
-  }
+void Inquest::read_answer(Summoned& one) try {
+  const std::shared_ptr<const Questions::Question> question = std::exchange(one.question, nullptr);
+  auto told = decode<Recollection>(*question->answer->answer);
+  // What is older is of an earlier life of the chain, or of a time after which the sink gave its states up.
+  if (told.returned_us >= one.witness.since_us) known_.add(std::move(told));
+  one.unknown_until_us = std::min(one.unknown_until_us, question->answer->remembers_from_us);
 } catch (const DecodeError&) {
-  // It counts as silence.
+  // It has told nothing.
 }
 
-std::optional<StageStates> Inquest::verdict() const {
+std::optional<StageStates> Inquest::verdict(const Moment& now, std::vector<protocol::Testimony>& messages) {
+  for (Summoned& one : summoned_) {
+    if (one.question && one.question->answer) read_answer(one);
+  }
+  if (own_claim_) {
+    if (now.local >= next_claim_local_) {
+      next_claim_local_ = now.local + protocol::kAskWitnessEvery;
+      messages.push_back(*own_claim_);
+    }
+    return std::nullopt;
+  }
   bool is_sure = true;
   for (const Summoned& one : summoned_) {
     if (!may_hide_newer(one)) continue;
-    if (!one.has_answered && rounds_ <= kMostRounds) return std::nullopt;
+    if (one.question && !questions_->is_in_vain(*one.question, now.local)) return std::nullopt;
     is_sure = false;
   }
   return is_sure ? known_.newest() : StageStates();

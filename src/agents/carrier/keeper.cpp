@@ -4,97 +4,146 @@
 
 #include "base/codec.h"
 #include "model/state.h"
+#include "model/timers.h"
 
 namespace hollowmere::carrier {
-namespace {
 
-// What a shelf holds before the states.
-struct ShelfHead {
-  std::optional<Micros> untold_reset_us;
-  Micros life = 0;
-  GrantId newest_grant = 0;
-  TAGS(untold_reset_us = 1, life = 2, newest_grant = 3);
-};
-
-}  // namespace
-
-Keeper::Keeper(std::unique_ptr<Shelf> shelf) : shelf_(std::move(shelf)) {
+Keeper::Keeper(NodeIndex sink, std::unique_ptr<Shelf> shelf, const Service& service, Questions& questions)
+    : sink_(sink), shelf_(std::move(shelf)), service_(&service), questions_(&questions) {
   const std::string bytes = shelf_ ? shelf_->read() : "";
   try {
     Decoder decoder(bytes);
-    const auto head = decoder.get<ShelfHead>();
+    const auto head = decoder.get<Head>();
     kept_ = decoder.get<StageStates>();
-    untold_reset_us_ = head.untold_reset_us;
-    life_ = head.life;
-    newest_grants_[life_] = head.newest_grant;
+    head_ = head;
   } catch (const DecodeError&) {
-    // The shelf is empty. The next turn and the sink are told that the state begins anew.
+    // The shelf is empty, so it is of no life of the chain.
   }
 }
 
 void Keeper::save() {
-  if (shelf_ && !inquest_)
-    shelf_->write(encode(ShelfHead{untold_reset_us_, life_, newest_grants_[life_]}) + encode(kept_));
+  if (shelf_ && !inquest_) shelf_->write(encode(head_) + encode(kept_));
 }
 
-void Keeper::note_grant(const protocol::HoldingView& holding, NodeIndex sink, Micros began_us, const Moment& now) {
-  const auto [entry, is_new_life] = newest_grants_.try_emplace(holding.stateful_since_us);
-  GrantId& newest = entry->second;
-  Micros since_us = kNever;
-  for (const StateWitness& witness : holding.state_witnesses) {
-    if (witness.sink == sink) since_us = std::min(since_us, witness.since_us);
+// A restored ledger knows nothing of the keepers since its backup. But none can have replaced one that still gets the
+// chain's frames.
+void Keeper::note_service(const Moment& now) {
+  serves_through_restore_ = !service_->is_served && service_->epoch != head_.epoch && !inquest_ &&
+                            now.plant < next_due_us_ + micros(timers::kPromise);
+}
+
+bool Keeper::has_newest(const protocol::HoldingView& holding, bool has_had_break) const {
+  if (head_.life != holding.stateful_since_us) return false;
+  if (serves_through_restore_) return true;
+  if (head_.epoch != 0 && head_.epoch != service_->epoch) return false;
+  // The chain has run without this keeper, and either had no state here or a keeper that makes no claim. Without a
+  // break, a grant that it has not had is one to another sink, in a change.
+  if (has_had_break && holding.served_grant > head_.newest_grant) return false;
+  return head_.claim == claim_of(holding.state_claims, sink_);
+}
+
+void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us, const Moment& now) {
+  const Known known{holding.stateful_since_us, service_->epoch, keeps_since_us(holding.state_witnesses, sink_)};
+  const bool is_other_life = known_ && known_->epoch == known.epoch && known_->life != known.life;
+  if (is_other_life && holding.phase == Phase::draining) return;
+  const bool has_had_break = std::exchange(known_, known) != known;
+  const std::int64_t claim = claim_of(holding.state_claims, sink_);
+  if (inquest_ && !has_had_break && inquest_->follow_claim(claim)) {
+    // It goes on.
+  } else if (!inquest_ && has_newest(holding, has_had_break)) {
+    head_.claim = claim;
+    head_.epoch = known.epoch;
+  } else {
+    head_.newest_grant = 0;
+    if (known.keeps_since_us >= changed_us) {
+      // The sink has had no state before this status. Those of the life before are still needed for its last frames.
+      take_over(claim, is_other_life && !inquest_ ? kept_ : StageStates());
+    } else {
+      inquest_.emplace(holding, sink_, service_->feature_version >= kStateRecordsVersion, *questions_, now);
+    }
   }
-  // While it goes on keeping, a grant that it has not had is one to another sink, in a change.
-  const bool was_replaced = std::exchange(keeps_since_us_, since_us) != since_us && holding.served_grant > newest;
-  if (is_new_life) inquest_.reset();
-  if ((is_new_life || was_replaced) && since_us < began_us) inquest_.emplace(holding, sink, now);
-  if (holding.stateful_since_us == life_ && was_replaced) kept_.clear();
-  if (kept_.empty()) life_ = std::max(life_, holding.stateful_since_us);
-  newest = std::max({newest, holding.id, holding.served_grant});
+  head_.newest_grant = std::max({head_.newest_grant, holding.id, holding.served_grant});
   save();
 }
 
-Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& questions) {
+Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& messages) {
   if (!inquest_) return kNever;
-  inquest_->ask(now, questions);
-  std::optional<StageStates> states = inquest_->verdict();
-  if (!states) return now.plant + (inquest_->next_ask_local() - now.local);
-  note_beginnings(*states);
-  kept_ = std::move(*states);
-  life_ = inquest_->life();
-  inquest_.reset();
+  std::optional<StageStates> states = inquest_->verdict(now, messages);
+  if (!states) return now.plant + protocol::kAskWitnessEvery;
+  take_over(inquest_->claim(), std::move(*states));
   save();
   return kNever;
 }
 
+void Keeper::take_over(std::int64_t claim, StageStates states) {
+  head_ = {.life = known_->life, .newest_grant = head_.newest_grant, .claim = claim, .epoch = known_->epoch};
+  kept_ = std::move(states);
+  note_beginnings(kept_);
+  inquest_.reset();
+}
+
+// A state that has ended before the sink was told of its beginning is no news any more.
 void Keeper::note_beginnings(const StageStates& states) {
+  Micros first_us = std::min(head_.first_untold_us.value_or(kNever), head_.untold_reset_us.value_or(kNever));
   for (const StageState& state : states) {
-    if (state.parent == 0) untold_reset_us_ = state.since_us;
+    if (state.parent == 0) first_us = std::min(first_us, state.since_us);
+  }
+  head_.untold_reset_us = head_.first_untold_us = std::nullopt;
+  for (const StageState& state : kept_) {
+    if (state.since_us < first_us) continue;
+    head_.first_untold_us = first_us;
+    head_.untold_reset_us = std::max(head_.untold_reset_us.value_or(first_us), state.since_us);
   }
 }
 
 void Keeper::note_told(Micros reset_us) {
-  if (untold_reset_us_ != reset_us) return;
-  untold_reset_us_.reset();
+  if (head_.untold_reset_us != reset_us) return;
+  head_.untold_reset_us = head_.first_untold_us = std::nullopt;
   save();
 }
 
-const StageState* Keeper::usable(const protocol::HoldingView& holding, std::uint64_t key) const {
-  const StageState* state = find_state(kept_, key);
-  const std::vector<Stage>& stages = holding.spec->stages;
-  for (std::size_t stage = 0; state != nullptr && stage < stages.size(); ++stage) {
-    if (stages[stage].state_bytes > 0 && state_key(holding, stage) == key)
-      return std::ssize(state->bytes) <= stages[stage].state_bytes ? state : nullptr;
+const Stage* Keeper::stage_with(const protocol::HoldingView& holding, std::uint64_t key) const {
+  const Spec& spec = *holding.spec;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (spec.stages[stage].state_bytes > 0 && state_key(holding, stage) == key && keeper_of(spec, stage).node == sink_)
+      return &spec.stages[stage];
   }
   return nullptr;
 }
 
-attachment::Buffer Keeper::to_return(const protocol::HoldingView& holding, hollowmere::Message message) const {
+const StageState* Keeper::usable(const protocol::HoldingView& holding, std::uint64_t key) const {
+  const StageState* state = find_state(kept_, key);
+  const Stage* stage = state != nullptr ? stage_with(holding, key) : nullptr;
+  return stage != nullptr && std::ssize(state->bytes) <= stage->state_bytes ? state : nullptr;
+}
+
+// A turn counts the frames that it has missed as the cycles of its own spec since its state's instance. So with another
+// period, each state gets the instance that lies as many of the new cycles back.
+void Keeper::recount_cycles(const Spec& spec, Micros release_us) {
+  const std::optional<LastReturn> last = head_.last_return;
+  const bool has_other_cycles = last && (last->period_us != spec.period_us || last->rate != spec.rate);
+  if (has_other_cycles && release_us <= last->release_us) return;
+  head_.last_return = {release_us, spec.period_us, spec.rate};
+  if (!has_other_cycles) return;
+  const Cycles old_cycles(*last);
+  const Cycles cycles(spec);
+  const std::int64_t last_cycle = old_cycles.containing(last->release_us);
+  const std::int64_t unserved =
+      cycles.containing(release_us) - cycles.containing(old_cycles.start_of(last_cycle + 1) - 1) - 1;
+  for (StageState& state : kept_) {
+    const std::int64_t missed = last_cycle - old_cycles.containing(state.instance_us) - std::exchange(state.skipped, 0);
+    state.instance_us =
+        cycles.after(release_us, -1 - std::max<std::int64_t>(missed, 0) - std::max<std::int64_t>(unserved, 0));
+  }
+}
+
+attachment::Buffer Keeper::to_return(const protocol::HoldingView& holding, Micros release_us) {
+  recount_cycles(*holding.spec, release_us);
   StageStates states;
-  for (const std::size_t stage : states_in(*holding.spec, message)) {
+  for (const std::size_t stage : states_in(*holding.spec, sent_by(sink_))) {
     if (const StageState* state = usable(holding, state_key(holding, stage))) states.push_back(*state);
   }
-  for (StageState& state : states) state.parent = state.since_us == untold_reset_us_ ? 0 : state.name;
+  for (StageState& state : states) state.parent = state.since_us == head_.untold_reset_us ? 0 : state.name;
   return with_states({}, states);
 }
 
@@ -112,17 +161,17 @@ bool Keeper::repeats(const StageStates& states) const {
   });
 }
 
-void Keeper::keep(const protocol::HoldingView& holding, const StageStates& states) {
+void Keeper::keep(const protocol::HoldingView& holding, const StageStates& states, Content content) {
   if (kept_.empty() && states.empty()) return;
   StageStates next = states;
   // A stage that the frame did not reach has missed nothing, since a program before it has skipped.
   for (const StageState& state : kept_) {
-    if (find_state(states, state.key) == nullptr && usable(holding, state.key) != nullptr)
-      ++next.emplace_back(state).skipped;
+    const bool has_ended = content == Content::frame && usable(holding, state.key) == nullptr;
+    if (find_state(states, state.key) == nullptr && !has_ended) ++next.emplace_back(state).skipped;
   }
-  note_beginnings(states);
+  next.resize(std::min(next.size(), kMostKeptStates));
   kept_ = std::move(next);
-  life_ = holding.stateful_since_us;
+  note_beginnings(states);
   save();
 }
 

@@ -74,10 +74,18 @@ struct Informed {
   Micros at = 0;
 };
 
+// What the agent has from its controllers.
+struct Service {
+  bool is_served = false;   // it has installed its table, and a controller passes on what it sends
+  std::uint64_t epoch = 0;  // of the grants that follow; each restore of a backup begins another
+  std::uint32_t feature_version = 0;
+  bool operator==(const Service&) const = default;
+};
+
 using Order =
     std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause, SwitchOver,
                  ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest, MayMark,
-                 protocol::AskVacate, protocol::SetStints, InferStints, Informed, protocol::Testimony>;
+                 protocol::AskVacate, protocol::SetStints, InferStints, Informed, protocol::Testimony, Service>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {

@@ -134,14 +134,17 @@ std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& fl
   return ways;
 }
 
-void Outlets::install(const Flow& flow, const Moment& now) {
+void Outlets::install(const Flow& flow, Micros changed_us, const Moment& now) {
   for (const auto& [sink, way] : ways_of(flow)) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
     outlet.forecast.install(flow.holding, way, now.plant);
-    if (!outlet.keeper && is_state_return(*flow.holding.spec, sent_by(sink)))
-      outlet.keeper.emplace(
-          host_.shelf_for({attachment::Role::sink, fabric_.node(sink)->spec.id, flow.holding.spec->id}));
-    if (outlet.keeper) outlet.keeper->note_grant(flow.holding, sink, began_us(now), now);
+    // The states may be those of another of the chain's specs, which a result on this grant ends.
+    if (!outlet.keeper && (is_state_return(*flow.holding.spec, sent_by(sink)) ||
+                           keeps_since_us(flow.holding.state_witnesses, sink) != kNever)) {
+      const attachment::Program program{attachment::Role::sink, fabric_.node(sink)->spec.id, flow.holding.spec->id};
+      outlet.keeper.emplace(sink, host_.shelf_for(program), service_, questions_);
+    }
+    if (outlet.keeper) outlet.keeper->note_grant(flow.holding, changed_us, now);
     wake(outlet, now.plant);
   }
 }
@@ -230,7 +233,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
     message.drop(Fate::no_grant);
   // A copy whose turns began with other states must not take the place of one that can be told.
   StageStates states = take_states(flow, message);
-  const Keeper* keeper = found != outlets_.end() && found->second.keeper ? &*found->second.keeper : nullptr;
+  Keeper* keeper = found != outlets_.end() && found->second.keeper ? &*found->second.keeper : nullptr;
+  if (keeper != nullptr) keeper->note_arrival(frame.deadline_us + flow.period_us);
   if (keeper != nullptr && !keeper->continues(flow.holding, states) && !keeper->repeats(states))
     message.drop(Fate::lost);
   if (!message.is_alive()) DropNotes(report_, fabric_.timing()).note_arrived(flow, message, now.plant, now);
@@ -322,17 +326,25 @@ Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) 
   return outlet.waiting.emplace(name_us, std::move(word)).first->second.receipt;
 }
 
-std::optional<attachment::Buffer> Outlets::states_to_return(const Flow& flow, std::size_t place) const {
-  const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
+std::optional<attachment::Buffer> Outlets::states_to_return(const Flow& flow, const protocol::Frame& frame) {
+  const auto found = outlets_.find({flow.holding.spec->id, flow.path[frame.hop]});
   if (found == outlets_.end() || !found->second.keeper || found->second.keeper->has_inquest()) return std::nullopt;
-  return found->second.keeper->to_return(flow.holding, flow.places[place].message);
+  return found->second.keeper->to_return(flow.holding, frame.release_us);
 }
 
 void Outlets::hear(const protocol::Testimony& testimony, const Moment& now) {
+  questions_.hear(testimony, now.local);
   for (auto& [key, outlet] : outlets_) {
-    if (!outlet.keeper || !outlet.keeper->has_inquest()) continue;
-    outlet.keeper->hear(testimony);
-    wake(outlet, now.plant);
+    if (outlet.keeper && outlet.keeper->has_inquest() && chain_key(key.first) == testimony.chain)
+      wake(outlet, now.plant);
+  }
+}
+
+void Outlets::set_service(const Service& service, const Moment& now) {
+  service_ = service;
+  questions_.set_served(service.is_served, now.local);
+  for (auto& [key, outlet] : outlets_) {
+    if (outlet.keeper) outlet.keeper->note_service(now);
   }
 }
 
@@ -434,7 +446,8 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
-  wake(outlet, std::min({next.at_us, ask_us, over_us == kNever ? kNever : over_us + memory_us + 1}));
+  wake(outlet, std::min({next.at_us, outlet.forecast.empty() ? kNever : ask_us,
+                         over_us == kNever ? kNever : over_us + memory_us + 1}));
   if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
 }
 
@@ -447,7 +460,8 @@ void Outlets::wake(Outlet& outlet, Micros at_us) {
 // Makes the live word's states the kept ones, or else drops it. After its deadline the next turn has the older ones.
 void Outlets::pass_keeper(Keeper& keeper, Word& word, const Moment& now) {
   const bool is_late = !word.states.empty() && now.plant > word.frame.deadline_us;
-  if (!is_late && keeper.continues(*word.holding, word.states)) return keeper.keep(*word.holding, word.states);
+  if (!is_late && keeper.continues(*word.holding, word.states))
+    return keeper.keep(*word.holding, word.states, word.message.label.content);
   word.receipt->fate = is_late ? Fate::host_lag : Fate::lost;
   word.message.drop(*word.receipt->fate);
   word.origins.clear();
@@ -505,6 +519,7 @@ void Outlets::note_time(const Moment& now) {
 void Outlets::poll(const Moment& now) {
   if (!began_local_) began_local_ = now.local;
   while (next_poll() <= now.plant) advance(outlets_.at(timers_.begin()->second), now);
+  questions_.poll(now.local, report_.testimonies);
 }
 
 void Outlets::restart(const Moment& now) {

@@ -30,8 +30,8 @@ class Outlets {
   Outlets(Host& host, dataplane::Fabric& fabric, Stints& stints, Report& report)
       : host_(host), fabric_(fabric), stints_(stints), report_(report) {}
 
-  // For each of the flow's sinks that is here.
-  void install(const Flow& flow, const Moment& now);
+  // For each of the flow's sinks that is here. `changed_us` is the time of the chain's status that it comes from.
+  void install(const Flow& flow, Micros changed_us, const Moment& now);
   void remove(const Flow& flow, const Moment& now);
   void begin(const protocol::BeginDuty& begin, const Moment& now);
   void end(const protocol::EndDuty& end, const Moment& now);
@@ -41,9 +41,12 @@ class Outlets {
   void arrive(const Flow& flow, Message message, const Moment& now);
   // The payload of the message in which the keeper at that place of the flow sends its states back. None if its sink
   // is not served here, or while it asks its witnesses.
-  [[nodiscard]] std::optional<attachment::Buffer> states_to_return(const Flow& flow, std::size_t place) const;
+  [[nodiscard]] std::optional<attachment::Buffer> states_to_return(const Flow& flow, const protocol::Frame& frame);
   // A witness has answered a keeper.
   void hear(const protocol::Testimony& testimony, const Moment& now);
+  void set_service(const Service& service, const Moment& now);
+  [[nodiscard]] const Service& service() const { return service_; }
+  [[nodiscard]] Micros next_question_local() const { return questions_.next_poll(); }
   void on_taken(const attachment::Taken& taken);
 
   // Call it whenever the clock has been read, before all else.
@@ -134,6 +137,8 @@ class Outlets {
   dataplane::Fabric& fabric_;
   Stints& stints_;
   Report& report_;
+  Service service_;
+  Questions questions_;
   std::optional<Micros> began_local_;  // an earlier process may have told the sinks of the cycles before
   std::uint64_t tags_ = 0;
   absl::btree_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag

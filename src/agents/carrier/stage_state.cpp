@@ -35,7 +35,9 @@ bool fit(const StageStates& states, const Flow& flow, hollowmere::Message messag
 }  // namespace
 
 std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage) {
-  return simulator::mix(identity_of_state(*holding.spec, stage)) + holding.stateful_since_us;
+  const std::vector<std::uint64_t>& named = holding.state_identities;
+  const std::uint64_t identity = stage < named.size() ? named[stage] : identity_by_position(*holding.spec, stage);
+  return simulator::mix(identity) + holding.stateful_since_us;
 }
 
 std::uint64_t name_of_state(const protocol::HoldingView& holding, NodeIndex node, Micros instance_us,

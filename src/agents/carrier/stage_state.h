@@ -27,7 +27,7 @@ struct StageState {
 
 using StageStates = std::vector<StageState>;
 
-// The stage's identity_of_state, within this life of its chain.
+// The identity of the stage's state (model/state_names.h), within this life of its chain.
 std::uint64_t state_key(const protocol::HoldingView& holding, std::size_t stage);
 
 // For the state that a turn on that node makes from the parent. Never 0.

@@ -16,6 +16,7 @@ TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>
     witness_ = &witness;
     keeper_ = {flow.grant().chain, keeper.node};
     deadline_us_ = keeper.deadline_us;
+    if (stage < flow.holding.state_limits.size()) most_bytes_ = flow.holding.state_limits[stage];
   }
   const auto is_return = [&](const Message& input) { return is_state_return(flow, input.label.frame.hop); };
   bool has_returned = false;
@@ -25,8 +26,7 @@ TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>
       has_returned = input.is_alive();
       const auto own = std::ranges::find(states, state_key(flow.holding, stage), &StageState::key);
       if (own != states.end()) returned_ = *own;
-      const Micros returned_us = input.label.taken_us + delay_of(spec, sent_by(keeper_.second));
-      if (has_returned) witness.note(keeper_, {returned_us, std::move(states)});
+      if (has_returned) witness.note_return(flow, input.label, std::move(states));
       continue;
     }
     for (StageState& state : states) {
@@ -59,6 +59,7 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
   }
   turn.state = attachment::Buffer::copy_of(next.bytes);
   turn.state_bytes = flow.holding.spec->stages[stage].state_bytes;
+  turn.trial_state_bytes = most_bytes_;
   // A late copy of a line's first frame has the same instance, but gets the state that this frame has left.
   if (!returned_) turn.state_since = turn.instance.name;
 }

@@ -22,6 +22,10 @@ class TurnStates {
 
   // Gives the turn its state. The flow's place is the one at which the stage leaves its output.
   void begin(const Flow& flow, std::size_t place, attachment::Turn& turn);
+  // False if the spec that an abort would bring back has no room for what the program has kept.
+  [[nodiscard]] bool may_keep(const std::optional<attachment::Buffer>& kept) const {
+    return !kept || kept->size() <= most_bytes_;
+  }
   // The payload that goes on, given what the program has made and kept. Without a turn, give it nothing.
   [[nodiscard]] attachment::Buffer end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept);
 
@@ -32,6 +36,7 @@ class TurnStates {
   bool has_own_ = false;
   bool has_turn_ = false;  // and so leaves a state
   bool is_whole_ = true;
+  std::size_t most_bytes_ = SIZE_MAX;
   // These three only if the stage has a state of its own.
   Witness* witness_ = nullptr;
   Witness::Key keeper_;

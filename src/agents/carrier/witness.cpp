@@ -9,6 +9,18 @@ namespace {
 
 // Far more than one agent can carry at a time.
 constexpr std::size_t kMostChains = 2'048;
+// 48 Mbit/s.
+constexpr Micros kAnswerBytesPerMicro = 6;
+constexpr Micros kLongestBurst = 10 * kMillisecond;
+
+// Recollection::newest never takes a returned state from which another has been made.
+Recollection without_replaced_bytes(Recollection known) {
+  for (StageState& state : known.returned) {
+    const auto is_its_child = [&](const Recollection::Made& one) { return one.state.key == state.key; };
+    if (std::ranges::any_of(known.made, is_its_child)) state.bytes.clear();
+  }
+  return known;
+}
 
 }  // namespace
 
@@ -45,7 +57,7 @@ StageStates Recollection::newest() const {
 
 void Witness::begin_anew(const Moment& now) {
   memory_.clear();
-  began_local_ = now.local;
+  began_local_ = next_answer_local_ = now.local;
   forgotten_us_ = -kNever;
 }
 
@@ -60,11 +72,32 @@ void Witness::make_room() {
   memory_.erase(oldest);
 }
 
-protocol::Testimony Witness::answer(protocol::Testimony question, const Moment& now) const {
-  const auto found = memory_.find({question.chain, question.sink});
-  question.answer = encode(found == memory_.end() ? Recollection() : found->second);
-  question.remembers_from_us = std::max(now.plant - (now.local - began_local_), forgotten_us_);
-  return question;
+void Witness::note_return(const Flow& flow, const Label& label, StageStates states) {
+  const hollowmere::Message message = flow.places[label.frame.hop].message;
+  note({flow.grant().chain, source_of(message)},
+       {label.taken_us + delay_of(*flow.holding.spec, message), std::move(states)});
+}
+
+void Witness::ask(const protocol::Testimony& question) {
+  const auto same = std::ranges::find_if(asked_, [&](const protocol::Testimony& one) {
+    return one.chain == question.chain && one.sink == question.sink && one.witness == question.witness;
+  });
+  if (same != asked_.end()) {
+    *same = question;
+  } else if (asked_.size() < kMostChains) {
+    asked_.push_back(question);
+  }
+}
+
+void Witness::answer(const Moment& now, std::vector<protocol::Testimony>& answers) {
+  for (; next_answer_local() <= now.local; asked_.pop_front()) {
+    protocol::Testimony& testimony = answers.emplace_back(asked_.front());
+    const auto found = memory_.find({testimony.chain, testimony.sink});
+    testimony.answer = encode(found == memory_.end() ? Recollection() : without_replaced_bytes(found->second));
+    testimony.remembers_from_us = std::max(now.plant - (now.local - began_local_), forgotten_us_);
+    next_answer_local_ =
+        std::max(next_answer_local_, now.local - kLongestBurst) + std::ssize(*testimony.answer) / kAnswerBytesPerMicro;
+  }
 }
 
 }  // namespace hollowmere::carrier

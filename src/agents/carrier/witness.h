@@ -4,6 +4,7 @@
 // keeper that has lost its own (carrier/inquest.h).
 
 #include <absl/container/btree_map.h>
+#include <deque>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -36,16 +37,25 @@ class Witness {
  public:
   using Key = std::pair<ChainKey, NodeIndex>;  // a chain, and the sink that keeps its states
 
-  // When the process begins, and when plant time steps.
+  // When the process begins, when plant time steps, and when a backup is restored: that ledger does not list the nodes
+  // that have run the stage since, so what is remembered here could pass for the newest.
   void begin_anew(const Moment& now);
   void note(Key key, Recollection seen);
-  [[nodiscard]] protocol::Testimony answer(protocol::Testimony question, const Moment& now) const;
+  // The keeper's message of that instance has brought these states to a stage here.
+  void note_return(const Flow& flow, const Label& label, StageStates states);
+
+  // Answers leave at a pace that a management link can bear beside its heartbeats. A repeated question gets only one.
+  void ask(const protocol::Testimony& question);
+  void answer(const Moment& now, std::vector<protocol::Testimony>& answers);
+  [[nodiscard]] Micros next_answer_local() const { return asked_.empty() ? kNever : next_answer_local_; }
 
  private:
   void make_room();
 
   // An agent cannot tell a revoked chain from a retired one, so these outlast their grants.
   absl::btree_map<Key, Recollection> memory_;
+  std::deque<protocol::Testimony> asked_;
+  Micros next_answer_local_ = 0;
   Micros began_local_ = 0;
   Micros forgotten_us_ = -kNever;  // the newest return that has had to make room
 };

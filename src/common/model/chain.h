@@ -12,6 +12,7 @@
 #include "model/refusal.h"
 #include "model/spec.h"
 #include "model/stamp.h"
+#include "model/state_records.h"
 
 namespace hollowmere {
 
@@ -102,17 +103,6 @@ struct Holding {
        superseded = 10, avoidable = 11, is_held = 12, is_candidate = 13, is_reported = 14, stopped_us = 15,
        checklist = 16, from_us = 18, until_us = 19, purpose = 61, flaw = 70, yields_turn = 79, stays_until_us = 120,
        is_flagged = 121, awaits_room = 130);
-};
-
-// An edge node on which a grant has had a stage with state, and the sink that keeps that state (model/state.h).
-struct StateWitness {
-  NodeIndex sink = 0;
-  NodeIndex node = 0;
-  Micros since_us = 0;       // when the first grant of this stay was made
-  Micros until_us = kNever;  // when the last was freed
-  bool operator==(const StateWitness&) const = default;
-
-  TAGS(sink = 1, node = 2, since_us = 3, until_us = 4);
 };
 
 // A sink on a hosted device is counted by the agent of its host. A repair or a drain may take it to another.
@@ -341,14 +331,19 @@ struct ChainRecord {
   // never had that grant was replaced meanwhile, so the sink has heard later states than its own.
   GrantId served_grant = 0;
   std::vector<StateWitness> state_witnesses;  // since then, for the sinks that still keep states
+  std::vector<StateClaim> state_claims;       // since then, the last for each sink
+  // Of the specs that it has now, and then of the last few that it has had since then (ledger/state_naming.h).
+  std::vector<StateNames> state_names;
+  // The committed spec worked when it last had the frames, so a spec on trial must leave states that fit it.
+  bool spares_old_states = false;
 
   std::vector<Stint> stints;           // by end, and then by time
   std::optional<Interlude> interlude;  // its last
 
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
-       is_successor = 110, stateful_since_us = 160, served_grant = 161, state_witnesses = 162, stints = 170,
-       interlude = 190);
+       is_successor = 110, stateful_since_us = 160, served_grant = 161, state_witnesses = 162, state_claims = 163,
+       state_names = 164, spares_old_states = 165, stints = 170, interlude = 190);
 };
 
 // What a status has only while its chain is in an open change.

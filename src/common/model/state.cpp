@@ -8,10 +8,23 @@ namespace hollowmere {
 
 bool has_state(const Spec& spec) { return std::ranges::any_of(spec.stages, &Stage::state_bytes); }
 
-std::uint64_t identity_of_state(const Spec& spec, std::size_t stage) {
+std::uint64_t identity_by_position(const Spec& spec, std::size_t stage) {
   const std::string& program = spec.stages[stage].program;
   const auto is_alike = [&](const Stage& one) { return one.state_bytes > 0 && one.program == program; };
   return key_of_name(program) + std::ranges::count_if(std::span(spec.stages).first(stage), is_alike);
+}
+
+std::int64_t claim_of(std::span<const StateClaim> claims, NodeIndex sink) {
+  const auto found = std::ranges::find(claims, sink, &StateClaim::sink);
+  return found == claims.end() ? 0 : found->number;
+}
+
+Micros keeps_since_us(std::span<const StateWitness> witnesses, NodeIndex sink) {
+  Micros since_us = kNever;
+  for (const StateWitness& witness : witnesses) {
+    if (witness.sink == sink) since_us = std::min(since_us, witness.since_us);
+  }
+  return since_us;
 }
 
 Sink keeper_of(const Spec& spec, std::size_t stage) {

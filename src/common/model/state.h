@@ -15,19 +15,30 @@
 
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
+#include <span>
 
 #include "model/graph.h"
+#include "model/state_records.h"
 
 namespace hollowmere {
 
 inline constexpr std::int32_t kMaxStateBytes = 64 << 10;
 // What a state takes in a message beyond its own bytes (carrier/stage_state.h).
 inline constexpr std::int32_t kStateHeadBytes = 64;
+// By one keeper: those of a spec on trial, and those of the spec that an abort would bring back.
+inline constexpr std::size_t kMostKeptStates = 2 * kMaxGraphStages;
 
 bool has_state(const Spec& spec);
 
-// Stays the same through a new spec for as long as the stage keeps its program, wherever it stands among the stages.
-std::uint64_t identity_of_state(const Spec& spec, std::size_t stage);
+// The identity of a state in a chain's first spec, and in any for which the ledger has no names (model/state_names.h).
+// Agents of release 0.5.0 know no other, and have saved their states under it.
+std::uint64_t identity_by_position(const Spec& spec, std::size_t stage);
+
+// The number of the sink's claim, or 0 if it still has its first keeper.
+std::int64_t claim_of(std::span<const StateClaim> claims, NodeIndex sink);
+
+// When the sink got its first witness, or never if it has none.
+Micros keeps_since_us(std::span<const StateWitness> witnesses, NodeIndex sink);
 
 // The one sink that a stage with state leads to.
 Sink keeper_of(const Spec& spec, std::size_t stage);

@@ -197,10 +197,14 @@ struct HoldingView {
   Micros stateful_since_us = 0;               // of its chain (ChainRecord)
   GrantId served_grant = 0;                   // likewise
   std::vector<StateWitness> state_witnesses;  // likewise
+  std::vector<StateClaim> state_claims;       // likewise
+  std::vector<std::uint64_t> state_identities;  // by stage; empty if they go by position (model/state_names.h)
+  std::vector<std::int32_t> state_limits;  // by stage, the most that a turn may keep; empty if that is as in the spec
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, from_us = 9,
        until_us = 10, is_held = 11, is_candidate = 12, is_repair = 13, yields_turn = 14, is_reported = 15,
        is_unconfirmed = 16, checklist = 17, awaits_room = 30, twins_zones = 50, twins_passives = 51,
-       stateful_since_us = 40, served_grant = 41, state_witnesses = 42);
+       stateful_since_us = 40, served_grant = 41, state_witnesses = 42, state_claims = 43, state_identities = 44,
+       state_limits = 45);
 
   // Its sources have yet to say Started.
   [[nodiscard]] bool awaits_report() const { return phase == Phase::installing && !is_reported; }

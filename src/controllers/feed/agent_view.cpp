@@ -4,10 +4,12 @@
 #include <iterator>
 
 #include "feed/ways_view.h"
+#include "ledger/state_rules.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/protection.h"
 #include "model/state.h"
+#include "model/state_names.h"
 #include "model/tree_choice.h"
 #include "model/zones.h"
 #include "protocol/places.h"
@@ -188,7 +190,10 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
                   .awaits_room = holding.awaits_room,
                   .stateful_since_us = chain.stateful_since_us,
                   .served_grant = chain.served_grant,
-                  .state_witnesses = chain.state_witnesses},
+                  .state_witnesses = chain.state_witnesses,
+                  .state_claims = chain.state_claims,
+                  .state_identities = identities_in(chain.state_names, *holding.spec),
+                  .state_limits = ledger::state_limits_of(chain, holding)},
       .path = path_of(plant, grant),
       .at_us = chain.changed_us,
       .rescue = version.state == State::displaced && holding.phase == Phase::installing,
@@ -203,6 +208,17 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
   }
   update_for(plant, chain, holding).apply_to(install.holding);
   return install;
+}
+
+bool has_news_of_states(const Chain& before, const Holding& was, const Chain& after, const Holding& holding) {
+  if (!holding.spec->attached || (before.stateful_since_us == 0 && after.stateful_since_us == 0)) return false;
+  // The last frames of a retired chain go on with its states, though it has been put again.
+  if (before.stateful_since_us != after.stateful_since_us) return holding.phase != Phase::draining;
+  const auto keeps_anew = [&](const Sink& sink) {
+    return keeps_since_us(before.state_witnesses, sink.node) != keeps_since_us(after.state_witnesses, sink.node);
+  };
+  return before.state_claims != after.state_claims || std::ranges::any_of(sinks_of(*holding.spec), keeps_anew) ||
+         ledger::state_limits_of(before, was) != ledger::state_limits_of(after, holding);
 }
 
 protocol::AskConfirm ask_confirm_for(const Chain& chain) {

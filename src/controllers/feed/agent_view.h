@@ -37,6 +37,9 @@ std::vector<NodeIndex> audience_of(const Plant& plant, std::span<const Stint> st
 
 protocol::Update update_for(const Plant& plant, const Chain& chain, const Holding& holding);
 protocol::Install install_for(const Plant& plant, const Chain& chain, const Holding& holding);
+// Whether the grant must be installed again for what it says about states. A keeper follows whichever grant was
+// installed last, so none may lag behind.
+bool has_news_of_states(const Chain& before, const Holding& was, const Chain& after, const Holding& holding);
 // For the agents of the chain's unconfirmed sources.
 protocol::AskConfirm ask_confirm_for(const Chain& chain);
 

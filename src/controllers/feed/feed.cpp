@@ -58,7 +58,7 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
         },
         [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
         [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
-        [&](protocol::Testimony& testimony) { testimonies_.emplace_back(id, std::move(testimony)); },
+        [&](protocol::Testimony& testimony) { testimonies_.take(id, std::move(testimony)); },
         [&](protocol::Vacated& answer) {
           if (found->second.fed) vacating_.note(found->second.hosted, answer);
         },
@@ -243,7 +243,7 @@ void Feed::work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
     if (found != sessions_.end() && found->second.fed)
       std::visit([&](auto& one) { propose(ledger, found->second, std::move(one)); }, report);
   }
-  if (!testimonies_.empty()) pass_on_testimonies(ledger.tables());
+  if (testimonies_.has_work()) pass_on_testimonies(ledger, now);
   vacating_.work(ledger.tables(), now, log_, [this](NodeIndex sender, const protocol::AskVacate& ask) {
     if (owners_[sender] != nullptr) tell(*owners_[sender], ask);
   });
@@ -424,6 +424,7 @@ void Feed::order_tables(ledger::Ledger& ledger, HostTime now, PlantTime plant_no
 }
 
 void Feed::on_change(ledger::StatusChange change) {
+  testimonies_.on_change(*change.after);
   if (subscribers_ > 0) orders_.emplace_back(std::move(change));
 }
 
@@ -498,19 +499,14 @@ std::vector<std::string> Feed::ask_misses(const protocol::AskMisses& ask, const 
   return asked;
 }
 
-void Feed::pass_on_testimonies(const ledger::Tables& tables) {
-  std::vector<const Session*> agents(tables.plant->nodes().size());
+void Feed::pass_on_testimonies(const ledger::Ledger& ledger, HostTime now) {
+  std::vector<std::optional<SessionId>> agents(ledger.plant().nodes().size());
   for (const auto& [id, session] : sessions_) {
-    if (!session.is_registered(tables)) continue;
-    for (const NodeIndex node : session.hosted) agents[node] = &session;
+    if (!session.is_registered(ledger.tables())) continue;
+    for (const NodeIndex node : session.hosted) agents[node] = id;
   }
-  for (const auto& [id, testimony] : std::exchange(testimonies_, {})) {
-    if (std::max(testimony.sink, testimony.witness) >= agents.size()) continue;
-    const Session* from = agents[possible_hosts(*tables.plant, testimony.sink).front()];
-    const Session* to = agents[testimony.witness];
-    if (testimony.answer) std::swap(from, to);
-    if (from != nullptr && from->id == id && to != nullptr) tell(*to, testimony, true);
-  }
+  for (auto& [to, testimony] : testimonies_.work(ledger, agents, now, log_))
+    tell(sessions_.at(to), std::move(testimony), true);
 }
 
 bool Feed::has_devices(const Session& session) const {
@@ -526,6 +522,7 @@ void Feed::reject(SessionId id, std::string why, bool starts_afresh) {
 void Feed::close(SessionId id) {
   if (const auto found = sessions_.find(id); found != sessions_.end()) {
     stop_feeding(found->second);
+    testimonies_.forget(id);
     sessions_.erase(found);
   }
   orders_.emplace_back(order::Close{id});

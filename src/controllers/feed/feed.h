@@ -11,6 +11,7 @@
 #include "delivery/store.h"
 #include "feed/outlet.h"
 #include "feed/returning_agents.h"
+#include "feed/testimony_relay.h"
 #include "feed/vacating.h"
 #include "ledger/command_log.h"
 #include "ledger/ledger.h"
@@ -46,7 +47,10 @@ class Feed {
   void on_registered(const std::vector<NodeIndex>& nodes);
   void on_revoked(const ledger::Tables& tables, ledger::ShortKey key);
   // A snapshot has skipped revisions: every subscriber gets a new table.
-  void start_over(const ledger::Tables& tables) { follow_plant(tables, true); }
+  void start_over(const ledger::Tables& tables) {
+    testimonies_.start_over();
+    follow_plant(tables, true);
+  }
   // Those whose slice has changed get the new one, and those who have other nodes now get a new table too.
   void on_new_plant(const ledger::Tables& tables);
   // Query 0 goes only to agents that have devices.
@@ -121,7 +125,7 @@ class Feed {
   // Whether all of the grant's sources have reported, and it is for this controller to tell. It then has the latest.
   bool is_common(const Grant& grant, Start& start, PlantTime now);
   // Between registered agents that are connected here, whichever controller feeds them.
-  void pass_on_testimonies(const ledger::Tables& tables);
+  void pass_on_testimonies(const ledger::Ledger& ledger, HostTime now);
   void count_returning_agents(const ledger::Tables& tables, HostTime now);
   void follow_plant(const ledger::Tables& tables, bool renews_all_tables);
   // The subscribers that are waiting for a table, and get every change from now on.
@@ -151,7 +155,7 @@ class Feed {
   std::map<GrantId, PartialStart> partial_starts_;
   std::vector<std::pair<SessionId, std::variant<protocol::Confirmed, protocol::Checked>>> reports_;
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription
-  std::vector<std::pair<SessionId, protocol::Testimony>> testimonies_;
+  TestimonyRelay testimonies_;
   std::vector<SessionId> joining_;
   std::vector<SessionId> old_slices_;
   std::vector<NodeIndex> old_contacts_;  // the outlets may have an outdated address for these

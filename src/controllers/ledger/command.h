@@ -283,6 +283,14 @@ struct Forget {
   TAGS(retired = 1, results = 2, changeover_statuses = 3, history = 4, last_statuses = 5);
 };
 
+// A sink's agent takes over the keeping of the chain's states. It changes nothing if another has come between.
+struct ClaimStates {
+  std::string id;
+  StateClaim claim;
+  std::int64_t replaced = 0;  // the number of the sink's last claim
+  TAGS(id = 1, claim = 2, replaced = 3);
+};
+
 // An Idempotency-Key and the request that it came with, both hashed.
 struct Claim {
   std::uint64_t key_high = 0;
@@ -296,7 +304,7 @@ Claim make_claim(std::string_view key, std::string_view request);
 
 struct Command {
   std::variant<Decide, Started, SetHealth, SetMode, Repair, SetPlant, Register, Refuse, RaiseFeatures, CreateToken,
-               RevokeToken, RevokeKey, NoteGaps, Cancel, Checked, Retime, Forget, Confirm, Commit, Vacated>
+               RevokeToken, RevokeKey, NoteGaps, Cancel, Checked, Retime, Forget, Confirm, Commit, Vacated, ClaimStates>
       action;
   std::optional<Claim> claim;
   std::optional<AuthorPtr> author;  // if a client asked for it

@@ -9,6 +9,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/orders.h"
 #include "ledger/roster.h"
+#include "ledger/state_naming.h"
 #include "ledger/state_rules.h"
 #include "ledger/stints.h"
 
@@ -147,6 +148,8 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   settle_duty(tables, chain);
   follow_stints(before, chain, chain.with_frames());
   note_witnesses(tables, chain);
+  note_state_names(tables, before, chain);
+  note_state_limits(tables, chain);
   if (chain.immediate) note_progress(tables, chain, *chain.immediate);
   if (chain.timed) note_progress(tables, chain, *chain.timed);
   if (!chain.aborting.empty() && has_confirmed(tables, chain)) chain.aborting.clear();
@@ -154,7 +157,8 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
 
 bool same_status(const Chain& before, const Draft& after) {
   const auto look = [](const ChainRecord& one) {
-    return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room, one.stints);
+    return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room, one.stints,
+                    one.state_claims);
   };
   if (look(before) != look(after) || !same_version(before.committed(), after.committed)) return false;
   if (!before.versions) return !after.immediate && !after.timed;

@@ -120,6 +120,7 @@ class Ledger {
   Outcome run(const Confirm& confirm);
   Outcome run(const Checked& checked);
   Outcome run(const Vacated& vacated);
+  Outcome run(const ClaimStates& claim);
   Outcome run(const Retime& retime);
   Outcome run(const Forget& forget);
   Outcome run(const SetHealth& set);

@@ -5,20 +5,12 @@
 
 #include "analysis/state_host.h"
 #include "ledger/ledger.h"
+#include "ledger/state_naming.h"
 #include "model/state.h"
 #include "model/walk.h"
 
 namespace hollowmere::ledger {
 namespace {
-
-// The old spec's stage whose state this one goes on with.
-std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage) {
-  for (std::size_t index = 0; index < old.stages.size(); ++index) {
-    if (old.stages[index].state_bytes > 0 && identity_of_state(old, index) == identity_of_state(spec, stage))
-      return index;
-  }
-  return std::nullopt;
-}
 
 // How much sooner the new spec's first frame needs the state than the old one's last result is sure to have brought it.
 Micros overtaking_us(const Version& old, const Sink& old_keeper, const Spec& spec) {
@@ -30,6 +22,11 @@ Micros overtaking_us(const Version& old, const Sink& old_keeper, const Spec& spe
 }
 
 std::optional<std::string> harm_of(const Plant& plant, const Version& old, const Spec& spec, std::size_t stage) {
+  if (has_unclear_predecessor(*old.spec, spec, stage)) {
+    return fmt::format(
+        "would begin anew, since its name and its sources do not show which stage with the program {} it continues",
+        spec.stages[stage].program);
+  }
   const std::optional<std::size_t> before = predecessor_of(*old.spec, spec, stage);
   if (!before) return std::nullopt;
   const Sink keeper = keeper_of(*old.spec, *before);
@@ -45,6 +42,27 @@ std::optional<std::string> harm_of(const Plant& plant, const Version& old, const
         us);
   }
   return std::nullopt;
+}
+
+RefusalPtr refusal_for(std::size_t stage, std::string_view why) {
+  return std::make_shared<const Refusal>(Refusal{.reason = Reason::impossible,
+                                                 .message = fmt::format("the state of stages[{}] {}", stage, why),
+                                                 .field = fmt::format("stages[{}].state_bytes", stage)});
+}
+
+// Whether the first result at its sink commits the change, so that no abort can follow a state that has grown.
+bool ends_with_first_result(const Candidate& candidate) {
+  return candidate.is_alone && candidate.version->spec->other_sinks.empty() && !candidate.version->sink_missing;
+}
+
+// Whether the committed spec may have to go on with a state that a turn on this grant leaves.
+bool may_hand_back(const Chain& chain, const Holding& holding) {
+  if (!holding.is_candidate || holding.generation == chain.committed().generation) return false;
+  const auto is_decided_by_it = [&](const std::optional<Candidate>& one) {
+    return one && one->version && one->version->generation == holding.generation && ends_with_first_result(*one);
+  };
+  return !chain.versions ||
+         !(is_decided_by_it((*chain.versions)->immediate) || is_decided_by_it((*chain.versions)->timed));
 }
 
 bool passes_all_keepers(const Holding& holding) {
@@ -79,19 +97,19 @@ void add_witnesses(const Holding& holding, Micros now_us, std::vector<StateWitne
 
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step) {
   const Put* put = std::get_if<Put>(&step);
-  if (put == nullptr || put->interrupt || !put->spec->attached || !has_state(*put->spec)) return nullptr;
+  if (put == nullptr || !put->spec->attached || !has_state(*put->spec)) return nullptr;
   const ChainPtr chain = ledger.find(put->spec->id);
   if (!chain) return nullptr;
+  if (ledger.tables().feature_version < kStateRecordsVersion) {
+    if (const std::optional<std::size_t> stage = stage_misled_by_position(*chain, *put->spec))
+      return refusal_for(*stage, "would be taken for another stage's by an older agent; finish the upgrade first");
+  }
   const Version& old = chain->committed();
-  if (old.over() || !old.has_run || !old.spec->attached || old.grants.empty()) return nullptr;
+  if (put->interrupt || old.over() || !old.has_run || !old.spec->attached || old.grants.empty()) return nullptr;
   for (std::size_t stage = 0; stage < put->spec->stages.size(); ++stage) {
     if (put->spec->stages[stage].state_bytes == 0) continue;
-    if (const auto harm = harm_of(*ledger.tables().plant, old, *put->spec, stage)) {
-      return std::make_shared<const Refusal>(
-          Refusal{.reason = Reason::impossible,
-                  .message = fmt::format("the state of stages[{}] {}; allow that with interrupt", stage, *harm),
-                  .field = fmt::format("stages[{}].state_bytes", stage)});
-    }
+    if (const auto harm = harm_of(*ledger.tables().plant, old, *put->spec, stage))
+      return refusal_for(stage, *harm + "; allow that with interrupt");
   }
   return nullptr;
 }
@@ -104,6 +122,7 @@ void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) 
       chain.stateful_since_us = 0;
       chain.served_grant = 0;
       chain.state_witnesses.clear();
+      chain.state_claims.clear();
     }
     if (chain.stateful_since_us == 0 && has_state(*version->spec)) chain.stateful_since_us = tables.time_us;
     if (chain.stateful_since_us == 0) continue;
@@ -122,12 +141,53 @@ void note_witnesses(const Tables& tables, Draft& chain) {
     if (version->state == State::retired) continue;
     for (const Holding& holding : version->grants) add_witnesses(holding, tables.time_us, witnesses);
   }
+  // A spec that needs its chain's own room retires the old one first, and the states outlast that.
+  if (chain.committed.state == State::retired && !chain.immediate && !chain.timed) return;
   std::erase_if(witnesses, [&](const StateWitness& witness) {
     return witness.until_us != kNever && std::ranges::none_of(chain.all_versions(), [&](const Version* version) {
              return version->state != State::retired && version->spec->attached &&
                     is_state_return(*version->spec, sent_by(witness.sink));
            });
   });
+}
+
+bool is_news(const Tables& tables, const Chain& chain, const ClaimStates& claim) {
+  const auto [sink, number] = claim.claim;
+  return tables.feature_version >= kStateRecordsVersion && (chain.state != State::retired || chain.versions) &&
+         std::ranges::count(chain.state_witnesses, sink, &StateWitness::sink) > 0 &&
+         claim_of(chain.state_claims, sink) == claim.replaced && number > claim.replaced && is_instant(number);
+}
+
+Outcome Ledger::run(const ClaimStates& claim) {
+  const ChainPtr before = find(claim.id);
+  if (!before || !is_news(tables_, *before, claim)) return {};
+  Draft chain(*before);
+  std::erase_if(chain.state_claims, [&](const StateClaim& one) { return one.sink == claim.claim.sink; });
+  chain.state_claims.push_back(claim.claim);
+  publish(before, std::move(chain));
+  return {};
+}
+
+// A spec that fails may do so because its states need more room, and the trial of its cure must be able to pass.
+void note_state_limits(const Tables& tables, Draft& chain) {
+  const Version& old = chain.committed;
+  if (chain.stateful_since_us == 0 || tables.feature_version < kStateRecordsVersion || !old.has_frames) return;
+  chain.spares_old_states = !old.is_failing && (old.state == State::running || old.state == State::admitted);
+}
+
+std::vector<std::int32_t> state_limits_of(const Chain& chain, const Holding& holding) {
+  std::vector<std::int32_t> limits;
+  if (!chain.spares_old_states || chain.committed().over() || !may_hand_back(chain, holding)) return limits;
+  const Spec& old = *chain.committed().spec;
+  const Spec& spec = *holding.spec;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    const std::int32_t own = spec.stages[stage].state_bytes;
+    const std::optional<std::size_t> before = own > 0 ? predecessor_of(old, spec, stage) : std::nullopt;
+    const bool goes_on = before && keeper_of(old, *before).node == keeper_of(spec, stage).node;
+    limits.push_back(goes_on ? std::min(own, old.stages[*before].state_bytes) : own);
+  }
+  if (std::ranges::equal(limits, spec.stages, {}, {}, &Stage::state_bytes)) limits.clear();
+  return limits;
 }
 
 std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain) {

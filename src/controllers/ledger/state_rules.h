@@ -16,6 +16,16 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step);
 // Why the chain could not keep its states in the next plant, if it could not.
 std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain);
 
+// Whether the ledger would take the claim.
+bool is_news(const Tables& tables, const Chain& chain, const ClaimStates& claim);
+
+// The most that each stage's turns may keep on that grant, so that an abort loses no state. Empty if the grant's spec
+// asks for no more than that.
+std::vector<std::int32_t> state_limits_of(const Chain& chain, const Holding& holding);
+
+// Keeps ChainRecord::spares_old_states. Call it when the versions are settled.
+void note_state_limits(const Tables& tables, Draft& chain);
+
 // Keeps ChainRecord::state_witnesses. Call it when the grants are settled.
 void note_witnesses(const Tables& tables, Draft& chain);
 

@@ -1,0 +1,18 @@
+# N1561: an abort lost a state that had grown
+
+Mended. Found by an independent tester, which is a model.
+
+**Symptom.** A tracker got a larger `state_bytes` and used it. The change was aborted for another chain's sake, and the state began anew.
+
+**Cause.** The old grant has no room for the larger state.
+
+**Fix.** While an abort can follow, a turn that keeps more than the old limit fails as `too_large`. The program gets no error, so it does not crash on a call that its spec allows.
+
+A limit for every trial would have locked out the commonest reason to raise it: a tracker whose state no longer fits. So there is none if the old spec was failing, or if the first result commits the change.
+To keep the last state that fitted would repeat what the sink has heard.
+
+The simulation's trackers used a larger limit at once, so seed 98 then lost frames. They now wait for the commit, except in this bug's test.
+
+**Test.** `Descent.N1561*`.
+
+**Cost.** A changeover of several chains that raises a limit and needs the room at once now fails its trial. A cancel that comes between a lone chain's first result and its commit can still lose a state that has grown in that time. The sink is told.

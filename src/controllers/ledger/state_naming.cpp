@@ -1,0 +1,109 @@
+#include "ledger/state_naming.h"
+
+#include <algorithm>
+
+#include "model/state.h"
+#include "model/state_names.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// A spec that interrupts is committed at once, and if it then fails, its client puts an earlier one again.
+constexpr std::size_t kMostFormerSpecs = 4;
+
+// Those that run, may still run, or can come back by an abort.
+template <class ChainOrDraft>
+std::vector<const Spec*> specs_of(ChainOrDraft& chain, const Candidate* immediate) {
+  std::vector<const Spec*> specs;
+  const auto add = [&](const SpecPtr& spec) {
+    if (has_state(*spec) && std::ranges::count(specs, spec.get()) == 0) specs.push_back(spec.get());
+  };
+  for (const Version* version : chain.all_versions()) add(version->spec);
+  if (immediate != nullptr && immediate->previous) add(*immediate->previous);
+  for (const Version* version : chain.all_versions()) {
+    for (const Holding& holding : version->grants) add(holding.spec);
+  }
+  return specs;
+}
+
+void add_if_new(std::vector<StateNames>& lists, const StateNames& names) {
+  if (find_names(lists, names) == nullptr) lists.push_back(names);
+}
+
+// A spec that was admitted before the ledger recorded names has none, and goes by position.
+std::vector<StateNames> present_names(const Chain& chain) {
+  std::vector<StateNames> lists;
+  for (const Spec* spec : specs_of(chain, chain.immediate())) {
+    const StateNames states = states_of(*spec);
+    const StateNames* known = find_names(chain.state_names, states);
+    add_if_new(lists, known != nullptr ? *known : states);
+  }
+  return lists;
+}
+
+// By stage of the new spec.
+std::vector<std::optional<std::size_t>> preceding_stages(const Spec& old, const Spec& spec) {
+  const StateNames earlier = states_of(old);
+  const std::vector<const NamedState*> found = predecessors_of(states_of(spec), {&earlier, 1});
+  const std::vector<std::size_t> old_stages = stages_with_state(old);
+  const std::vector<std::size_t> stages = stages_with_state(spec);
+  std::vector<std::optional<std::size_t>> preceding(spec.stages.size());
+  for (std::size_t index = 0; index < found.size(); ++index) {
+    if (found[index] != nullptr) preceding[stages[index]] = old_stages[found[index] - earlier.states.data()];
+  }
+  return preceding;
+}
+
+std::optional<std::size_t> predecessor_by_position(const Spec& old, const Spec& spec, std::size_t stage) {
+  for (const std::size_t index : stages_with_state(old)) {
+    if (identity_by_position(old, index) == identity_by_position(spec, stage)) return index;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// It reads only the last status's names, so settling a draft again gives the same.
+void note_state_names(const Tables& tables, const Chain* before, Draft& chain) {
+  if (chain.stateful_since_us == 0 || tables.feature_version < kStateRecordsVersion) return chain.state_names.clear();
+  const bool goes_on = before != nullptr && before->stateful_since_us == chain.stateful_since_us;
+  std::vector<StateNames> present = goes_on ? present_names(*before) : std::vector<StateNames>();
+  const std::span<const StateNames> recorded = goes_on ? before->state_names : std::span<const StateNames>();
+  std::vector<StateNames> names;
+  for (const Spec* spec : specs_of(chain, chain.immediate ? &*chain.immediate : nullptr)) {
+    const StateNames states = states_of(*spec);
+    const StateNames* known = find_names(present, states);
+    if (known == nullptr) known = &present.emplace_back(name_states(states, present, recorded, tables.revision));
+    add_if_new(names, *known);
+  }
+  const std::size_t most = names.size() + kMostFormerSpecs;
+  for (const StateNames& former : present) add_if_new(names, former);
+  for (const StateNames& former : recorded) add_if_new(names, former);
+  names.resize(std::min(names.size(), most));
+  chain.state_names = std::move(names);
+}
+
+std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage) {
+  return preceding_stages(old, spec)[stage];
+}
+
+bool has_unclear_predecessor(const Spec& old, const Spec& spec, std::size_t stage) {
+  const std::vector<std::optional<std::size_t>> preceding = preceding_stages(old, spec);
+  return !preceding[stage] && std::ranges::any_of(stages_with_state(old), [&](std::size_t index) {
+    return old.stages[index].program == spec.stages[stage].program &&
+           std::ranges::count(preceding, std::optional(index)) == 0;
+  });
+}
+
+std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Spec& spec) {
+  for (const Version* version : chain.all_versions()) {
+    if (version->state == State::retired) continue;
+    const std::vector<std::optional<std::size_t>> preceding = preceding_stages(*version->spec, spec);
+    for (const std::size_t stage : stages_with_state(spec)) {
+      if (preceding[stage] != predecessor_by_position(*version->spec, spec, stage)) return stage;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,24 @@
+#pragma once
+
+// Keeps the identities of a chain's states through its specs (model/state_names.h).
+
+#include <optional>
+#include <string>
+
+#include "ledger/draft.h"
+
+namespace hollowmere::ledger {
+
+// Keeps ChainRecord::state_names.
+void note_state_names(const Tables& tables, const Chain* before, Draft& chain);
+
+// The old spec's stage whose state this stage with state goes on with.
+std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage);
+
+// Whether the stage has no predecessor, though it may be meant for a state of the old spec that nothing goes on with.
+bool has_unclear_predecessor(const Spec& old, const Spec& spec, std::size_t stage);
+
+// A stage of the new spec that would get another state than its own from agents that go by identity_by_position.
+std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Spec& spec);
+
+}  // namespace hollowmere::ledger

@@ -1,0 +1,111 @@
+#include "ledger/state_naming.h"
+
+#include <gmock/gmock.h>
+
+#include "model/state.h"
+#include "model/state_names.h"
+#include "support/small_plant.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+using hollowmere::testing::share;
+using ::testing::_;
+using ::testing::AnyOfArray;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Not;
+using Identities = std::vector<std::uint64_t>;
+
+struct View {
+  std::string name;
+  NodeIndex camera = 0;
+  std::string program = "tracker";
+};
+
+// A stage with state for each view, and one that joins them.
+Spec graph_of(const std::vector<View>& views) {
+  Spec spec{.id = "c", .source = views.front().camera, .sink = 9};
+  Stage fuse{.program = "fuse"};
+  for (const View& view : views) {
+    if (view.camera != spec.source) spec.other_sources.push_back({view.camera});
+    fuse.from.push_back(made_by(spec.stages.size()));
+    spec.stages.push_back(
+        {.program = view.program, .name = view.name, .from = {sent_by(view.camera)}, .state_bytes = 8});
+  }
+  spec.stages.push_back(fuse);
+  return spec;
+}
+
+// N1552. The chain's first spec has been admitted by release 0.5.0, which records no names.
+class StateNaming : public ::testing::Test {
+ protected:
+  Identities admit(const std::vector<View>& views) {
+    chain.spec = share(graph_of(views));
+    chain.stateful_since_us = 1;
+    return identities();
+  }
+
+  Identities put(const std::vector<View>& views) {
+    Draft draft(chain);
+    draft.committed.spec = share(graph_of(views));
+    ++tables.revision;
+    note_state_names(tables, &chain, draft);
+    chain = status_of(tables, std::move(draft));
+    return identities();
+  }
+
+  // As agents have them.
+  [[nodiscard]] Identities identities() const {
+    const Identities named = identities_in(chain.state_names, *chain.spec);
+    Identities all;
+    for (const std::size_t stage : stages_with_state(*chain.spec))
+      all.push_back(named.empty() ? identity_by_position(*chain.spec, stage) : named[stage]);
+    return all;
+  }
+
+  Tables tables;
+  Chain chain;
+};
+
+TEST_F(StateNaming, FollowsNamesOnOneCamera) {
+  const Identities first = admit({{"left", 1}, {"right", 1}});
+  EXPECT_THAT(put({{"right", 1}, {"left", 1}}), ElementsAre(first[1], first[0]));
+  EXPECT_THAT(put({{"new", 1}, {"left", 1}}), ElementsAre(Not(AnyOfArray(first)), first[0]));
+}
+
+TEST_F(StateNaming, FollowsCamerasThroughNewNamesAndNamesThroughNewCameras) {
+  const Identities first = admit({{"a", 1}, {"b", 2}});
+  EXPECT_THAT(put({{"low", 2}, {"top", 1}}), ElementsAre(first[1], first[0]));
+  EXPECT_EQ(put({{"top", 3}, {"low", 4}}), first);
+}
+
+TEST_F(StateNaming, GuessesNothingIfNamesAndCamerasDisagree) {
+  const Identities first = admit({{"first", 1}, {"second", 2}});
+  EXPECT_TRUE(has_unclear_predecessor(*chain.spec, graph_of({{"first", 2}}), 0));
+  EXPECT_THAT(put({{"first", 2}}), Each(Not(AnyOfArray(first))));
+}
+
+TEST_F(StateNaming, LetsALinesOnlyTrackerChangeItsCamera) {
+  const Identities first = admit({{"", 1}});
+  EXPECT_EQ(put({{"", 2}}), first);
+  EXPECT_THAT(put({{"", 3}, {"", 2}}), ElementsAre(Not(first[0]), first[0]));
+}
+
+TEST_F(StateNaming, GivesASpecThatIsPutAgainItsOwn) {
+  const Identities first = admit({{"a", 1}, {"b", 2}});
+  EXPECT_THAT(put({{"a", 1, "broken"}, {"b", 2}}), ElementsAre(_, first[1]));
+  EXPECT_EQ(put({{"a", 1}, {"b", 2}}), first);
+}
+
+TEST_F(StateNaming, RecordsNothingDuringAnUpgradeAndKnowsWhatMustWait) {
+  tables.feature_version = kStateRecordsVersion - 1;
+  admit({{"a", 1}, {"b", 2}});
+  EXPECT_EQ(stage_misled_by_position(chain, graph_of({{"b", 2}})), 0);
+  EXPECT_EQ(stage_misled_by_position(chain, graph_of({{"a", 1}})), std::nullopt);
+  put({{"a", 1}});
+  EXPECT_TRUE(chain.state_names.empty());
+}
+
+}  // namespace
+}  // namespace hollowmere::ledger

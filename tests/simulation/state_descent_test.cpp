@@ -1,0 +1,286 @@
+// Stories in which a stage could get a wrong state, or lose its own to one failure. When each ends, its fixture checks
+// the descent of every state that a sink has heard.
+
+#include <gmock/gmock.h>
+
+#include "admission/plant_change.h"
+#include "replica/tally.h"
+#include "simulation/tracker_script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Kind = Breakdowns::Kind;
+using testing::HasSubstr;
+
+class Descent : public PowerLoss {
+ protected:
+  // How often the sinks have heard a first turn.
+  [[nodiscard]] std::ptrdiff_t beginnings() const { return std::ranges::count(heard(), 1, &States::Turn::count); }
+
+  controller::Reply interrupt(const Spec& next) {
+    ledger::Put put = plant.step(next);
+    put.interrupt = true;
+    return plant.ask(controller::Write{{ledger::Decide{{put}}}});
+  }
+  void expect_commit(const controller::Reply& reply) {
+    ASSERT_FALSE(reply.refusal) << reply.refusal->message;
+    plant.run(4 * kSecond);
+    EXPECT_EQ(plant.state_of(reply.changes.at(0)), ChangeState::committed);
+  }
+  void swap_machine() {
+    plant.breakdowns.inflict(Kind::kill, machine);
+    states.swap_machine(machine);
+  }
+  [[nodiscard]] std::string back_up() const { return ledger::encode_tables(plant.record.tables()); }
+  void lose_controllers() {
+    for (Member member = 0; member < plant.controllers.group.size(); ++member) plant.controllers.group.crash(member);
+  }
+  void restore(const std::string& backup) {
+    ledger::Tables tables = ledger::decode_tables(backup);
+    ledger::begin_epoch(tables, 2, 1'000'000);
+    // The last listeners are the rules for changes, which go by what clients were told in the lost history.
+    plant.record.on_applied.pop_back();
+    plant.record.on_revision.pop_back();
+    plant.record.restore(tables);
+    plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(tables)));
+    plant.controllers.group.start_all();
+    is_restored = true;
+    const std::size_t before = heard().size();
+    boot_after(kMillisecond);
+    EXPECT_GT(heard().size(), before + 20);
+  }
+  void TearDown() override { is_restored ? states.require_no_old_state() : PowerLoss::TearDown(); }
+
+  // With a tracker for each of these cells' cameras.
+  [[nodiscard]] Spec views(const std::vector<NodeIndex>& cells) const {
+    Spec graph = spec;
+    graph.stages.clear();
+    graph.source = camera_of(cells.front());
+    Stage fuse = spec.stages[0];
+    for (const NodeIndex cell : cells) {
+      if (cell != cells.front()) graph.other_sources.push_back({camera_of(cell), spec.bytes});
+      fuse.from.push_back(made_by(graph.stages.size()));
+      Stage& view = graph.stages.emplace_back(spec.stages[1]);
+      view.name = fmt::format("view{}", cell);
+      view.from = {sent_by(camera_of(cell))};
+    }
+    graph.stages.push_back(fuse);
+    return graph;
+  }
+
+  States& states = plant.agents.programs.states;
+  bool is_restored = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Descent, ::testing::Range<std::uint64_t>(0, 4));
+
+// The passive plant has no room for two such graphs.
+class TwoTrackers : public Descent {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoTrackers, ::testing::Values(0, 2));
+
+TEST_P(TwoTrackers, N1552EachCamerasTrackerKeepsItsOwnStateWhereverItStands) {
+  states.goes_by_input = true;
+  start(views({1, 2}));
+  expect_commit(plant.put(views({2, 1})));
+  expect_commit(plant.put(views({1})));
+  EXPECT_EQ(beginnings(), 2);
+  expect_commit(plant.put(views({0, 1})));
+  EXPECT_EQ(beginnings(), 3);
+}
+
+TEST_P(TwoTrackers, N1552AnUnclearMatchIsRefused) {
+  states.goes_by_input = true;
+  start(views({1, 2}));
+  Spec crossed = views({1, 2});
+  std::swap(crossed.stages[0].name, crossed.stages[1].name);
+  const RefusalPtr refusal = plant.put(crossed).refusal;
+  ASSERT_TRUE(refusal);
+  EXPECT_THAT(refusal->message, HasSubstr("do not show which stage with the program track0 it continues"));
+}
+
+TEST_P(Descent, N1553AStateDoesNotWaitAtTheSinkThatItHasLeft) {
+  const auto tracked_for = [&](NodeIndex own, NodeIndex other) {
+    Spec graph = spec;
+    graph.sink = own;
+    graph.other_sinks = {{other, made_by(0)}};
+    return graph;
+  };
+  start(tracked_for(plc_of(0), plc_of(1)));
+  expect_commit(interrupt(tracked_for(plc_of(1), plc_of(0))));
+  expect_commit(interrupt(tracked_for(plc_of(0), plc_of(1))));
+  EXPECT_EQ(beginnings(), 3);
+}
+
+TEST_P(Descent, N1554ARestoreBringsNoStateBackFromTheNodeThatItsStageHasLeft) {
+  start(spec);
+  const std::string backup = back_up();
+  drain(node_of_tracker());
+  plant.run(4 * kSecond);
+  lose_controllers();
+  cut_power();
+  restore(backup);
+}
+
+TEST_P(Descent, N1555ARestoreBringsNoStateBackThatARetireHasEnded) {
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  const std::string backup = back_up();
+  ASSERT_FALSE(plant.retire("strip").refusal);
+  spec.stages[1].on = {edge_of(2)};
+  start(spec);
+  plant.breakdowns.inflict(Kind::kill, machine);
+  boot_after(kMillisecond);
+  lose_controllers();
+  restore(backup);
+}
+
+TEST_P(Descent, W14ARestoreDoesNotWakeAFormerKeeper) {
+  start(spec);
+  const std::string backup = back_up();
+  swap_machine();
+  boot_after(3 * kSecond);
+  lose_controllers();
+  swap_machine();
+  restore(backup);
+}
+
+TEST_P(Descent, AStateGoesOnThroughARestoreAndLaterFailuresIfItsKeeperRuns) {
+  start(spec);
+  const std::string backup = back_up();
+  swap_machine();
+  boot_after(kMillisecond);
+  drain(node_of_tracker());
+  plant.run(4 * kSecond);
+  lose_controllers();
+  restore(backup);
+  plant.breakdowns.inflict(Kind::kill, machine);
+  plant.breakdowns.inflict(Kind::kill, node_of_tracker());
+  boot_after(3 * kSecond);
+  cut_power();
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+TEST_P(Descent, N1042AMachineThatIsSwappedBackAtOnceGoesOnWithTheSparesState) {
+  start(spec);
+  for (int swaps = 0; swaps < 3; ++swaps) {
+    swap_machine();
+    boot_after(kMillisecond);
+    expect_it_goes_on();
+  }
+}
+
+TEST_P(Descent, N1042ItsOldStateIsNotBelievedThoughNoWitnessRemembersANewerOne) {
+  start(spec);
+  swap_machine();
+  boot_after(kMillisecond);
+  swap_machine();
+  plant.breakdowns.inflict(Kind::kill, node_of_tracker());
+  boot_after(kMillisecond);
+  EXPECT_EQ(beginnings(), 2);
+}
+
+TEST_P(Descent, N1556ACancelOnAStoppedLineCostsNoState) {
+  start(spec);
+  plant.stop_line(camera_of(0));
+  spec.stages[1].program = "other0";
+  const ChangeId change = plant.put(spec).changes.at(0);
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  plant.cancel(change);
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+}
+
+TEST_P(Descent, N1560ANodeWitnessesAStateWhileTheCameraIsOff) {
+  start(spec);
+  const NodeIndex first = node_of_tracker();
+  plant.set_program("strip", camera_of(0), {0});
+  drain(first);
+  plant.run(4 * kSecond);
+  ASSERT_NE(node_of_tracker(), first);
+  plant.breakdowns.inflict(Kind::kill, first);
+  boot_after(kMillisecond);
+  plant.set_program("strip", camera_of(0), {0});
+  cut_power();
+  plant.set_program("strip", camera_of(0), {1});
+  boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+// Every other turn of the simulation's trackers fills its `state_bytes`.
+TEST_P(Descent, N1561AnAbortCostsNoStateOfASpecWithALargerLimit) {
+  start(spec);
+  states.outgrows_trials = true;
+  plant.stop_line(camera_of(1));
+  spec.stages[1].state_bytes *= 2;
+  Spec other = plant.line("other", "other0", 1);
+  other.deadline_us = spec.deadline_us;
+  const ChangeId change = plant.changeover({plant.step(spec), plant.step(other)}).changes.at(0);
+  plant.run(3 * kSecond);
+  plant.cancel(change);
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_TRUE(counts_without_a_break());
+
+  expect_commit(plant.put(spec));
+  EXPECT_THAT(heard(), testing::Contains(testing::Field(&States::Turn::kept_bytes, spec.stages[1].state_bytes)));
+}
+
+TEST_P(Descent, N1564ANewPeriodMissesNoFrame) {
+  start(spec);
+  plant.stop_line(camera_of(0));
+  plant.run(kSecond);
+  spec.period_us /= 2;
+  ASSERT_FALSE(interrupt(spec).refusal);
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+  EXPECT_THAT(heard(), testing::Each(testing::Field(&States::Turn::missed, 0)));
+}
+
+TEST_P(Descent, N1750ARetiredChainsLastFramesOutlastANewPutAndANewTable) {
+  spec.deadline_us = 11 * spec.period_us;
+  start(spec);
+  const NodeIndex node = node_of_tracker();
+  ASSERT_FALSE(plant.retire("strip").refusal);
+  spec.stages[1].on = {node == edge_of(1) ? edge_of(2) : edge_of(1)};
+  plant.run(50 * kMillisecond);
+  plant.breakdowns.inflict(Kind::cut_management, node);
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.breakdowns.heal();
+  EXPECT_THAT(plant.hears("strip", 4 * kSecond), testing::Not(testing::Contains("lost")));
+  EXPECT_EQ(beginnings(), 2);
+}
+
+class HostedDescent : public Descent {
+ protected:
+  void rehost(NodeIndex from, NodeIndex to) {
+    plant.breakdowns.inflict(Kind::kill, from);
+    plant.run(3 * kSecond);
+    Layout layout = plant.record.tables().plant->layout();
+    layout.nodes[plc_of(0)].hosts = {to};
+    const auto change = std::get<ledger::SetPlant>(admission::change_plant(plant.record.tables(), layout));
+    const RefusalPtr refusal = plant.ask(controller::Write{{change}}).refusal;
+    ASSERT_FALSE(refusal) << refusal->message;
+    boot_after(kMillisecond);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HostedDescent, ::testing::Values(1, 3));
+
+TEST_P(HostedDescent, N1559AHostThatHasRunAllAlongAsksTheWitnesses) {
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  rehost(edge_of(0), edge_of(2));  // the PLC's program stays behind, so it hears the count only when it is back
+  rehost(edge_of(2), edge_of(0));
+  expect_it_goes_on();
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
