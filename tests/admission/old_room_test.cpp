@@ -213,12 +213,13 @@ TEST_F(KeptRoom, ItOutlastsAChangeOfThePlant) {
   EXPECT_TRUE(runs_after_a_cancel());
 }
 
-TEST_F(KeptRoom, ItEndsIfThePlantCouldNoLongerRunThatGrant) {
+// N1536
+TEST_F(KeptRoom, NoPlantIsTakenThatCouldNoLongerRunThatGrant) {
   reuse_half_of_the_memory();
   Layout layout = ledger.plant().layout();
   layout.nodes[kEdgeA].memory_mb = 4'000;
-  ASSERT_FALSE(leader.apply({std::get<ledger::SetPlant>(change_plant(ledger.tables(), layout))}).refusal);
-  EXPECT_EQ(ledger.occupancy().programs().used_mb(kEdgeA), 3'000);
+  EXPECT_THAT(std::get<RefusalPtr>(change_plant(ledger.tables(), layout))->chains, ::testing::ElementsAre("old"));
+  EXPECT_TRUE(runs_after_a_cancel());
 }
 
 TEST_F(KeptRoom, NoLaterChainKeepsTheNewProgramInItsMemory) {

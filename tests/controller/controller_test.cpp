@@ -317,6 +317,27 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
   }
 }
 
+// N1604. Each change can stall the controllers, after which they wait for the agents anew before they judge one.
+TEST_F(Controllers, AChangeOfThePlantWaitsForTheVerdictOnAnAlarm) {
+  const auto say = [&](const protocol::ToController& message) { members[1]->on_agent(1, encode(message), now); };
+  say(protocol::Hello{.nodes = {"sw"}, .address = "here", .feature_version = kSupportedFeatureVersion});
+  const Micros ahead_us = 1000 * kSecond;  // so that each word counts as fresh
+  const protocol::LinkReport alarm{
+      .link = link_to(kEdgeA), .witness = kSwitch, .since_us = ahead_us - 44 * kMillisecond};
+  pass(kSecond);
+  lagging = true;
+  say(protocol::Heartbeat{now, ahead_us, {{kSwitch}, {alarm}}});
+  ask(1, Write{{ledger::SetPlant{std::make_shared<Layout>(ledger().plant().layout()), 1}}});
+  pass(50 * kMillisecond);
+  lagging = false;
+  for (replica::Member member = 0; member < members.size(); ++member) {
+    while (!unapplied[member].empty()) apply_next(member);
+  }
+  EXPECT_EQ(ledger().tables().plant_version, 1U);
+  pass(200 * kMillisecond);
+  EXPECT_EQ(ledger().tables().plant_version, 2U);
+}
+
 TEST_F(Controllers, ARequestThatAFalseAlarmLeavesNoRoomForIsAdmittedAfterIt) {
   const auto judge = [&](Condition condition) {
     const ledger::SetHealth set{{{link_part(link_to(kEdgeA)), condition}, {node_part(kEdgeA), condition}}};

@@ -78,6 +78,20 @@ class Schedule(unittest.TestCase):
         self.assertEqual(self.schedule("--strategy", "p99-guards")["admitted"], 50)
         self.assertFalse(run_json("verify", self.plant, self.ledger, expect=1)["ok"])
 
+    def test_another_strategy_refuses_what_it_cannot_book_or_plan(self):
+        """N1523"""
+        layout = harness.plant()
+        for node in layout["nodes"]:
+            node["carry_mbps"] = 30
+        real = harness.chain("real", attached=True, bytes=50_000)
+        real["stages"][0]["program"] = "p"
+        graph = harness.chain("graph")
+        graph["sinks"] = [{"node": graph.pop("sink")}, {"node": graph["source"]}]
+        self.plant.write_text(json.dumps(layout))
+        report = run_json("schedule", self.plant, "-", "--ledger", self.ledger, "--strategy", "proven-guards",
+                          stdin=json.dumps([real, graph]))
+        self.assertEqual(report["refused_by_reason"], {"no_room": 1, "impossible": 1})
+
     def test_an_export_gets_its_grants_back_and_chain_files_come_on_top(self):
         run_json("generate", self.dir, "--edge-nodes", 8, "--chains", 120, "--seconds", 0)
         first = self.schedule()

@@ -60,6 +60,20 @@ class Pools : public ::testing::Test {
   Micros now = 0;
 };
 
+// N1518. A planner holds its plant, which shows whether the worker has made one.
+TEST_F(Pools, AWorkerSkipsTheLedgerOfAPlantThatHasBeenReplaced) {
+  admit("a", grant_on(kEdgeA));
+  pool.submit({.lane = Lane::repair, .done = [](const Hold& /*hold*/) {}, .thread = 0});
+  pool.on_parts(std::array{node_part(kEdgeB)});
+  const std::vector<Task> outdated = pool.take_tasks(now).front();
+  pool.on_new_plant();
+  const auto holders = ledger.tables().plant.use_count();
+  Worker worker(0);
+  for (const Task& task : outdated) worker.run(task);
+  EXPECT_EQ(ledger.tables().plant.use_count(), holders);
+  EXPECT_EQ(free_nodes(Lane::repair), 2U);
+}
+
 TEST_F(Pools, AHeldPlanIsSeenByAllButRepairsUntilTheLedgerHasItOrItIsDropped) {
   for (const bool taken : {false, true}) {
     Hold hold;

@@ -170,13 +170,18 @@ TEST_F(Admission, ALedgerFromASnapshotGoesOnAsTheOriginalDoes) {
   EXPECT_EQ(encode_tables(copy.tables()), encode_tables(ledger.tables()));
 }
 
-TEST_F(Admission, AnOverbookedSnapshotIsNotLoaded) {
+TEST_F(Admission, AnOverbookedSnapshotLosesItsNewerGrantBeforeAnyDecision) {
   Tables tables = genesis(small_plant(), 1);
   for (const char* id : {"a", "b"}) {
     const SpecPtr spec = share(chain_spec(id));
-    tables.chains.push_back(std::make_shared<Chain>(Chain{{spec, {}, 1, 1, {{1, 1, spec, grant_on(kEdgeA)}}}, {1}}));
+    const Holding holding{tables.next_grant++, 1, spec, grant_on(kEdgeA)};
+    tables.chains.push_back(std::make_shared<Chain>(Chain{{spec, {}, 1, 1, {holding}}, {++tables.revision}}));
   }
-  EXPECT_THROW(Ledger{std::move(tables)}, DecodeError);
+  Ledger loaded(std::move(tables));
+  loaded.advance(0);
+  EXPECT_EQ(loaded.find("a")->revision, 1U);
+  EXPECT_EQ(loaded.find("b")->state, State::displaced);
+  EXPECT_FALSE(loaded.occupancy().is_overbooked(node_resource(kEdgeA)));
 }
 
 TEST_F(Admission, ANewEpochLeavesEveryOldRevisionBehind) {

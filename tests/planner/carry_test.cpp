@@ -139,11 +139,11 @@ TEST(Carry, APacedMessageCountsAtTheSpeedThatItsRunAsksFor) {
 }
 
 TEST(Carry, SlowStreamsCountForTheirManyParcels) {
-  // Each has 20 Mbit/s, in 167 parcels of one packet, and so counts as 50.
+  // Each has 20 Mbit/s, in 186 parcels of one packet with its headers (N1509), and so counts as 56.
   const PassiveHall hall(1);
   Desk desk(hall.sketch.plant());
-  for (std::size_t camera = 0; camera < 47; ++camera) desk.admit(hall.chain(camera, 250'000, 400'000));
-  EXPECT_EQ(desk.refuse(hall.chain(47, 250'000, 400'000)).field, "carry_mbps");
+  for (std::size_t camera = 0; camera < 44; ++camera) desk.admit(hall.chain(camera, 250'000, 400'000));
+  EXPECT_EQ(desk.refuse(hall.chain(44, 250'000, 400'000)).field, "carry_mbps");
 }
 
 TEST(Carry, TheSearchPassesOverServersThatHaveRoomOnlyForAMessagesMean) {

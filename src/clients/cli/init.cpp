@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "format/document.h"
+#include "format/plant_limits.h"
 #include "format/read.h"
 #include "server/seeding.h"
 
@@ -47,6 +48,7 @@ int report(const Arguments& arguments, const server::Seeded& seeded, std::string
 
 PlantPtr runnable_plant(const std::string& path) {
   PlantPtr plant = format::load_plant(path);
+  format::PlantLimits().check(*plant);
   return plant;
 }
 

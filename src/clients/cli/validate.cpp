@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
+#include "format/plant_limits.h"
 #include "format/write.h"
 
 namespace hollowmere::cli {
@@ -8,6 +9,7 @@ namespace {
 
 int validate(const Arguments& arguments) {
   const PlantPtr plant = load_plant_file(arguments.text("PLANT"));
+  format::PlantLimits().check(*plant);
   const client::Changes changes = load_chain_files(arguments, *plant);
   if (arguments.json()) {
     std::string text;

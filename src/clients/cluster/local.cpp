@@ -16,6 +16,7 @@
 #include "cluster/members.h"
 #include "cluster/ports.h"
 #include "cluster/process.h"
+#include "format/plant_limits.h"
 #include "format/read.h"
 #include "format/write.h"
 #include "server/backup.h"
@@ -94,7 +95,11 @@ void await_controllers(const Manifest& manifest, Micros end, bool with_agents) {
 PlantPtr plant_of(const UpOptions& options) {
   const bool resumes = Manifest::exists(options.dir);
   if (options.backup.empty()) {
-    if (!options.plant_file.empty()) return format::load_plant(options.plant_file);
+    if (!options.plant_file.empty()) {
+      PlantPtr plant = format::load_plant(options.plant_file);
+      if (!resumes) format::PlantLimits().check(*plant);
+      return plant;
+    }
     if (resumes) return nullptr;
     throw InputError(fmt::format("{} holds no cluster to resume, so name a plant's file", options.dir.string()));
   }

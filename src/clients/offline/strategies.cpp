@@ -108,10 +108,17 @@ planner::Plan plan_by(Strategy strategy, planner::Planner& planner, const Spec& 
                    .message = "only the strategy \"ladders\" plans standbys and protection",
                    .field = spec.standby ? "standby" : "protection"};
   }
+  if (!is_line(spec))
+    return Refusal{.reason = Reason::impossible, .message = "only the strategy \"ladders\" plans graphs and state"};
   std::optional<Grant> grant = Comparison(strategy, planner.search(), spec).find();
   if (!grant) return Refusal{.reason = Reason::no_room, .message = "this strategy found no place"};
   bind_to_chain(*grant, spec);
-  return std::vector{std::make_shared<const Grant>(std::move(*grant))};
+  const auto planned = std::make_shared<const Grant>(std::move(*grant));
+  // The search weighs one hop at a time, and not what they add up to at an agent or in a node's memory.
+  const bool fits = planner.book(planned);
+  planner.release(*planned);
+  if (!fits) return Refusal{.reason = Reason::no_room, .message = "the place that this strategy found is too small"};
+  return std::vector{planned};
 }
 
 }  // namespace hollowmere::offline

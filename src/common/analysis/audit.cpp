@@ -10,6 +10,7 @@
 #include "analysis/service.h"
 #include "analysis/survival.h"
 #include "model/carry.h"
+#include "model/claims.h"
 #include "model/load.h"
 #include "model/programs.h"
 #include "model/protection.h"
@@ -44,6 +45,17 @@ bool check_grant(const Plant& plant, const Holding& holding, Audit& audit) {
     audit.faults.push_back(fmt::format("{}: {}", spec.id, *fault));
   }
   return legal;
+}
+
+// These grants are not booked, but an abort brings them back as they are.
+void check_old_room(const Plant& plant, const Chain& chain, Audit& audit) {
+  for (const SpecClaim& claim : claims_of(chain)) {
+    if (claim.kind != SpecClaim::old_room) continue;
+    for (const Grant* grant : claim.grants) {
+      if (const auto fault = grant_fault(plant, *claim.spec, *grant))
+        audit.faults.push_back(fmt::format("{}: if change {} is aborted, {}", chain.id(), claim.change, *fault));
+    }
+  }
 }
 
 const char* fallback_fault(const Plant& plant, const Chain& chain, const Grant& fallback) {
@@ -202,6 +214,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
     }
     steady.add_chain(std::span(legal).subspan(known));
     check_standby(*chain, audit);
+    check_old_room(plant, *chain, audit);
   }
   check_capacity(plant, legal, audit);
   check_memory(plant, legal, audit);

@@ -3,6 +3,7 @@
 #include "analysis/hop_timing.h"
 #include "analysis/proof.h"
 #include "model/graph.h"
+#include "model/state.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -52,11 +53,13 @@ Breakdown along(const Plant& plant, const Spec& spec, const Grant& grant, const 
   for (const HopIndex hop : path) steps.push_back(timing_of(plant, spec, grant, hops[hop]));
   const std::vector<Chance> chosen = latest_chances(steps, allowed_us, slot_us);
 
+  const Message sent = hops[path.front()].message;
+  const Micros sent_us = delay_of(spec, sent);
   Breakdown breakdown{
-      .sink = sink, .source = source_of(hops[path.front()].message), .rate_wait_us = sink.deadline_us - allowed_us};
+      .sink = sink, .source = source_of(sent), .source_wait_us = sink.deadline_us - allowed_us + sent_us};
   const auto due_us = [&](std::size_t i) { return i < steps.size() ? chosen[i].ready * slot_us : allowed_us; };
-  breakdown.source_jitter_us = jitter_within(plant.jitter(plant.nodes()[breakdown.source].jitter), due_us(0));
-  Micros now_us = breakdown.source_jitter_us;
+  breakdown.source_jitter_us = jitter_within(plant.jitter(plant.nodes()[breakdown.source].jitter), due_us(0) - sent_us);
+  Micros now_us = sent_us + breakdown.source_jitter_us;
   for (std::size_t i = 0; i < steps.size(); ++i) {
     const Micros left_us = chosen[i].done * slot_us + steps[i].delay_us;
     breakdown.steps.push_back({.hop = path[i],

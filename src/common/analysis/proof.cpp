@@ -8,6 +8,7 @@
 
 #include "analysis/hop_timing.h"
 #include "model/graph.h"
+#include "model/state.h"
 
 namespace hollowmere::analysis {
 namespace {
@@ -124,12 +125,12 @@ void carry_risks(const Departures& before, const Jitter& jitter, const HopTiming
   }
 }
 
-double path_bound(const Plant& plant, const Spec& spec, NodeIndex source, std::span<const HopTiming> timings,
+double path_bound(const Plant& plant, const Spec& spec, Message sent, std::span<const HopTiming> timings,
                   const Path& path, Micros allowed_us) {
   const bool independent = treats_as_independent(plant, spec);
   const Micros slot_us = plant.timing().slot_us;
-  const Jitter* jitter = &plant.jitter(plant.nodes()[source].jitter);
-  Departures first{{0, independent ? 1.0 : 0.0}};
+  const Jitter* jitter = &plant.jitter(plant.nodes()[source_of(sent)].jitter);
+  Departures first{{delay_of(spec, sent), independent ? 1.0 : 0.0}};
   Departures second;
   Departures* before = &first;
   Departures* after = &second;
@@ -169,8 +170,8 @@ SinkBounds miss_bounds(const Plant& plant, const Spec& spec, const Grant& grant)
     if (!arrival) continue;
     double sum = 0;
     for (const Path& path : paths_to(hops, *arrival)) {
-      sum += path_bound(plant, spec, source_of(hops[path.front()].message), timings, path,
-                        time_allowed_us(spec, sink.deadline_us));
+      sum +=
+          path_bound(plant, spec, hops[path.front()].message, timings, path, time_allowed_us(spec, sink.deadline_us));
     }
     bound = std::min(sum, 1.0);
   }

@@ -49,7 +49,7 @@ struct Breakdown {
 
   Sink sink;
   NodeIndex source = 0;
-  Micros rate_wait_us = 0;  // Rate::wait_us
+  Micros source_wait_us = 0;  // Rate::wait_us, and for a state the time until its keeper sends it
   Micros source_jitter_us = 0;
   std::vector<Share> steps;
   Micros slack_us = 0;  // all the times add up to the deadline

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "format/mistakes.h"
+#include "format/plant_limits.h"
 #include "format/read.h"
 #include "format/read_network.h"
 #include "format/sheet.h"
@@ -156,7 +157,7 @@ class LayoutReader {
   explicit LayoutReader(std::optional<std::filesystem::path> folder = {}, std::vector<std::string>* remarks = nullptr)
       : folder_(std::move(folder)), remarks_(remarks) {}
 
-  Layout read(const Field& field) && {
+  Layout read(const Field& field, const PlantLimits* limits = nullptr) && {
     const Fields plant = mistakes_.fields_of(
         field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us", "jitter_independent", "jitter",
                 "nodes", "links", "mtu", "dscp", "pcp", "max_trees", "trees", "description"});
@@ -177,9 +178,11 @@ class LayoutReader {
     mistakes_.attempt(
         [&] { read_parts(plant, links_, kMaxLinks, kLinkColumns, [&](const Field& link) { read_link(link); }); });
     if (mistakes_.empty()) mistakes_.attempt([&] { read_stated_trees(plant); });
+    if (mistakes_.empty() && limits != nullptr) limits->check_parts(layout_);
     if (mistakes_.empty() && (!hosted_.empty() || std::ranges::any_of(layout_.nodes, &Node::passive))) {
       const Plant cabled(layout_);
       mistakes_.attempt([&] { check_trees(cabled); });
+      if (mistakes_.empty() && limits != nullptr) limits->check_ways(cabled);
       for_each_hosted([&](const Field& hosts, NodeIndex device) { check_ways_to_hosts(hosts, device, cabled); });
     }
     mistakes_.raise();
@@ -460,6 +463,8 @@ std::vector<std::string> read_labels(const Field& field) {
 }
 
 Layout read_layout(const Field& field) { return LayoutReader().read(field); }
+
+Layout read_layout(const Field& field, const PlantLimits& limits) { return LayoutReader().read(field, &limits); }
 
 Layout read_layout(const boost::json::value& value) { return read_layout(Field(value)); }
 

@@ -1,5 +1,6 @@
 #include "model/occupancy.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 #include <iterator>
 #include <numeric>
@@ -54,7 +55,14 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
 
 }  // namespace
 
-Occupancy::Occupancy(PlantPtr plant) : queues_(*plant) { set_plant(std::move(plant)); }
+Occupancy::Occupancy(PlantPtr plant, std::uint32_t feature_version)
+    : feature_version_(feature_version), queues_(*plant) {
+  set_plant(std::move(plant));
+}
+
+void Occupancy::set_feature_version(std::uint32_t version) {
+  if (std::exchange(feature_version_, version) != version) set_plant(plant_);
+}
 
 void Occupancy::set_plant(PlantPtr plant) {
   plant_ = std::move(plant);
@@ -69,7 +77,7 @@ void Occupancy::set_plant(PlantPtr plant) {
 
 // The loads that count at all times, and not slot by slot. A chain's grants share them, so they are added together.
 void Occupancy::add_steady_loads(std::span<const GrantPtr> chain, std::int32_t sign) {
-  add_carry_loads(*plant_, pointers_to(chain), sign, carry_loads_);
+  add_carry_loads(*plant_, pointers_to(chain), sign, carry_loads_, feature_version_);
   if (!plant_->has_segments()) return;
   for (const PortDraw& draw : port_draws_of(*plant_, pointers_to(chain))) queues_.add(draw, sign);
 }
@@ -223,6 +231,29 @@ bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
                   });
                 });
   return is_over;
+}
+
+std::optional<std::string> Occupancy::overbooking_of(const Grant& grant) const {
+  for (const Hop& hop : grant.hops) {
+    if (!is_overbooked(grant, hop)) continue;
+    if (const std::optional<NodeIndex> agent = overloaded_agent(*plant_, carry_loads_, grant)) {
+      const Node& node = plant_->nodes()[*agent];
+      return fmt::format("{} would carry {}", node.id, describe_carry(node, carry_loads_.at(*agent)));
+    }
+    const std::string& id = plant_->part_id(part_of(hop.resource));
+    const Queues::Fill fill = queues_.fill(hop.resource);
+    if (const auto limit = queues_.limit_passed(hop.resource, fill))
+      return fmt::format("link {} would be overbooked: {}", id, queues_.describe(hop.resource, fill, *limit));
+    return fmt::format("{} would hold {} of {} in a slot", id, std::ranges::max(row(hop.resource)),
+                       plant_->capacity(hop.resource));
+  }
+  for (const ProgramUse& use : grant.programs) {
+    if (has_memory(use.node)) continue;
+    const Node& node = plant_->nodes()[use.node];
+    return fmt::format("{} would hold programs of {} MB in {} MB", node.id, programs_.used_mb(use.node),
+                       node.memory_mb.value_or(0));
+  }
+  return std::nullopt;
 }
 
 std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {

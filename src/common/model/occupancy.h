@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "model/attached.h"
@@ -22,10 +24,12 @@ namespace hollowmere {
 // the reserve, which the amounts include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
-  explicit Occupancy(PlantPtr plant);
+  // The ledger books by its cluster's feature version. Planners go by the newest, in which no grant books less.
+  explicit Occupancy(PlantPtr plant, std::uint32_t feature_version = kSupportedFeatureVersion);
 
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
+  void set_feature_version(std::uint32_t version);
 
   // Books even past the capacity, and says whether all that it added is within it.
   // A fallback needs less beside its chain's grants, so those come first.
@@ -42,6 +46,8 @@ class Occupancy {
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
   // In any slot of one hop of a booked grant.
   [[nodiscard]] bool is_overbooked(const Grant& grant, const Hop& hop) const;
+  // For a person: the first limit that is passed where a booked grant has room, if any is.
+  [[nodiscard]] std::optional<std::string> overbooking_of(const Grant& grant) const;
   [[nodiscard]] Sharing sharing() const { return Sharing(*plant_); }
   // Null if there is none. Valid until the next change.
   [[nodiscard]] const Reserve* reserve(ResourceIndex resource) const { return rows_[resource].reserve.get(); }
@@ -88,6 +94,7 @@ class Occupancy {
   [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
+  std::uint32_t feature_version_;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<NodeIndex, Batches> batches_;

@@ -1,5 +1,7 @@
 #include "model/plant_change.h"
 
+#include <algorithm>
+
 #include "model/tree_choice.h"
 #include "model/trees.h"
 
@@ -54,6 +56,35 @@ std::vector<std::int32_t> former_cycles(const Layout& present, std::int32_t next
   return cycles;
 }
 
+// A device lives at the far end of its first link, by index. So the links that would come before the one that is first
+// in `wanted` go to the end. `places` has the index in `next` of each link of `wanted`.
+void keep_homes(const Layout& wanted, std::span<const LinkIndex> places, Layout& next) {
+  struct Cable {
+    LinkIndex place;
+    NodeIndex to;
+  };
+  std::vector<std::vector<Cable>> by_device(wanted.nodes.size());
+  for (LinkIndex index = 0; index < wanted.links.size(); ++index) {
+    const Link& link = wanted.links[index];
+    for (const auto& [end, to] : {std::pair(link.a, link.b), std::pair(link.b, link.a)}) {
+      const Node& node = wanted.nodes[end];
+      if (node.kind == NodeKind::device && node.hosts.empty()) by_device[end].push_back({places[index], to});
+    }
+  }
+  const auto kind_of = [&](const Cable& cable) { return wanted.nodes[cable.to].kind; };
+  for (const std::vector<Cable>& cables : by_device) {
+    if (std::ranges::any_of(cables, [&](const Cable& cable) { return wanted.nodes[cable.to].passive; })) continue;
+    auto first = std::ranges::find(cables, NodeKind::network_switch, kind_of);
+    if (first == cables.end()) first = std::ranges::find(cables, NodeKind::edge, kind_of);
+    if (first == cables.end()) continue;
+    for (const Cable& cable : cables) {
+      if (cable.place > first->place || cable.to == first->to || kind_of(cable) != kind_of(*first)) continue;
+      next.links.push_back(next.links[cable.place]);
+      next.links[cable.place] = all_removed<Link>({next.links.back()}).front();
+    }
+  }
+}
+
 }  // namespace
 
 Layout renumber(const Plant& present, const Layout& wanted) {
@@ -76,6 +107,7 @@ Layout renumber(const Plant& present, const Layout& wanted) {
   for (const NodeIndex node : moved) {
     for (NodeIndex& host : next.nodes[node].hosts) host = moved[host];
   }
+  std::vector<LinkIndex> places;
   for (Link link : wanted.links) {
     link.a = moved[link.a];
     link.b = moved[link.b];
@@ -85,8 +117,9 @@ Layout renumber(const Plant& present, const Layout& wanted) {
       std::swap(link.a_port, link.b_port);
     }
     if (index && (present.links()[*index].a != link.a || present.links()[*index].b != link.b)) index.reset();
-    place(next.links, index, std::move(link));
+    places.emplace_back(place(next.links, index, std::move(link)));
   }
+  keep_homes(wanted, places, next);
   return next;
 }
 
@@ -112,6 +145,14 @@ std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next) {
     if (retimed || is_altered(present, std::move(link), next, next.links()[index])) altered.push_back(link_part(index));
   }
   return altered;
+}
+
+std::vector<PartIndex> devices_changing_homes(const Plant& present, const Plant& next) {
+  std::vector<PartIndex> devices;
+  for (NodeIndex node = 0; node < present.nodes().size(); ++node) {
+    if (present.home(node) != next.home(node)) devices.push_back(node_part(node));
+  }
+  return devices;
 }
 
 }  // namespace hollowmere

@@ -9,7 +9,8 @@
 namespace hollowmere {
 
 // `wanted`, renumbered so that it keeps the indices of `present`. What it leaves out is marked removed. A node that
-// changes its kind, or a link that changes its ends, counts as a new part.
+// changes its kind, or a link that changes its ends, counts as a new part. So does a link that has to go
+// behind another, for its device to have the Plant::home that it has in `wanted`.
 Layout renumber(const Plant& present, const Layout& wanted);
 
 // Whether a node or a link has changed. Profiles are numbered afresh by each change, so they are compared by content.
@@ -31,5 +32,7 @@ std::optional<LinkIndex> trunk_with_other_trees(const Plant& present, const Layo
 
 // The parts of `present` on which a proof may no longer hold in `next`, which keeps its indices.
 std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next);
+// Those with another Plant::home. An added link is enough for that.
+std::vector<PartIndex> devices_changing_homes(const Plant& present, const Plant& next);
 
 }  // namespace hollowmere

@@ -17,6 +17,9 @@ namespace {
 using Path = std::vector<ResourceIndex>;
 using PartTest = absl::FunctionRef<bool(PartIndex)>;
 
+// The leader keeps every link of every probe, so those count for more than a look.
+constexpr std::int64_t kStepsForALinkOfAProbe = 10;
+
 // How many probes fit in the share of the link's speed that is never booked.
 std::uint32_t room_for_probes(const Link& link) {
   const double bytes_in_a_tick = link.mbps * static_cast<double>(micros(timers::kTick)) / 8;
@@ -25,8 +28,13 @@ std::uint32_t room_for_probes(const Link& link) {
 
 class ProbeChoice {
  public:
-  explicit ProbeChoice(const Plant& plant)
-      : plant_(plant), strands_(plant.part_bound()), loads_(plant.links().size()), companions_(plant.part_bound()) {
+  // Past `most_steps` it finds no more ways, and its choice is of no use.
+  explicit ProbeChoice(const Plant& plant, std::int64_t most_steps = INT64_MAX)
+      : plant_(plant),
+        most_steps_(most_steps),
+        strands_(plant.part_bound()),
+        loads_(plant.links().size()),
+        companions_(plant.part_bound()) {
     find_useful_trees();
     join_strands();
     find_borders();
@@ -42,6 +50,7 @@ class ProbeChoice {
   }
 
   [[nodiscard]] const absl::flat_hash_set<Way>& chosen() const { return chosen_; }
+  [[nodiscard]] std::int64_t steps() const { return steps_; }
 
  private:
   // From some link to an agent.
@@ -126,6 +135,7 @@ class ProbeChoice {
     for (const ResourceIndex link : path) {
       std::optional<std::vector<std::size_t>>& companions = companions_[strand_of(part_of(link))];
       if (!companions) companions = strands;
+      steps_ += kStepsForALinkOfAProbe + std::ssize(*companions);
       std::erase_if(*companions, [&](std::size_t other) { return !std::ranges::binary_search(strands, other); });
     }
   }
@@ -172,7 +182,7 @@ class ProbeChoice {
   void set_apart(LinkIndex link) {
     const std::size_t own = strand_of(link_part(link));
     if (!companions_[own]) add_way_over(link, [](PartIndex /*any*/) { return false; });
-    while (companions_[own] && !companions_[own]->empty()) {
+    while (companions_[own] && !companions_[own]->empty() && steps_ <= most_steps_) {
       const std::size_t other = companions_[own]->back();
       companions_[own]->pop_back();
       if (other >= agents_in(0) && !borders_.contains(own)) continue;
@@ -211,8 +221,7 @@ class ProbeChoice {
   }
 
   // Searches all those trees at once. A path that never turns back has no loop, as long as one tree has all of it.
-  [[nodiscard]] std::optional<Reach> nearest_agent(ResourceIndex start, const TreeSet& trees,
-                                                   PartTest is_barred) const {
+  [[nodiscard]] std::optional<Reach> nearest_agent(ResourceIndex start, const TreeSet& trees, PartTest is_barred) {
     struct Step {
       ResourceIndex link;
       std::size_t previous = 0;
@@ -222,12 +231,13 @@ class ProbeChoice {
     std::vector<Step> steps;
     std::priority_queue<Entry, std::vector<Entry>, std::greater<>> open;
     const auto extend = [&](const Entry& from, ResourceIndex link, const TreeSet& so_far) {
+      ++steps_;
       const TreeSet common = so_far & trees_[index_of_resource(link)];
       if (common.none() || is_barred(part_of(link)) || is_barred(node_part(plant_.to(link)))) return;
       open.emplace(from.first + cost_of(link), steps.size());
       steps.push_back({link, from.second, common});
     };
-    for (extend({}, start, trees); !open.empty();) {
+    for (extend({}, start, trees); !open.empty() && steps_ <= most_steps_;) {
       const Entry entry = open.top();
       open.pop();
       const Step step = steps[entry.second];
@@ -246,6 +256,8 @@ class ProbeChoice {
   }
 
   const Plant& plant_;
+  std::int64_t most_steps_;
+  std::int64_t steps_ = 0;
   std::vector<TreeSet> trees_;                   // by link: those in which it has an agent on each side
   boost::disjoint_sets_with_storage<> strands_;  // of parts
   std::vector<std::uint32_t> loads_;             // by link: the probes that pass it
@@ -284,6 +296,10 @@ const Probes& probes_of(const Plant& plant) {
   const Trees& trees = plant.trees();
   std::call_once(trees.has_probes_, [&] { trees.probes_ = std::make_shared<const Probes>(plant); });
   return *trees.probes_;
+}
+
+std::int64_t steps_to_choose_probes(const Plant& plant, std::int64_t most) {
+  return plant.has_segments() ? ProbeChoice(plant, most).steps() : 0;
 }
 
 bool has_witness(const Plant& plant, PartIndex part) {

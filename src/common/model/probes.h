@@ -54,6 +54,9 @@ class Probes {
 // Chosen at the first call, and kept with the plant. Any thread may call it.
 const Probes& probes_of(const Plant& plant);
 
+// The work of that choice, as the number of times that it looks at a link. It gives up soon after `most`.
+std::int64_t steps_to_choose_probes(const Plant& plant, std::int64_t most);
+
 // Whether the part's failure would be noticed. That is not so for a hosted device, or for a link or a passive switch
 // that lies on no way between two agents.
 bool has_witness(const Plant& plant, PartIndex part);

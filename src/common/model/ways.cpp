@@ -103,8 +103,9 @@ std::vector<Way> ways_between(const Plant& plant, NodeIndex sender, NodeIndex re
   if (!plant.has_segments()) return {};
   std::vector<std::pair<std::size_t, Way>> found;
   for (const Plant::Port& near : plant.ports(sender)) {
-    for (const Plant::Port& far : plant.ports(receiver)) {
-      for (std::size_t tree = 0; tree < plant.trees().count(); ++tree) {
+    for (std::size_t tree = 0; tree < plant.trees().count(); ++tree) {
+      if (!plant.trees().of(near.link)[tree]) continue;
+      for (const Plant::Port& far : plant.ports(receiver)) {
         const Way way{near.out, far.in, static_cast<TreeIndex>(tree)};
         const std::vector<ResourceIndex> links = links_of(plant, way);
         if (way_of(plant, links) == way) found.emplace_back(links.size(), way);

@@ -8,6 +8,7 @@
 
 #include "model/passive.h"
 #include "model/pattern.h"
+#include "model/state.h"
 #include "simulator/physics.h"
 
 namespace hollowmere::simulator {
@@ -181,7 +182,7 @@ Flow::Arrival Flow::gather(const Journey& journey, HopIndex hop) const {
     const NodeIndex source = source_of(leg.message);
     const std::uint64_t own = source == spec_.source ? journey.instance : mix(journey.instance ^ source);
     const double u = draw(journey, settings_.correlated ? journey.instance : own, 0);
-    return {journey.release_us + clock_ahead_us(spec_.source) - clock_ahead_us(source) +
+    return {journey.release_us + delay_of(spec_, leg.message) + clock_ahead_us(spec_.source) - clock_ahead_us(source) +
             draw_jitter(plant_.jitter(plant_.nodes()[source].jitter), u)};
   }
   const bool can_spare = leg.inputs_needed < leg.after.size();

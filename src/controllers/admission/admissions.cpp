@@ -116,8 +116,9 @@ void Admissions::start(Iterator entry) {
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
-    // It may be what ends a run of failures, so its wait is bounded.
-    if (plant_changes_.would_delay_repairs(context_.plant_now()) &&
+    // A new plant can stall the controllers, which puts verdicts off as well as repairs. It may be what ends a run of
+    // failures, so its wait is bounded.
+    if ((plant_changes_.would_delay_repairs(context_.plant_now()) || context_.is_alarmed()) &&
         context_.now() < pending.since + micros(timers::kPromise))
       return defer(entry, {context_.now()});
     if (plant_changes_.has(id)) {

@@ -26,8 +26,8 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
                                                          bool may_interrupt = false);
 
 // Changes of the plant that are waiting to be proposed. A budget is freed by plant time, but an agent that lags may
-// still hold its last frames, so a change waits for those. It was checked against the grants of a moment ago, and this
-// checks those that are made or edited meanwhile.
+// still hold its last frames, so a change waits for those. The leader checks it against the grants that are left
+// then, and this checks those that come and go meanwhile.
 class PlantChanges {
  public:
   // False if the change alters no part that a grant could be on, and need not wait.
@@ -51,9 +51,7 @@ class PlantChanges {
  private:
   struct Waiting {
     PlantPtr next;
-    std::vector<PartIndex> altered;  // ascending
     std::uint64_t plant_version = 0;
-    GrantId proven_below = 0;
     Revision proven_at = 0;
     bool may_interrupt = false;
     bool spoilt = false;

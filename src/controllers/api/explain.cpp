@@ -97,7 +97,7 @@ void add_path(Object& out, const Surroundings& around, const Holding& holding, c
   const Walk hops = walk(spec, *holding.grant);
   out.add("deadline_us", breakdown.sink.deadline_us)
       .add("miss_bound", breakdown.miss_bound)
-      .add("wait_us", breakdown.rate_wait_us)
+      .add("wait_us", breakdown.source_wait_us)
       .add("source_jitter_us", breakdown.source_jitter_us)
       .add("slack_us", breakdown.slack_us);
   out.objects("hops", breakdown.steps, [&](Object& entry, const analysis::Breakdown::Share& share) {

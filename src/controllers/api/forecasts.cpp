@@ -14,6 +14,7 @@
 #include "api/maintenance.h"
 #include "api/routes.h"
 #include "base/machine.h"
+#include "format/plant_limits.h"
 #include "format/read.h"
 #include "model/zones.h"
 #include "repair/sweep.h"
@@ -27,7 +28,9 @@ using format::Fields;
 constexpr std::size_t kUsualLimit = 1'000;
 constexpr std::size_t kMostChains = 100'000;  // in one question, with all their copies
 
-PlantPtr read_plant(const Field& field) { return std::make_shared<const Plant>(format::read_layout(field)); }
+PlantPtr read_plant(const Field& field, const Plant& stored) {
+  return std::make_shared<const Plant>(format::read_layout(field, format::PlantLimits(&stored)));
+}
 
 std::vector<SpecPtr> read_specs(const Field& list, const Plant& plant) {
   std::vector<SpecPtr> specs;
@@ -43,7 +46,7 @@ std::vector<SpecPtr> read_specs(const Field& list, const Plant& plant) {
 class Subject {
  public:
   Subject(const Fields& body, ledger::View view) : view_(std::move(view)) {
-    if (const auto plant = body.find("plant")) other_ = read_plant(*plant);
+    if (const auto plant = body.find("plant")) other_ = read_plant(*plant, *view_->plant);
   }
 
   [[nodiscard]] const Plant& plant() const { return other_ ? *other_ : *view_->plant; }
@@ -173,7 +176,7 @@ void post_other_plant(Call& call) {
   call.json();
   call.with_ledger([](Call& call, const ledger::View& view) {
     const Fields body(Field(call.json()), {"plant", "chains", "retire"});
-    admission::OtherPlant other{read_plant(body.get("plant"))};
+    admission::OtherPlant other{read_plant(body.get("plant"), *view->plant)};
     if (const auto chains = body.find("chains")) other.chains = read_specs(*chains, *other.plant);
     if (const auto retire = body.find("retire")) {
       for (const Field id : retire->items()) other.retire.emplace_back(id.name());

@@ -9,7 +9,7 @@
 #include "api/routes.h"
 #include "api/writes.h"
 #include "format/node_labels.h"
-#include "format/read.h"
+#include "format/plant_limits.h"
 #include "format/write.h"
 #include "health/wall_clocks.h"
 #include "model/plant_change.h"
@@ -81,7 +81,10 @@ Layout with_sorted_profiles(const Layout& given) {
 class PlantChange : public std::enable_shared_from_this<PlantChange> {
  public:
   explicit PlantChange(Call& call)
-      : options_(call), may_interrupt_(call.target.flag("interrupt")), wanted_(format::read_layout(call.json())) {
+      : options_(call),
+        may_interrupt_(call.target.flag("interrupt")),
+        wanted_(
+            format::read_layout(format::Field(call.json()), format::PlantLimits(call.context.service.plant().get()))) {
     call.forget_body();
   }
 

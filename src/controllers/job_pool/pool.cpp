@@ -173,6 +173,7 @@ void Pool::on_new_plant() {
   updates_.clear();
   for (const auto& [id, running] : running_) running.job.progress->abandoned = true;
   for (const Waiting& waiting : waiting_) waiting.job.progress->abandoned = true;
+  std::exchange(loading_, std::make_shared<Progress>())->abandoned = true;
   const std::size_t planner_bytes = bytes_of_slots(ledger_->plant());
   for (const Lane lane : {Lane::repair, Lane::admission, Lane::background}) {
     const std::size_t threads = std::ranges::count(threads_, lane, &Thread::lane);
@@ -202,7 +203,7 @@ void Pool::on_parts(std::span<const PartIndex> parts) {
 }
 
 void Pool::load(WorkerIndex worker) {
-  task::Load load{view()};
+  task::Load load{.view = view(), .progress = loading_};
   // The ledger may turn a held plan away, and no chain must be revoked for its room.
   if (threads_[worker].lane != Lane::repair) {
     Grants& held = load.held.emplace();

@@ -114,9 +114,10 @@ class Pool {
   const ledger::View& view();
 
   ledger::Ledger* ledger_ = nullptr;
-  ledger::View view_;             // of the ledger as it is now, if one has been taken
-  AttachedProgramsPtr programs_;  // as the workers were last told
-  std::uint64_t generation_ = 0;  // counts new ledgers and plants
+  ledger::View view_;                                   // of the ledger as it is now, if one has been taken
+  AttachedProgramsPtr programs_;                        // as the workers were last told
+  std::uint64_t generation_ = 0;                        // counts new ledgers and plants
+  ProgressPtr loading_ = std::make_shared<Progress>();  // of this generation's planners
   std::size_t grants_ = 0;
   Micros now_ = 0;
   Micros second_began_ = 0;

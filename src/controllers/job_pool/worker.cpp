@@ -7,6 +7,8 @@ namespace hollowmere::job_pool {
 
 std::optional<Finished> Worker::run(Task task) {
   std::optional<Finished> finished;
+  const bool is_news = std::holds_alternative<task::Updates>(task) || std::holds_alternative<task::SetOpen>(task);
+  if (is_news && !planner_) return finished;
   std::visit(
       Overloaded{[&](const task::Load& view) { load(view); }, [&](const task::Updates& updates) { catch_up(*updates); },
                  [&](const task::SetOpen& set) {
@@ -21,7 +23,7 @@ std::optional<Finished> Worker::run(Task task) {
 
 void Worker::load(const task::Load& load) {
   planner_.reset();  // first, so that two never take memory together
-  if (!load.view) return;
+  if (!load.view || (load.progress && load.progress->abandoned)) return;
   planner_ = planner_for(*load.view);
   sees_holds_ = load.held.has_value();
   for (const GrantPtr& grant : load.held.value_or(Grants())) planner_->book(grant);

@@ -19,6 +19,9 @@ namespace task {
 struct Load {
   ledger::View view;
   std::optional<Grants> held;  // unset if it is to mirror the ledger alone
+  // Abandoned once a newer Load follows, as are the jobs before that one. The worker then skips them all, so that a
+  // repair does not wait behind one for each change of the plant.
+  ProgressPtr progress;
 };
 
 // Every worker reads the same list, so handing it out costs the controller's thread little.

@@ -12,6 +12,7 @@
 #include "ledger/features.h"
 #include "ledger/home.h"
 #include "ledger/lifecycle.h"
+#include "ledger/plant_check.h"
 #include "ledger/prefetch.h"
 #include "model/chain_diff.h"
 
@@ -22,17 +23,6 @@ Micros first_expiry(const Chain& chain) {
   Micros first = kNever;
   for (const Holding& holding : chain.grants) first = std::min(first, expiry_of(holding));
   return first;
-}
-
-Occupancy occupancy_of(const Tables& tables) {
-  Occupancy occupancy(tables.plant);
-  tables.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain) return;
-    for (const Holding& holding : chain->grants) {
-      if (!occupancy.book(holding.grant)) throw DecodeError("the stored ledger is overbooked");
-    }
-  });
-  return occupancy;
 }
 
 bool has_ended_its_duty(const Chain& before, const Chain& after) {
@@ -47,7 +37,11 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
       remembered_(remembered),
       store_(tables_, remembered),
       change_store_(tables_),
-      occupancy_(occupancy_of(tables_)) {
+      occupancy_(tables_.plant, tables_.feature_version) {
+  tables_.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    for (const Holding& holding : chain->grants) may_be_unsound_ |= !occupancy_.book(holding.grant);
+  });
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
     if (expiries_.contains({first_expiry(*chain), chain->revision}))
@@ -67,6 +61,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
   const std::uint64_t openings = tables_.openings;
   stamp_.wall_us = tables_.wall_us = wall_us;
   tables_.time_us = std::max(tables_.time_us, now);
+  take_unsound_grants();
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
   while (change_store_.next_due() <= tables_.time_us) {
@@ -216,7 +211,10 @@ Outcome Ledger::outcome_of(const Command& command) {
 
 Outcome Ledger::run(const RaiseFeatures& raise) {
   require_support(raise.version);
+  may_be_unsound_ |= tables_.feature_version < kChecksAllGrantsFrom && raise.version >= kChecksAllGrantsFrom;
   tables_.feature_version = std::max(tables_.feature_version, raise.version);
+  occupancy_.set_feature_version(tables_.feature_version);
+  take_unsound_grants();
   return {};
 }
 

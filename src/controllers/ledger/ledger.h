@@ -41,7 +41,7 @@ std::vector<GrantId> present_grants(const Chain& chain);
 // It trusts a planner's proof, and rechecks on integers all that can have changed since: capacity, health, revisions.
 class Ledger {
  public:
-  // Throws DecodeError if the tables are overbooked.
+  // Tables that are overbooked load as they are. The first advance() takes away the grants that do not fit.
   explicit Ledger(Tables tables, std::size_t remembered = kRemembered);
 
   // Moves plant time forward, which frees the grants that have drained. An earlier time changes nothing.
@@ -129,6 +129,8 @@ class Ledger {
   Outcome run(const SetPlant& set);
   Outcome run(const RaiseFeatures& raise);
   void follow_plant(const SetPlant& set, const Plant& previous);
+  void reissue_reworded(const Plant& previous, Revision up_to);
+  void take_unsound_grants();
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
   template <class Other>
   Outcome run(const Other& other) {
@@ -198,6 +200,7 @@ class Ledger {
   ChainStore store_;
   ChangeStore change_store_;
   Occupancy occupancy_;
+  bool may_be_unsound_ = false;  // some grant may overbook the plant or lack a proof (ledger/unsound_grants.cpp)
   Contention contention_;
   NominationIndex nominated_;
   absl::btree_set<std::string> with_old_room_;

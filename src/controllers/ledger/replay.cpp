@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "ledger/effects.h"
+#include "ledger/plant_check.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -73,11 +74,13 @@ void Ledger::replay_rare(const RareEffects& rare) {
     require_support(small->after.feature_version);
     const bool has_other_nominations = tables_.nominations != small->after.nominations;
     small_fields_of(tables_) = small_fields_of(small->after);
+    occupancy_.set_feature_version(tables_.feature_version);
     if (has_other_nominations) nominated_ = NominationIndex(tables_.nominations);
   }
   if (rare.layout) {
     tables_.plant = std::make_shared<const Plant>(**rare.layout);
     occupancy_.set_plant(tables_.plant);
+    may_be_unsound_ |= tables_.feature_version < kChecksAllGrantsFrom;
     contention_.on_new_plant(plant());
     store_.renew_links(tables_);
   }

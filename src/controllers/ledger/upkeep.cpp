@@ -4,11 +4,13 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/plant_check.h"
 #include "ledger/programs.h"
 #include "ledger/ways_around.h"
 #include "model/hosted.h"
 #include "model/plant_change.h"
 #include "model/protection.h"
+#include "model/zones.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -101,13 +103,10 @@ Outcome Ledger::run(const SetPlant& set) {
                 .refusal = make_refusal(Reason::stale_revision, "the plant or its grants changed meanwhile")};
   if (set.plant_version != tables_.plant_version) return stale;
   const auto next = std::make_shared<const Plant>(*set.layout);
+  const auto proven_at = tables_.feature_version < kChecksAllGrantsFrom ? std::nullopt : std::optional(set.proven_at);
+  if (!chains_broken_by(next, tables_, set.may_interrupt, proven_at).empty()) return stale;
+  const Revision last_in_previous = tables_.revision;
   const std::vector<PartIndex> altered = altered_parts(plant(), *next);
-  for (const ChainPtr& chain : chains_on(altered)) {
-    if (chain->spec_revision > set.proven_at) return stale;
-    for (const Holding& holding : chain->grants) {
-      if (holding.id >= set.proven_below) return stale;
-    }
-  }
   const PlantPtr previous = std::exchange(tables_.plant, next);
   occupancy_.set_plant(next);
   tables_.health.grow(next->part_bound());
@@ -133,18 +132,51 @@ Outcome Ledger::run(const SetPlant& set) {
   contention_.on_new_plant(*next);
   store_.renew_links(tables_);
   follow_plant(set, *previous);
+  reissue_reworded(*previous, last_in_previous);
   are_old_rooms_due_ = true;
   weigh_stakes({}, true);
   count_opening();
   return {};
 }
 
+// A status is written against the plant of the moment: it leaves out a period that is the plant's cycle, and it names
+// zones. One revision must have one wording, so a status that would read otherwise now gets the next.
+void Ledger::reissue_reworded(const Plant& previous, Revision up_to) {
+  const auto has_other_period = [&](const SpecPtr& spec) {
+    return (spec->period_us == previous.timing().cycle_us) != (spec->period_us == plant().timing().cycle_us);
+  };
+  const auto is_other_zone = [&](PartIndex part) {
+    return is_zone_part(part) && previous.has_part(part) != plant().has_part(part);
+  };
+  const auto reads_otherwise = [&](const Version* version) {
+    return has_other_period(version->spec) || std::ranges::any_of(version->exposed, is_other_zone) ||
+           std::ranges::any_of(version->grants, [&](const Holding& holding) {
+             return has_other_period(holding.spec) ||
+                    covered_now(previous, *holding.grant) != covered_now(plant(), *holding.grant);
+           });
+  };
+  std::vector<ChainPtr> chains;
+  tables_.chains.for_each([&](const ChainPtr& chain) {
+    if (chain && chain->revision <= up_to && std::ranges::any_of(chain->all_versions(), reads_otherwise))
+      chains.push_back(chain);
+  });
+  std::ranges::sort(chains, {}, [](const ChainPtr& chain) { return chain->revision; });
+  for (const ChainPtr& before : chains) {
+    const auto after = std::make_shared<Chain>(*before);
+    after->revision = ++tables_.revision;
+    after->changed_us = tables_.time_us;
+    after->changed = stamp_;
+    change_store_.count(before.get(), *after);
+    replace_expiry(before.get(), *after);
+    store_.store(tables_, after);
+    changes_.push_back({before, after});
+  }
+}
+
 // The ways around a part, and the gap that its loss leaves, depend on the plant.
 void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
   std::vector<PartIndex> parts = altered_parts(previous, plant());
-  for (NodeIndex node = 0; node < previous.nodes().size(); ++node) {
-    if (previous.home(node) != plant().home(node)) parts.push_back(node_part(node));
-  }
+  std::ranges::copy(devices_changing_homes(previous, plant()), std::back_inserter(parts));
   std::vector<ChainPtr> chains = chains_on(parts);
   std::erase_if(chains, [](const ChainPtr& chain) {
     return chain->spec->protection == Protection::none && !chain->versions && chain->unconfirmed.empty();

@@ -56,8 +56,7 @@ absl::InlinedVector<const Spec*, 2> specs_of(const Chain& chain) {
 SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector<ChainPtr>& chains) {
   SingleFailure failure{.part = part, .at_an_end = true};
   for (const ChainPtr& chain : chains) {
-    std::vector<NodeIndex> lost = chain->without;
-    lost.push_back(device);
+    const std::vector lost{device};
     const auto has_no_result = [&](const Spec* spec) { return remnant_of(*spec, lost).sinks.empty(); };
     (std::ranges::any_of(specs_of(*chain), has_no_result) ? failure.unavoidable : failure.reduced).push_back(chain);
   }
@@ -93,7 +92,13 @@ Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : table
   for (PartIndex part = 0; part < plant.part_bound(); ++part) {
     if (!plant.has_part(part)) continue;
     if (const auto device = device_behind(plant, part)) {
-      if (!by_end[*device].empty()) ends_.push_back(failure_of_end(part, *device, by_end[*device]));
+      // Only a rehearsal shows what is left to lose for a chain that an earlier failure has hit.
+      const auto is_hit = [](const ChainPtr& one) { return !one->without.empty() || one->state == State::displaced; };
+      if (std::ranges::any_of(by_end[*device], is_hit)) {
+        cases_.push_back({{part}});
+      } else if (!by_end[*device].empty()) {
+        ends_.push_back(failure_of_end(part, *device, by_end[*device]));
+      }
       continue;
     }
     std::vector<PartIndex> silent = silenced_by(plant, {part});
@@ -131,7 +136,10 @@ std::vector<SingleFailure> Sweep::finish() && {
   for (const auto& [parts, result] : cases_) {
     if (result.replaced.empty() && result.reduced.empty() && result.lost.empty() && result.unavoidable.empty())
       continue;
-    for (const PartIndex part : parts) failures.emplace_back(result).part = part;
+    for (const PartIndex part : parts) {
+      failures.emplace_back(result).part = part;
+      failures.back().at_an_end = !is_zone_part(part) && device_behind(*tables_.plant, part);
+    }
   }
   std::ranges::sort(failures, std::greater(), [](const SingleFailure& one) {
     return std::tuple(one.lost.size(), one.cramped.size(), !one.at_an_end, one.unavoidable.size(), one.gap_us,

@@ -1,0 +1,15 @@
+# N1521: a status had two bodies at one revision
+
+An independent tester, which is a model, found it.
+
+**How it showed.** After a change of `cycle_us` a status gained `period_us` with no new revision, and `If-None-Match` got 304.
+
+**Cause.** A status is written against the plant of the moment.
+
+**Fix.** A change of the plant gives a new revision to each chain whose period or zones would read otherwise.
+
+**Test.** `PlantCheck.N1521*`.
+
+**Cost.** A new cycle can take a revision for every chain, in one entry.
+
+**What is left.** Retired statuses and past events are still written against today's plant.

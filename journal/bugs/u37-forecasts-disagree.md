@@ -1,0 +1,16 @@
+# U37: two ways of asking about a plant could disagree
+
+An earlier tester left this as a lead. Tests written from the code showed two of its three cases.
+
+**How it showed.** After a graph had lost a sink, `what-if --all` said that the loss of that sink, or of its camera, would reduce the graph. `what-if DEVICE` rightly said nothing.
+
+**Cause.** The sweep does not rehearse a device's failure, but works it out from the specs.
+
+**Fix.** It rehearses the devices of chains that lack an end or are displaced.
+
+**Test.** `Forecasts.OfAllPartsAndOfOneDeviceAgreeAfterAFailure`.
+
+**Cost.** Two more rehearsals for each such device.
+
+**What is left.** An added link can give a protected chain a way around that is too slow. `plant --dry-run` then breaks no grant, which is true: the chain runs on, with `protection_missing`.
+`plan --plant` says that it has no place, which is true of a new cluster. The test of that is marked as expected to fail. One try with timed changes showed no disagreement.

@@ -1,0 +1,78 @@
+// Release 0.5.0 could store grants that overbook the plant, or that prove nothing. Such a ledger loads as it is, so
+// that all controllers agree on it. The leader then takes those grants away, and repairs their chains as usual.
+
+#include <absl/container/btree_map.h>
+#include <algorithm>
+
+#include "analysis/service.h"
+#include "ledger/ledger.h"
+#include "model/graph.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+// Why each has to go.
+using UnsoundGrants = absl::btree_map<GrantId, std::string>;
+
+// A graph may have lost a device that it runs without. That does not make its grant any worse.
+std::optional<std::string> fault_of(const Plant& plant, const Holding& holding) {
+  const auto is_there = [&](NodeIndex end) { return plant.has_part(node_part(end)); };
+  if (!std::ranges::all_of(ends_of(*holding.spec), is_there)) return std::nullopt;
+  return analysis::grant_fault(plant, *holding.spec, *holding.grant);
+}
+
+// By the ids of their chains. Where grants do not fit together, those that carry frames stay, and of those the older.
+absl::btree_map<std::string, UnsoundGrants> find_unsound_grants(const Tables& tables) {
+  std::vector<std::pair<const Version*, const Holding*>> all;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    for (const Version* version : chain->all_versions()) {
+      for (const Holding& holding : version->grants) all.emplace_back(version, &holding);
+    }
+  });
+  std::ranges::sort(all, {}, [](const auto& one) {
+    const auto& [version, holding] = one;
+    return std::tuple(holding->phase == Phase::draining, holding->grant->is_fallback(), !version->has_frames,
+                      holding != &version->grants.front(), holding->id);
+  });
+  absl::btree_map<std::string, UnsoundGrants> unsound;
+  Occupancy sound(tables.plant, tables.feature_version);
+  for (const auto& [version, holding] : all) {
+    if (const auto fault = fault_of(*tables.plant, *holding)) {
+      unsound[version->id()][holding->id] = "its stored grant has no proof (" + *fault + ")";
+    } else if (!sound.book(holding->grant)) {
+      const std::string how = sound.overbooking_of(*holding->grant).value_or("a slot's sum is too large");
+      unsound[version->id()][holding->id] = "its stored grant overbooks the plant (" + how + ")";
+      sound.release(*holding->grant);
+    }
+  }
+  return unsound;
+}
+
+void take_away(const Tables& tables, Draft& chain, GrantId grant, const std::string& why) {
+  const Draft::Held held = chain.find_grant(grant);
+  if (held.holding == nullptr) return;
+  Version& version = *held.version;
+  const auto is_a_path = [](const Holding& one) { return one.phase != Phase::draining && !one.grant->is_fallback(); };
+  // Settling forgets this again if another grant carries the version.
+  if (is_a_path(*held.holding) && !version.trouble) {
+    version.trouble = make_refusal(Reason::path_failed, why);
+    version.displacement = {.cause = part_of(held.holding->grant->hops.front().resource), .since_us = tables.time_us};
+  }
+  std::erase_if(version.grants, [&](const Holding& holding) { return holding.id == grant; });
+}
+
+}  // namespace
+
+void Ledger::take_unsound_grants() {
+  if (!std::exchange(may_be_unsound_, false)) return;
+  for (const auto& [id, grants] : find_unsound_grants(tables_)) {
+    const ChainPtr before = find(id);
+    Draft chain(*before);
+    for (const auto& [grant, why] : grants) take_away(tables_, chain, grant, why);
+    publish(before, std::move(chain));
+  }
+  advance_changes();
+}
+
+}  // namespace hollowmere::ledger

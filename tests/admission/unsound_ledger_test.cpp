@@ -1,0 +1,103 @@
+// What release 0.5.0 has stored loads, and the leader takes away the grants that do not fit or that prove nothing.
+
+#include "ledger/decider.h"
+#include "plant_scenes.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using namespace hollowmere::testing;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// As if that release had taken the layout unchecked.
+ledger::Tables stored_with(const Bench& bench, const Layout& layout) {
+  ledger::Tables tables = ledger::decode_tables(ledger::save_tables(bench.ledger.tables()));
+  tables.plant = std::make_shared<const Plant>(layout);
+  tables.feature_version = 4;
+  return tables;
+}
+
+TEST(UnsoundLedger, N1501AChainThatNoAgentCanCarryIsRevokedWithThatReason) {
+  Bench old(camera_on_its_server());
+  ASSERT_FALSE(old.put(real_chain("real")));
+  ASSERT_FALSE(old.put(chain_spec("other")));
+  Bench bench(stored_with(old, with_cable_to_switch(camera_on_its_server())));
+  bench.settle();
+  ASSERT_EQ(bench.ledger.find("real")->state, State::revoked);
+  EXPECT_THAT(bench.ledger.find("real")->trouble.value()->message, HasSubstr("its carry_mbps is 100"));
+  EXPECT_EQ(bench.ledger.find("other")->revision, old.ledger.find("other")->revision);
+  EXPECT_THAT(bench.faults(), IsEmpty());
+}
+
+TEST(UnsoundLedger, N1502TheOlderGrantStaysAndTheOtherGoesThroughTheLog) {
+  Bench old(two_lines());
+  for (const std::uint32_t number : {1, 2}) ASSERT_FALSE(old.put(line(number)));
+  ledger::Ledger follower(stored_with(old, with_foreign_traffic(two_lines())));
+  EXPECT_EQ(follower.tables().revision, old.ledger.tables().revision);
+  ledger::Decider decider(follower.frozen_tables(), ledger::kRemembered);
+  follower.replay(decider.advance(kSecond, 0));
+  EXPECT_EQ(follower.find("line-1")->revision, old.ledger.find("line-1")->revision);
+  EXPECT_EQ(follower.find("line-2")->state, State::displaced);
+  EXPECT_THAT(analysis::audit(follower.plant(), follower.tables().sorted_chains()).faults, IsEmpty());
+}
+
+TEST(UnsoundLedger, N1502AnOverbookingInTheLogIsMendedByTheNextLeader) {
+  Bench old(two_lines());
+  for (const std::uint32_t number : {1, 2}) ASSERT_FALSE(old.put(line(number)));
+  ledger::Ledger next(stored_with(old, two_lines()));
+  ledger::Effects logged{.books = {.next_grant = next.tables().next_grant}};
+  logged.edit_rare().layout = std::make_shared<const Layout>(with_foreign_traffic(two_lines()));
+  next.replay(logged);
+  next.advance(kSecond);
+  EXPECT_EQ(next.find("line-2")->state, State::displaced);
+}
+
+TEST(UnsoundLedger, AChainThatFitsElsewhereIsPlacedAgain) {
+  Layout roomy = small_layout();
+  roomy.nodes[kEdgeA].lanes = 2;
+  Bench old(roomy);
+  old.leader.apply({ledger::SetMode{{node_part(kEdgeB), node_part(kEdgeC)}, Mode::cordoned}});
+  for (const char* id : {"a", "b"}) ASSERT_FALSE(old.put(chain_spec(id)));
+  old.leader.apply({ledger::SetMode{{node_part(kEdgeB)}, Mode::open}});
+  Bench bench(stored_with(old, small_layout()));
+  bench.settle();
+  EXPECT_EQ(bench.ledger.find("a")->revision, old.ledger.find("a")->revision);
+  ASSERT_EQ(bench.ledger.find("b")->state, State::running);
+  EXPECT_EQ(edge_of(bench.ledger.find("b")->grants.front()), kEdgeB);
+}
+
+TEST(UnsoundLedger, N1508AGrantWithoutAProofGoesWhenTheUpgradeEnds) {
+  Bench old(with_jitter_at_the_plc(1'000));
+  ASSERT_FALSE(old.put(tracker()));
+  Bench bench(stored_with(old, with_jitter_at_the_plc(9'000)));
+  bench.leader.apply({ledger::RaiseFeatures{5}});
+  bench.settle();
+  ASSERT_EQ(bench.ledger.find("tracker")->state, State::revoked);
+  EXPECT_THAT(bench.ledger.find("tracker")->trouble.value()->message, HasSubstr("it may miss 1 of its cycles"));
+}
+
+TEST(UnsoundLedger, N1509PacketsAreCountedAsBeforeUntilTheUpgradeEnds) {
+  Bench old(two_lines());
+  ASSERT_FALSE(old.put(small_real_message("c")));
+  Layout weak = two_lines();
+  weak.nodes[1].carry_mbps = 10;
+  ledger::Ledger follower(stored_with(old, weak));
+  ledger::Decider decider(follower.frozen_tables(), ledger::kRemembered);
+  follower.replay(decider.advance(kSecond, 0));
+  EXPECT_EQ(follower.tables().revision, old.ledger.tables().revision);
+  follower.replay(decider.decide({ledger::RaiseFeatures{5}}));
+  EXPECT_EQ(follower.find("c")->state, State::displaced);
+}
+
+TEST(UnsoundLedger, N1509AFollowerCountsPacketsAnewAtTheSameEntry) {
+  Bench old(two_lines());
+  ASSERT_FALSE(old.put(small_real_message("c")));
+  ledger::Ledger follower(stored_with(old, two_lines()));
+  EXPECT_NE(follower.occupancy().carry_loads(), old.ledger.occupancy().carry_loads());
+  follower.replay(ledger::Decider(follower.frozen_tables(), ledger::kRemembered).decide({ledger::RaiseFeatures{5}}));
+  EXPECT_EQ(follower.occupancy().carry_loads(), old.ledger.occupancy().carry_loads());
+}
+
+}  // namespace
+}  // namespace hollowmere::admission
