@@ -177,7 +177,7 @@ def _carried(plant, cabling, hop, size, period_us, instances):
 
     A frame rate has several instances in a period. Their runs follow one another, so together they cost one's speed.
     """
-    mean, packets = Fraction(8 * (size + 32768), period_us), -(-size // plant.get("mtu", 1500))
+    mean, packets = Fraction(8 * (size + 32768), period_us), -(-size // (plant.get("mtu", 1500) - 154))
     sender, *_, receiver = (cabling.nodes[node] for node in cabling.stops(hop))
     if "links" not in hop or packets <= 1 or sender.get("host") or receiver.get("host"):
         return mean
