@@ -287,7 +287,10 @@ class ChainImporter {
 }  // namespace
 
 Chain import_status(const frozen::Chain& old) {
-  auto chain = by_tags<Chain>(old);
+  // Release 0.5.0 has given the number of this list to a flag, and has stored it. Nothing needs the list any more.
+  frozen::Chain without_ends = old;
+  for (frozen::Holding& holding : without_ends.grants) holding.former_ends.clear();
+  auto chain = by_tags<Chain>(without_ends);
   for (Holding& holding : chain.grants) {
     // The answer to a key may still show a grant that was to be mended, with a mark that now means something else.
     if (holding.flaw != Flaw::too_close) holding.flaw = Flaw::none;

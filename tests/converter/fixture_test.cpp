@@ -107,6 +107,19 @@ TEST(OldData, ALogThatStoppedItsControllersOpens) {
   EXPECT_THAT((*ledger.find("b")->trouble)->message, testing::HasSubstr("an earlier release gave it a grant"));
 }
 
+// Release 0.4.0 tried a new spec for "weld" while its old camera was off, so a key's answer lists that spec's ends.
+// Release 0.5.0 then began to convert the directory, and stopped at that list at each start.
+TEST(OldData, N1504ADirectoryWhoseConversionStoppedOpensAndSoDoesItsBackup) {
+  const fs::path stopped = HOLLOWMERE_SOURCE_DIR "/tests/server/fixtures/stopped-in-conversion";
+  for (Backup& state : std::array{salvage(stopped / "data").state, decode_backup(replica::read_what_is_left(stopped / "backup").bytes)}) {
+    const ledger::Ledger ledger(std::move(state.tables));
+    EXPECT_EQ(ledger.find("other")->state, State::running);
+    EXPECT_EQ(ledger.find("weld")->state, State::running);
+    EXPECT_EQ(ledger.find("weld")->spec->priority, 7);
+    EXPECT_GE(ledger.tables().decisions.size(), 2);
+  }
+}
+
 TEST(OldData, GivesItsSinksCounts) {
   const Scratch scratch;
   fs::copy(fixture("format-3/data"), scratch / "data");
