@@ -21,6 +21,7 @@ function(add_python_tests)
              WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
     set_tests_properties(${folder}.${module} PROPERTIES PROCESSORS 6 LABELS real_time
                          ENVIRONMENT "HOLLOWMERE=$<TARGET_FILE:hollowmere>;HOLLOWMERE_SANITIZE=${SANITIZE}")
+    set_property(TEST ${folder}.${module} APPEND PROPERTY ENVIRONMENT HOLLOWMERE_STOP_AT_FAILED_CHECK=1)
     if(NOT ${folder}.${module} IN_LIST short_end_to_end)
       set_property(TEST ${folder}.${module} APPEND PROPERTY LABELS long)
       if(SANITIZE)  # planning a passive plant takes minutes under TSan

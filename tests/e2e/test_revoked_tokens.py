@@ -61,7 +61,8 @@ class RevokedTokens(harness.TestCase):
         paths = ["/metrics", "/v1/certificates", "/v1/activity", "/v1/cluster", "/v1/timings"]
         with ThreadPoolExecutor(len(paths)) as pool:
             self.assertEqual(set(pool.map(lambda path: self.ask(old, "GET", path), paths)), {503})
-        self.assertEqual({self.ask(self.cluster.read_token, "GET", path) for path in paths[:4]}, {200})
+            with_file_token = list(pool.map(lambda path: self.ask(self.cluster.read_token, "GET", path), paths))
+        self.assertEqual(with_file_token, [200, 503, 200, 200, 503])  # N1516: its revoked keys may be out of date
         self.fault("restore")
         wait_for(lambda: self.ask(old, "GET", "/metrics") == 401, "the revocation")
 

@@ -1,5 +1,6 @@
 #include "server/backup.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -20,13 +21,22 @@ void save(fs::path path, std::string_view bytes) {
   net::write_private(path, bytes);
 }
 
+// By whatever name, such as /dev/stdout. A summary would be printed into the backup.
+bool is_standard_output(const std::string& file) {
+  struct stat named {};
+  struct stat output {};
+  return file == "-" || (stat(file.c_str(), &named) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
+                         named.st_dev == output.st_dev && named.st_ino == output.st_ino);
+}
+
 int backup(const Arguments& arguments) {
   const std::string file = arguments.text("FILE");
-  if (file == "-" && isatty(STDOUT_FILENO) != 0) throw InputError("a backup is not text; pipe it, or name a file");
+  const bool is_printed = is_standard_output(file);
+  if (is_printed && isatty(STDOUT_FILENO) != 0) throw InputError("a backup is not text; pipe it, or name a file");
   const client::Response response = client::Client(settings_of(arguments)).call({.target = "/v1/backup"});
   if (response.status != 200) throw client::ApiError(response);
   const Revision revision = server::decode_backup(response.body).tables.revision;
-  if (file == "-") {
+  if (is_printed) {
     print_bytes(response.body);
     return kOk;
   }

@@ -1,8 +1,10 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 
 #include "api/server.h"
+#include "base/containment.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/machine.h"
@@ -43,11 +45,44 @@ server::Membership read_membership(const Arguments& arguments) {
 }
 
 // The one that may do everything, and the one that may only read.
-std::pair<std::string, std::string> read_tokens(const fs::path& directory) {
-  std::pair tokens(net::read_secret(directory / net::kTokenFile), std::string());
-  if (fs::exists(directory / net::kReadTokenFile)) tokens.second = net::read_secret(directory / net::kReadTokenFile);
+using Tokens = std::pair<std::string, std::string>;
+
+std::string read_token_for_readers(const fs::path& directory) {
+  return fs::exists(directory / net::kReadTokenFile) ? net::read_secret(directory / net::kReadTokenFile) : "";
+}
+
+void require_distinct(const Tokens& tokens) {
   if (tokens.first == tokens.second) throw InputError("token and read-token must differ");
+}
+
+Tokens read_tokens(const fs::path& directory) {
+  Tokens tokens{net::read_secret(directory / net::kTokenFile), read_token_for_readers(directory)};
+  require_distinct(tokens);
   return tokens;
+}
+
+// Takes each file that is good, so that a bad one keeps no other's old secret in force. Then throws the first fault.
+bool reload(const fs::path& directory, const net::Credentials& credentials, api::Server& api, Tokens& tokens) {
+  std::exception_ptr fault;
+  const auto attempt = [&](const auto& step) {
+    try {
+      step();
+    } catch (const std::runtime_error&) {
+      if (!fault) fault = std::current_exception();
+    }
+  };
+  Tokens found = tokens;
+  bool has_changed = false;
+  attempt([&] { found.first = net::read_secret(directory / net::kTokenFile); });
+  attempt([&] { found.second = read_token_for_readers(directory); });
+  attempt([&] {
+    require_distinct(found);
+    api.set_tokens(found.first, found.second);
+    has_changed = std::exchange(tokens, found) != found;
+  });
+  attempt([&] { has_changed |= credentials.reload(); });
+  if (fault) std::rethrow_exception(fault);
+  return has_changed;
 }
 
 api::Settings read_api(const Arguments& arguments, const net::Credentials& credentials) {
@@ -87,9 +122,7 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
   }
   api::Server api(host, setup.api);
   const net::CredentialsWatcher watcher([&, tokens = std::pair(setup.api.token, setup.api.read_token)]() mutable {
-    const auto before = std::exchange(tokens, read_tokens(arguments.text("--credentials")));
-    api.set_tokens(tokens.first, tokens.second);
-    return setup.membership.credentials.reload() || tokens != before;
+    return reload(arguments.text("--credentials"), setup.membership.credentials, api, tokens);
   });
   log(Level::info, "started",
       {{"version", HOLLOWMERE_VERSION},
@@ -105,6 +138,8 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
 int run_controller(const Arguments& arguments) {
   const Setup setup = read_setup(arguments);
   net::raise_open_file_limit();
+  // The tests set this variable, so that no retry can hide a failed check from them.
+  set_containment(std::getenv("HOLLOWMERE_STOP_AT_FAILED_CHECK") == nullptr);
   return_free_pages_in_background();
   ask_for_short_slices(100);      // a request wakes a dozen threads in a row
   std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is then a write error, like a full disk

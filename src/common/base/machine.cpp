@@ -79,6 +79,19 @@ double usable_tasks() {
                   least_limit([](const fs::path& group) { return limit_in(group / "pids.max"); }));
 }
 
+std::int64_t bytes_held_by_thread() {
+  std::uint64_t allocated = 0;
+  std::uint64_t freed = 0;
+  std::size_t size = sizeof allocated;
+  if (mallctl != nullptr && mallctl("thread.allocated", &allocated, &size, nullptr, 0) == 0 &&
+      mallctl("thread.deallocated", &freed, &size, nullptr, 0) == 0)
+    return static_cast<std::int64_t>(allocated - freed);
+  std::int64_t mapped_pages = 0;
+  std::int64_t resident_pages = 0;
+  std::istringstream(read_system_file("/proc/self/statm")) >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
 void return_free_pages_in_background() {
   bool on = true;
   if (mallctl != nullptr) mallctl("background_thread", nullptr, nullptr, &on, sizeof on);

@@ -3,6 +3,7 @@
 // What this machine has to spare, within this process's limits and those of its control groups. For shells only.
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <string>
 
@@ -16,6 +17,10 @@ std::size_t usable_cores();
 double usable_bytes();
 // Processes and threads together.
 double usable_tasks();
+
+// What this thread has allocated, less what it has freed. Only the difference of two readings means anything. Without
+// jemalloc, as under a sanitizer, it is the resident memory of the whole process.
+std::int64_t bytes_held_by_thread();
 
 // Starts the allocator's own thread. Otherwise free pages go back to the kernel only during their thread's later calls,
 // which an idle planner never makes.

@@ -6,6 +6,7 @@
 #include <boost/json/serialize.hpp>
 #include <cmath>
 
+#include "base/containment.h"
 #include "base/error.h"
 #include "format/mistakes.h"
 #include "format/text.h"
@@ -95,6 +96,7 @@ Items Field::items(std::size_t most) const {
 }
 
 Fields::Fields(const Field& object, std::initializer_list<std::string_view> known) : Fields(object) {
+  safe_point();
   Mistakes mistakes;
   for (const auto& member : members_) {
     const std::string_view key = member.key();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/containment.h"
+
 namespace hollowmere {
 namespace {
 
@@ -103,6 +105,7 @@ std::vector<Way> ways_between(const Plant& plant, NodeIndex sender, NodeIndex re
   if (!plant.has_segments()) return {};
   std::vector<std::pair<std::size_t, Way>> found;
   for (const Plant::Port& near : plant.ports(sender)) {
+    safe_point();
     for (std::size_t tree = 0; tree < plant.trees().count(); ++tree) {
       if (!plant.trees().of(near.link)[tree]) continue;
       for (const Plant::Port& far : plant.ports(receiver)) {

@@ -5,6 +5,7 @@
 #include "admission/conditions.h"
 #include "admission/make_room.h"
 #include "base/codec.h"
+#include "ledger/internal_error.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {
@@ -232,6 +233,9 @@ void Admissions::plan(Iterator entry) {
     return booked;
   };
   job.done = [this, id = entry->first, previewed](job_pool::Hold hold) { on_planned(id, std::move(hold), previewed); };
+  job.failed = [this, id = entry->first] {
+    if (const auto failed = find(id); failed != pending_.end()) finish(failed, {ledger::internal_error()});
+  };
   pending.enter(RequestState::planning);
   pending.lapsed_before = pool_.plans_lapsed();
   pending.job = pool_.submit(std::move(job));

@@ -1,5 +1,7 @@
 #include "admission/booking.h"
 
+#include "base/containment.h"
+
 namespace hollowmere::admission {
 
 bool book_all(planner::Planner& planner, std::span<const GrantPtr> grants) {
@@ -20,7 +22,9 @@ Unbooked::Unbooked(planner::Planner& planner, std::span<const GrantPtr> grants) 
 }
 
 Unbooked::~Unbooked() {
-  for (const GrantPtr& grant : grants_) planner_.book(grant);
+  clean_up([this] {
+    for (const GrantPtr& grant : grants_) planner_.book(grant);
+  });
 }
 
 Grants try_plan(planner::Planner& planner, const Spec& spec, planner::PlanOptions options) {

@@ -126,6 +126,10 @@ void Groomer::plan(Duty& duty) {
       duty.rest_until =
           std::max(duty.rest_until, now_ + std::max(kRestPerWork * (now_ - began), merges ? 0 : kPatience));
   };
+  job.failed = [this, &duty] {
+    constexpr Micros kRestAfterFailure = 60 * kSecond;  // the same plan would most likely fail again
+    duty.rest_until = now_ + kRestAfterFailure;
+  };
   planning_ = pool_.submit(std::move(job));
 }
 

@@ -7,6 +7,7 @@
 #include "admission/advice.h"
 #include "admission/booking.h"
 #include "admission/ejections.h"
+#include "base/containment.h"
 #include "model/protection.h"
 
 namespace hollowmere::admission {
@@ -54,7 +55,9 @@ class Search {
     for (const ledger::Step& step : request.decide.steps) settled_.insert(ledger::id_of(step));
     book(admission::grants_of(request.decide));
   }
-  ~Search() { release_all(planner_, booked_); }
+  ~Search() {
+    clean_up([this] { release_all(planner_, booked_); });
+  }
   Search(const Search&) = delete;
   Search& operator=(const Search&) = delete;
 

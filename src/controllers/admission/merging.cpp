@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "admission/booking.h"
+#include "base/containment.h"
 #include "ledger/moves.h"
 #include "model/walk.h"
 #include "planner/grant_search.h"
@@ -68,7 +69,9 @@ class Round {
  public:
   Round(planner::Planner& planner, const ledger::Tables& tables) : planner_(planner), tables_(tables) {}
   ~Round() {
-    for (const Leg& leg : legs_) release_all(planner_, leg.to);
+    clean_up([this] {
+      for (const Leg& leg : legs_) release_all(planner_, leg.to);
+    });
     closing().clear();
   }
   Round(const Round&) = delete;

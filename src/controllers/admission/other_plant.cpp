@@ -97,6 +97,7 @@ std::vector<ledger::Step> reserve(repair::Rehearsal& rehearsal, std::vector<ledg
       }
       return steps;
     }
+    CHECK(outcome.refused_step < steps.size());
     const auto culprit = steps.begin() + static_cast<std::ptrdiff_t>(outcome.refused_step);
     Refusal why = **outcome.refusal;
     why.message = "at its timed change, " + why.message;

@@ -6,11 +6,13 @@
 #include <boost/json/monotonic_resource.hpp>
 
 #include "api/json.h"
+#include "base/containment.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "format/document.h"
 #include "format/lines.h"
 #include "format/write.h"
+#include "ledger/internal_error.h"
 
 namespace hollowmere::api {
 namespace {
@@ -64,6 +66,10 @@ unsigned status_of(Reason reason) {
 
 void write_error(std::string& out, const Refusal& refusal, const Plant* plant, std::optional<Revision> revision) {
   static const Plant kNoPlant{Layout{}};
+  if (ledger::is_internal_error(refusal)) {
+    Object(out).add("reason", std::string_view(ledger::kInternalError)).add("message", refusal.message);
+    return;
+  }
   format::write_refusal(out, refusal, plant != nullptr ? *plant : kNoPlant, revision);
 }
 
@@ -102,19 +108,14 @@ void Call::forget_body() {
 
 void Call::run(const Continuation& step) {
   try {
-    step(*this);
+    if (contain("answering a call", [&] { step(*this); })) refuse(*ledger::internal_error());
   } catch (const InputError& error) {
     const bool too_large = dynamic_cast<const TooLarge*>(&error) != nullptr;
     refuse(
         {.reason = too_large ? Reason::too_large : Reason::bad_input, .message = error.what(), .field = error.field()});
   } catch (const std::exception& error) {
     log(Level::error, "call_failed", {{"method", request.method}, {"target", request.target}, {"cause", error.what()}});
-    http::Response response{503, api::json([](Object& out) {
-                              out.add("reason", "internal_error");
-                              out.add("message", "a fault in the controller, which its log names, ended this call");
-                            })};
-    response.headers.emplace_back("Retry-After", "1");
-    answer(std::move(response));
+    refuse(*ledger::internal_error());
   }
 }
 
@@ -159,7 +160,8 @@ void Call::ask_anyway(controller::Request question, OnReply then) {
           const bool was_refused = reply.refusal && reply.refusal->reason == Reason::unauthorized;
           if (was_refused && (had_written || !reply.moved.empty())) return self->turn_away_revoked();
           if (!is_checked && !was_refused && self->turn_away_if_revoked()) return;
-          if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503) {
+          if (!self->changes && reply.refusal && status_of(reply.refusal->reason) == 503 &&
+              !ledger::is_internal_error(*reply.refusal)) {
             reply.refusal = unanswered_question(reply.refusal->reason);
           }
           self->run([&](Call& call) {
@@ -306,6 +308,7 @@ void Call::answer_list(http::Response start, std::string_view key, std::size_t c
 void Call::continue_list(const std::shared_ptr<Listing>& listing) {
   post([listing](Call& call) {
     if (listing->next == listing->count) return call.exchange.end();
+    if (call.has_lost_its_token()) return call.exchange.break_off();
     auto piece = std::make_shared<std::string>();
     piece->reserve(kPieceBytes + kPieceBytes / 16);
     if (listing->write_piece(*piece)) *piece += '\n';

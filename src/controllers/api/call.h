@@ -61,6 +61,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool changes = false;             // it is neither a read nor a dry run
   std::optional<AuthorPtr> author;  // of a call that may change something
   bool is_outdated = false;         // a status in its answer may have had later states, which the answer must say
+  bool has_body = false;            // all of it has come; only for the connection's thread
   std::string body;
   ExecutorPtr executor;
   job_pool::ProgressPtr progress;              // set if the call may take long

@@ -129,6 +129,7 @@ std::span<const NamedCounter> named_counters() {
       {"leader_changes", &Counters::leader_changes, "Changes of the leader."},
       {"ledgers_compared", &Counters::ledgers_compared, "Times that this ledger was held against another's."},
       {"ledgers_differed", &Counters::ledgers_differed, "Times that the two differed."},
+      {"failed_checks", &Counters::failed_checks, "Faults of its own that this controller has contained."},
       {"displaced", &Counters::displaced, "Chains displaced from their path."},
       {"replaced", &Counters::replaced, "Displaced chains that ran again."},
       {"revoked", &Counters::revoked, "Chains revoked."},

@@ -13,6 +13,7 @@
 #include "admission/other_plant.h"
 #include "api/maintenance.h"
 #include "api/routes.h"
+#include "api/what_if_budget.h"
 #include "base/machine.h"
 #include "format/plant_limits.h"
 #include "format/read.h"
@@ -68,16 +69,33 @@ class Subject {
   std::optional<admission::Transplant> transplant_;
 };
 
+// Even the body is parsed only now, so a question that waits for a thread holds no more than its text.
+void within_budget(Call& call, void (*answer)(Call&, const ledger::View&)) {
+  call.with_ledger([answer](Call& call, const ledger::View& view) {
+    try {
+      WhatIfBudget budget(*view, *call.progress);
+      safe_point();
+      answer(call, view);
+    } catch (const WhatIfGivenUp& end) {
+      call.refuse(end.reason, end.what());
+    }
+  });
+}
+
 // The further threads have the caller's name and low priority. Sweeps that overlap share one allowance of them.
-void work_in_parallel(repair::Sweep& sweep, const ledger::Tables& tables) {
+void work_in_parallel(repair::Sweep& sweep, const ledger::Tables& tables, job_pool::Progress& progress) {
   static std::atomic<std::size_t> in_use = 0;
   const std::size_t allowed = repair::most_sweep_threads(tables, usable_cores()) - 1;
   const std::size_t wanted = std::min(sweep.width() - 1, allowed);
   const std::size_t taken = std::min(wanted, allowed - std::min(allowed, in_use.fetch_add(wanted)));
   in_use -= wanted - taken;
   const absl::Cleanup give_back = [taken] { in_use -= taken; };
+  const auto help = [&] {
+    WhatIfBudget budget(tables, progress);
+    if (const auto failure = contain("a what-if", [&] { sweep.work(); })) throw std::runtime_error(failure->cause);
+  };
   std::vector<std::future<void>> others(taken);
-  for (std::future<void>& other : others) other = std::async(std::launch::async, [&] { sweep.work(); });
+  for (std::future<void>& other : others) other = std::async(std::launch::async, help);
   sweep.work();
   for (std::future<void>& other : others) other.get();
 }
@@ -106,8 +124,7 @@ std::size_t count_parts(const Plant& plant) {
 }  // namespace
 
 void post_what_if(Call& call) {
-  call.json();
-  call.with_ledger([](Call& call, const ledger::View& view) {
+  within_budget(call, [](Call& call, const ledger::View& view) {
     const Fields body(Field(call.json()), {"nodes", "links", "zones", "drain", "plant"});
     Subject subject(body, view);
     const std::vector<PartIndex> parts = read_parts(body, subject.plant());
@@ -131,12 +148,11 @@ void post_what_if(Call& call) {
 }
 
 void post_sweep(Call& call) {
-  call.json();
-  call.with_ledger([](Call& call, const ledger::View& view) {
+  within_budget(call, [](Call& call, const ledger::View& view) {
     Subject subject(Fields(Field(call.json()), {"plant"}), view);
     const ledger::Tables& tables = subject.tables(*call.progress);
     repair::Sweep sweep(tables, *call.progress);
-    work_in_parallel(sweep, tables);
+    work_in_parallel(sweep, tables, *call.progress);
     std::vector<repair::SingleFailure> failures = std::move(sweep).finish();
     const auto zones = std::ranges::stable_partition(failures, std::not_fn(is_zone_part), &repair::SingleFailure::part);
     call.answer(json([&](Object& out) {
@@ -152,8 +168,7 @@ void post_sweep(Call& call) {
 }
 
 void post_capacity(Call& call) {
-  call.json();
-  call.with_ledger([](Call& call, const ledger::View& view) {
+  within_budget(call, [](Call& call, const ledger::View& view) {
     const Fields body(Field(call.json()), {"chains", "limit", "new_sources", "plant"});
     Subject subject(body, view);
     const std::vector<SpecPtr> set = read_specs(body.get("chains"), subject.plant());
@@ -173,8 +188,7 @@ void post_capacity(Call& call) {
 }
 
 void post_other_plant(Call& call) {
-  call.json();
-  call.with_ledger([](Call& call, const ledger::View& view) {
+  within_budget(call, [](Call& call, const ledger::View& view) {
     const Fields body(Field(call.json()), {"plant", "chains", "retire"});
     admission::OtherPlant other{read_plant(body.get("plant"), *view->plant)};
     if (const auto chains = body.find("chains")) other.chains = read_specs(*chains, *other.plant);

@@ -124,6 +124,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  // While "100 Continue" is being written, nothing else can be.
+  void respond_early(Response response) {
+    if (!is_reading_) return close();
+    is_answered_early_ = true;
+    keep_alive_ = false;
+    welcome_.reset();
+    respond(std::move(response));
+  }
+
+  void break_off() { close(); }
+
   void begin(Response start, Executor::Task sent) {
     progress_ = nullptr;
     asked_at_ = kNever;
@@ -287,8 +298,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (welcome_) allow(1);
     const bool first = !parser_->got_some();
     const bool large = welcome_ && parser_->content_length_remaining().value_or(kLargeRead) > kSmallRead;
+    is_reading_ = true;
     read_some(large ? kLargeRead : kSmallRead, [self = shared_from_this(), first](error_code error, std::size_t bytes) {
       if (error) return self->close();
+      if (self->is_answered_early_) return self->discard();
+      self->is_reading_ = false;
       if (first) self->allow(1);
       self->input_.commit(bytes);
       self->parse();
@@ -342,7 +356,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.shutdown(tcp::socket::shutdown_send, ignored);
     allow(1);
-    discard();
+    if (!is_answered_early_) discard();  // the read of its body does that
   }
 
   void discard() {
@@ -382,6 +396,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool keep_alive_ = false;
   bool chunked_ = true;  // the client knows HTTP/1.1
   bool head_only_ = false;
+  bool is_reading_ = false;
+  bool is_answered_early_ = false;
 
   job_pool::ProgressPtr progress_;  // until the answer of a call that may take long begins
   Micros asked_at_ = kNever;        // until the answer begins
@@ -415,6 +431,14 @@ void Exchange::respond(Response response) const {
 
 void Exchange::resume(Verdict verdict) const {
   on_connection([verdict = std::move(verdict)](Connection& to) mutable { to.resume(std::move(verdict)); });
+}
+
+void Exchange::respond_early(Response response) const {
+  if (const auto connection = connection_.lock()) connection->respond_early(std::move(response));
+}
+
+void Exchange::break_off() const {
+  on_connection([](Connection& to) { to.break_off(); });
 }
 
 void Exchange::begin(Response start, Executor::Task sent) const {

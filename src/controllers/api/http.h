@@ -64,12 +64,16 @@ class Exchange {
   void respond(Response response) const;
   // For a head on which the handler gave no verdict.
   void resume(Verdict verdict) const;
+  // Answers a request whose body is still awaited, and ends the connection. Only on the connection's thread.
+  void respond_early(Response response) const;
 
   // An answer in pieces: begin, then send any number of times, then end; each step only after the last one's `sent`,
   // which runs on the connection's thread. If the client goes or stalls, `sent` is destroyed without being called.
   void begin(Response start, Executor::Task sent) const;
   void send(std::vector<Piece> pieces, Executor::Task sent) const;
   void end() const;
+  // In place of end(): closes the connection, so that the client sees that the answer is not whole.
+  void break_off() const;
 
   [[nodiscard]] const ExecutorPtr& loop() const { return loop_; }
 

@@ -151,7 +151,11 @@ void list_chains(Call& call) {
   }
   const bool with_retired = std::ranges::count(read_states(call.target), State::retired) > 0;
   if (const RollPtr kept = page ? call.context.pages.find(page->revision, with_retired) : nullptr) {
-    return answer_page(call, kept, page->position);
+    if (!call.caller.known_to) return answer_page(call, kept, page->position);
+    // This controller may not have heard that the token is revoked.
+    return call.ask(controller::ReadRevision{}, [kept, page](Call& call, controller::Reply& /*reply*/) {
+      answer_page(call, kept, page->position);
+    });
   }
   call.with_ledger([page, with_retired](Call& call, const ledger::View& view) {
     if (page && page->revision != view->revision) {

@@ -64,7 +64,7 @@ std::optional<ledger::Claim> first_use_of(const ledger::Claim& key, const ledger
 }
 
 // The fields of `jitter` may come in any order.
-Layout with_sorted_profiles(const Layout& given) {
+Layout with_sorted_profiles(const Layout& given, bool renumbers_stalls) {
   Layout layout = given;
   std::ranges::sort(layout.profiles, {}, &Jitter::name);
   const auto renumber = [&](JitterIndex& index) {
@@ -72,7 +72,10 @@ Layout with_sorted_profiles(const Layout& given) {
     index = std::ranges::lower_bound(layout.profiles, given.profiles[index].name, {}, &Jitter::name) -
             layout.profiles.begin();
   };
-  for (Node& node : layout.nodes) renumber(node.jitter);
+  for (Node& node : layout.nodes) {
+    renumber(node.jitter);
+    if (node.stall && renumbers_stalls) renumber(*node.stall);
+  }
   for (Link& link : layout.links) renumber(link.jitter);
   return layout;
 }
@@ -143,15 +146,24 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
     return text;
   }
 
+  // A key that was stored before release 0.4.0 knows its request by the profiles in the order given. Release 0.5.0
+  // sorted them, but left each stall its number, and so another profile. Today's form of a plant with stalls has a
+  // mark, so that those two forms of another plant cannot match it.
+  [[nodiscard]] std::string canonical() const {
+    constexpr std::uint32_t kFirstWithStalls = 5;  // feature version
+    if (std::string as_given = describe(wanted_); first_use_ == options_.claim(as_given)) return as_given;
+    std::string former = describe(with_sorted_profiles(wanted_, false));
+    const auto has_stall = [](const Node& node) { return node.stall.has_value(); };
+    if (view_->feature_version < kFirstWithStalls || std::ranges::none_of(wanted_.nodes, has_stall) ||
+        first_use_ == options_.claim(former))
+      return former;
+    return describe(with_sorted_profiles(wanted_, true)) + "with stalls\n";
+  }
+
   void write(Call& call, Action action) {
-    // A key that was stored before release 0.4.0 knows its request by the profiles in the order given.
-    const auto canonical = [&] {
-      const bool as_given = first_use_ == options_.claim(describe(wanted_));
-      return describe(as_given ? wanted_ : with_sorted_profiles(wanted_));
-    };
     const bool can_race = std::holds_alternative<ledger::SetPlant>(action);
     call.ask_anyway(
-        options_.write(std::move(action), canonical),
+        options_.write(std::move(action), [this] { return canonical(); }),
         [self = shared_from_this(), can_race](Call& call, auto& reply) { self->conclude(call, reply, can_race); });
   }
 

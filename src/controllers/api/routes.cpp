@@ -10,11 +10,16 @@ std::vector<Route> with_messages(std::vector<Route> routes) {
   return routes;
 }
 
+// For a call that answers from what this controller knows, once that has all that was decided before the call.
+template <void (*Handle)(Call&)>
+void current(Call& call) {
+  call.ask(controller::ReadRevision{}, [](Call& call, controller::Reply& /*reply*/) { Handle(call); });
+}
+
 // For a call that needs no quorum. A named token does, since this controller may not have heard of its revocation.
 template <void (*Handle)(Call&)>
 void local(Call& call) {
-  if (!call.caller.known_to) return Handle(call);
-  call.ask(controller::ReadRevision{}, [](Call& call, controller::Reply& /*reply*/) { Handle(call); });
+  call.caller.known_to ? current<Handle>(call) : Handle(call);
 }
 
 }  // namespace
@@ -42,7 +47,7 @@ std::span<const Route> routes() {
       {"GET",    "/v1/ledger",              get_ledger,       read,   heavy},
       {"GET",    "/v1/events",              get_events,       read,   light, {"after"}},
       {"GET",    "/v1/delivery",            get_delivery,     read,   heavy},
-      {"GET",    "/v1/timings",             local<get_timings>, read,   heavy},
+      {"GET",    "/v1/timings",             current<get_timings>, read,   heavy},
       {"GET",    "/v1/cluster",             local<get_cluster>, read,   heavy},
       {"GET",    "/v1/chains/{id}/explain", explain_chain,    read,   heavy},
       {"GET",    "/v1/chains/{id}/misses",  list_misses,      read,   heavy, {"since", "until", "instance", "limit"}},
@@ -64,7 +69,7 @@ std::span<const Route> routes() {
       {"GET",    "/v1/tokens",              list_tokens,      admin,  heavy},
       {"PUT",    "/v1/tokens/{id}",         put_token,        admin,  light, {}, kSmall},
       {"DELETE", "/v1/tokens/{id}",         delete_token,     admin,  light},
-      {"GET",    "/v1/certificates",        local<list_certificates>, read,  heavy},
+      {"GET",    "/v1/certificates",        current<list_certificates>, read,  heavy},
       {"POST",   "/v1/certificates/revoked", post_revocation, admin,  light, {}, kSmall},
       {"GET",    "/v1/openapi.json",        get_openapi,      read,   light},
       {"GET",    "/metrics",                local<get_metrics>, read,   heavy},

@@ -30,6 +30,8 @@ constexpr std::size_t kHugeCalls = 16;
 constexpr unsigned kHugeThreads = 4;
 constexpr std::size_t kNewTokenChecks = 2'000;  // a tenth of the requests that may wait at a controller
 constexpr std::size_t kMaxMessageBytes = 256;
+constexpr Micros kCheckTokenEvery = 500 * kMillisecond;
+constexpr const char* kNoPlace = "too many large requests are in progress; try again";
 
 // An amount that calls in progress share.
 class Budget {
@@ -46,6 +48,28 @@ class Budget {
  private:
   std::size_t limit_;
   std::shared_ptr<std::atomic<std::size_t>> used_ = std::make_shared<std::atomic<std::size_t>>(0);
+};
+
+// The places and threads of large calls. Tokens that may only read have a set of their own, so they can keep no
+// operator out. Large questions must not keep changes and metrics out either, so they have their own bytes.
+struct Places {
+  Budget heavy_bytes{kHeavyBytes};
+  Budget search_bytes{kHeavyBytes};
+  Budget huge_calls{kHugeCalls};
+  Budget searches{kHugeCalls};
+  ExecutorPtr huge_lane = std::make_shared<Executor>("api-huge", kHugeThreads, Priority::background);
+  ExecutorPtr search_lane = std::make_shared<Executor>("api-search", kHugeThreads, Priority::background);
+
+  std::shared_ptr<void> take_bytes(Weight weight, std::size_t of_body) {
+    return (weight == Weight::search ? search_bytes : heavy_bytes).take(of_body + kHeavyCallBytes);
+  }
+
+  // For a call whose body has come. One is null if there is no room.
+  std::vector<std::shared_ptr<void>> take_all(Weight weight, std::size_t of_body) {
+    std::vector<std::shared_ptr<void>> tickets{take_bytes(weight, of_body)};
+    if (weight >= Weight::huge) tickets.push_back((weight == Weight::search ? searches : huge_calls).take(1));
+    return tickets;
+  }
 };
 
 // What a client says of its change. Every status that the change makes repeats it, so it is short.
@@ -125,7 +149,8 @@ class Server::Parts : public http::Handler {
     long_jobs_.abandon_all();
     std::vector<ExecutorPtr> all = feed_.executors();
     all.insert(all.end(), loops_.begin(), loops_.end());
-    all.insert(all.end(), {pool_, huge_lane_, search_lane_});
+    all.insert(all.end(), {pool_, for_readers_.huge_lane, for_readers_.search_lane, for_others_.huge_lane,
+                           for_others_.search_lane});
     for (const ExecutorPtr& executor : all) executor->halt();
     for (const ExecutorPtr& executor : all) executor->stop();
   }
@@ -225,53 +250,53 @@ class Server::Parts : public http::Handler {
     // A body that the call does not take is read too, so that the answer can say what is wrong with it.
     const std::size_t limit = std::max(route.body_limit, kLightBodyBytes);
     const std::size_t most_bytes = std::min(call->request.content_length.value_or(limit), limit);
-    if (route.weight != Weight::light || most_bytes > kLightBodyBytes) {
-      call->tickets.push_back(bytes_for(route).take(most_bytes + kHeavyCallBytes));
-    }
-    if (route.weight == Weight::huge) call->tickets.push_back(huge_calls_.take(1));
-    if (route.weight == Weight::search) call->tickets.push_back(searches_.take(1));
-    if (std::ranges::count(call->tickets, nullptr) > 0) {
-      return turn_away({Reason::busy, "too many large requests are in progress; try again"});
-    }
+    // A client may stall in its body, so until that has come the call holds only the memory for it.
+    if (most_bytes > kLightBodyBytes &&
+        !call->tickets.emplace_back(places_of(*call).take_bytes(route.weight, most_bytes)))
+      return turn_away({Reason::busy, kNoPlace});
     if (route.reports_progress) call->progress = long_jobs_.add();
-    return http::Welcome{limit,
-                         [this, &route, call](std::string body) {
-                           if (call->turn_away_if_revoked()) return;
-                           if (route.body_limit == 0 && !says_nothing(body))
-                             return call->refuse(Reason::bad_input,
-                                                 "this call takes no body; its options go into the query");
-                           call->body = std::move(body);
-                           // A body in chunks was counted at the limit until now.
-                           if (!call->request.content_length && !call->tickets.empty()) {
-                             call->tickets.front().reset();
-                             call->tickets.front() = bytes_for(route).take(call->body.size() + kHeavyCallBytes);
-                           }
-                           if (route.weight == Weight::light && call->body.size() <= kLightBodyBytes)
-                             return call->run(route.handle);
-                           call->executor = lane_of(route.weight);
-                           call->post(route.handle);
-                         },
+    if (!call->tickets.empty() || call->progress) watch_token(call);
+    return http::Welcome{limit, [this, &route, call](std::string body) { begin(route, *call, std::move(body)); },
                          call->progress, call->changes};
   }
 
-  // A token that may only read can ask large questions, which must not keep changes and metrics out.
-  Budget& bytes_for(const Route& route) { return route.weight == Weight::search ? search_bytes_ : heavy_bytes_; }
+  void begin(const Route& route, Call& call, std::string body) {
+    call.has_body = true;
+    call.tickets.clear();
+    if (call.turn_away_if_revoked()) return;
+    if (route.body_limit == 0 && !says_nothing(body))
+      return call.refuse(Reason::bad_input, "this call takes no body; its options go into the query");
+    call.body = std::move(body);
+    if (route.weight == Weight::light && call.body.size() <= kLightBodyBytes) return call.run(route.handle);
+    Places& places = places_of(call);
+    call.tickets = places.take_all(route.weight, call.body.size());
+    if (std::ranges::count(call.tickets, nullptr) > 0) return call.refuse(Reason::busy, kNoPlace);
+    call.executor = route.weight == Weight::search ? places.search_lane
+                    : route.weight == Weight::huge ? places.huge_lane
+                                                   : pool_;
+    call.post(route.handle);
+  }
 
-  [[nodiscard]] const ExecutorPtr& lane_of(Weight weight) const {
-    return weight == Weight::search ? search_lane_ : weight == Weight::huge ? huge_lane_ : pool_;
+  Places& places_of(const Call& call) { return call.caller.access <= Access::read ? for_readers_ : for_others_; }
+
+  // Ends a stalled body or a long question once its token is revoked. The ledger does that for a change.
+  void watch_token(const CallPtr& watched) {
+    watched->exchange.loop()->post_after(kCheckTokenEvery, [this, weak = std::weak_ptr(watched)] {
+      const CallPtr call = weak.lock();
+      if (!call) return;
+      if (!gate_.is_revoked(call->caller)) return watch_token(call);
+      if (!call->has_body) call->exchange.respond_early(turn_away({Reason::unauthorized, "this token is revoked"}));
+      if (call->progress && !call->changes) call->progress->abandoned = true;
+    });
   }
 
   const Settings settings_;
-  Budget heavy_bytes_{kHeavyBytes};
-  Budget search_bytes_{kHeavyBytes};
-  Budget huge_calls_{kHugeCalls};
-  Budget searches_{kHugeCalls};
   LongJobs long_jobs_;
   Budget new_tokens_{kNewTokenChecks};
   const std::vector<ExecutorPtr> loops_;
   const ExecutorPtr pool_;
-  const ExecutorPtr huge_lane_ = std::make_shared<Executor>("api-huge", kHugeThreads, Priority::background);
-  const ExecutorPtr search_lane_ = std::make_shared<Executor>("api-search", kHugeThreads, Priority::background);
+  Places for_readers_;
+  Places for_others_;
   Tally tally_;
   Gate gate_;
   Feed feed_;

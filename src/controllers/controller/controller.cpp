@@ -6,6 +6,7 @@
 #include "admission/admissions.h"
 #include "admission/groomer.h"
 #include "base/codec.h"
+#include "base/containment.h"
 #include "base/overloaded.h"
 #include "base/prefetch.h"
 #include "controller/look_ahead.h"
@@ -168,6 +169,7 @@ class Controller::Parts final : private admission::Context {
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
       inquiries.poll(standing.now);
       free_drained();
+      look_ahead_.restart_if_failed(*standing.ledger);
       out_.decide = look_ahead_.take_work(standing.role.term, proposer.flush(), standing.now);
       std::ranges::move(standing.ledger->take_chores(), std::back_inserter(out_.chores));
     }
@@ -229,9 +231,8 @@ class Controller::Parts final : private admission::Context {
          return monitor.word_of_other(node, hello.boot, host_time(standing.now));
        },
        [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); },
-       [this](const std::string& address, protocol::Misses misses) {
-         inquiries.on_answer(address, std::move(misses));
-       }}};
+       [this](const std::string& address, protocol::Misses misses) { inquiries.on_answer(address, std::move(misses)); },
+       [this](const protocol::Hello& hello) { monitor.note_voter(hello); }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool, settings.repair_sizes};
@@ -453,6 +454,8 @@ class Controller::Parts final : private admission::Context {
                     [&](std::uint32_t version) { return nodes_below(version).empty(); });
     }
     agreement.tend();
+    if (FailedChecks failed = failed_checks(); std::exchange(counters.failed_checks, failed.count) != failed.count)
+      monitor.note_failed_check(std::move(failed.latest), host_time(standing.now));
     if (standing.leading()) retime_changes();
     if (standing.leading()) bound_the_past();
     admissions.tend();

@@ -23,6 +23,7 @@ struct Counters {
   std::uint64_t leader_changes = 0;
   std::uint64_t ledgers_compared = 0;
   std::uint64_t ledgers_differed = 0;
+  std::uint64_t failed_checks = 0;  // that it has contained
   // What it has seen in the log since it started.
   std::uint64_t displaced = 0;
   std::uint64_t replaced = 0;

@@ -4,6 +4,8 @@
 
 #include "admission/right_of_way.h"
 #include "base/codec.h"
+#include "base/containment.h"
+#include "ledger/internal_error.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -33,6 +35,14 @@ std::size_t count_effects(const std::vector<LogEntry::DecidedBatch>& batches) {
   return count;
 }
 
+// The refusal has no claim, so the request's key stays unused.
+void disarm(ledger::Command& command, const FailedCheck& failure) {
+  auto* repair = std::get_if<ledger::Repair>(&command.action);
+  const auto is_at_fault = [&](const ledger::Repair::Item& item) { return item.id == failure.chain; };
+  if (repair == nullptr || std::erase_if(repair->items, is_at_fault) == 0)
+    command = {ledger::Refuse{ledger::internal_error()}};
+}
+
 }  // namespace
 
 std::string encode_batch(Batch& batch) {
@@ -52,17 +62,33 @@ std::string encode_batch(Batch& batch) {
 }
 
 LogEntry decide(ledger::Decider& decider, const ProposedEntry& proposed) {
+  ProposedEntry amended;
+  return try_to_decide(decider, proposed, amended).value();
+}
+
+std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEntry& proposed, ProposedEntry& amended) {
   LogEntry entry;
   for (const Batch& batch : proposed.batches)
     entry.batches.push_back({batch.origin, batch.sequence, static_cast<std::uint32_t>(batch.commands.size())});
   entry.effects.reserve(count_effects(entry.batches));
   entry.effects.push_back(decider.advance(proposed.plant_us, proposed.wall_us));
   for (const Batch& batch : proposed.batches) {
-    in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
-      decider.ledger().prefetch(commands);
-      for (const ledger::Command& command : commands)
-        admission::RightOfWay::describe(command, entry.effects.emplace_back(decider.decide(command)));
+    const std::size_t effects_before = entry.effects.size();
+    const std::optional<FailedCheck> failure = contain("deciding", [&] {
+      in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
+        decider.ledger().prefetch(commands);
+        for (const ledger::Command& command : commands) {
+          ledger::Effects effects = decider.decide(command);
+          admission::RightOfWay::describe(command, effects);
+          entry.effects.push_back(std::move(effects));
+        }
+      });
     });
+    if (!failure) continue;
+    amended = proposed;
+    disarm(amended.batches[&batch - proposed.batches.data()].commands.at(entry.effects.size() - effects_before),
+           *failure);
+    return std::nullopt;
   }
   return entry;
 }

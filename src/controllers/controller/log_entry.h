@@ -42,6 +42,10 @@ struct LogEntry {
 };
 
 [[nodiscard]] LogEntry decide(ledger::Decider& decider, const ProposedEntry& proposed);
+// The same, but it gives nothing if a check fails in a command. The decider is then of no use, and `amended` is what
+// to decide on a new one: a repair lacks the chain at fault, and any other such command has become a refusal.
+[[nodiscard]] std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEntry& proposed,
+                                                    ProposedEntry& amended);
 
 std::string encode_entry(const LogEntry& entry);
 // The ledger must be as the entry before has left it. Throws DecodeError.

@@ -1,5 +1,6 @@
 #include "controller/look_ahead.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -10,10 +11,16 @@ namespace {
 // A follower's Decider is not woken for each entry.
 constexpr Micros kFollowEvery = 10 * kMillisecond;
 
+std::shared_ptr<const ProposedEntry> joined(const ProposedEntry& earlier, ProposedEntry later) {
+  later.batches.insert(later.batches.begin(), earlier.batches.begin(), earlier.batches.end());
+  return std::make_shared<const ProposedEntry>(std::move(later));
+}
+
 }  // namespace
 
 void LookAhead::on_new_ledger(ledger::Ledger& committed) {
   uncommitted_.clear();
+  undecided_ = nullptr;
   to_follow_.clear();
   restart_ = std::make_shared<ledger::Tables>(committed.frozen_tables());
 }
@@ -32,18 +39,56 @@ std::shared_ptr<const LogEntry> LookAhead::read(const replica::Bytes& bytes, con
   return {own, &own->entry};
 }
 
+std::shared_ptr<LookAhead::Decided> LookAhead::take_undecided() {
+  const auto failed = std::ranges::find_if(uncommitted_, [](const auto& one) { return one->has_failed.load(); });
+  if (failed == uncommitted_.end()) return nullptr;
+  auto all = std::make_shared<Decided>();
+  all->term = (*failed)->term;
+  all->commands = (*failed)->commands;
+  for (auto later = failed + 1; later != uncommitted_.end(); ++later)
+    all->commands = joined(*all->commands, *(*later)->commands);
+  uncommitted_.erase(failed, uncommitted_.end());
+  return all;
+}
+
+void LookAhead::restart_if_failed(ledger::Ledger& committed) {
+  undecided_ = take_undecided();
+  if (!undecided_) return;
+  restart_ = std::make_shared<ledger::Tables>(committed.frozen_tables());
+  for (const std::shared_ptr<Decided>& own : uncommitted_) to_follow_.emplace_back(own, &own->entry);
+}
+
 Outbox::Decide LookAhead::take_work(replica::Term term, std::optional<ProposedEntry> proposed, Micros now) {
   if (!proposed && !restart_ && (to_follow_.empty() || now < next_follow_)) return {};
   next_follow_ = now + kFollowEvery;
-  const auto commands = proposed ? std::make_shared<const ProposedEntry>(std::move(*proposed)) : nullptr;
-  const auto decided = commands ? uncommitted_.emplace_back(std::make_shared<Decided>()) : nullptr;
-  return [term, commands, decided, slot = decider_, remembered = remembered_,
+  std::shared_ptr<Decided> decided = std::exchange(undecided_, nullptr);
+  if (proposed && decided) {
+    CHECK(decided->term == term);
+    decided->commands = joined(*decided->commands, std::move(*proposed));
+  } else if (proposed) {
+    decided = std::make_shared<Decided>();
+    decided->term = term;
+    decided->commands = std::make_shared<const ProposedEntry>(std::move(*proposed));
+  }
+  if (decided) uncommitted_.push_back(decided);
+  return [term = decided ? decided->term : term, decided, slot = decider_, remembered = remembered_,
           restart = std::exchange(restart_, nullptr), to_follow = std::exchange(to_follow_, {})] {
-    ledger::Decider& decider = restart ? slot->emplace(std::move(*restart), remembered) : **slot;
+    if (restart) slot->emplace(std::move(*restart), remembered);
+    Outbox::Decision decision{.term = term};
+    if (!*slot) return decision;
+    ledger::Decider& decider = **slot;
     for (const auto& entry : to_follow) decider.follow(entry->effects);
-    Outbox::Decision decision{.term = term, .commands = commands};
-    if (commands) {
-      decided->entry = decide(decider, *commands);
+    if (decided) {
+      ProposedEntry amended;
+      std::optional<LogEntry> entry = try_to_decide(decider, *decided->commands, amended);
+      if (!entry) {
+        slot->reset();
+        decided->commands = std::make_shared<const ProposedEntry>(std::move(amended));
+        decided->has_failed = true;
+        return decision;
+      }
+      decided->entry = std::move(*entry);
+      decision.commands = std::move(decided->commands);
       decision.entry = decided->bytes = std::make_shared<const std::string>(encode_entry(decided->entry));
     }
     decision.chores = decider.take_chores();

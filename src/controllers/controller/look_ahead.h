@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -16,6 +17,9 @@ namespace hollowmere::controller {
 // Only the leader of a term appends entries in it, and the replica takes them in order until it stops leading. So the
 // entries that were decided here are committed in that order, up to the first entry of a later term. If some are left
 // then, they are lost, and the Decider begins again from the committed ledger.
+//
+// It also begins again after a failed check. It then follows the uncommitted entries that were decided before that, and
+// decides the later ones once more, without the command at fault.
 class LookAhead {
  public:
   explicit LookAhead(std::size_t remembered) : remembered_(remembered) {}
@@ -28,13 +32,21 @@ class LookAhead {
 
   // Empty if there is nothing to do yet. Only a leader that has applied an entry of its term may propose.
   [[nodiscard]] Outbox::Decide take_work(replica::Term term, std::optional<ProposedEntry> proposed, Micros now);
+  // Call it before take_work().
+  void restart_if_failed(ledger::Ledger& committed);
 
  private:
   // The work fills it in before it hands the entry to the replica.
   struct Decided {
     replica::Bytes bytes;
     LogEntry entry;
+    replica::Term term = 0;
+    std::shared_ptr<const ProposedEntry> commands;  // until they are decided
+    std::atomic<bool> has_failed = false;           // set last; no later work decides anything until a restart
   };
+
+  // Takes the entry at which a check has failed, and all later ones, off `uncommitted_`. Returns them as one, if any.
+  std::shared_ptr<Decided> take_undecided();
 
   std::size_t remembered_;
   std::shared_ptr<std::optional<ledger::Decider>> decider_ = std::make_shared<std::optional<ledger::Decider>>();
@@ -43,6 +55,7 @@ class LookAhead {
   // What the Decider has yet to be given: tables to begin again with, and then the entries of other leaders.
   std::shared_ptr<ledger::Tables> restart_;
   std::vector<std::shared_ptr<const LogEntry>> to_follow_;
+  std::shared_ptr<Decided> undecided_;  // after a failed check: to be decided before any new command
   Micros next_follow_ = 0;
 };
 

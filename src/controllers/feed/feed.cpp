@@ -7,13 +7,16 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/sorted.h"
 #include "feed/agent_view.h"
+#include "feed/own_word.h"
 #include "feed/welcome.h"
 #include "ledger/reports.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/timers.h"
 #include "net/contact.h"
+#include "protocol/agent_input.h"
 
 namespace hollowmere::feed {
 namespace {
@@ -22,6 +25,8 @@ namespace {
 constexpr Duration kJoinEvery = std::chrono::milliseconds(10);
 // An agent answers each question once, and an election can lose the answer.
 constexpr Duration kAskAgainAfter = std::chrono::milliseconds(100);
+// Reports on chains wait while the controller does not serve. Agents repeat them, so further ones are dropped.
+constexpr std::size_t kMostWaitingReports = 250'000;
 
 std::vector<NodeIndex> nodes_named(const Plant& plant, const protocol::Hello& hello) {
   std::vector<NodeIndex> named;
@@ -29,7 +34,7 @@ std::vector<NodeIndex> nodes_named(const Plant& plant, const protocol::Hello& he
     const std::optional<NodeIndex> node = plant.find_node(name);
     if (node && has_own_agent(plant, *node)) named.push_back(*node);
   }
-  std::ranges::sort(named);
+  sort_and_drop_repeats(named);
   return named;
 }
 
@@ -41,33 +46,38 @@ bool Feed::Session::is_registered(const ledger::Tables& tables) const {
 }
 
 void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) try {
-  for (Decoder in(bytes); !in.done();) {
-    auto message = in.get<protocol::ToController>();
+  for (protocol::AgentFrame frame(bytes); frame.next();) {
+    protocol::ToController message = frame.message();
     const auto found = sessions_.find(id);
     if (std::holds_alternative<protocol::Hello>(message) != (found == sessions_.end())) return close(id);
-    const Overloaded take{
-        [&](protocol::Hello& hello) { greet(id, std::move(hello), key); },
-        [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
-        [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
-        [&](protocol::Unsubscribe) {
-          stop_feeding(found->second);
-          found->second.subscription.reset();
-        },
-        [&](protocol::Started& started) {
-          starts_.push_back({id, std::move(started)});
-        },
-        [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
-        [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
-        [&](protocol::Testimony& testimony) { testimonies_.take(id, std::move(testimony)); },
-        [&](protocol::Vacated& answer) {
-          if (found->second.fed) vacating_.note(found->second.hosted, answer);
-        },
-        [&](protocol::Tallies& tallies) {
-          listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
-        },
-        [&](protocol::Misses& misses) { listeners_.misses(found->second.hello.address, std::move(misses)); },
-        [&](protocol::Timings& timings) { keep(found->second, std::move(timings)); }};
+    const Overloaded take{[&](protocol::Hello& hello) { greet(id, std::move(hello), key); },
+                          [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
+                          [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
+                          [&](protocol::Unsubscribe) {
+                            stop_feeding(found->second);
+                            found->second.subscription.reset();
+                          },
+                          [&](protocol::Started& started) {
+                            starts_.push_back({id, std::move(started)});
+                          },
+                          [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
+                          [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
+                          [&](protocol::Testimony& testimony) { testimonies_.take(id, std::move(testimony)); },
+                          [&](protocol::Vacated& answer) {
+                            if (found->second.fed) vacating_.note(found->second.hosted, answer);
+                          },
+                          [&](protocol::Tallies& tallies) {
+                            listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
+                          },
+                          [&](protocol::Misses& misses) {
+                            if (!found->second.was_asked_for_misses) return;
+                            keep_own_word(misses, *plant_, found->second.hosted);
+                            listeners_.misses(found->second.hello.address, std::move(misses));
+                          },
+                          [&](protocol::Timings& timings) { keep(found->second, std::move(timings)); }};
     std::visit(take, message);
+    if (starts_.size() > kMostWaitingReports) starts_.pop_back();
+    if (reports_.size() > kMostWaitingReports) reports_.pop_back();
   }
 } catch (const DecodeError&) {
   close(id);
@@ -115,27 +125,18 @@ std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Ta
 void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
   session.cluster = std::exchange(heartbeat.cluster, 0);
   if (is_foreign(session)) heartbeat = {.local_us = heartbeat.local_us, .wants_ack = heartbeat.wants_ack};
-  if (heartbeat.links.nodes != session.hosted) {
-    std::erase_if(heartbeat.links.nodes,
-                  [&](NodeIndex node) { return !std::ranges::binary_search(session.hosted, node); });
-  }
+  keep_own_word(heartbeat, session.hosted);
   if (std::ranges::any_of(session.named,
                           [&](NodeIndex node) { return listeners_.rival(node, session.hello).has_value(); }))
     heartbeat.links = {};
+  listeners_.before_heartbeat(session.hello);
   const protocol::Ack ack = listeners_.heartbeat(session.hello.boot, heartbeat);
   if (heartbeat.wants_ack) tell(session, ack, true);
 }
 
 void Feed::keep(Session& session, protocol::Timings timings) const {
-  std::erase_if(timings.all, [&](const protocol::Measurement& one) {
-    const ResourceIndex resource = one.subject.resource;
-    return !plant_ || !plant_->has_part(part_of(resource)) ||
-           !std::ranges::binary_search(session.hosted, plant_->to(resource)) || !one.recent.is_valid() ||
-           !one.total.is_valid();
-  });
-  std::erase_if(timings.ages, [](const protocol::Ages& one) {
-    return !one.recent.is_valid() || one.too_old < 0 || one.too_old > one.recent.samples();
-  });
+  if (!plant_) return;
+  keep_own_word(timings, *plant_, session.hosted);
   timings.nodes.value = session.named;
   session.timings = std::make_shared<const protocol::Timings>(std::move(timings));
 }
@@ -491,8 +492,9 @@ void Feed::ask_tallies(const protocol::AskTallies& ask) {
 
 std::vector<std::string> Feed::ask_misses(const protocol::AskMisses& ask, const ledger::Tables& tables) {
   std::vector<std::string> asked;
-  for (const auto& [id, session] : sessions_) {
+  for (auto& [id, session] : sessions_) {
     if (session.named.empty() || !session.is_registered(tables)) continue;
+    session.was_asked_for_misses = true;
     tell(session, ask, true);
     asked.push_back(session.hello.address);
   }

@@ -34,6 +34,7 @@ class Feed {
     };
     std::function<void(std::string node_and_address)> second_agent;
     std::function<void(const std::string& address, protocol::Misses)> misses = [](const auto&, const auto&) {};
+    std::function<void(const protocol::Hello&)> before_heartbeat = [](const auto&) {};
   };
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
@@ -86,7 +87,8 @@ class Feed {
     std::optional<Place> place_for_slice;  // that has yet to be ordered
     std::optional<PlantTime> waits_since;  // for a rival to fall silent
     protocol::TimingsPtr timings;
-    std::uint64_t cluster = 0;  // of its last heartbeat
+    std::uint64_t cluster = 0;          // of its last heartbeat
+    bool was_asked_for_misses = false;  // so its address is registered, and is not merely another's that it claims
 
     [[nodiscard]] bool is_registered(const ledger::Tables& tables) const;
   };

@@ -11,16 +11,6 @@ namespace {
 using protocol::LinkReport;
 using protocol::LinkState;
 
-bool is_own_word(const Plant& plant, const LinkReport& report) {
-  if (!plant.has_part(link_part(report.link))) return false;
-  if (report.way &&
-      (part_of(report.way->first) != link_part(report.link) || plant.from(report.way->first) != report.witness))
-    return false;
-  const Link& link = plant.links()[report.link];
-  return (link.a == report.witness || link.b == report.witness) && report.state > LinkState::up &&
-         report.state <= LinkState::silent && is_instant(report.since_us);
-}
-
 // Sorted, and without what the node cannot have.
 AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const std::vector<AttachedProgram>& by_witness) {
   constexpr std::size_t kMostOnANode = 4'096;
@@ -59,6 +49,18 @@ bool say_the_same(const Testimony& a, const Testimony& b) {
 }
 
 }  // namespace
+
+bool is_own_word(const Plant& plant, const LinkReport& report) {
+  // A controller of release 0.5.0 relays heartbeats without checking their indexes.
+  if (report.link >= plant.links().size() || (report.way && report.way->last >= plant.resource_bound())) return false;
+  if (!plant.has_part(link_part(report.link))) return false;
+  if (report.way &&
+      (part_of(report.way->first) != link_part(report.link) || plant.from(report.way->first) != report.witness))
+    return false;
+  const Link& link = plant.links()[report.link];
+  return (link.a == report.witness || link.b == report.witness) && report.state > LinkState::up &&
+         report.state <= LinkState::silent && is_instant(report.since_us);
+}
 
 const LinkReport* Testimony::report_on(LinkIndex link) const {
   const auto found = std::ranges::find(reports, link, &LinkReport::link);

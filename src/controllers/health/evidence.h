@@ -45,6 +45,9 @@ struct Testimony {
 // Suspect, down or failed.
 Condition condition_after(Duration silence);
 
+// Whether the report makes sense, and is on a cable or a way that begins at its witness.
+bool is_own_word(const Plant& plant, const protocol::LinkReport& report);
+
 // Whether a silence of that length between two agents may only be a stall of a host that has said it is behind. Until
 // it is `down` such a stall loses no frame, and repairs would only add to the load.
 inline bool may_be_stall(const Testimony& one, const Testimony& other, Duration silence) {

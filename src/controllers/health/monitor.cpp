@@ -21,6 +21,7 @@ constexpr Duration kRelayEvery = timers::kHeartbeatEvery / 5;
 // Whatever is sent at each heartbeat has stopped if none has come for so long.
 constexpr Duration kStoppedAfter = timers::kHeartbeatEvery + 2 * kRelayEvery;
 constexpr Duration kNameSecondAgentFor = std::chrono::minutes(1);
+constexpr Duration kNameFailedCheckFor = std::chrono::hours(1);
 constexpr std::size_t kMostSecondAgents = 100;
 
 std::size_t count_agents(const ledger::Tables& tables) {
@@ -33,10 +34,15 @@ std::size_t count_agents(const ledger::Tables& tables) {
 
 }  // namespace
 
+void Monitor::note_voter(const protocol::Hello& hello) {
+  if (!clock_.is_sure()) electorate_.note(hello);
+}
+
 protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
   watch_clock(at.now);
   const bool has_clock = heartbeat.plant_us && is_instant(*heartbeat.plant_us);
-  clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
+  if (!electorate_.is_struck(boot))
+    clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
   if (!clock_.is_sure() || at.tables == nullptr) {
     last_work_.reset();  // it cannot listen yet
     return {};
@@ -81,7 +87,8 @@ void Monitor::relay(HostTime now) {
   relay_.items.clear();
 }
 
-void Monitor::note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports) {
+void Monitor::note_news(const Situation& at, std::vector<protocol::LinkReport> reports) {
+  std::erase_if(reports, [&](const protocol::LinkReport& report) { return !is_own_word(*at.tables->plant, report); });
   next_ruling_ = at.now;
   out_.hurry |= alarms_.note(*at.tables, reports, *clock_.read(at.now)) && !leads(at);
 }
@@ -165,6 +172,7 @@ void Monitor::keep_time(const Situation& at) {
   if (at.caught_up && !clock_.is_sure()) {
     if (at.wall_us != 0 && logged != PlantTime()) wall_clocks_.read(*at.tables, at.wall_us, at.now);
     wall = wall_clocks_.reckon(at.now);
+    electorate_.strike_extra_votes(*at.tables, clock_, at.now);
     clock_.count_votes(count_agents(*at.tables), logged, at.now, wall);
   }
   if (leads(at)) clock_.lead(logged, at.now, wall);
@@ -269,6 +277,7 @@ MemberStatus Monitor::own_status(const Situation& at) const {
       true,     at.role.quarantined, at.applied, at.tables != nullptr ? at.tables->revision : 0, at.subscribers,
       lags(at), at.role.ailment};
   for (const auto& [name, rejected_at] : second_agents_) status.second_agents.push_back(name);
+  if (at.now - failed_check_.second < kNameFailedCheckFor) status.failed_check = failed_check_.first;
   status.wall_lead_us = wall_lead_us();
   return status;
 }

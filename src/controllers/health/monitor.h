@@ -12,6 +12,7 @@
 
 #include "health/alarm_delay.h"
 #include "health/alarms.h"
+#include "health/electorate.h"
 #include "health/evidence.h"
 #include "health/peer_messages.h"
 #include "health/verdict_log.h"
@@ -53,6 +54,8 @@ class Monitor {
         alarm_delay_(learned),
         peers_(members) {}
 
+  // Before each heartbeat of that process.
+  void note_voter(const protocol::Hello& hello);
   // It lists only nodes that the agent may speak for. Returns the answer.
   protocol::Ack on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
   // These two need the tables.
@@ -74,6 +77,7 @@ class Monitor {
   // The time so far was another cluster's.
   void forget_time() {
     clock_ = {};
+    electorate_ = {};
     wall_clocks_ = WallClocks(self_, peers_.size(), std::nullopt);
   }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
@@ -85,6 +89,8 @@ class Monitor {
   [[nodiscard]] std::optional<PlantTime> word_of_other(NodeIndex node, std::uint64_t boot, HostTime now) const;
   // Every controller's status names it for a while.
   void note_second_agent(std::string name, HostTime now);
+  // Likewise.
+  void note_failed_check(std::string account, HostTime now) { failed_check_ = {std::move(account), now}; }
   // As Evidence's `absent_at` and `awaits_answers`.
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;
@@ -123,7 +129,7 @@ class Monitor {
   void hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
   [[nodiscard]] bool lacks_relay(const protocol::Heartbeat& heartbeat, HostTime now) const;
   void relay(HostTime now);
-  void note_news(const Situation& at, const std::vector<protocol::LinkReport>& reports);
+  void note_news(const Situation& at, std::vector<protocol::LinkReport> reports);
   void watch_clock(HostTime now);
   void keep_time(const Situation& at);
   const WaysInUse& ways_in_use(const ledger::Tables& tables);
@@ -133,6 +139,7 @@ class Monitor {
   replica::Member self_;
   ledger::CommandLog& log_;
   PlantClock& clock_;
+  Electorate electorate_;
   WallClocks wall_clocks_;
   Evidence evidence_;
   AlarmDelay alarm_delay_;
@@ -145,6 +152,7 @@ class Monitor {
   std::deque<Mark> marks_;                         // oldest first
   replica::Index overdue_ = 0;                     // of the last mark that has grown old
   std::map<std::string, HostTime> second_agents_;  // with the time of their rejection
+  std::pair<std::string, HostTime> failed_check_;
   Relay relay_;
   absl::flat_hash_map<NodeIndex, HostTime> relayed_at_;  // by others, for each agent's first node
   HostTime next_relay_ = kLongAgo;

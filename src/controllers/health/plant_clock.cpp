@@ -124,6 +124,17 @@ void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, Ho
   known.offset_us = std::max(known.offset_us.value_or(offset_us), offset_us);
 }
 
+bool PlantClock::has_time_from(std::uint64_t boot) const {
+  const auto found = votes_.find(boot);
+  return found != votes_.end() && found->second.offset_us;
+}
+
+void PlantClock::strike_vote(std::uint64_t boot, HostTime now) {
+  const auto struck = votes_.extract(boot);
+  // It may have made the quorum that closes the vote early.
+  if (struck && struck.mapped().is_confirmed && confirmed_-- == kQuorum) closes_at_ = now + timers::kLease;
+}
+
 std::vector<Micros> PlantClock::sorted_offsets(bool only_confirmed) const {
   std::vector<Micros> all;
   for (const auto& [boot, vote] : votes_) {

@@ -63,6 +63,9 @@ class PlantClock {
 
   // From an agent, which may have no clock yet.
   void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now);
+  [[nodiscard]] bool has_time_from(std::uint64_t boot) const;
+  // That process has turned out to have no vote (health/electorate.h).
+  void strike_vote(std::uint64_t boot, HostTime now);
   // Sets the clock if the vote is over. The ledger knows of so many agents.
   void count_votes(std::size_t agents, PlantTime logged, HostTime now, const Reckoning& wall = {});
 

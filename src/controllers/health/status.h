@@ -23,8 +23,9 @@ struct MemberStatus {
   replica::Ailment ailment = replica::Ailment::none;
   std::vector<std::string> second_agents;  // that it has rejected of late, each as a node and an address
   std::optional<Micros> wall_lead_us;      // as in WallClocks
+  std::string failed_check;                // the last that it has contained, if that was of late
   TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7, second_agents = 8,
-       wall_lead_us = 30);
+       wall_lead_us = 30, failed_check = 40);
 };
 
 struct AgentStatus {

@@ -126,6 +126,11 @@ void Pool::on_finished(Finished finished) {
   thread.used = now_;
   thread.followed = 0;
   thread.pace_us += (static_cast<double>(finished.took) / static_cast<double>(running.job.size) - thread.pace_us) / 32;
+  if (finished.ending != Finished::Ending::returned) running.job.progress->abandoned = true;
+  if (finished.ending == Finished::Ending::failed) {
+    if (running.generation == generation_) load(running.worker);  // or else a newer Load is on its way already
+    if (running.job.failed) running.job.failed();
+  }
   // The worker has booked the grants even of an abandoned job, and lets go of them with the hold.
   Hold held = running.generation == generation_ ? hold(std::move(finished.booked), running.worker, true) : nullptr;
   if (running.job.progress->abandoned) held = nullptr;

@@ -31,6 +31,8 @@ struct Job {
   // with the least to do.
   std::optional<std::size_t> thread;
   ProgressPtr progress;  // the pool makes one if this is null
+  // Optional. Runs before `done` if a check has failed in the work (base/containment.h), which abandons the job.
+  std::function<void()> failed;
 };
 
 // The lane of each worker. Repairs get `planners` threads and admissions half as many, up to two; each at

@@ -1,14 +1,25 @@
 #include "job_pool/worker.h"
 
+#include "base/containment.h"
 #include "base/overloaded.h"
 #include "job_pool/mirror.h"
 
 namespace hollowmere::job_pool {
 
 std::optional<Finished> Worker::run(Task task) {
+  if (planner_ || std::holds_alternative<task::Load>(task)) {
+    std::optional<Finished> finished;
+    if (!contain("planning", [&] { finished = take(task); })) return finished;
+    planner_.reset();
+  }
+  const auto* job = std::get_if<task::Run>(&task);
+  if (job == nullptr) return std::nullopt;
+  using enum Finished::Ending;
+  return Finished{.id = job->id, .ending = std::exchange(should_have_planner_, false) ? failed : skipped};
+}
+
+std::optional<Finished> Worker::take(Task& task) {
   std::optional<Finished> finished;
-  const bool is_news = std::holds_alternative<task::Updates>(task) || std::holds_alternative<task::SetOpen>(task);
-  if (is_news && !planner_) return finished;
   std::visit(
       Overloaded{[&](const task::Load& view) { load(view); }, [&](const task::Updates& updates) { catch_up(*updates); },
                  [&](const task::SetOpen& set) {
@@ -23,7 +34,8 @@ std::optional<Finished> Worker::run(Task task) {
 
 void Worker::load(const task::Load& load) {
   planner_.reset();  // first, so that two never take memory together
-  if (!load.view || (load.progress && load.progress->abandoned)) return;
+  should_have_planner_ = load.view && !(load.progress && load.progress->abandoned);
+  if (!should_have_planner_) return;
   planner_ = planner_for(*load.view);
   sees_holds_ = load.held.has_value();
   for (const GrantPtr& grant : load.held.value_or(Grants())) planner_->book(grant);

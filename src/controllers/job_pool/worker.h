@@ -45,9 +45,16 @@ struct Run {
 using Task = std::variant<task::Load, task::Updates, task::SetOpen, task::Run>;
 
 struct Finished {
+  enum class Ending : std::uint8_t {
+    returned,
+    failed,   // a check has failed in the job, or before it. The worker has no planner until its next Load
+    skipped,  // it came between such a job and that Load
+  };
+
   JobId id = 0;
   Grants booked;
   Micros took = 0;  // by the clock of the host, which sets it
+  Ending ending = Ending::returned;
 };
 
 // A planner that mirrors the ledger, for a thread of its own.
@@ -59,6 +66,7 @@ class Worker {
   std::optional<Finished> run(Task task);
 
  private:
+  std::optional<Finished> take(Task& task);
   void load(const task::Load& load);
   [[nodiscard]] bool concerns_it(const Update& update) const;
   void catch_up(const std::vector<Update>& updates);
@@ -66,6 +74,7 @@ class Worker {
 
   WorkerIndex index_;
   bool sees_holds_ = false;
+  bool should_have_planner_ = false;  // as far as the pool knows; if it has none then, a check has failed
   std::optional<planner::Planner> planner_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/containment.h"
 #include "ledger/authors.h"
 #include "ledger/candidate.h"
 #include "ledger/checks.h"
@@ -321,6 +322,7 @@ void Ledger::begin_version(Draft& chain, Version version, const std::vector<Gran
 
 // Every change of a status comes through here, and so does every freeing of a grant.
 ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
+  safe_point(draft.committed.id());
   absl::InlinedVector<std::pair<GrantId, GrantPtr>, 2> added;
   for (const Version* version : draft.all_versions()) {
     for (const Holding& holding : version->grants) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "base/containment.h"
 #include "model/state.h"
 #include "planner/borrowing.h"
 
@@ -25,7 +26,9 @@ Grafter::Grafter(GrantSearch& search, const Spec& spec, const Terms& terms, cons
 }
 
 Grafter::~Grafter() {
-  for (; !booked_.empty(); booked_.pop_back()) search_.bookings().release(*booked_.back());
+  clean_up([this] {
+    for (; !booked_.empty(); booked_.pop_back()) search_.bookings().release(*booked_.back());
+  });
 }
 
 void Grafter::book(const GrantPtr& grant) { search_.bookings().book(booked_.emplace_back(grant)); }

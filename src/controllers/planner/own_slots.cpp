@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/containment.h"
 #include "planner/graph_search.h"
 #include "planner/lane_count.h"
 
@@ -61,7 +62,9 @@ OwnSlotsFreed::OwnSlotsFreed(Bookings& bookings, const Spec& spec, std::optional
 }
 
 OwnSlotsFreed::~OwnSlotsFreed() {
-  for (const GrantPtr& grant : freed_) bookings_.book(grant);
+  clean_up([this] {
+    for (const GrantPtr& grant : freed_) bookings_.book(grant);
+  });
 }
 
 bool lacks_lanes_beside_others(GrantSearch& search, const Spec& spec, int copies) {

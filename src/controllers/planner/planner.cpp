@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
 #include "analysis/service.h"
+#include "base/containment.h"
 #include "planner/diagnosis.h"
 #include "planner/graph_search.h"
 #include "planner/impossibility.h"
@@ -339,7 +340,10 @@ Planner::~Planner() = default;
 Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
 
-bool Planner::book(const GrantPtr& grant) { return impl_->search().bookings().book(grant); }
+bool Planner::book(const GrantPtr& grant) {
+  safe_point();
+  return impl_->search().bookings().book(grant);
+}
 
 void Planner::release(const Grant& grant) { impl_->search().bookings().release(grant); }
 
@@ -368,6 +372,7 @@ void Planner::set_attached(AttachedProgramsPtr programs) {
 }
 
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
+  safe_point(spec.id);
   // What is added to a chain's grants shares their hops, so it books headers only if they do.
   const auto books = [](const GrantPtr& grant) { return !grant || grant->books_headers; };
   if (spec.attached && !spec.books_headers.value && books(options.twin) &&

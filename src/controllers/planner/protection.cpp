@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "analysis/bounds.h"
+#include "base/containment.h"
 #include "base/sorted.h"
 #include "model/protection.h"
 #include "model/pulses.h"
@@ -74,7 +75,9 @@ class Protector {
     }
   }
   ~Protector() {
-    for (; grants_.size() > booked_; grants_.pop_back()) search_.bookings().release(*grants_.back());
+    clean_up([this] {
+      for (; grants_.size() > booked_; grants_.pop_back()) search_.bookings().release(*grants_.back());
+    });
   }
   Protector(const Protector&) = delete;
   Protector& operator=(const Protector&) = delete;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "analysis/survival.h"
+#include "base/containment.h"
 #include "base/sorted.h"
 #include "model/protection.h"
 #include "model/zones.h"
@@ -201,7 +202,9 @@ class Reservation {
   Reservation(Bookings& bookings, const GrantPtr& grant) : bookings_(bookings), grant_(*grant) {
     bookings_.book(grant);
   }
-  ~Reservation() { bookings_.release(grant_); }
+  ~Reservation() {
+    clean_up([this] { bookings_.release(grant_); });
+  }
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
 

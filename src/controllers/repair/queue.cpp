@@ -36,6 +36,8 @@ constexpr int kRestFactor = 20;
 constexpr Duration kLongestRest = std::chrono::seconds(10);
 // Of one repair. A round may be lost on its way into the log, so a second time shows no circle.
 constexpr int kMostRepeats = 3;
+// A chain's first failed check may be another chain's fault. It has the second in a round of its own.
+constexpr int kChecksToBlame = 2;
 
 // After a final step that changed nothing. It may have been lost on its way into the log, so it is not given up.
 constexpr Duration kRestInVain = 2 * timers::kGatherFor;
@@ -395,11 +397,14 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
       continue;
     }
     Entry& entry = entries_.at(chain->id());
+    if (entry.failed_checks > 0 && !tasks.empty()) break;
     if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
       entry.waits_until = now + patience_with_doubt(tables, *need);
     tasks.push_back({chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
+    options.gives_up = entry.failed_checks >= kChecksToBlame && need && need->is_last_chance();
+    if (entry.failed_checks > 0) break;
   }
   if (rank == Class::last_chance && !tasks.empty()) options.hit = hit_chains(ledger, tasks, options.is_huge);
   if (rank == Class::escape || rank == Class::protection) options.untried = await_untried(ledger, tasks, now);
@@ -490,6 +495,17 @@ void Queue::rest_if_circling(const Task& task, HostTime now) {
   rest(id, now + kLongestRest);
 }
 
+void Queue::on_failed_check(const Round& round, HostTime now) {
+  for (const Task& task : round.tasks()) {
+    const auto found = entries_.find(task.chain->id());
+    if (found == entries_.end() || found->second.stage != Entry::Stage::due) continue;
+    const bool is_last_chance = !task.only_explains() && task.need.is_last_chance();
+    if (++found->second.failed_checks < kChecksToBlame + (is_last_chance ? 1 : 0)) continue;
+    due_.erase(found->second.urgency);
+    rest(found->first, now + kLongestRest);
+  }
+}
+
 bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
   CHECK(!rounds_.empty());
   const Started& started = rounds_.front();
@@ -512,6 +528,7 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     const std::string& id = task.chain->id();
     const ChainPtr chain = ledger.find(id);
     Entry& entry = entries_.at(id);
+    if (task.result != Result::untried) entry.failed_checks = 0;
     const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
     const bool was_held = task.result == Result::placed && (waits || was_in_vain);
     // It ends the need one way or the other.

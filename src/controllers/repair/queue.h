@@ -58,6 +58,9 @@ class Queue {
   // The oldest round's command has been applied, or never will be. `waits` is from the command's outcome. False if the
   // ledger has not taken all of it, so that a round which has counted on that should be planned again.
   bool on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
+  // After on_round(), if a check has failed while the round was planned. Its chains are tried again one by one. One
+  // that fails alone rests, or is revoked if this was its last chance.
+  void on_failed_check(const Round& round, HostTime now);
 
  private:
   // Lower goes first. A round has chains of one class.
@@ -89,6 +92,7 @@ class Queue {
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
+    int failed_checks = 0;                // in its rounds, since one of them was planned to its end
   };
 
   // Chains that found no place, and a count of the openings that they have seen.

@@ -278,6 +278,12 @@ void Round::group_tasks(const Plant& plant, bool by_switch) {
       tasks_[index].result = Result::no_room;
       continue;
     }
+    if (options_.gives_up) {
+      tasks_[index].result = Result::no_room;
+      tasks_[index].why =
+          make_refusal(Reason::search_gave_up, "a fault in the controller, which its log names, ended the search");
+      continue;
+    }
     const std::size_t key =
         options_.sifts ? index : rivals_of(plant, *tasks_[index].chain->spec, by_switch, splits_programs);
     const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
@@ -490,6 +496,7 @@ void Round::refresh(const ledger::Ledger& ledger) {
 }
 
 void Round::merge(job_pool::Workspace& workspace) {
+  if (options_.gives_up) return write_item(workspace, tasks_.front());
   Trial trial(workspace.planner);
   const std::vector<Task*> order = solve(workspace, trial);
   for (Task* task : order) explain_or_place(workspace, trial, *task);

@@ -95,6 +95,7 @@ class Round {
     std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
     Opened opened;                          // it is left out of their explanations
     std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
+    bool gives_up = false;  // a check fails whenever its one chain is planned, so it is taken to have no place
   };
 
   // How one search differs from a plain one. The first three are those of planner::PlanOptions.

@@ -108,7 +108,8 @@ void Service::submit(std::function<void(job_pool::Workspace&)> step, std::size_t
                 .size = run_->round->tasks().size(),
                 .wants_view = true,
                 .thread = thread,
-                .progress = run_->progress});
+                .progress = run_->progress,
+                .failed = [run = run_] { run->has_failed = true; }});
 }
 
 void Service::advance(const ledger::Ledger& ledger, HostTime now) {
@@ -122,8 +123,9 @@ void Service::advance(const ledger::Ledger& ledger, HostTime now) {
   if (committing_ || (!is_abandoned && run_->is_early)) return;
   if (!is_abandoned && !round->command().items.empty()) return propose(ledger);
   if (is_abandoned) round->discard();
-  run_ = nullptr;
+  const bool has_failed = std::exchange(run_, nullptr)->has_failed;
   queue_.on_round(ledger, *round, false, now);
+  if (has_failed) queue_.on_failed_check(*round, now);
 }
 
 void Service::propose(const ledger::Ledger& ledger) {

@@ -46,6 +46,7 @@ class Service {
     bool waits = false;
     // Reports are still gathering. It is planned in case no more come, and is proposed only once that is clear.
     bool is_early = false;
+    bool has_failed = false;  // a check, in one of its jobs
   };
 
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);

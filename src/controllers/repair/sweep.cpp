@@ -65,12 +65,14 @@ SingleFailure failure_of_end(PartIndex part, NodeIndex device, const std::vector
 
 }  // namespace
 
-std::size_t most_sweep_threads(const ledger::Tables& tables, std::size_t cores) {
+std::size_t bytes_of_rehearsal(const ledger::Tables& tables) {
   const Plant& plant = *tables.plant;
   const std::size_t slot_bytes = 2 * sizeof(std::int32_t) * plant.timing().slots();
-  const std::size_t thread_bytes =
-      plant.resource_bound() * (slot_bytes + kBytesForAResource) + tables.chains.size() * kBytesForAChain;
-  return std::clamp<std::size_t>(std::min(cores / 2, kMostBytes / (thread_bytes + 1)), 1, kMostThreads);
+  return plant.resource_bound() * (slot_bytes + kBytesForAResource) + tables.chains.size() * kBytesForAChain;
+}
+
+std::size_t most_sweep_threads(const ledger::Tables& tables, std::size_t cores) {
+  return std::clamp<std::size_t>(std::min(cores / 2, kMostBytes / (bytes_of_rehearsal(tables) + 1)), 1, kMostThreads);
 }
 
 Sweep::Sweep(const ledger::Tables& tables, job_pool::Progress& progress) : tables_(tables), progress_(progress) {

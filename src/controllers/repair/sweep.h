@@ -53,4 +53,7 @@ class Sweep {
   std::atomic<std::size_t> next_ = 0;
 };
 
+// About the most memory that a ledger and a planner for these tables take.
+std::size_t bytes_of_rehearsal(const ledger::Tables& tables);
+
 }  // namespace hollowmere::repair

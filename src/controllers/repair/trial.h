@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/containment.h"
 #include "planner/planner.h"
 
 namespace hollowmere::repair {
@@ -12,7 +13,9 @@ class Trial {
   explicit Trial(planner::Planner& planner) : planner_(planner) {}
   Trial(const Trial&) = delete;
   Trial& operator=(const Trial&) = delete;
-  ~Trial() { undo_to(0); }
+  ~Trial() {
+    clean_up([this] { undo_to(0); });
+  }
 
   [[nodiscard]] planner::Planner& planner() { return planner_; }
 

@@ -6,7 +6,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "protocol/management.h"
+#include "protocol/agent_input.h"
 
 namespace hollowmere::server {
 namespace {
@@ -22,23 +22,14 @@ constexpr std::size_t kAgentsForAnotherThread = 1'000;
 
 constexpr std::size_t kBriefingsAtOnce = 64;
 
-// The counts of 100,000 ended graphs with eight sinks and the longest ids take a quarter of this.
-constexpr std::size_t kLongestReport = 1 << 30;
-
-// Why an agent may not send this frame, or nothing.
-std::optional<std::string> trespass(const net::Identity& agent, std::string_view frame) {
-  if (agent.every_node) return std::nullopt;
-  try {
-    for (Decoder decoder(frame); !decoder.done();) {
-      const auto message = decoder.get<protocol::ToController>();
-      const auto* hello = std::get_if<protocol::Hello>(&message);
-      if (hello == nullptr) continue;
-      for (const std::string& node : hello->nodes) {
-        if (!agent.speaks_for(node)) return fmt::format("this agent's certificate does not name the node {:?}", node);
-      }
+// Why an agent may not send this frame, or nothing. It goes through the whole frame, and throws as that does.
+std::optional<std::string> trespass(const net::Identity& agent, protocol::AgentFrame& frame) {
+  while (frame.next()) {
+    if (!frame.is_hello() || agent.every_node) continue;
+    const auto hello = std::get<protocol::Hello>(frame.message());
+    for (const std::string& node : hello.nodes) {
+      if (!agent.speaks_for(node)) return fmt::format("this agent's certificate does not name the node {:?}", node);
     }
-  } catch (const DecodeError& error) {
-    return fmt::format("a message is malformed: {}", error.what());
   }
   return std::nullopt;
 }
@@ -60,6 +51,7 @@ class Sessions::Shard {
 
   net::Handlers adopt(SessionId session, const net::ConnectionPtr& connection) {
     connections_[session] = connection;
+    backlogs_[session] = std::make_shared<Backlog>();
     return {.on_frame = [this, session](std::string_view frame) { hear(session, frame); },
             .on_close = [this, session, seat = seats](const std::string&) { end(session); }};
   }
@@ -83,11 +75,27 @@ class Sessions::Shard {
   std::atomic<bool> has_been_used = false;
 
  private:
+  // What one session has sent, and the controller has yet to read.
+  struct Backlog {
+    std::atomic<std::size_t> frame_bytes = 0;
+    std::atomic<std::size_t> decoded_bytes = 0;
+    std::atomic<std::size_t> paced = 0;
+  };
+  struct Unread {
+    Arrival arrival;
+    protocol::InputLoad load;
+    std::shared_ptr<Backlog> backlog;
+  };
+
   void pass_on_arrivals() {
     consumer_.post([this, arrivals = std::exchange(arrivals_, {})] {
-      for (const Arrival& arrival : arrivals) {
+      for (const auto& [arrival, load, backlog] : arrivals) {
         on_arrival_(arrival);
-        if (arrival.frame) unread_bytes_ -= arrival.frame->size();
+        if (!arrival.frame) continue;
+        unread_bytes_ -= arrival.frame->size();
+        backlog->frame_bytes -= arrival.frame->size();
+        backlog->decoded_bytes -= load.bytes;
+        backlog->paced -= load.paced;
       }
     });
   }
@@ -100,23 +108,37 @@ class Sessions::Shard {
     for (const SessionId session : output.close) end(session);
   }
 
-  void hear(SessionId session, std::string_view frame) {
+  void hear(SessionId session, std::string_view bytes) try {
     if (!passes(session)) return;
     net::Connection& connection = *connections_.at(session);
+    protocol::AgentFrame frame(bytes);
     if (const auto why = trespass(connection.identity(), frame)) {
       log(Level::warning, "agent_rejected", {{"cause", *why}});
       connection.send(encode(protocol::ToAgent(protocol::Rejected{*why})));
       return end(session);
     }
-    if (unread_bytes_ > kMostUnreadBytes) return end(session);
-    unread_bytes_ += frame.size();
-    arrivals_.push_back({session, std::string(frame), ledger::short_key(connection.identity().key_sha256)});
+    const std::shared_ptr<Backlog> backlog = backlogs_.at(session);
+    // Only those that have more than their share waiting pay for a flood.
+    const bool floods = unread_bytes_ > kMostUnreadBytes &&
+                        (backlog->frame_bytes + bytes.size()) * connections_.size() >= kMostUnreadBytes;
+    if (floods || protocol::InputLoad{backlog->decoded_bytes, backlog->paced}.is_excessive()) return end(session);
+    unread_bytes_ += bytes.size();
+    backlog->frame_bytes += bytes.size();
+    backlog->decoded_bytes += frame.load().bytes;
+    backlog->paced += frame.load().paced;
+    arrivals_.push_back(
+        {{session, std::string(bytes), ledger::short_key(connection.identity().key_sha256)}, frame.load(), backlog});
+  } catch (const DecodeError& error) {
+    // It is not told Rejected, since it would then exit, and stop its chains over one report.
+    log(Level::warning, "agent_rejected", {{"cause", fmt::format("a message is malformed: {}", error.what())}});
+    end(session);
   }
 
   void end(SessionId session) {
     if (!connections_.contains(session) || !passes(session)) return;
     connections_.extract(session).mapped()->finish();
-    arrivals_.push_back({session, std::nullopt});
+    backlogs_.erase(session);
+    arrivals_.push_back({{session, std::nullopt}});
   }
 
   // During a cut nothing passes, not even a close. A session that missed something cannot go on after it.
@@ -131,7 +153,8 @@ class Sessions::Shard {
   OnArrival on_arrival_;
   absl::flat_hash_map<SessionId, net::ConnectionPtr> connections_;
   absl::flat_hash_set<SessionId> broken_;
-  std::vector<Arrival> arrivals_;
+  absl::flat_hash_map<SessionId, std::shared_ptr<Backlog>> backlogs_;
+  std::vector<Unread> arrivals_;
   std::atomic<std::size_t> unread_bytes_ = 0;
 };
 
@@ -167,7 +190,7 @@ net::Route Sessions::route() {
   Shard& shard = **emptiest;
   shard.has_been_used = true;
   auto adopt = [&shard, session, seat = shard.seats](const auto& opened) { return shard.adopt(session, opened); };
-  return {&shard.thread.loop(), {.whole_bytes = kLongestReport}, std::move(adopt), &handshakes_};
+  return {&shard.thread.loop(), {.whole_bytes = protocol::kLongestAgentFrame}, std::move(adopt), &handshakes_};
 }
 
 void Sessions::make(const feed::Welcome& welcome) {
