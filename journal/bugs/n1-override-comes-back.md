@@ -20,3 +20,13 @@ command would have needed a new option. Left open by that: a file system that is
 between `recover` and the first start; and a directory that is moved aside then, while a copy of it runs in its place.
 
 **Cost.** After a reboot or a copy between `recover` and the start, `recover` must be run again. So must one that 0.3.0 made and never started.
+
+## The rest, in 0.6.0
+
+Nothing on the directory's own file system can tell that it was rolled back. But the right lasts only for one boot, so the machine's memory can. Whoever ends a founding, also in a copy,
+now leaves an empty file in `/dev/shm` that is named after it, and a founding with such a file gives no right. That covers both cases above.
+
+**Test.** `NewHistory.N1NorHasTheOriginalOnceACopyHasRunInItsPlace`.
+
+**Left.** The original keeps the right if its copy ran on another machine, or in a container with its own `/dev/shm`, until its machine restarts or it hears a member that has moved on.
+Its peers cannot tell that from a first start, unless the operator names the voters.

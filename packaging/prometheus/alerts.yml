@@ -33,7 +33,7 @@ groups:
         expr: max by (job, name) (job:hollowmere_attention_for:max{subject="controller"})
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Controller {{ $labels.name }} is unreachable, catching up or too slow"}
+        annotations: {summary: "Controller {{ $labels.name }} is unreachable, catching up, too slow or faulty"}
       - alert: HollowmereChainRevoked
         expr: job:hollowmere_attention_for:max{subject="chain", kind="revoked"}
         for: 0s

@@ -170,9 +170,11 @@ class ChangeoverTest(harness.TestCase):
         with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
             self.cluster.cli("backup", pipe)
             self.assertTrue(reader.read().startswith(b"hollowmere backup"))
-        piped = subprocess.check_output([harness.BINARY, "backup", "-", "--dir", self.cluster.dir], cwd=self.folder)
-        subprocess.run([harness.BINARY, "init", "--backup", "-", "--data-dir", self.folder / "new"], input=piped,
-                       stdout=subprocess.DEVNULL, check=True)
+        for name, data in (("-", "new"), ("/dev/stdout", "newer")):  # N1515: no summary goes into the pipe
+            piped = subprocess.check_output([harness.BINARY, "backup", name, "--dir", self.cluster.dir],
+                                            cwd=self.folder)
+            subprocess.run([harness.BINARY, "init", "--backup", "-", "--data-dir", self.folder / data], input=piped,
+                           stdout=subprocess.DEVNULL, check=True)
 
     def test_finds_the_cluster_through_the_environment(self):
         by_dir = {**os.environ, "HOLLOWMERE_DIR": str(self.cluster.dir)}

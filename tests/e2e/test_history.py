@@ -75,6 +75,7 @@ class HistoryTest(harness.TestCase):
         self.addCleanup(restored.down)
         run("up", "--dir", restored.dir, "--backup", self.folder / "backup", "--agents", 1)
         self.assertEqual(settled(self.story(restored, 2)), told)
+        restored.cli("token", "confirm", "alice")
         self.assertEqual(restored.cli_json("get", "pinned", *alice)["applied"], revoked["applied"])
 
     def test_a_large_changeover_is_folded_and_a_long_message_refused(self):

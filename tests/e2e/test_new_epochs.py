@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import hashlib
 import json
+import shutil
 import time
 from pathlib import Path
 
@@ -131,6 +132,46 @@ class NewEpochs(harness.TestCase):
             self.restore(backup, 0)
             self.assertEqual([token["name"] for token in cluster.get("/v1/tokens")["tokens"]], tokens)
             self.assertEqual([key["key_sha256"] for key in cluster.get("/v1/certificates")["revoked"]], ["5" * 64])
+
+    def create_tokens(self, *names: str) -> None:
+        for name in names:
+            digest = hashlib.sha256(f"hm_{name}".encode()).hexdigest()
+            self.cluster.call("PUT", f"/v1/tokens/{name}", {"role": "read", "sha256": digest})
+
+    def read_as(self, name: str, index: int = 0) -> int:
+        return self.cluster.request("GET", "/v1/ledger", None, index, {"Authorization": f"Bearer hm_{name}"}).status
+
+    def test_k6_a_restore_on_a_member_that_was_down_revives_nothing(self) -> None:
+        cluster = self.cluster
+        self.create_tokens("kept", "stolen")
+        backup = self.back_up()
+        cluster.kill(cluster.controller(2))
+        wait_for(lambda: cluster.request("DELETE", "/v1/tokens/stolen").status in (200, 404), "the revocation")
+        cluster.call("POST", "/v1/certificates/revoked", {"key_sha256": "5" * 64, "name": "agent-old"})
+        self.restore(backup, 2)
+        answers = set()
+
+        def is_settled() -> bool:
+            answers.update(self.read_as("stolen", index) for index in range(3))
+            return self.read_as("kept") == 200
+        wait_for(is_settled, "the controllers to confirm the other token")
+        self.assertNotIn(200, answers)
+        self.assertEqual(self.read_as("stolen"), 401)
+        self.assertEqual([key["key_sha256"] for key in cluster.get("/v1/certificates")["revoked"]], ["5" * 64])
+
+    def test_k6_after_a_restore_on_empty_disks_a_token_waits_for_an_admin(self) -> None:
+        cluster = self.cluster
+        self.create_tokens("kept", "stolen")
+        backup = self.back_up()
+        cluster.call("DELETE", "/v1/tokens/stolen")
+        for process in cluster.manifest["controllers"]:
+            cluster.kill(process)
+            shutil.rmtree(process["data_dir"])
+        self.restore(backup, 0)
+        cluster.cli("token", "confirm", "kept")
+        self.assertEqual((self.read_as("kept"), self.read_as("stolen")), (200, 503))
+        self.assertIn(("suspended", ["stolen"]),
+                      [(one["kind"], one["names"]) for one in cluster.get("/v1/cluster")["attention"]])
 
     def test_keys_of_large_statuses_are_backed_up_and_sent_in_little_space(self) -> None:
         cluster = self.cluster

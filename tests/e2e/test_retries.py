@@ -20,6 +20,18 @@ class Retries(harness.TestCase):
         self.cluster = self.start(layout, controllers=1, agents=1, traffic=0)
         return self.cluster
 
+    def test_n1652_a_plant_is_known_by_the_names_of_its_stalls_and_not_by_their_order(self):
+        self.start_alone()
+        profiles = [("calm", {"table": [[500, 0]]}), ("busy", {"table": [[5000, 0]]})]
+
+        def put(stall, order):
+            layout = harness.plant()
+            layout["jitter"] = {**dict(order), **layout.get("jitter", {})}
+            next(node for node in layout["nodes"] if node["kind"] == "edge")["stall"] = stall
+            return self.send("k", "PUT", "/v1/plant", layout)[0]
+        self.assertEqual([put(stall, order) for stall in ("calm", "busy") for order in (profiles, profiles[::-1])],
+                         [200, 200, 409, 409])
+
     def test_a_retry_may_name_nodes_that_have_been_removed(self):
         cluster = self.start_alone()
         calls = [("PUT", "/v1/chains/a", chain("a", on=["edge-3"]))]

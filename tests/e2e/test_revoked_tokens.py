@@ -66,6 +66,13 @@ class RevokedTokens(harness.TestCase):
         self.fault("restore")
         wait_for(lambda: self.ask(old, "GET", "/metrics") == 401, "the revocation")
 
+    def test_n1655_a_new_token_is_read_though_the_file_beside_it_is_refused(self):
+        old, fresh, folder = self.cluster.token, "a" * 48, self.cluster.dir / "credentials"
+        (folder / "read-token").chmod(0o644)
+        (folder / "token").write_text(fresh)
+        wait_for(lambda: self.ask(fresh, "GET", "/v1/ledger") == 200, "the new token")
+        self.assertEqual(self.ask(old, "GET", "/v1/ledger"), 401)
+
     def test_a_controller_that_restarts_alone_can_be_watched_only_with_a_files_token(self):
         old = self.create("old", "read")
         self.cluster.cli("token", "revoke", "old")

@@ -157,6 +157,17 @@ TEST_F(NewHistory, ACopyNeverHasTheOverride) {
   EXPECT_FALSE(has_override(directory));
 }
 
+// A file system that is rolled back in place brings the very same file back too.
+TEST_F(NewHistory, N1NorHasTheOriginalOnceACopyHasRunInItsPlace) {
+  recover();
+  fs::rename(directory, copy);
+  fs::copy(copy, directory);
+  Store(directory, 3).write(first_term());
+  fs::remove_all(directory);
+  fs::rename(copy, directory);
+  EXPECT_FALSE(has_override(directory));
+}
+
 TEST_F(NewHistory, NorHasOneOfHardLinksOnceItIsUsed) {
   recover();
   fs::copy(directory, copy, fs::copy_options::recursive | fs::copy_options::create_hard_links);

@@ -40,8 +40,9 @@ void list_tokens(client::Client& client, bool as_json) {
   Table table({"TOKEN", "ROLE", "CREATED", "BY"});
   for (const json::value& token : list_of(reply, "tokens")) {
     const json::value& created = field_of(token, "created");
-    table.add(
-        {text_of(token, "name"), text_of(token, "role"), local_time(field_of(created, "at")), author_text(created)});
+    const char* mark = token.as_object().contains("suspended") ? " (suspended)" : "";
+    table.add({text_of(token, "name"), text_of(token, "role") + mark, local_time(field_of(created, "at")),
+               author_text(created)});
   }
   list_of(reply, "tokens").empty() ? remark("No named tokens.") : table.print();
 }
@@ -58,8 +59,8 @@ void create_token(client::Client& client, const Arguments& arguments) {
 
 int token(const Arguments& arguments) {
   const std::string action = arguments.text("ACTION");
-  if (action != "create" && action != "list" && action != "revoke")
-    throw InputError("the action is create, list or revoke, not " + format::quote(action));
+  if (action != "create" && action != "list" && action != "revoke" && action != "confirm")
+    throw InputError("the action is create, list, revoke or confirm, not " + format::quote(action));
   client::Client client(settings_of(arguments));
   if (action == "list") list_tokens(client, arguments.json());
   if (action == "create") create_token(client, arguments);
@@ -67,6 +68,11 @@ int token(const Arguments& arguments) {
     const std::string name = operand(arguments, "NAME");
     change(client, "DELETE", "/v1/tokens/" + client::escape(name));
     arguments.json() ? print_json({{"revoked", name}}) : say("Revoked the token {}.", name);
+  }
+  if (action == "confirm") {
+    const std::string name = operand(arguments, "NAME");
+    change(client, "POST", "/v1/tokens/" + client::escape(name) + "/confirm");
+    arguments.json() ? print_json({{"confirmed", name}}) : say("Confirmed the token {}.", name);
   }
   return kOk;
 }
@@ -183,7 +189,7 @@ const Registration kToken({
     "Controllers",
     "token",
     "Create, list or revoke named tokens. A change's author is the name of its token",
-    with_connection({{"ACTION", "create, list or revoke", Option::required},
+    with_connection({{"ACTION", "create, list, revoke, or confirm one that a restore has suspended", Option::required},
                      {"NAME", "Of the person or program that will use it"},
                      {"--role", "read, write, or admin, which may also manage tokens and certificates",
                       Option::optional, "write"},

@@ -39,9 +39,11 @@ int report(const Arguments& arguments, const server::Seeded& seeded, std::string
     print_line(next_step);
   }
   if (seeded.lacks_revocations) {
-    fmt::print(stderr,
-               "The directory had no whole ledger of this cluster, so revoke again the tokens and certificates that "
-               "were revoked since the backup.\n");
+    fmt::print(
+        stderr,
+        "The directory had no whole ledger of this cluster. Unless most controllers have one, the named tokens stay "
+        "suspended until `token confirm`, and you must revoke again the certificates that were revoked since the "
+        "backup.\n");
   }
   return kOk;
 }

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "format/fields.h"
 #include "format/write.h"
+#include "ledger/suspension.h"
 
 namespace hollowmere::api {
 namespace {
@@ -55,6 +56,7 @@ void list_tokens(Call& call) {
       out.objects("tokens", tokens, [](Object& entry, const ledger::Token& token) {
         entry.add("name", token.name).add("role", name_of(token.role));
         format::write_stamp(entry.key("created"), token.created);
+        if (is_suspended(token)) entry.add("suspended", true);
       });
     }));
   });
@@ -67,6 +69,16 @@ void put_token(Call& call) {
                             static_cast<ledger::Role>(body.get("role").one_of({"read", "write", "admin"}))};
   change(call, ledger::CreateToken{token},
          fmt::format("token {} {} {}", name_of(token.role), token.sha256, token.name));
+}
+
+void confirm_token(Call& call) {
+  call.ask(controller::ReadRevision{}, [name = token_name(call)](Call& call, controller::Reply& reply) {
+    const ledger::AccessPtr access = call.context.service.access();
+    const auto found = std::ranges::find(access->tokens, name, &ledger::Token::name);
+    if (found == access->tokens.end())
+      return call.refuse(Reason::not_found, "there is no token " + name, reply.revision);
+    change(call, ledger::CreateToken{suspended(*found)}, "confirm token " + name);
+  });
 }
 
 void delete_token(Call& call) { change(call, ledger::RevokeToken{token_name(call)}, "revoke token " + call.id); }

@@ -14,6 +14,7 @@
 #include "api/timings.h"
 #include "base/wall_clock.h"
 #include "ledger/features.h"
+#include "ledger/suspension.h"
 #include "model/waits.h"
 
 namespace hollowmere::api {
@@ -62,6 +63,14 @@ void judge_certificates(std::vector<Problem>& problems, std::span<const net::Cer
     if (one.not_after_us - now_us < notice_us) (one.not_after_us < now_us ? expired : expiring).add(one.name);
   }
   problems.insert(problems.end(), {expired, expiring});
+}
+
+void judge_tokens(std::vector<Problem>& problems, const ledger::Access& access) {
+  Problem& problem = problems.emplace_back(
+      Problem{"token", "suspended", false, "suspended since a restore, to be confirmed or revoked"});
+  for (const ledger::Token& token : access.tokens) {
+    if (is_suspended(token)) problem.add(token.name);
+  }
 }
 
 void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census) {
@@ -267,6 +276,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
   judge_controllers(problems, *reply.cluster);
   judge_certificates(problems, certificates);
   if (reply.view) {
+    judge_tokens(problems, *reply.view->access);
     judge_chains(problems, *reply.view, census);
     judge_changes(problems, *reply.view, census);
     judge_parts(problems, *reply.view);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "format/lines.h"
+#include "ledger/suspension.h"
 #include "net/credentials.h"
 
 namespace hollowmere::api {
@@ -45,7 +46,11 @@ Gate::Caller Gate::identify(std::string_view authorization) const {
   if (!access) return {.may_be_new = true};
   const std::string hash = net::sha256_of(given);
   const auto token = std::ranges::lower_bound(access->tokens, hash, {}, &ledger::Token::sha256);
-  if (token == access->tokens.end() || token->sha256 != hash) return {.may_be_new = true};
+  if (token == access->tokens.end() || token->sha256 != hash) {
+    return {.may_be_new = true,
+            .is_suspended =
+                std::ranges::binary_search(access->tokens, ledger::kSuspensionMark + hash, {}, &ledger::Token::sha256)};
+  }
   constexpr std::array kByRole{Access::read, Access::full, Access::admin};
   return {kByRole.at(static_cast<std::size_t>(token->role)), token->name, false, token->key(), access};
 }

@@ -29,6 +29,7 @@ class Gate {
     std::uint64_t token = 0;     // Token::key, of a named one
     ledger::AccessPtr known_to;  // which had it
     Flag is_replaced;            // of a file's token
+    bool is_suspended = false;   // with `may_be_new`: a restore has brought its token back (ledger/suspension.h)
   };
 
   explicit Gate(const server::Service& service) : service_(service) {}

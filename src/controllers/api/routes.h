@@ -89,6 +89,7 @@ void get_history(Call& call);
 // access.cpp
 void list_tokens(Call& call);
 void put_token(Call& call);
+void confirm_token(Call& call);
 void delete_token(Call& call);
 void list_certificates(Call& call);
 void post_revocation(Call& call);

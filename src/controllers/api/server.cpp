@@ -171,6 +171,10 @@ class Server::Parts : public http::Handler {
     context_.service.call(controller::ReadRevision{}, [=, this](const controller::Reply& reply) {
       exchange.loop()->post([=, this, ticket = ticket, refusal = reply.refusal] {
         const Gate::Caller known = gate_.identify(request.authorization);
+        // The controllers usually confirm it within a second, so its client should try again.
+        if (known.is_suspended)
+          return exchange.resume(turn_away(
+              {Reason::timed_out, "this token is suspended since a restore; if that lasts, an admin must confirm it"}));
         if (!known.may_be_new || !refusal) return exchange.resume(screen(request, exchange, known));
         exchange.resume(turn_away({refusal->reason, "this controller cannot tell yet whether the token is valid"}));
       });

@@ -237,6 +237,7 @@ class Controller::Parts final : private admission::Context {
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool, settings.repair_sizes};
   admission::Groomer groomer{proposer, pool};
+  RestoredAccess restored_access{proposer};
 
  private:
   [[nodiscard]] const ledger::Ledger& ledger() const override { return *standing.ledger; }
@@ -447,11 +448,18 @@ class Controller::Parts final : private admission::Context {
     });
   }
 
+  void tend_restored_access() {
+    const std::optional<health::Vouching> word = restored_access.vouch(standing.tables());
+    monitor.set_vouching(word);
+    if (word && standing.leading()) restored_access.confirm(standing.tables(), monitor.members(situation()));
+  }
+
   void do_chores() {
     next_chores_ = standing.now + kChoresEvery;
     if (standing.serving()) {
       features.tend(standing.tables().feature_version, *standing.role.leader, standing.now,
                     [&](std::uint32_t version) { return nodes_below(version).empty(); });
+      tend_restored_access();
     }
     agreement.tend();
     if (FailedChecks failed = failed_checks(); std::exchange(counters.failed_checks, failed.count) != failed.count)
@@ -527,6 +535,10 @@ void Controller::on_agent_closed(SessionId session, Micros now) {
 void Controller::on_planned(job_pool::Finished finished, Micros now) {
   parts_->standing.now = now;
   parts_->pool.on_finished(std::move(finished));
+}
+
+void Controller::on_former_access(std::uint64_t epoch, FormerAccess former) {
+  parts_->restored_access.recall(epoch, std::move(former));
 }
 
 void Controller::on_notes_saved(Micros polled) { parts_->deliveries.on_saved(polled); }

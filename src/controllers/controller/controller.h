@@ -6,6 +6,7 @@
 #include "admission/plan_request.h"
 #include "controller/log_entry.h"
 #include "controller/outbox.h"
+#include "controller/restored_access.h"
 #include "ledger/ledger.h"
 #include "repair/sizes.h"
 
@@ -46,6 +47,8 @@ class Controller {
   void on_agent(SessionId session, std::string_view bytes, Micros now, ledger::ShortKey key = 0);
   void on_agent_closed(SessionId session, Micros now);
   void on_planned(job_pool::Finished finished, Micros now);
+  // Once for each epoch whose snapshot it has been given.
+  void on_former_access(std::uint64_t epoch, FormerAccess former);
   // The notes from the poll at that time are on the disk. Reads of the delivery counts wait for this.
   void on_notes_saved(Micros polled);
 

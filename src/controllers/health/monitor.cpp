@@ -278,6 +278,7 @@ MemberStatus Monitor::own_status(const Situation& at) const {
       lags(at), at.role.ailment};
   for (const auto& [name, rejected_at] : second_agents_) status.second_agents.push_back(name);
   if (at.now - failed_check_.second < kNameFailedCheckFor) status.failed_check = failed_check_.first;
+  status.vouching = vouching_;
   status.wall_lead_us = wall_lead_us();
   return status;
 }

@@ -91,6 +91,8 @@ class Monitor {
   void note_second_agent(std::string name, HostTime now);
   // Likewise.
   void note_failed_check(std::string account, HostTime now) { failed_check_ = {std::move(account), now}; }
+  // For its status.
+  void set_vouching(std::optional<Vouching> word) { vouching_ = std::move(word); }
   // As Evidence's `absent_at` and `awaits_answers`.
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
   [[nodiscard]] bool awaits_agents(HostTime now) const;
@@ -153,6 +155,7 @@ class Monitor {
   replica::Index overdue_ = 0;                     // of the last mark that has grown old
   std::map<std::string, HostTime> second_agents_;  // with the time of their rejection
   std::pair<std::string, HostTime> failed_check_;
+  std::optional<Vouching> vouching_;
   Relay relay_;
   absl::flat_hash_map<NodeIndex, HostTime> relayed_at_;  // by others, for each agent's first node
   HostTime next_relay_ = kLongAgo;

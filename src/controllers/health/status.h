@@ -13,6 +13,13 @@
 
 namespace hollowmere::health {
 
+// A controller's word on the tokens that a restore has suspended (controller/restored_access.h).
+struct Vouching {
+  std::uint64_t epoch = 0;
+  std::vector<std::uint64_t> tokens;  // the keys of those that were in force in its former ledger, ascending
+  TAGS(epoch = 1, tokens = 2);
+};
+
 struct MemberStatus {
   bool heard = false;
   bool quarantined = true;
@@ -24,8 +31,9 @@ struct MemberStatus {
   std::vector<std::string> second_agents;  // that it has rejected of late, each as a node and an address
   std::optional<Micros> wall_lead_us;      // as in WallClocks
   std::string failed_check;                // the last that it has contained, if that was of late
+  std::optional<Vouching> vouching;
   TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7, second_agents = 8,
-       wall_lead_us = 30, failed_check = 40);
+       wall_lead_us = 30, failed_check = 40, vouching = 41);
 };
 
 struct AgentStatus {

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "ledger/suspension.h"
+
 namespace hollowmere::ledger {
 namespace {
 
@@ -11,15 +13,30 @@ constexpr std::size_t kMostEntries = 10'000;
 
 Outcome refused(Reason reason, std::string message) { return {.refusal = make_refusal(reason, std::move(message))}; }
 
+// It creates nothing, so a revocation that overtakes it holds.
+Outcome confirm(Tables& tables, const Token& wanted) {
+  Access access = *tables.access;
+  const auto token = std::ranges::find(access.tokens, wanted.name, &Token::name);
+  if (token == access.tokens.end() || in_force(*token).key() != in_force(wanted).key())
+    return refused(Reason::not_found, fmt::format("there is no token {}", wanted.name));
+  if (!is_suspended(*token)) return {};
+  *token = in_force(*token);
+  std::ranges::sort(access.tokens, {}, &Token::sha256);
+  tables.access = std::make_shared<const Access>(std::move(access));
+  return {};
+}
+
 }  // namespace
 
 Outcome amend(Tables& tables, const Chronicle& chronicle, const CreateToken& create) {
   const Token& wanted = create.token;
+  if (is_suspended(wanted)) return confirm(tables, wanted);
   for (const Token& token : tables.access->tokens) {
-    if (token.name == wanted.name && token.sha256 == wanted.sha256 && token.role == wanted.role) return {};
+    if (token.name == wanted.name && in_force(token).sha256 == wanted.sha256 && token.role == wanted.role)
+      return confirm(tables, wanted);
     if (token.name == wanted.name)
       return refused(Reason::stale_revision, fmt::format("there is a token {} already", token.name));
-    if (token.sha256 == wanted.sha256)
+    if (in_force(token).sha256 == wanted.sha256)
       return refused(Reason::bad_input, fmt::format("token {} has the same secret", token.name));
   }
   if (tables.access->tokens.size() >= kMostEntries)

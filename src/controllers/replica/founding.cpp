@@ -1,8 +1,12 @@
 #include "replica/founding.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <fstream>
+#include <optional>
+#include <random>
 #include <string>
 
 #include "base/codec.h"
@@ -18,7 +22,8 @@ struct Written {
   Lineage lineage;
   std::string seal;  // empty without the override
   std::vector<std::uint64_t> replaces;
-  TAGS(lineage = 1, seal = 2, replaces = 3);
+  std::uint64_t serial = 0;  // random, and the same in each copy; 0 from release 0.5.0
+  TAGS(lineage = 1, seal = 2, replaces = 3, serial = 4);
 };
 
 // A copy of the file is another file. An image of the whole disk has the same one, but its machine has started again.
@@ -28,28 +33,44 @@ std::string seal_of(const File& file) {
   return file.identity() + " " + boot;
 }
 
+// The file itself can come back too: with a file system that is rolled back, or after a copy has run in its place. So
+// the override's end is also noted in the machine's memory, which lasts just as long as the seal.
+fs::path tombstone_of(const Written& written) {
+  return fmt::format("/dev/shm/hollowmere-override-{:x}-{:x}", written.lineage.origin, written.serial);
+}
+
+std::optional<Written> read_written(const fs::path& path) {
+  const std::string bytes = read_what_is_left(path).bytes;
+  const auto payload = read_frame(bytes, {});
+  return payload ? std::optional(decode<Written>(*payload)) : std::nullopt;
+}
+
 }  // namespace
 
 void write_founding(const fs::path& directory, const Lineage& lineage, const Founding& founding) {
   const File file(directory / kFoundingName, O_RDWR | O_CREAT | O_EXCL);
-  const std::string payload = encode(Written{lineage, founding.founder ? seal_of(file) : "", founding.replaces});
+  std::random_device entropy;
+  const std::string payload = encode(Written{lineage, founding.founder ? seal_of(file) : "", founding.replaces,
+                                             std::uniform_int_distribution<std::uint64_t>()(entropy)});
   file.write(0, frame_header({}, payload) + payload);
   file.sync_data();
 }
 
 Founding read_founding(const fs::path& directory, const Lineage& lineage) {
   const fs::path path = directory / kFoundingName;
-  const std::string bytes = read_what_is_left(path).bytes;
-  const auto payload = read_frame(bytes, {});
-  if (!payload) return {};
-  const auto written = decode<Written>(*payload);
-  if (written.lineage != lineage) return {};
-  return {written.seal == seal_of(File(path, O_RDONLY)), written.replaces};
+  const std::optional<Written> written = read_written(path);
+  if (!written || written->lineage != lineage) return {};
+  std::error_code unknown;
+  const bool has_ended = fs::exists(tombstone_of(*written), unknown);
+  return {!has_ended && written->seal == seal_of(File(path, O_RDONLY)), written->replaces};
 }
 
 void end_founding(const fs::path& directory) {
   const fs::path path = directory / kFoundingName;
   if (!fs::exists(path)) return;
+  // A machine that has no such place still has the seal, so a failure here is no reason to stop.
+  if (const std::optional<Written> written = read_written(path); written && !written->seal.empty())
+    ::mknod(tombstone_of(*written).c_str(), S_IFREG | S_IRUSR, 0);
   File(path, O_WRONLY | O_TRUNC).sync_all();
   fs::remove(path);
 }

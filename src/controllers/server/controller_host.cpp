@@ -10,6 +10,7 @@
 #include "converter/old_ledger.h"
 #include "replica/layout.h"
 #include "server/backup.h"
+#include "server/former_access.h"
 
 namespace hollowmere::server {
 namespace {
@@ -28,7 +29,8 @@ delivery::Checkpoint notes_in(const replica::Store& store) {
 
 ControllerHost::ControllerHost(const std::filesystem::path& directory, const Membership& membership,
                                const Threads& threads)
-    : credentials_(membership.credentials),
+    : directory_(directory),
+      credentials_(membership.credentials),
       planners_(threads.planners, [this] { thread_.post([] {}); }),
       cuts_(membership.addresses.size()),
       replica_(directory, membership, cuts_),
@@ -151,11 +153,23 @@ void ControllerHost::apply_some() {
     const auto& [cluster, notice] = unapplied_.front();
     if (std::holds_alternative<replica::Snapshot>(notice)) core_.on_cluster(cluster);
     core_.on_notice(notice, now);
+    if (std::holds_alternative<replica::Snapshot>(notice)) recall_former_access(cluster);
     unapplied_.pop_front();
     now = monotonic_now();
   }
   replica_.applier().set_applying(false);
   paused_at_ = unapplied_.empty() ? kNever : now;
+}
+
+// A member has set its former ledger aside before it is sent the snapshot of a new epoch.
+void ControllerHost::recall_former_access(std::uint64_t cluster) {
+  const std::uint64_t epoch = core_.ledger()->tables().epoch;
+  if (std::exchange(recalled_in_, epoch) == epoch) return;
+  archiver_.post([this, cluster, epoch] {
+    controller::FormerAccess former = read_former_access(directory_, cluster);
+    for (const ledger::RevokedKey& key : former.revoked_keys) credentials_.revoke({key.sha256});
+    thread_.post([this, epoch, former = std::move(former)] { core_.on_former_access(epoch, former); });
+  });
 }
 
 void ControllerHost::decide(controller::Outbox::Decide work) {

@@ -62,7 +62,9 @@ class ControllerHost final : public Service {
   void give_chores(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
   void hear(const Sessions::Arrival& arrival);
+  void recall_former_access(std::uint64_t cluster);
 
+  const std::filesystem::path directory_;
   net::Credentials credentials_;
   LoopThread thread_;
   LoopThread decider_;
@@ -82,6 +84,7 @@ class ControllerHost final : public Service {
   controller::Controller core_;
   std::deque<std::pair<std::uint64_t, replica::Notice>> unapplied_;  // each with its cluster
   Micros paused_at_ = kNever;                                        // when applying last left some for later
+  std::uint64_t recalled_in_ = 0;                                    // the epoch
   replica::Source::weak_type saving_;
   ledger::AccessPtr saved_access_;  // of the last snapshot that was begun
   std::optional<controller::Outbox::Compact> next_snapshot_;

@@ -6,22 +6,13 @@
 #include <tuple>
 #include <vector>
 
+#include "ledger/suspension.h"
+
 namespace hollowmere::server {
 namespace {
 
 using ledger::History;
 using ledger::HistoryEntry;
-
-std::vector<HistoryEntry> revocations_in(const History& history) {
-  std::vector<HistoryEntry> found;
-  const auto& entries = history.topics[History::upkeep];
-  for (std::size_t position = entries.begin_position(); position < entries.end_position(); ++position) {
-    HistoryEntry entry = entries.item(position);
-    if (entry.kind == HistoryEntry::token_revoked || entry.kind == HistoryEntry::certificate_revoked)
-      found.push_back(std::move(entry));
-  }
-  return found;
-}
 
 std::vector<HistoryEntry> revocations_only_in(const History& one, const History& other) {
   const auto name_of = [](const HistoryEntry& entry) {
@@ -38,11 +29,31 @@ std::vector<HistoryEntry> revocations_only_in(const History& one, const History&
 
 }  // namespace
 
+std::vector<HistoryEntry> revocations_in(const History& history) {
+  std::vector<HistoryEntry> found;
+  const auto& entries = history.topics[History::upkeep];
+  for (std::size_t position = entries.begin_position(); position < entries.end_position(); ++position) {
+    HistoryEntry entry = entries.item(position);
+    if (entry.kind == HistoryEntry::token_revoked || entry.kind == HistoryEntry::certificate_revoked)
+      found.push_back(std::move(entry));
+  }
+  return found;
+}
+
+void suspend_tokens(ledger::Tables& restored) {
+  ledger::Access access = *restored.access;
+  for (ledger::Token& token : access.tokens) token = suspended(token);
+  std::ranges::sort(access.tokens, {}, &ledger::Token::sha256);
+  restored.access = std::make_shared<const ledger::Access>(std::move(access));
+}
+
 void keep_revocations(const ledger::Tables& replaced, ledger::Tables& restored) {
   const std::vector<HistoryEntry> news = revocations_only_in(replaced.history, restored.history);
   // The replaced ledger may also lack a token because it is older than that token. In doubt, the token goes.
   const auto is_revoked = [&](const ledger::Token& token) {
-    const auto is_same = [&](const ledger::Token& other) { return other.key() == token.key(); };
+    const auto is_same = [&](const ledger::Token& other) {
+      return other.name == token.name && in_force(other).key() == in_force(token).key();
+    };
     const auto names_it = [&](const HistoryEntry& entry) {
       return entry.kind == HistoryEntry::token_revoked && entry.name == token.name;
     };

@@ -8,4 +8,10 @@ namespace hollowmere::server {
 // restored history, so that they outlive the next restore too.
 void keep_revocations(const ledger::Tables& replaced, ledger::Tables& restored);
 
+// See ledger/suspension.h.
+void suspend_tokens(ledger::Tables& restored);
+
+// Of tokens and of keys.
+std::vector<ledger::HistoryEntry> revocations_in(const ledger::History& history);
+
 }  // namespace hollowmere::server

@@ -100,6 +100,7 @@ Seeded restore_cluster(const fs::path& directory, Backup backup, bool replace) {
       log(Level::warning, "replaced_ledger_unreadable", {{"cause", error.what()}});
     }
   }
+  suspend_tokens(backup.tables);
   Seeded seeded = seed(directory, in_new_epoch(std::move(backup)), std::move(how));
   seeded.lacks_revocations = !knows_revocations;
   return seeded;
