@@ -139,7 +139,11 @@ class NewEpochs(harness.TestCase):
             self.cluster.call("PUT", f"/v1/tokens/{name}", {"role": "read", "sha256": digest})
 
     def read_as(self, name: str, index: int = 0) -> int:
-        return self.cluster.request("GET", "/v1/ledger", None, index, {"Authorization": f"Bearer hm_{name}"}).status
+        """0 if that controller does not listen yet."""
+        try:
+            return self.cluster.request("GET", "/v1/ledger", None, index, {"Authorization": f"Bearer hm_{name}"}).status
+        except ConnectionRefusedError:
+            return 0
 
     def test_k6_a_restore_on_a_member_that_was_down_revives_nothing(self) -> None:
         cluster = self.cluster
@@ -168,8 +172,11 @@ class NewEpochs(harness.TestCase):
             cluster.kill(process)
             shutil.rmtree(process["data_dir"])
         self.restore(backup, 0)
+        cluster.wait_ready()
+        self.assertEqual(wait_for(lambda: self.read_as("stolen"), "an answer"), 503)
         cluster.cli("token", "confirm", "kept")
-        self.assertEqual((self.read_as("kept"), self.read_as("stolen")), (200, 503))
+        wait_for(lambda: self.read_as("kept") == 200, "the confirmed token")
+        self.assertEqual(self.read_as("stolen"), 503)
         self.assertIn(("suspended", ["stolen"]),
                       [(one["kind"], one["names"]) for one in cluster.get("/v1/cluster")["attention"]])
 

@@ -32,6 +32,17 @@ class Retries(harness.TestCase):
         self.assertEqual([put(stall, order) for stall in ("calm", "busy") for order in (profiles, profiles[::-1])],
                          [200, 200, 409, 409])
 
+    def test_n1653_a_key_knows_every_field_of_its_request(self):
+        cluster = self.start_alone()
+
+        def post(query="", **more):
+            return self.send("k", "POST", "/v1/changeovers" + query,
+                             {"changes": [{"op": "put", "chain": chain("a"), **more}]})[0]
+        self.assertEqual(post(), 200)
+        grants = cluster.status("a")["grants"]
+        self.assertEqual([post(successor=True), post(grants=grants), post("?message=other"), post()],
+                         [409, 409, 409, 200])
+
     def test_a_retry_may_name_nodes_that_have_been_removed(self):
         cluster = self.start_alone()
         calls = [("PUT", "/v1/chains/a", chain("a", on=["edge-3"]))]

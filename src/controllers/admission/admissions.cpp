@@ -15,6 +15,7 @@ using ledger::CommitResult;
 using ledger::Decide;
 using ledger::Put;
 
+constexpr std::uint32_t kFirstWithWholeClaims = 5;  // feature version
 constexpr std::size_t kStartsAtOnce = 512;
 // With more requests here than this, the other controllers probably have some too.
 constexpr std::size_t kCrowd = 4;
@@ -111,6 +112,9 @@ void Admissions::start(Iterator entry) {
   auto& [id, pending] = *entry;
   if (!pending.planned && pending.write.client_left && *pending.write.client_left)
     return finish(entry, {make_refusal(Reason::busy, "the client closed its connection while the request waited")});
+  if (Write& write = pending.write;
+      write.whole_claim && context_.ledger().tables().feature_version >= kFirstWithWholeClaims)
+    write.former_claim = std::exchange(write.command.claim, std::exchange(write.whole_claim, std::nullopt));
   if (pending.write.objection) return refuse(entry, pending.write.objection);
   if (waits_for_moves(pending) || waits_for_change(pending)) return defer(entry);
   if (pending.request) return plan(entry);
@@ -344,6 +348,11 @@ void Admissions::on_committed(RequestId id, CommitResult result) {
     return finish(entry,
                   {make_refusal(Reason::timed_out,
                                 "this controller fell behind; the outcome is unknown, so retry with the same key")});
+  }
+  if (const auto& refusal = result.outcome.refusal;
+      refusal && (*refusal)->reason == Reason::key_reused && pending.write.former_claim) {
+    pending.write.command.claim = std::exchange(pending.write.former_claim, std::nullopt);
+    return requeue(entry);
   }
   if (result.kind == CommitResult::applied) {
     if (!result.outcome.again || result.outcome.refusal) return answer(entry, std::move(result.outcome));

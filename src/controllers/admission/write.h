@@ -43,6 +43,10 @@ struct Write {
   PlantPtr read_against;
   // May be null. It is the answer, and nothing is done, unless the write's key has been decided before.
   RefusalPtr objection;
+  // The command's claim knows the request as release 0.5.0 did, which left some fields out. This one has all of them,
+  // and takes its place from feature version 5 on.
+  std::optional<ledger::Claim> whole_claim;
+  std::optional<ledger::Claim> former_claim;  // then tried second, since the key may have been stored earlier
 };
 
 struct Result {

@@ -39,8 +39,10 @@ const std::string& token_name(const Call& call) {
   return call.id;
 }
 
-void change(Call& call, decltype(ledger::Command::action) action, const std::string& canonical) {
-  const WriteOptions options = unconditional_options(call);
+void change(Call& call, decltype(ledger::Command::action) action, const std::string& canonical,
+            std::string_view detail = {}) {
+  WriteOptions options = unconditional_options(call);
+  options.add_detail(detail);
   call.ask(options.write(std::move(action), [&] { return canonical; }), [](Call& call, controller::Reply& reply) {
     call.answer(json([&](Object& out) { out.add("revision", reply.revision); }));
   });
@@ -102,7 +104,7 @@ void list_certificates(Call& call) {
 void post_revocation(Call& call) {
   const Fields body(Field(call.json()), {"name", "key_sha256"});
   const ledger::RevokedKey key{read_hash(body.get("key_sha256")), std::string(body.get("name").name())};
-  change(call, ledger::RevokeKey{key}, "revoke key " + key.sha256);
+  change(call, ledger::RevokeKey{key}, "revoke key " + key.sha256, key.name);
 }
 
 }  // namespace hollowmere::api

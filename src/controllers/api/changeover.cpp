@@ -7,6 +7,7 @@
 #include "api/json.h"
 #include "api/routes.h"
 #include "api/timed.h"
+#include "base/codec.h"
 #include "base/error.h"
 #include "format/read.h"
 #include "format/write.h"
@@ -105,6 +106,24 @@ std::string describe(const Changeover& changeover, const WriteOptions& options, 
   return text;
 }
 
+// Of a suggested grant, only what the client has said: the rest is worked out on a plant that may change before a
+// retry.
+void add_details(WriteOptions& options, const Changeover& changeover) {
+  for (const ledger::Step& step : changeover.steps) {
+    const auto* put = std::get_if<ledger::Put>(&step);
+    if (put == nullptr) continue;
+    std::string text = encode(put->is_successor);
+    for (const GrantPtr& grant : put->suggested.value) {
+      text += encode(grant->release_us);
+      for (const Hop& hop : grant->hops) {
+        text += encode(hop.resource);
+        for (const Run& run : hop.runs) text += encode(run);
+      }
+    }
+    options.add_detail(text);
+  }
+}
+
 // With a refusal in the reply, this is an error that also says how far the changeover got.
 void answer_results(Call& call, controller::Reply& reply) {
   http::Response start = reply.refusal
@@ -176,6 +195,7 @@ void post_changeover(Call& call) {
     Changeover changeover = read_changeover(call.json(), *plant, given.dry_run);
     WriteOptions options = given;
     options.make_room |= changeover.make_room;
+    if (options.key) add_details(options, changeover);
     if (changeover.at && options.wait_running)
       throw InputError("wait: a timed changeover is answered once it is saved; its statuses say when it is ready",
                        "wait");

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <xxhash.h>
 #include <algorithm>
 
 #include "admission/starts.h"
@@ -108,6 +109,16 @@ WriteOptions::WriteOptions(const Call& call) : key(call.request.idempotency_key)
   }
   wait_running = wait == "running";
   make_room = call.target.flag("make_room");
+  add_detail(call.target.text("message").value_or(""));
+}
+
+void WriteOptions::add_detail(std::string_view text) {
+  details = XXH3_64bits_withSeed(text.data(), text.size(), details);
+}
+
+ledger::Claim WriteOptions::with_details(ledger::Claim claim) const {
+  claim.request ^= details;
+  return claim;
 }
 
 WriteOptions unconditional_options(const Call& call) {

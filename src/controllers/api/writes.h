@@ -18,15 +18,21 @@ struct WriteOptions {
   [[nodiscard]] controller::Write write(decltype(ledger::Command::action) action, Canonical canonical) const {
     controller::Write write{{std::move(action)}, dry_run, wait_running && !dry_run};
     write.make_room = make_room;
-    if (key && !dry_run) write.command.claim = claim(canonical());
+    if (!key || dry_run) return write;
+    write.command.claim = claim(canonical());
+    write.whole_claim = with_details(*write.command.claim);
     return write;
   }
   // There must be a key.
   [[nodiscard]] ledger::Claim claim(const std::string& canonical) const {
     return ledger::make_claim(*key, canonical + (make_room ? "make room\n" : ""));
   }
+  // For a part of the request that its canonical form lacks. That form cannot change, since stored keys know it.
+  void add_detail(std::string_view text);
+  [[nodiscard]] ledger::Claim with_details(ledger::Claim claim) const;
 
   std::optional<std::string> key;
+  std::uint64_t details = 0;         // their hash
   std::optional<Revision> if_match;  // 0 for If-None-Match: *
   bool dry_run = false;
   bool wait_running = false;
