@@ -12,7 +12,7 @@ Seeds from 141000001 need `--with full_plant protection graphs readmit changeove
 | N1284 | 141000691 | **Six of eight agents refused every table for the rest of the run.** A graph sent one picture to a node by two links. The way around one of them only rewired a stage, so the fallback had no hop of its own. Agents take no such grant, and hang up. | A hop is the twin's only if it has the same inputs there. The proof refuses a fallback with no hop of its own. | `RewiredFallback.*` |
 | N1285 | 141000875 | A graph regained an end during an open edit, on a grant that suited only the edit. The abort took that grant away. | Every move during an open edit is planned for both specs, as drains were. | `WhatItRegainsDuringAnEdit…` |
 | N1286 | 143000050 | A fallback and its twin sent different segments through one pacer. The fallback had got its pacers before it was put off to shorten its gap. | It gets them last. | `AFallbackThatIsPutOff…` |
-| N1287 | 140002445 | **Open.** A camera was off for 30 ms during a drain, so the ledger let the old grant go. The sink's agent had lost the controllers, which no verdict said yet, so the new grant could not start. | Mending it needs a report that a path is probed though no frame flows. | `ADrainWhileTheCameraIsOff…`, expected to fail |
+| N1287 | 140002445 | A camera was off for 30 ms during a drain, so the ledger let the old grant go. The sink's agent had lost the controllers, which no verdict said yet, so the new grant could not start. | It was mended later, with [N1531](n1531-plc-restart-ended-drain.md). | `ADrainWhileTheCameraIsOff…` |
 
 **Why the seed of N1280 seemed to hang.** No loop was endless within a step. An agent keeps removed grants for a moment, and compares all of a chain's grants in pairs at each install.
 With hundreds of them the run crawled, long before its limit of 1,000 revisions. It now fails at the 21st repair in a second.

@@ -50,14 +50,18 @@ class KeptRoom : public ::testing::Test, protected Bench {
       leader.pass(200 * kMillisecond);
     }
   }
-  bool admits(ledger::Decide asked) {
+  // The agents have yet to hear of it.
+  ledger::Outcome decide(ledger::Decide asked) {
     Request request{.decide = std::move(asked)};
     read_ledger(ledger, request);
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     for (const GrantPtr& grant : ledger::grants_of(ledger.tables().nominations)) planner.book(grant);
     job_pool::Progress progress;
     plan_request(planner, request, progress);
-    const ledger::Outcome outcome = leader.apply({std::move(request.decide)});
+    return leader.apply({std::move(request.decide)});
+  }
+  bool admits(ledger::Decide asked) {
+    const ledger::Outcome outcome = decide(std::move(asked));
     EXPECT_FALSE(outcome.again);
     settle_without_frames();
     return !outcome.refusal;
@@ -166,7 +170,7 @@ TEST_F(KeptRoom, AChainComesBackWithoutAFallbackThatItCannotHave) {
   const GrantPtr before = ledger.find("old")->grants.front().grant;
   const bool is_on_a = uses(ledger.plant(), *before, node_part(kEdgeA));
   begin_trial("c", {Retire{"old"}, simulated("new", 2'000, {is_on_a ? kEdgeA : kEdgeC})});
-  leader.apply({ledger::SetMode{{node_part(is_on_a ? kEdgeC : kEdgeA)}, Mode::cordoned}});
+  leader.apply({ledger::SetMode{{node_part(is_on_a ? kEdgeC : kEdgeA)}, Mode::draining}});
   ASSERT_TRUE(runs_after_a_cancel());
   EXPECT_EQ(*ledger.find("old")->grants.front().grant, *before);
 }
@@ -258,6 +262,92 @@ TEST_F(KeptRoom, ARetireThatHoldsFreesTheRest) {
   EXPECT_FALSE(admits_memory(5'000));
   EXPECT_TRUE(admits({{Retire{"old"}}}));
   EXPECT_TRUE(admits_memory(5'000));
+}
+
+TEST_F(KeptRoom, N1505APutSupersedesAnotherWhileItsChainHasOldRoom) {
+  reuse_a_part_of_the_lane();
+  leader.apply({ledger::Cancel{.change = ledger.find("c")->last_change}});
+  const ChangeId first = decide({{simulated("old", 1'000, {kEdgeC})}}).changes.at(0);
+  ASSERT_TRUE(ledger.find("old")->old_room);
+  EXPECT_TRUE(admits({{simulated("old", 2'000, {kEdgeC})}}));
+  EXPECT_EQ(ledger.find_change(first)->state, ChangeState::aborted);
+  EXPECT_EQ(ledger.find("old")->state, State::running);
+}
+
+TEST_F(KeptRoom, N1506ARetireAndAPutOfOneChainUseItOnce) {
+  reuse_a_part_of_the_lane();
+  EXPECT_TRUE(admits({.steps = {Retire{"old"}, simulated("old", 9'000, {kEdgeA}), Retire{"new"}, attached("c", "v1")},
+                      .changeover = true}));
+  EXPECT_EQ(ledger.find("old")->state, State::running);
+  EXPECT_THAT(faults(), ::testing::IsEmpty());
+}
+
+TEST_F(KeptRoom, N1540ACordonDoesNotKeepAChainFromIt) {
+  reuse_a_part_of_the_lane();
+  leader.apply({ledger::SetMode{{node_part(kEdgeA)}, Mode::cordoned}});
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, N1541TheOldSpecGetsItBackWhileANewerOneLoads) {
+  const GrantPtr before = reuse_a_part_of_the_lane();
+  leader.apply({ledger::Cancel{.change = ledger.find("c")->last_change}});
+  EXPECT_TRUE(decide({{simulated("old", 4'000, {kEdgeA})}}).refusal);
+  ASSERT_FALSE(decide({{simulated("old", 1'000, {kEdgeC})}}).refusal);
+  for (const ChainPtr& chain : ledger.unconfirmed_chains())
+    leader.apply({ledger::Confirm{chain->id(), chain->order, chain->unconfirmed}});
+  leader.pass(kSecond);
+  EXPECT_THAT(grants_of(ledger.find("old")->committed()), ::testing::ElementsAre(before));
+}
+
+TEST_F(KeptRoom, N1534AStandbyOrAFallbackThatAChangeoverDropsKeepsItsRoomUntilTheCommit) {
+  run_attached("c");
+  for (const bool is_standby : {true, false}) {
+    const Put plain = simulated("old", 6'000, {kEdgeA, kEdgeC});
+    Spec guarded = *plain.spec;
+    guarded.standby = is_standby;
+    guarded.protection = is_standby ? Protection::none : Protection::edge;
+    ASSERT_TRUE(admits({{Put{share(guarded)}}}));
+    begin_trial("c", {plain});
+    ASSERT_FALSE(admits({{simulated("thief", 6'000, {kEdgeA, kEdgeC})}}));
+    EXPECT_TRUE(runs_after_a_cancel());
+    EXPECT_EQ(ledger.find("old")->grants.size(), 2U);
+    ASSERT_TRUE(admits({{Retire{"old"}}}));
+  }
+}
+
+// Working the rests out again would put back the one that this takes away.
+class StaleRest : public KeptRoom {
+ protected:
+  void SetUp() override {
+    run_attached("c");
+    ASSERT_TRUE(admits({{simulated("old", 9'000, {kEdgeA})}}));
+    ASSERT_TRUE(admits({{simulated("other", 1'000, {kEdgeC})}}));
+    decide({.steps = {Retire{"old"}, simulated("new", 2'000, {kEdgeA}), attached("c", "v2")}, .changeover = true});
+    ledger::Tables tables = ledger::decode_tables(ledger::encode_tables(ledger.tables()));
+    for (std::size_t at = 0; at < tables.chains.end_position(); ++at) {
+      if (!tables.chains[at] || !tables.chains[at]->old_room) continue;
+      Chain chain = *tables.chains[at];
+      chain.old_room = std::make_shared<const OldRoom>(OldRoom{(*chain.old_room)->change, (*chain.old_room)->grants});
+      tables.chains.edit(at) = std::make_shared<const Chain>(std::move(chain));
+    }
+    copy.emplace(std::move(tables));
+  }
+  bool is_worked_out() { return !copy->find("old")->old_room.value()->rest.empty(); }
+
+  std::optional<ledger::Ledger> copy;
+};
+
+TEST_F(StaleRest, N1507IsNotWorkedOutForAChainOutsideItsChange) {
+  ASSERT_FALSE(copy->apply({ledger::Decide{{Retire{"other"}}}}).refusal);
+  EXPECT_FALSE(is_worked_out());
+}
+
+TEST_F(StaleRest, N1507IsWorkedOutOnceForTheRetiresOfAnEntry) {
+  ASSERT_FALSE(copy->apply({ledger::Decide{{Retire{"new"}}}}, true).refusal);
+  ASSERT_TRUE(copy->find("new")->grants.empty());
+  EXPECT_FALSE(is_worked_out());
+  copy->apply({ledger::Decide{{Retire{"other"}}}});
+  EXPECT_TRUE(is_worked_out());
 }
 
 class KeptRate : public KeptRoom {

@@ -94,6 +94,23 @@ TEST_F(Facts, AStageFailsWithItsThirdBadAnswerHoweverFarApartTheyAre) {
   EXPECT_EQ(failure->cause, "p, of stages[0], sent more bytes than the spec allows");
 }
 
+TEST_F(Facts, N1544AFailureThatCameFirstIsRepeatedUntilTheTableShowsIt) {
+  model.cause = Cause::too_large;
+  begin();
+  rig.run(10 * kPeriod);
+  model.cause = Cause::none;
+  rig.run(10 * kPeriod);
+  rig.checked.clear();
+  rig.run(kSecond);
+  EXPECT_THAT(found(Finding::failed), ElementsAre(Check::stage));
+  EXPECT_FALSE(found(Finding::passed).contains(Check::stage));
+  const Checks stage = bit_of({Check::stage});
+  rig.send(protocol::Update{
+      .grant = install.holding.id, .phase = Phase::active, .checklist = {.untested = stage, .failed = stage}});
+  rig.run(kSecond);
+  EXPECT_TRUE(found(Finding::passed).contains(Check::stage));
+}
+
 TEST_F(Facts, AStagesSkipPassesAllButTheSink) {
   model.cause = Cause::nothing;
   begin();

@@ -4,6 +4,8 @@
 #include <random>
 #include <set>
 
+#include "base/wall_clock.h"
+#include "format/write.h"
 #include "rig.h"
 
 namespace hollowmere::api {
@@ -40,6 +42,16 @@ TEST_F(Changeover, TellsItsProgressToAClientThatAsksForIt) {
   }));
   writes[1].admit();
   ASSERT_TRUE(eventually([&] { return client.read_head().status == 200; }));
+}
+
+TEST_F(Changeover, N1545ATimedOneCannotRetireAndPutOneChain) {
+  std::string body = R"({"changes": [{"op": "retire", "id": "c"}, {"op": "put", "chain":
+      {"id": "c", "source": "cam", "sink": "plc", "deadline_us": 40000, "bytes": 100}}], "at": )";
+  format::write_time(body, wall_now_us() + 60 * kSecond);
+  client.request("POST", "/v1/changeovers", body + "}");
+  const Answer answer = client.read_answer();
+  EXPECT_EQ(answer.status, 400);
+  EXPECT_NE(answer.body.find("cannot go with `at`"), std::string::npos) << answer.body;
 }
 
 // Its first change has been made at the revision that it names.

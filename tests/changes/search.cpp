@@ -162,9 +162,20 @@ bool wait(World& world) {
   return next_us != kNever;
 }
 
-// What agents and the leader do by themselves, at any pace.
+// Once its minute is over, a change that has had a chain revoked is left to an operator.
+bool attend(World& world) {
+  return std::ranges::any_of(world.outside.asked, [&](const Asked& asked) {
+    const ChangePtr change = world.ledger.find_change(asked.id);
+    return change->state == ChangeState::trial && change->reason &&
+           !change->aborts_on_failure(world.ledger.tables().time_us) &&
+           world.ledger.find((*change->reason)->chains.at(0))->state == State::revoked &&
+           has_effect(world, [&] { world.ledger.apply({Cancel{.change = asked.id}}); });
+  });
+}
+
+// What agents, the leader and an operator who is called do by themselves, at any pace.
 std::vector<Happening> routine() {
-  std::vector<Happening> all{{"time passes", wait}, {"the agent is back", come_back}};
+  std::vector<Happening> all{{"time passes", wait}, {"the agent is back", come_back}, {"an operator attends", attend}};
   for (std::size_t line = 0; line < kLines.size(); ++line) {
     const auto add = [&](const char* what, const Deed& deed) {
       all.push_back({fmt::format("{} {}", kLines[line], what), deed});

@@ -33,6 +33,18 @@ inline Put put_of(const std::string& id, const std::string& model, NodeIndex edg
   return {.spec = share(std::move(spec)), .grants = {std::make_shared<const Grant>(std::move(grant))}};
 }
 
+// The same grants for a spec that `edit` has altered.
+Put with_spec(Put put, auto edit) {
+  Spec spec = *put.spec;
+  edit(spec);
+  put.spec = share(std::move(spec));
+  return put;
+}
+
+inline Put with_state(Put put, std::int32_t bytes) {
+  return with_spec(std::move(put), [&](Spec& spec) { spec.stages[0].state_bytes = bytes; });
+}
+
 inline Command request(std::vector<Step> steps, std::optional<Instant> at = {}) {
   const bool is_changeover = steps.size() > 1;
   return {Decide{.steps = std::move(steps), .changeover = is_changeover, .plant_version = 1, .at = at}};

@@ -97,7 +97,9 @@ class FailedTrials(Line):
         self.assertEqual([count(reason) for reason in reasons], [1, 0, 0])
         wait_for(lambda: len(self.cluster.status("weld")["grants"]) == 1, "the failed spec to drain")
         changes = [{"op": "put", "chain": spec} for spec in (weld("bad"), simulated("new"))]
-        answer = self.cluster.call("POST", "/v1/changeovers?wait=running", {"atomic": True, "changes": changes})
+        answer = self.cluster.call("POST", "/v1/changeovers?wait=running", {"atomic": True, "changes": changes},
+                                   expect=409)  # N1546
+        self.assertEqual((answer["reason"], answer["id"], answer["change"]), ("no_result", "weld", 0))
         self.assertEqual([result["reason"] for result in answer["results"]], ["no_result", "undone"])
         self.assertEqual([count(reason) for reason in reasons], [1, 1, 0])
 

@@ -59,6 +59,15 @@ class Programs : public RepairTest {
     start(spec.id);
     ASSERT_EQ(state(spec.id), State::running);
   }
+  // As the agents do for the newest grant of a chain whose source or sink has no program.
+  void start_with_no_frames(const std::string& id) {
+    const Holding newest = std::ranges::max(ledger.find(id)->grants, {}, &Holding::id);
+    leader.apply({Started{id, newest.id, ledger.tables().time_us}});
+    for (const Check check : entries_of(newest.checklist.untested))
+      leader.apply({Checked{id, newest.id, check, Finding::idle}});
+    leader.apply({Confirm{id, ledger.find(id)->order, {kCamera}}});
+    leader.pass(kSecond);
+  }
 };
 
 TEST_F(Programs, AStageGoesOnlyWhereItsProgramIsReady) {
@@ -442,12 +451,10 @@ TEST_F(Programs, ADrainDoesNotWaitForAChainThatHasNoSource) {
   lose(kCamera, Condition::failed, "a", ProgramRole::source);
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   leader.mend();
-  leader.apply({Confirm{"a", ledger.find("a")->order, {kCamera}}});
-  leader.pass(kSecond);
-  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing)));
-  attach(kCamera, "a", 1, ProgramRole::source);
+  start_with_no_frames("a");
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::active)));
   EXPECT_EQ(state("a"), State::admitted);
-  start("a");
+  attach(kCamera, "a", 1, ProgramRole::source);
   EXPECT_EQ(state("a"), State::running);
 }
 
@@ -549,14 +556,13 @@ TEST_F(Programs, AnIdleChainThatWasMovedOutlastsAnAgentsAbsence) {
   lose(kCamera, Condition::failed, "a", ProgramRole::source);
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
   leader.mend();
-  leader.apply({Confirm{"a", ledger.find("a")->order, {kCamera}}});
-  leader.pass(kSecond);
+  start_with_no_frames("a");
   leader.apply({SetHealth{{{node_part(kSwitch), Condition::unreachable, ledger.tables().time_us}}}});
   for (int second = 0; second < 10; ++second) {
     leader.pass(kSecond);
     leader.mend();
   }
-  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::installing)));
+  EXPECT_THAT(grants("a"), ElementsAre(std::pair(kEdgeB, Phase::active)));
 }
 
 TEST_F(Programs, ASpecThatIsPutDuringARepairTakesOverAtOneInstant) {
@@ -621,14 +627,13 @@ class ProgramChurn : public Programs, public ::testing::WithParamInterface<int> 
     leader.apply({SetHealth{.programs = {{node, role, name, processes, ledger.tables().time_us, condition}}}});
   }
 
-  // As the agents would: only a grant that a result can pass.
+  // As the agents would: only a grant whose stages have their programs. A missing source or sink does not matter.
   void start_all() {
     for (const ChainPtr& chain : ledger.tables().sorted_chains()) {
       const auto apply = [&](const Command& command) {
         const auto* started = std::get_if<Started>(&command.action);
         const auto holding = std::ranges::find(chain->grants, started != nullptr ? started->grant : 0, &Holding::id);
-        if (holding == chain->grants.end() || (!is_idle(*chain) && ledger.tables().programs->can_run(*holding->grant)))
-          leader.apply(command);
+        if (holding == chain->grants.end() || ledger.tables().programs->can_run(*holding->grant)) leader.apply(command);
       };
       obey(ledger, chain->id(), 0, apply, [&](Micros time) { leader.pass(time); });
     }

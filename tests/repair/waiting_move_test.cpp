@@ -557,7 +557,8 @@ TEST_F(WaitingMove, AnInterruptionKeepsTheTimedChangeAndItsRoom) {
   EXPECT_EQ(state("c"), State::running);
 }
 
-TEST_F(WaitingMove, APutOfTheTimedSpecEndsTheTimedChangeOnlyOnceItRuns) {
+// N1524: a later put may take that spec away again.
+TEST_F(WaitingMove, APutOfTheTimedSpecLeavesTheTimedChangeAsItIs) {
   run(spec_on({kEdgeA}), kEdgeA);
   const Spec next = spec_on({kEdgeB, kEdgeC});
   put(next, kEdgeB, kTomorrow);
@@ -570,8 +571,8 @@ TEST_F(WaitingMove, APutOfTheTimedSpecEndsTheTimedChangeOnlyOnceItRuns) {
   judge_and_mend(kEdgeC, Condition::healthy);
   put(next, kEdgeC);
   start_on(kEdgeC);
-  EXPECT_FALSE(chain()->timed);
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}, {kEdgeA, Phase::draining}}));
+  EXPECT_TRUE(chain()->timed);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeC, Phase::active}, {kEdgeB, Phase::installing}, {kEdgeA, Phase::draining}}));
 }
 
 TEST_F(WaitingMove, SoDoesOneThatKeepsTheGrantsOfTheMove) {
@@ -591,17 +592,17 @@ TEST_F(WaitingMove, SoDoesOneThatKeepsTheGrantsOfTheMove) {
   put(nearly, kEdgeC);
   edit(next);
   start_on(kEdgeC);
-  EXPECT_FALSE(chain()->timed);
+  EXPECT_TRUE(chain()->timed);
 }
 
-TEST_F(WaitingMove, AnEditOfTheSpecThatRunsEndsATimedChangeToTheSameAtOnce) {
+TEST_F(WaitingMove, SoDoesAnEditOfTheSpecThatRuns) {
   Spec next = spec_on({kEdgeA, kEdgeB});
   run(next, kEdgeA);
   ++next.priority;
   put(next, kEdgeB, kTomorrow);
   edit(next);
-  EXPECT_FALSE(chain()->timed);
-  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}}));
+  EXPECT_TRUE(chain()->timed);
+  EXPECT_EQ(grants("c"), (Grants{{kEdgeA, Phase::active}, {kEdgeB, Phase::installing}}));
 }
 
 TEST_F(WaitingMove, TheLastRoomGoesByThePriorityOfTheSpecThatHasTheFrames) {

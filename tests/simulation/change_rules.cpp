@@ -179,11 +179,13 @@ void ChangeRules::drop_those_that_left(OpenChange& change, const ledger::Command
     if (wish == change.wishes.end() || is_in(*status_of(id), told.id)) continue;
     if (!told.at && !wish->second.spec && !is_aborted(told)) retired_.insert(id);
     const bool is_retired = told.at && retired_.contains(id);
-    const bool has_it_already = (told.at || told.id > revision_) && is_same(wish->second.spec, accounts_[id].committed);
+    const bool has_it_already = told.id > revision_ && is_same(wish->second.spec, accounts_[id].committed);
     const bool has_lost_its_place = is_made && would_revoke(cause, id);
     const bool is_interrupted = told.interrupts && !wish->second.spec && told.id > revision_;
     const bool is_overtaken_alone = told.interrupts && !is_aborted(told) && has_timed_change_due(id, told.id);
-    if (has_lost_its_place || is_interrupted) commit(id, wish->second.spec);
+    const Candidate* was = accounts_[id].status ? accounts_[id].status->immediate() : nullptr;
+    const bool had_the_frames = is_overtaken_alone && was != nullptr && was->version && was->has_switched;
+    if (has_lost_its_place || is_interrupted || had_the_frames) commit(id, wish->second.spec);
     if (is_retired || has_it_already || has_lost_its_place || is_interrupted || is_overtaken_alone)
       change.wishes.erase(wish);
   }
@@ -289,8 +291,7 @@ void ChangeRules::require_reason_to_abort(const OpenChange& change, const ledger
   if (cancel != nullptr && cancel->change.value_or(told.id) == told.id &&
       (!cancel->wall_us || (told.at && told.at->wall_us == cancel->wall_us))) {
     why = "were cancelled";
-  } else if (change.wishes.empty() || (told.interrupts ? std::ranges::all_of(change.wishes, is_due)
-                                                       : std::ranges::any_of(change.wishes, is_due))) {
+  } else if (change.wishes.empty() || (!told.interrupts && std::ranges::any_of(change.wishes, is_due))) {
     why = "were superseded";
   } else if (told.at && change.told->state == ChangeState::preparing) {
     if (told.at->plant_us - kNotice <= record_.tables().time_us) why = "were not ready for their time";

@@ -1,7 +1,6 @@
 // Who has room when a change meets a failure or a drain.
 
 #include "simulation/coincidences.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -208,7 +207,7 @@ TEST_P(Coincidences, ARepairThatIsLoadingIsNotRevokedForALinkThatBecomesDegraded
   EXPECT_EQ(plant.status("press")->degraded, link);
 }
 
-// With no frames, the ledger lets the old grant go before any agent has reported the new one.
+// N1287: no verdict says yet that the new grant cannot start.
 TEST_P(Coincidences, ADrainWhileTheCameraIsOffWaitsForAnAgentThatHasJustLostTheControllers) {
   plant.start_model("old", edge_of(0));
   Spec spec = plant.line("press", "old");
@@ -221,7 +220,7 @@ TEST_P(Coincidences, ADrainWhileTheCameraIsOffWaitsForAnAgentThatHasJustLostTheC
   plant.run(100 * kMillisecond);
   plant.set_program("press", camera_of(0), {1, Mood::well});
   plant.run(2 * kSecond);
-  expected_failure("N1287", plant.hears("press", kSecond) == Words{"old"});
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
   plant.run(4 * kSecond);
   EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
 }

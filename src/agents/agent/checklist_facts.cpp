@@ -97,7 +97,7 @@ void ChecklistFacts::note_answer(const Spec& spec, Record& record, const Observa
   const bool is_away =
       seen.check.kind != Check::stage && seen.kind == Observation::excused && seen.fate == Fate::absent;
   const bool has_died = record.bad_answers > 0 && record.first_bad.fate == Fate::absent;
-  if (seen.kind == Observation::bad || (is_away && has_died)) note_bad(record, seen, now_local);
+  if (!record.has_passed && (seen.kind == Observation::bad || (is_away && has_died))) note_bad(record, seen, now_local);
   // One camera that is always late must not keep a graph from starting.
   const bool is_one_of_several = seen.check.kind == Check::source && !spec.other_sources.empty();
   if (!is_away && !(is_one_of_several && seen.kind == Observation::excused)) record.busy_local = now_local;
@@ -160,7 +160,10 @@ void ChecklistFacts::report(const HoldingView& holding, const Watch& watch, Reco
     reports.push_back({holding.spec->id, holding.id, record.check, finding, std::move(cause)});
     record.repeat_local = now_local + kRepeatEvery;
   };
-  if (record.has_passed) return tell(Finding::passed);
+  // A program that has failed before its first good answer has failed its trial, also if no controller has heard of it.
+  const bool owes_a_failure = record.check.kind != Check::arrival && record.bad_answers >= kBadAnswersToFail &&
+                              (holding.checklist.failed & bit_of(record.check)) == 0;
+  if (record.has_passed && !owes_a_failure) return tell(Finding::passed);
   if (auto cause = failure_of(holding, watch, record, now_local)) tell(Finding::failed, std::move(*cause));
   if (is_idle(holding, watch, record, now_local)) tell(Finding::idle);
 }

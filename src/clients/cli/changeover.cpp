@@ -213,6 +213,9 @@ void Changeover::send(std::span<Item* const> items, bool atomic) {
     item->result = result;
     item->is_in_whole = atomic;
     item->made = dry_run_ ? 0 : integer_of(result, "change_id");
+    // The status of a chain that needs no change still names its timed one.
+    if (changes.at.empty() && field_of(field_of(result, "next"), "change_id") == field_of(result, "change_id"))
+      item->made = 0;
     item->interrupts =
         is_interrupted || (!dry_run_ && item->change.interrupt && has_no_old_grant_left(item->before, result));
   }

@@ -394,7 +394,7 @@ void Admissions::answer(Iterator entry, ledger::Outcome outcome) {
   for (std::size_t step = 0; step < outcome.statuses.size() && step < answer.results.size(); ++step) {
     Result& result = answer.results[step];
     result.status = std::move(outcome.statuses[step]);
-    result.change = answer.changes.empty() ? result.status->last_change : answer.changes.front();
+    result.change = answer.changes.empty() ? 0 : answer.changes.front();
     const Candidate* candidate = result.status->immediate();
     result.interrupted =
         candidate != nullptr && candidate->change == result.change && candidate->kind == Candidate::interruption;

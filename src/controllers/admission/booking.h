@@ -23,6 +23,9 @@ class Unbooked {
   Unbooked(const Unbooked&) = delete;
   Unbooked& operator=(const Unbooked&) = delete;
 
+  // Those that the planner had.
+  [[nodiscard]] Grants grants() const { return grants_; }
+
  private:
   planner::Planner& planner_;
   Grants grants_;

@@ -9,7 +9,6 @@
 #include "admission/plan_request.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
-#include "base/check.h"
 #include "base/error.h"
 #include "format/read.h"
 #include "format/write.h"
@@ -62,7 +61,10 @@ void admit(repair::Rehearsal& rehearsal, std::vector<Applicant>& applicants, std
     const ledger::Put put{.spec = applicant.spec, .grants = applicant.grants};
     const ledger::Outcome outcome =
         rehearsal.apply({ledger::Decide{.steps = {put}, .plant_version = rehearsal.ledger().tables().plant_version}});
-    CHECK(!outcome.refusal && !outcome.again);
+    if (outcome.refusal || outcome.again) {
+      refused.push_back(
+          {applicant.spec->id, outcome.refusal.value_or(make_refusal(Reason::no_room, "it would find no place"))});
+    }
   }
 }
 
@@ -97,8 +99,8 @@ std::vector<ledger::Step> reserve(repair::Rehearsal& rehearsal, std::vector<ledg
       }
       return steps;
     }
-    CHECK(outcome.refused_step < steps.size());
-    const auto culprit = steps.begin() + static_cast<std::ptrdiff_t>(outcome.refused_step);
+    // A refusal that names no step is one of each in turn.
+    const auto culprit = steps.begin() + (outcome.refused_step < steps.size() ? outcome.refused_step : 0);
     Refusal why = **outcome.refusal;
     why.message = "at its timed change, " + why.message;
     refused.push_back({id_of(*culprit), std::make_shared<const Refusal>(std::move(why))});

@@ -9,6 +9,7 @@
 #include "admission/edit.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
+#include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
 #include "ledger/state_rules.h"
 #include "model/graph.h"
@@ -95,11 +96,13 @@ class Attempt {
   absl::flat_hash_set<GrantPtr> grants_in_the_way() {
     reused_.reset();
     const auto is_overbooked = [&](const Hop& hop) { return planner_.search().bookings().is_overbooked(hop.resource); };
-    absl::flat_hash_set<GrantPtr> grants;
-    for (const GrantPtr& grant : request_.reusable) {
-      if (!kept_.contains(grant) && std::ranges::any_of(grant->hops, is_overbooked)) grants.insert(grant);
-    }
-    return grants;
+    Grants contested;
+    std::ranges::copy_if(request_.reusable, std::back_inserter(contested), [&](const GrantPtr& grant) {
+      return !kept_.contains(grant) && std::ranges::any_of(grant->hops, is_overbooked);
+    });
+    // Some may have drained since the request was read.
+    contested = Unbooked(planner_, contested).grants();
+    return ledger::crowded_out(planner_, contested, [](const Grant& /*grant*/) { return true; });
   }
 
   Grants finish(bool keep) {
@@ -218,6 +221,35 @@ bool could_free_room(const ledger::Put& put, const ChainPtr& present) {
          (put.spec->stages != present->spec->stages || sources_of(*put.spec) != sources_of(*present->spec));
 }
 
+// An edit lets go at once of the standby or the fallbacks that the new spec does not ask for.
+bool gives_up_spares(const Spec& before, const Spec& spec) {
+  return (before.standby && !spec.standby) || !includes(spec.protection, before.protection);
+}
+
+// Whether an abort could bring back the spec that this step replaces: its change has another put, which may have to be
+// tried, or takes the place of an open one.
+bool may_be_taken_back(const Request& request, std::size_t step) {
+  for (std::size_t index = 0; request.decide.changeover && index < request.present.size(); ++index) {
+    const ChainPtr& present = request.present[index];
+    const bool is_new = std::holds_alternative<ledger::Put>(request.decide.steps[index]) && !request.unchanged[index];
+    if (index != step && (is_new || (present && present->immediate() != nullptr))) return true;
+  }
+  return false;
+}
+
+// The slots of the chain's best grant and of those spares that the spec still asks for, if they prove it.
+Grants copy_with_fewer_spares(const Request& request, const Spec& spec, const Chain& present) {
+  Grants kept;
+  for (const Holding& holding : present.grants) {
+    if (holding.generation != present.generation || holding.phase == Phase::draining ||
+        request.closed.contains(holding.id) || !holding.grant->without.empty())
+      continue;
+    if (holding.grant->is_fallback() ? spec.protection != Protection::none : kept.empty() || has_twin(spec))
+      kept.push_back(holding.grant);
+  }
+  return analysis::copy_grants(*request.plant, spec, kept);
+}
+
 // With `shrinks`, a put that could free room gets new grants, though its present ones would do.
 Grants plan_steps(planner::Planner& planner, Request& request, job_pool::Progress& progress, bool shrinks) {
   std::vector<ledger::Step>& steps = request.decide.steps;
@@ -230,7 +262,10 @@ Grants plan_steps(planner::Planner& planner, Request& request, job_pool::Progres
     if (put == nullptr) continue;
     if (request.unchanged[index]) put->grants.clear();
     const ChainPtr& present = request.present[index];
-    const bool may_edit = !request.decide.at && !(shrinks && could_free_room(*put, present));
+    // The old spec must keep its spares until the commit, so the new one becomes a version of its own beside it.
+    const bool spares_stay = present && !present->over() && !request.unchanged[index] &&
+                             gives_up_spares(*present->spec, *put->spec) && may_be_taken_back(request, index);
+    const bool may_edit = !request.decide.at && !spares_stay && !(shrinks && could_free_room(*put, present));
     if (request.unchanged[index] || (may_edit && attempt.edit(*put, present))) continue;
     if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
     const Grants suggested = std::exchange(put->suggested.value, {});
@@ -244,6 +279,7 @@ Grants plan_steps(planner::Planner& planner, Request& request, job_pool::Progres
       put->grants = std::move(copies);
     };
     if (put->grants.empty()) take(analysis::accept_suggested(*request.plant, *put->spec, suggested));
+    if (put->grants.empty() && spares_stay) take(copy_with_fewer_spares(request, *put->spec, *present));
     if (put->grants.empty() && present &&
         (request.decide.at || present->versions || loads_anew(*present->spec, *put->spec) ||
          changes_real_work(*present->spec, *put->spec)))
@@ -291,7 +327,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
     if (request.dry_run) {
       RefusalPtr mismatch = drained_host_of(ledger, step);
-      if (!mismatch) mismatch = harm_to_state(ledger, step);
+      if (!mismatch) mismatch = harm_to_state(ledger, step, decide.at.has_value());
       if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
     }

@@ -72,6 +72,11 @@ void check_ids(const std::vector<ledger::Step>& steps, const format::Items& chan
           "{} is also in changes[{}]; an atomic changeover or a dry run names an id once, or retires and then puts it",
           format::quote(last->first), last->second));
     }
+    if (is_timed) {
+      changes[index].fail(
+          fmt::format("a retire and then a put interrupt {}, and so cannot go with `at`; send the put alone",
+                      format::quote(last->first)));
+    }
     last->second = index;
   }
 }
@@ -124,11 +129,7 @@ void add_details(WriteOptions& options, const Changeover& changeover) {
   }
 }
 
-// With a refusal in the reply, this is an error that also says how far the changeover got.
-void answer_results(Call& call, controller::Reply& reply) {
-  http::Response start = reply.refusal
-                             ? error_response(*reply.refusal)
-                             : http::Response{200, json([&](Object& out) { out.add("revision", reply.revision); })};
+void answer_with_results(Call& call, controller::Reply& reply, http::Response start) {
   if (!reply.changes.empty()) Object::reopen(start.body).add("change_id", reply.changes.front());
   if (!reply.moved.empty()) Object::reopen(start.body).list("moved", reply.moved);
   const std::size_t count = reply.results.size();
@@ -138,6 +139,25 @@ void answer_results(Call& call, controller::Reply& reply) {
                    });
 }
 
+// With a refusal in the reply, this is an error that also says how far the changeover got.
+void answer_results(Call& call, controller::Reply& reply) {
+  answer_with_results(call, reply,
+                      reply.refusal
+                          ? error_response(*reply.refusal)
+                          : http::Response{200, json([&](Object& out) { out.add("revision", reply.revision); })});
+}
+
+// If the change was aborted while its request waited: the step that failed, or else the first that was undone.
+std::optional<std::size_t> aborted_step(const controller::Reply& reply) {
+  std::optional<std::size_t> undone;
+  for (std::size_t index = 0; index < reply.results.size(); ++index) {
+    const RefusalPtr& why = reply.results[index].refusal;
+    if (why && why->reason != Reason::undone) return index;
+    if (why && !undone) undone = index;
+  }
+  return undone;
+}
+
 void answer_whole(Call& call, controller::Reply& reply, const std::vector<ledger::Step>& steps,
                   const WriteOptions& options) {
   const bool ledger_moved = options.if_match.value_or(reply.revision) != reply.revision;
@@ -145,6 +165,11 @@ void answer_whole(Call& call, controller::Reply& reply, const std::vector<ledger
     return call.refuse(Reason::stale_revision,
                        fmt::format("the ledger is at revision {}, not {}", reply.revision, *options.if_match),
                        reply.revision);
+  }
+  if (const auto index = reply.refusal || options.dry_run ? std::nullopt : aborted_step(reply)) {
+    http::Response start = error_response(*reply.results[*index].refusal, reply.plant.get(), reply.revision);
+    Object::reopen(start.body).add("change", *index).add("id", id_of(steps.at(*index)));
+    return answer_with_results(call, reply, std::move(start));
   }
   if (!reply.refusal) return answer_results(call, reply);
   http::Response response = error_response(*reply.refusal, reply.plant.get(), reply.revision);

@@ -33,6 +33,7 @@ void note_wait(Outstanding& outstanding, const Chain& chain, const ledger::Table
 
 void note_candidate(Outstanding& outstanding, const Chain& chain, const Candidate& candidate,
                     const ledger::Tables& tables) {
+  outstanding.members.insert(chain.id());
   // Until its instant, an armed change waits for nothing that the chain's present spec lacks.
   if (candidate.state != ChangeState::armed || !chain.unconfirmed.empty() || chain.hindrance)
     note_wait(outstanding, chain, tables);
@@ -50,6 +51,9 @@ void add_change(Object& out, const Change& change, const Outstanding& outstandin
       .add("chains_count", change.chains.size())
       .list("unconfirmed", outstanding.unconfirmed)
       .list("untested", outstanding.untested);
+  const std::vector<std::string> left =
+      ledger::chains_that_left(change, [&](const std::string& name) { return outstanding.members.contains(name); });
+  if (!left.empty()) out.list("left", std::span(left).first(std::min(left.size(), most_chains)));
   if (change.at) format::write_time(out.key("at"), change.at->wall_us);
   if (change.reason) {
     const Refusal& why = **change.reason;

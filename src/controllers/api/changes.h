@@ -3,6 +3,7 @@
 // Changes as clients see them: the ledger's record of each, with what its chains still wait for.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <set>
 #include <string>
 #include <vector>
@@ -18,13 +19,14 @@ std::string cause_of_wait(const ledger::Tables& tables, const Chain& chain);
 
 // What a change's chains have yet to do.
 struct Outstanding {
-  std::set<std::string> unconfirmed;  // sources
-  std::set<std::string> untested;     // programs
-  std::string waiting_chain;          // the first by id of those that wait
-  std::string waits_for;              // what that one waits for
-  std::size_t waiting = 0;            // how many chains do
-  bool is_idle = false;               // no real frame reaches some untested program
-  Micros startup_us = 0;              // the longest that one of its new specs takes to load
+  absl::flat_hash_set<std::string> members;  // the chains that are still in it
+  std::set<std::string> unconfirmed;         // sources
+  std::set<std::string> untested;            // programs
+  std::string waiting_chain;                 // the first by id of those that wait
+  std::string waits_for;                     // what that one waits for
+  std::size_t waiting = 0;                   // how many chains do
+  bool is_idle = false;                      // no real frame reaches some untested program
+  Micros startup_us = 0;                     // the longest that one of its new specs takes to load
 
   // Such as "weld waits for cam-1 to confirm its order, and 2 more chains wait". Empty if none does.
   [[nodiscard]] std::string account() const;

@@ -70,7 +70,8 @@ std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEn
   LogEntry entry;
   for (const Batch& batch : proposed.batches)
     entry.batches.push_back({batch.origin, batch.sequence, static_cast<std::uint32_t>(batch.commands.size())});
-  entry.effects.reserve(count_effects(entry.batches));
+  const std::size_t count = count_effects(entry.batches);
+  entry.effects.reserve(count);
   entry.effects.push_back(decider.advance(proposed.plant_us, proposed.wall_us));
   for (const Batch& batch : proposed.batches) {
     const std::size_t effects_before = entry.effects.size();
@@ -78,7 +79,8 @@ std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEn
       in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
         decider.ledger().prefetch(commands);
         for (const ledger::Command& command : commands) {
-          ledger::Effects effects = decider.decide(command);
+          const bool more_follow = entry.effects.size() + 1 < count;
+          ledger::Effects effects = decider.decide(command, more_follow);
           admission::RightOfWay::describe(command, effects);
           entry.effects.push_back(std::move(effects));
         }

@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "ledger/candidate.h"
+#include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
@@ -64,33 +66,56 @@ bool can_wait(const Wish& wish, const Outcome& objection) {
          (!wish.chain || (wish.chain->over() && !wish.chain->versions));
 }
 
+// Those of the yielding grants that do not fit beside the new ones. All are booked, before and after.
+absl::flat_hash_set<GrantPtr> grants_in_the_way(Occupancy& occupancy, const AttachedPrograms& programs,
+                                                const std::vector<GrantPtr>& grants, std::vector<GrantPtr> yielding) {
+  absl::flat_hash_set<ResourceIndex> short_of_processes;
+  for (const GrantPtr& grant : grants) {
+    if (occupancy.has_processes(*grant, programs)) continue;
+    for (const Hop& hop : grant->hops) {
+      if (!is_link_resource(hop.resource)) short_of_processes.insert(hop.resource);
+    }
+  }
+  // An old grant may load an agent, or a passive switch's memory, by another link than the new ones do.
+  const auto is_contested = [&](const Hop& hop) {
+    return short_of_processes.contains(hop.resource) || occupancy.is_overbooked(hop.resource);
+  };
+  std::erase_if(yielding, [&](const GrantPtr& grant) { return std::ranges::none_of(grant->hops, is_contested); });
+  return crowded_out(occupancy, yielding, [&](const Grant& grant) { return occupancy.has_processes(grant, programs); });
+}
+
+}  // namespace
+
 // After an abort, a candidate's draining grants hold the room that is owed to the chains which its change had retired.
 // Only a request that names those too may take it.
-std::vector<GrantPtr> not_owed(std::vector<GrantPtr> grants, const Ledger& ledger, const auto& with_old_room,
-                               const Wishes& wishes) {
-  if (grants.empty() || with_old_room.empty()) return grants;
+std::vector<GrantPtr> Ledger::not_owed(std::vector<GrantPtr> grants, const Wishes& wishes) const {
+  if (grants.empty() || old_rooms_.empty()) return grants;
+  const auto is_aborted = [](const Holding& one) { return one.is_candidate && one.phase == Phase::draining; };
   absl::flat_hash_map<std::string_view, const Chain*> named;
+  bool may_owe = false;
   for (const Wish& wish : wishes) {
-    if (wish.chain) named.emplace(wish.chain->id(), wish.chain.get());
+    if (!wish.chain) continue;
+    named.emplace(wish.chain->id(), wish.chain.get());
+    may_owe |= std::ranges::any_of(wish.chain->grants, is_aborted);
   }
-  absl::flat_hash_set<ChangeId> aborted;
+  if (!may_owe) return grants;
+  const auto is_waiting = [&](const std::string& id) {
+    const ChainPtr chain = find(id);
+    return !named.contains(id) && !is_in(*chain, (*chain->old_room)->change);
+  };
   absl::flat_hash_set<GrantPtr> owed;
-  for (const std::string& id : with_old_room) {
-    const ChainPtr chain = ledger.find(id);
-    const ChangePtr change = chain->immediate() == nullptr ? ledger.find_change((*chain->old_room)->change) : nullptr;
-    if (!change || named.contains(id) || !aborted.insert(change->id).second) continue;
-    for (const std::string& name : change->chains) {
+  for (const auto& [id, rooms] : old_rooms_.by_change()) {
+    const ChangePtr change = std::ranges::any_of(rooms.chains, is_waiting) ? find_change(id) : nullptr;
+    for (const std::string& name : change ? change->chains : std::span<const std::string>()) {
       if (!named.contains(name)) continue;
       for (const Holding& holding : named.at(name)->grants) {
-        if (holding.is_candidate && holding.phase == Phase::draining) owed.insert(holding.grant);
+        if (is_aborted(holding)) owed.insert(holding.grant);
       }
     }
   }
   std::erase_if(grants, [&](const GrantPtr& grant) { return owed.contains(grant); });
   return grants;
 }
-
-}  // namespace
 
 std::vector<GrantId> present_grants(const Chain& chain) {
   std::vector<GrantId> ids;
@@ -170,7 +195,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     if (RefusalPtr refusal = drained_host_of(*this, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
-    if (RefusalPtr refusal = harm_to_state(*this, decide.steps[index]))
+    if (RefusalPtr refusal = harm_to_state(*this, decide.steps[index], decide.at.has_value()))
       return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = at ? ledger::untimely(tables_, decide, *at, wishes[index]) : nullptr)
@@ -202,7 +227,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
 
 std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
   const Wishes wishes = wishes_of(*this, decide);
-  return not_owed(reusable_by(decide, wishes, true), *this, with_old_room_, wishes);
+  return not_owed(reusable_by(decide, wishes, true), wishes);
 }
 
 // Books the grants, and gives the reusable ones that must make way for them at once. Those stay booked until their
@@ -210,27 +235,13 @@ std::vector<GrantPtr> Ledger::reusable(const Decide& decide) const {
 std::optional<Ledger::Grants> Ledger::make_room(const Decide& decide, const Wishes& wishes,
                                                 const std::vector<GrantPtr>& grants) {
   if (book_all(grants)) return Grants();
+  Grants unmissed;
   for (const bool interrupts : {false, true}) {
-    const std::vector<GrantPtr> yielding =
-        not_owed(reusable_by(decide, wishes, interrupts), *this, with_old_room_, wishes);
+    std::vector<GrantPtr> yielding = not_owed(reusable_by(decide, wishes, interrupts), wishes);
+    if (!interrupts) unmissed.insert(yielding.begin(), yielding.end());
     if (yielding.empty() || !book_instead(grants, yielding)) continue;
-    absl::flat_hash_set<ResourceIndex> contested;
-    for (const GrantPtr& grant : grants) {
-      const bool lacks_processes = !occupancy_.has_processes(*grant, *tables_.programs);
-      for (const Hop& hop : grant->hops) {
-        if (occupancy_.is_overbooked(hop.resource) || (lacks_processes && !is_link_resource(hop.resource)))
-          contested.insert(hop.resource);
-      }
-    }
-    Grants in_the_way;
-    // An old grant may load an agent, or a passive switch's memory, by another link than the new ones do.
-    const auto is_contested = [&](const Hop& hop) {
-      return contested.contains(hop.resource) || occupancy_.is_overbooked(hop.resource);
-    };
-    for (const GrantPtr& grant : yielding) {
-      if (std::ranges::any_of(grant->hops, is_contested)) in_the_way.insert(grant);
-    }
-    return in_the_way;
+    std::ranges::stable_partition(yielding, [&](const GrantPtr& grant) { return !unmissed.contains(grant); });
+    return grants_in_the_way(occupancy_, *tables_.programs, grants, std::move(yielding));
   }
   return std::nullopt;
 }
@@ -238,6 +249,7 @@ std::optional<Ledger::Grants> Ledger::make_room(const Decide& decide, const Wish
 ChainPtr Ledger::begin_waiting(const Put& put, const ChainPtr& before) {
   Draft chain = before ? Draft(*before) : Draft(put.spec);
   chain.failed_change.reset();
+  if (chain.committed.state == State::retired) forget_states(chain);
   chain.committed = {.spec = put.spec,
                      .state = State::revoked,
                      .generation = tables_.revision + 1,
@@ -268,8 +280,8 @@ Outcome Ledger::run(const Decide& decide) {
   std::optional<Grants> in_the_way;
   if (tables_.nominations.empty() || spares_nominations(decide, grants, reusable(decide)))
     in_the_way = make_room(decide, wishes, grants);
-  const RefusalPtr harm = in_the_way && !with_old_room_.empty() && !grants.empty()
-                              ? harm_to_old_room(*this, occupancy_, with_old_room_, decide, grants, *in_the_way)
+  const RefusalPtr harm = in_the_way && !old_rooms_.empty() && !grants.empty()
+                              ? harm_to_old_room(*this, occupancy_, old_rooms_, decide, grants, *in_the_way)
                               : nullptr;
   for (const GrantPtr& rest : own_room) occupancy_.book(rest);
   if (!in_the_way) return {.again = true};

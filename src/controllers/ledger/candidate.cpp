@@ -64,6 +64,19 @@ std::optional<NodeIndex> end_lost_by(const Version& version, const Version& comm
   return std::nullopt;
 }
 
+// The version is idle only for programs of sources or sinks that the committed one is idle for too.
+bool lacks_no_more(const Tables& tables, const Version& version, const Version& committed) {
+  const auto is_excused = [&](ProgramRole end, bool Version::*is_missing) {
+    if (!(version.*is_missing)) return true;
+    const std::vector<NodeIndex> lacked = tables.programs->ends_without(*committed.spec, end);
+    return committed.*is_missing &&
+           std::ranges::all_of(tables.programs->ends_without(*version.spec, end),
+                               [&](NodeIndex node) { return std::ranges::count(lacked, node) > 0; });
+  };
+  return is_excused(ProgramRole::source, &Version::source_missing) &&
+         is_excused(ProgramRole::sink, &Version::sink_missing);
+}
+
 // Nothing of it can be on its way, so it needs no drain.
 bool has_sent_nothing(const Holding& holding) {
   if (holding.is_held) return holding.stopped_us != kNever;
@@ -280,7 +293,7 @@ void note_progress(const Tables& tables, const Draft& chain, Candidate& candidat
   if (const std::optional<Version>& version = candidate.version) {
     // A timed change is made with what there is. Any other waits rather than stop a line that works.
     const bool is_whole = candidate.at || !end_lost_by(*version, old);
-    const bool has_programs = candidate.at || !is_idle(*version) || (!old.over() && is_idle(old));
+    const bool has_programs = candidate.at || !is_idle(*version) || lacks_no_more(tables, *version, old);
     is_ready = is_ready && is_whole && has_programs && Roster(tables, *version).complete();
     is_proven = is_proven && is_whole && has_passed(*version);
   }
@@ -292,6 +305,12 @@ RefusalPtr no_result(const std::string& id, std::string_view cause) {
   return std::make_shared<const Refusal>(Refusal{.reason = Reason::no_result,
                                                  .message = fmt::format("the new spec gave no good result: {}", cause),
                                                  .chains = {id}});
+}
+
+bool has_lost_it_by_its_time(const Candidate& candidate) {
+  if (!candidate.at || !candidate.version || candidate.version->over()) return false;
+  const std::optional<Displacement>& failure = candidate.version->displacement;
+  return !failure || failure->since_us < candidate.from_us;
 }
 
 std::optional<Event> setback_of(const Tables& tables, const Draft& chain) {
@@ -307,8 +326,8 @@ std::optional<Event> setback_of(const Tables& tables, const Draft& chain) {
     const std::string name = name_of(entries_of(holding.checklist.failed).front(), *version.spec, *tables.plant);
     return Event{.kind = Event::failure, .why = no_result(version.id(), name + " failed on its frames")};
   }
-  if (!lost || may_return) return std::nullopt;
-  return Event{.kind = Event::no_place,
+  if (!lost || may_return || has_lost_it_by_its_time(candidate)) return std::nullopt;
+  return Event{.kind = Event::failure,
                .why = no_result(version.id(), "it has lost its way for " + tables.plant->nodes()[*lost].id)};
 }
 
@@ -318,13 +337,12 @@ void commit(const Tables& tables, Draft& chain) {
   if (switches(candidate)) drain_all(chain.committed, candidate.switched_us);
   if (candidate.kind == Candidate::retire) {
     undergo(chain.committed, LifeEvent::retire);
-    if (chain.timed) withdraw(tables, chain, chain.timed);
+    leave_timed_change(tables, chain, chain.committed.spec);
   } else if (candidate.version) {
     std::ranges::move(chain.committed.grants, std::back_inserter(candidate.version->grants));
     chain.committed = std::move(*candidate.version);
   }
   chain.committed.is_candidate = false;
-  drop_timed_if_done(tables, chain);
 }
 
 void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& place) {
@@ -394,10 +412,10 @@ void stop(const Tables& tables, Draft& chain) {
   drain_all(chain.committed, std::max(stop_us, due_until_us));
 }
 
-void drop_timed_if_done(const Tables& tables, Draft& chain) {
-  if (chain.timed && chain.timed->version && !chain.committed.over() &&
-      *chain.timed->version->spec == *chain.committed.spec)
-    withdraw(tables, chain, chain.timed);
+void leave_timed_change(const Tables& tables, Draft& chain, SpecPtr shown) {
+  if (!chain.timed) return;
+  withdraw(tables, chain, chain.timed);
+  chain.committed.spec = std::move(shown);
 }
 
 void edit(const Tables& tables, Draft& chain, Version& version, const SpecPtr& spec) {

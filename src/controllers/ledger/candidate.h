@@ -33,6 +33,9 @@ void pass_frames(const Tables& tables, Draft& chain);
 
 // Sets Candidate::is_ready and is_proven, for a chain whose versions are settled.
 void note_progress(const Tables& tables, const Draft& chain, Candidate& candidate);
+// Of a candidate whose version lacks its place or an end: it is timed, and has lacked that since before its instant.
+// The line's product has changed by now, so its change is made all the same.
+bool has_lost_it_by_its_time(const Candidate& candidate);
 // What has gone wrong with the chain's immediate candidate, if anything.
 std::optional<Event> setback_of(const Tables& tables, const Draft& chain);
 // Why a change fails, if a new spec of that chain has no good result for that cause.
@@ -44,8 +47,8 @@ void commit(const Tables& tables, Draft& chain);
 void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate);
 // Stops the chain now, and takes it out of its immediate change. It is then retired, but keeps its timed change.
 void stop(const Tables& tables, Draft& chain);
-// A timed change has nothing left to do for a chain that has got its very spec.
-void drop_timed_if_done(const Tables& tables, Draft& chain);
+// The chain has just been retired, which takes it out of its timed change, if any. Its status keeps the spec `shown`.
+void leave_timed_change(const Tables& tables, Draft& chain, SpecPtr shown);
 // Gives the version and its grants another spec, which they prove too.
 void edit(const Tables& tables, Draft& chain, Version& version, const SpecPtr& spec);
 

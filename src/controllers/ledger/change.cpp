@@ -1,5 +1,7 @@
 #include "ledger/change.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace hollowmere::ledger {
 namespace {
 
@@ -37,6 +39,16 @@ Micros Change::due_us() const {
   return state == ChangeState::preparing && at ? at->plant_us - kLeastNotice : kNever;
 }
 
+std::vector<std::string> chains_that_left(const Change& change, absl::FunctionRef<bool(const std::string&)> is_member) {
+  if (!change.knows_who_left || change.state >= ChangeState::committed) return change.left;
+  const absl::flat_hash_set<std::string_view> done(change.done_at_once.begin(), change.done_at_once.end());
+  std::vector<std::string> left;
+  for (const std::string& name : change.chains) {
+    if (!done.contains(name) && !is_member(name)) left.push_back(name);
+  }
+  return left;
+}
+
 std::optional<Change> step(const Change& change, const Event& event) {
   if (!change.is_open()) return std::nullopt;
   if (change.state == ChangeState::aborting) {
@@ -67,10 +79,6 @@ std::optional<Change> step(const Change& change, const Event& event) {
       break;
     case Event::failure:
       return after_failure(change, event);
-    case Event::no_place:
-      // The line's product changes with a timed change, so that is made all the same.
-      if (!change.at && change.aborts_on_failure(event.now_us)) return aborting(change, event.why);
-      break;
     case Event::cancel:
       return aborting(change, event.why);
     case Event::confirmed:

@@ -7,6 +7,7 @@
 //
 // The old versions keep their room until the commit. So an abort books nothing, and cannot be refused.
 
+#include <absl/functional/function_ref.h>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,18 +24,23 @@ inline constexpr Micros kLeastNotice = kSecond;
 // a working line back hours later.
 inline constexpr Micros kAbortWithin = 60 * kSecond;
 
+inline constexpr std::uint32_t kChangesKnowWhoLeft = 5;  // from this feature version on
+
 struct Change {
   ChangeId id = 0;
   ChangeState state = ChangeState::preparing;
-  std::vector<std::string> chains;   // all that it has changed, also those that have left it since
-  std::optional<Instant> at;         // if it is timed
-  Micros instant_us = 0;             // once it is armed: when its first chain switches
-  bool interrupts = false;           // it has taken its chains' old room, so there is no way back
-  bool has_programs = false;         // it changes an attached chain
-  Micros first_result_us = 0;        // when the first good result of a new version reached a sink
-  std::optional<RefusalPtr> reason;  // why it is aborted; in a trial, a failure that could not abort it
-  Stamp made;                        // by whom, and when
-  Micros changed_wall_us = 0;        // when it came into this state
+  std::vector<std::string> chains;        // all that it has changed, also those that have left it since
+  std::optional<Instant> at;              // if it is timed
+  Micros instant_us = 0;                  // once it is armed: when its first chain switches
+  bool interrupts = false;                // it has taken its chains' old room, so there is no way back
+  bool has_programs = false;              // it changes an attached chain
+  Micros first_result_us = 0;             // when the first good result of a new version reached a sink
+  std::optional<RefusalPtr> reason;       // why it is aborted; in a trial, a failure that could not abort it
+  Stamp made;                             // by whom, and when
+  Micros changed_wall_us = 0;             // when it came into this state
+  bool knows_who_left = false;            // otherwise it is older than the next two fields
+  std::vector<std::string> done_at_once;  // those of its chains that got what it asks when it was made
+  std::vector<std::string> left;          // once it is decided: those that had left it, of which its state says nothing
 
   [[nodiscard]] bool is_open() const { return state != ChangeState::committed && state != ChangeState::aborted; }
   // Whether a failure at that time aborts it.
@@ -45,10 +51,13 @@ struct Change {
   [[nodiscard]] Micros due_us() const;
 
   TAGS(id = 1, state = 2, chains = 3, at = 4, instant_us = 5, interrupts = 6, first_result_us = 7, reason = 8, made = 9,
-       changed_wall_us = 10, has_programs = 11);
+       changed_wall_us = 10, has_programs = 11, knows_who_left = 12, done_at_once = 13, left = 14);
 };
 
 using ChangePtr = std::shared_ptr<const Change>;
+
+// The chains that have left the change before it was decided. `is_member` says whether one is in it now.
+std::vector<std::string> chains_that_left(const Change& change, absl::FunctionRef<bool(const std::string&)> is_member);
 
 struct Event {
   enum Kind : std::uint8_t {
@@ -57,8 +66,7 @@ struct Event {
     result,     // a good result of a new version has reached a sink
     proven,     // every source has confirmed its order, and every checklist is met
     commit,     // an operator says so
-    failure,    // an entry of a checklist has failed
-    no_place,   // a new version has lost its place for good
+    failure,    // an entry of a checklist has failed, or a new version has lost its place for good
     cancel,     // by an operator, by a newer change, or since its last chain was retired
     confirmed,  // every source has confirmed the abort, or has failed
   };

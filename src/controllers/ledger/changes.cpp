@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "ledger/candidate.h"
+#include "ledger/checks.h"
 #include "ledger/ledger.h"
 
 namespace hollowmere::ledger {
@@ -15,7 +16,7 @@ std::optional<Event> next_event(const Change& change, const ChangeStore::Tally& 
     return tally.aborting == 0 ? std::optional(Event{Event::confirmed}) : std::nullopt;
   }
   // The chains of one that is made in any case may have left it with their new specs.
-  const bool is_made = change.state == ChangeState::trial && (change.at || change.interrupts);
+  const bool is_made = change.interrupts || (change.state == ChangeState::trial && change.at);
   if (tally.members == 0 && !is_made)
     return Event{.kind = Event::cancel, .why = make_refusal(Reason::superseded, "all of its chains have left it")};
   if (change.due_us() <= now_us) return Event{Event::time};
@@ -47,12 +48,23 @@ ChangePtr Ledger::find_change(ChangeId id) const {
   return open ? open : tables_.find_ended_change(id);
 }
 
+bool Ledger::is_undecided(ChangeId id) const {
+  const ChangePtr change = change_store_.find_open(tables_, id);
+  return change && change->state < ChangeState::committed;
+}
+
 // Null if the event changes nothing. The change's chains have yet to follow.
 ChangePtr Ledger::take_step(const Change& change, Event event) {
   event.now_us = tables_.time_us;
   std::optional<Change> next = step(change, event);
   if (!next) return nullptr;
   if (next->state != change.state) next->changed_wall_us = stamp_.wall_us;
+  if (next->state >= ChangeState::committed && change.id != being_made_) {
+    next->left = chains_that_left(change, [&](const std::string& name) {
+      const ChainPtr chain = find(name);
+      return chain && is_in(*chain, change.id);
+    });
+  }
   if (next->state != change.state || next->reason != change.reason) chronicle().record_change(*next);
   return change_store_.store(tables_, std::move(*next));
 }
@@ -73,25 +85,36 @@ bool Ledger::drive(ChangeId id, Event event) {
   }
   const Stamp stamp = stamp_;
   if (event.kind == Event::time && before->at && before->state == ChangeState::armed) {
-    const RefusalPtr why = make_refusal(Reason::superseded, fmt::format("the time of change {} has come", id));
-    for_each_member([&](const ChainPtr& chain) {
-      if (chain->immediate() == nullptr) return;
-      const ChangePtr overtaken = find_change(chain->immediate()->change);
-      if (!overtaken->interrupts || chains_left_in(overtaken->id) == 1)
-        return void(drive(overtaken->id, {.kind = Event::cancel, .why = why}));
-      // An abort would leave a change that has no way back half made, so only this chain leaves it.
-      Draft draft(*chain);
-      withdraw(tables_, draft, draft.immediate);
-      publish(chain, std::move(draft));
-    });
+    for_each_member([&](const ChainPtr& chain) { overtake(chain, id); });
     stamp_ = stamp_of_switch(*before);
   }
   const ChangePtr change = take_step(*before, std::move(event));
   const bool has_moved_on = change && change->state != before->state;
   if (has_moved_on) for_each_member([&](const ChainPtr& chain) { publish_following(chain, *change); });
   if (has_moved_on && change->state == ChangeState::aborting) await_former_chains(*change);
+  if (has_moved_on && change->state == ChangeState::trial) {
+    // A version that has come from a superseded change has reported its first result already.
+    for_each_member([&](const ChainPtr& chain) {
+      if (const Version& leading = chain->leading(); leading.is_candidate && has_result(leading))
+        drive(id, {Event::result});
+    });
+  }
   stamp_ = stamp;
   return has_moved_on;
+}
+
+// The time of the chain's timed change has come, which ends its part in an immediate one.
+void Ledger::overtake(const ChainPtr& chain, ChangeId timed) {
+  const Candidate* own = chain->immediate();
+  if (own == nullptr) return;
+  if (const ChangePtr change = find_change(own->change); change && !change->interrupts) {
+    const std::string why = fmt::format("the time of change {} has come", timed);
+    return void(drive(change->id, {.kind = Event::cancel, .why = make_refusal(Reason::superseded, why)}));
+  }
+  // A change with no way back cannot be aborted. So only this chain leaves it, with the spec that has the frames.
+  Draft draft(*chain);
+  own->version && own->has_switched ? commit(tables_, draft) : withdraw(tables_, draft, draft.immediate);
+  publish(chain, std::move(draft));
 }
 
 // A chain may have left the change by a retire that its source has yet to hear of.
@@ -129,6 +152,7 @@ void Ledger::advance_changes() {
       for (auto& [id, event] : std::exchange(setbacks_, {})) drive(id, std::move(event));
     } else if (const std::optional<ChangeId> id = change_store_.take_touched()) {
       const ChangePtr change = change_store_.find_open(tables_, *id);
+      if (!change) continue;
       if (auto event = next_event(*change, change_store_.tally(*id), tables_.time_us)) drive(*id, std::move(*event));
     } else {
       break;
@@ -137,14 +161,19 @@ void Ledger::advance_changes() {
 }
 
 // A change of one chain moves on within that chain's revision, which halves the revisions of a plain move.
+// While a request takes effect, any other change than its own waits: the request has been checked against that change
+// as it stood, and may be half way through superseding it.
 void Ledger::advance_alone(const Chain* before, Draft& chain) {
   while (chain.immediate && chain.immediate->is_alone) {
     const Candidate& own = *chain.immediate;
     const ChangePtr change = change_store_.find_open(tables_, own.change);
+    if (!change || (being_made_ != 0 && being_made_ != own.change)) return;
     std::optional<Event> event = next_event(*change, {1, own.is_ready ? 0 : 1, own.is_proven ? 0 : 1}, tables_.time_us);
     if (!event) return;
     if (event->kind == Event::ready) event->instant_us = earliest_switch(tables_, chain);
-    follow(tables_, chain, *take_step(*change, std::move(*event)));
+    const ChangePtr next = take_step(*change, std::move(*event));
+    if (!next) return;
+    follow(tables_, chain, *next);
     settle(tables_, before, chain);
   }
 }

@@ -75,20 +75,36 @@ bool is_same_program(const Spec& old, Check was, const Spec& spec, Check check) 
          std::ranges::equal(frame_inputs_of(old, was.index), frame_inputs_of(spec, check.index), is_same_input);
 }
 
-// With no node, any node will do.
+// Whether the entry's program has given a good answer for the version, on that node if one is named.
+bool has_passed(const Version& version, Check check, std::optional<NodeIndex> node) {
+  const auto is_own = [&](const Holding& one) {
+    return one.generation == version.generation && !one.grant->is_fallback();
+  };
+  // On a line that gives results, a sink may rarely get one, and a graph does without a broken camera. Waiting for
+  // those again would hold up every later grant.
+  if (check.kind != Check::stage && !version.is_candidate && has_result(version)) return true;
+  // A source or a sink has its node by the spec. Once all grants are lost, only `has_run` tells of its answers.
+  const bool needs_node = check.kind == Check::stage && node;
+  if (std::ranges::none_of(version.grants, is_own)) return version.has_run && !needs_node;
+  return std::ranges::any_of(version.grants, [&](const Holding& one) {
+    return is_own(one) && (one.checklist.untested & bit_of(check)) == 0 &&
+           (!needs_node || node_of(check, *version.spec, *one.grant) == node);
+  });
+}
+
+// The committed version has the same program, and that has passed. With no node, any node will do.
 bool is_unchanged(const Version& committed, const Spec& spec, Check check, std::optional<NodeIndex> node) {
   if (committed.over() || !committed.spec->attached) return false;
   const Spec& old = *committed.spec;
   return std::ranges::any_of(entries_of(programs_of(old)), [&](Check was) {
-    const auto ran_there = [&](const Holding& holding) {
-      return holding.generation == committed.generation && !holding.grant->is_fallback() &&
-             holding.phase == Phase::active && (holding.checklist.failed & bit_of(was)) == 0 &&
-             node_of(was, old, *holding.grant) == node;
+    // An earlier stage may skip nearly every frame. A trial then waits for this one only if it is changed.
+    const auto is_skipped = [&](const Holding& one) {
+      return one.generation == committed.generation && one.checklist.has_result &&
+             (one.checklist.failed & bit_of(was)) == 0 && node_of(was, old, *one.grant) == node;
     };
-    // A source or a sink has its node by the spec, also when its grants are gone.
     return is_same_program(old, was, spec, check) &&
-           (!node || (was.kind == Check::stage ? std::ranges::any_of(committed.grants, ran_there)
-                                               : node_of(was, old, {}) == node));
+           (has_passed(committed, was, node) || std::ranges::any_of(committed.grants, is_skipped)) &&
+           (!node || was.kind == Check::stage || node_of(was, old, {}) == node);
   });
 }
 
@@ -97,20 +113,10 @@ bool is_unchanged(const Version& committed, const Spec& spec, Check check, std::
 Checklist checklist_for(const Version& committed, const Version& version, const Grant& grant) {
   const Spec& spec = *version.spec;
   if (!spec.attached || grant.is_fallback()) return {};
-  const auto is_own = [&](const Holding& one) {
-    return one.generation == version.generation && !one.grant->is_fallback();
-  };
-  const auto has_passed = [&](Check check, std::optional<NodeIndex> node) {
-    const bool needs_node = check.kind == Check::stage && node;
-    return (version.has_run && !needs_node) || std::ranges::any_of(version.grants, [&](const Holding& one) {
-             return is_own(one) && (one.checklist.untested & bit_of(check)) == 0 &&
-                    (!needs_node || node_of(check, spec, *one.grant) == node);
-           });
-  };
   Checklist list;
   for (const Check check : entries_of(programs_of(spec))) {
     const std::optional<NodeIndex> node = node_of(check, spec, check.kind == Check::stage ? grant : Grant());
-    if (!has_passed(check, node) && (&committed == &version || !is_unchanged(committed, spec, check, node)))
+    if (!has_passed(version, check, node) && (&committed == &version || !is_unchanged(committed, spec, check, node)))
       list.untested |= bit_of(check);
   }
   const Checks programs = list.untested;
@@ -125,6 +131,19 @@ Checklist checklist_for(const Version& committed, const Version& version, const 
     if (!node_of(check, spec, grant) || is_unused_source(check, spec, grant)) list.idle |= bit_of(check);
   }
   return list;
+}
+
+void renew_timed_checklists(const Tables& tables, Draft& chain) {
+  if (!chain.timed || !chain.timed->version || tables.programs->assumed) return;
+  Version& timed = *chain.timed->version;
+  const Version untried{.spec = timed.spec, .generation = timed.generation};
+  for (Holding& holding : timed.grants) holding.checklist = checklist_for(chain.committed, untried, *holding.grant);
+}
+
+bool has_result(const Version& version) {
+  return std::ranges::any_of(version.grants, [&](const Holding& holding) {
+    return holding.generation == version.generation && holding.checklist.has_result;
+  });
 }
 
 bool may_run(const Checklist& checklist, bool is_candidate) {

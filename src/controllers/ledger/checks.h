@@ -7,8 +7,14 @@
 namespace hollowmere::ledger {
 
 // What has to be tried on a grant that the version is about to get: each program that has not answered on that node for
-// this version, unless it is the same as in the committed version that this one is to replace.
+// this version, unless the same has answered for the committed version that this one is to replace.
 Checklist checklist_for(const Version& committed, const Version& version, const Grant& grant);
+
+// Makes the checklists of the chain's timed version anew, since it is now to replace another committed one.
+void renew_timed_checklists(const Tables& tables, Draft& chain);
+
+// Whether a checklist says that a good result of the version has reached a sink.
+bool has_result(const Version& version);
 
 // Whether a version with this checklist may say `running` for the first time. A candidate must have passed all of it.
 // A new chain replaces nothing, so it waits for no frame that is not coming.

@@ -50,9 +50,9 @@ Effects Decider::advance(Micros now, Micros wall_us) {
   return effects;
 }
 
-Effects Decider::decide(const Command& command) {
+Effects Decider::decide(const Command& command, bool more_follow) {
   const std::size_t keys_before = ledger_.tables().decisions.end_position();
-  Outcome outcome = ledger_.apply(command);
+  Outcome outcome = ledger_.apply(command, more_follow);
   Effects effects = take_effects();
   Bookkeeping& books = effects.books;
   books.is_nominated = outcome.nominated.value;

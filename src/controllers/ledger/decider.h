@@ -13,7 +13,7 @@ class Decider {
 
   // As Ledger::advance and Ledger::apply. Each says what it has done.
   [[nodiscard]] Effects advance(Micros now, Micros wall_us);
-  [[nodiscard]] Effects decide(const Command& command);
+  [[nodiscard]] Effects decide(const Command& command, bool more_follow = false);
   // Keeps up with what another controller has decided, so that this one can take the lead at once.
   void follow(std::span<const Effects> all);
 

@@ -9,6 +9,7 @@
 #include "ledger/duty.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
+#include "ledger/state_rules.h"
 
 namespace hollowmere::ledger {
 
@@ -20,10 +21,11 @@ class Ledger::Decision {
 
   Outcome make() {
     describe_change();
+    ledger_.being_made_ = change_.id;
     if (is_open_) open_change();
     if (!change_.chains.empty()) abort_superseded_changes();
     const bool has_old_room = !change_.chains.empty() && !decide_.at && !tables_.programs->assumed &&
-                              !(in_the_way_.empty() && ledger_.with_old_room_.empty());
+                              !(in_the_way_.empty() && ledger_.old_rooms_.empty());
     if (has_old_room) free_rests();
     Outcome outcome{.statuses = std::vector<ChainPtr>(wishes_.size())};
     // Those that free come first, so that no revision is overbooked.
@@ -38,6 +40,7 @@ class Ledger::Decision {
     }
     if (has_old_room) keep_old_room();
     if (const ChangeId id = finish_change(); id != 0) outcome.changes = {id};
+    ledger_.being_made_ = 0;
     return outcome;
   }
 
@@ -63,29 +66,45 @@ class Ledger::Decision {
     return wish.is_paired || ((wish.put != nullptr || old.spec->attached) && std::ranges::any_of(old.grants, is_taken));
   }
 
-  // In a change that interrupts, only a version that has kept its room has anything to hand over.
+  // In a change that interrupts, only a version that has kept its room has anything to hand over. If the change retires
+  // such a version, any chain that it adds may be the successor.
   [[nodiscard]] bool goes_beside(const Wish& wish) const {
-    return !change_.interrupts || (wish.chain && is_worth_keeping(wish.chain->committed()) && !is_interrupted(wish));
+    if (!change_.interrupts) return true;
+    if (!wish.chain || wish.chain->committed().state == State::retired) return has_later_retire_;
+    return is_worth_keeping(wish.chain->committed()) && !is_interrupted(wish);
+  }
+
+  // In a change that interrupts: it is a retire whose room is not needed, so its chain runs on until the switch.
+  [[nodiscard]] bool retires_later(const Wish& wish) const {
+    return wish.put == nullptr && takes_part(wish) && !wish.is_paired && !is_in_the_way(wish) &&
+           is_worth_keeping(wish.chain->committed());
+  }
+
+  // An abort leads back to the specs before the superseded change. If that one has interrupted them, they are gone.
+  [[nodiscard]] bool supersedes_an_interruption(const Wish& wish) const {
+    const ChangePtr old = wish.supersedes ? ledger_.find_change(wish.candidate->change) : nullptr;
+    return old && old->interrupts;
   }
 
   void describe_change() {
+    const bool can_fail = can_fail_later(decide_, wishes_);
     change_ = {.id = tables_.revision + 1, .made = ledger_.stamp_, .changed_wall_us = ledger_.stamp_.wall_us};
+    change_.knows_who_left = tables_.feature_version >= kChangesKnowWhoLeft;
     if (decide_.at) change_.at = ledger_.instant_of(decide_);
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
       const Wish& wish = wishes_[index];
-      if (!takes_part(wish) || (wish.is_paired && wish.put == nullptr)) continue;
+      if (!takes_part(wish) || !wish.is_last_word()) continue;
       change_.chains.push_back(id_of(decide_.steps[index]));
       change_.has_programs |= (wish.put != nullptr ? wish.put->spec : wish.chain->spec)->attached;
-      change_.interrupts |=
-          is_interrupted(wish) || (wish.is_carried_over() && wish.candidate->kind == Candidate::interruption);
+      change_.interrupts |= is_interrupted(wish) || (can_fail && supersedes_an_interruption(wish));
+      has_later_retire_ |= retires_later(wish);
     }
     const auto is_move = [&](const Wish& wish) {
       return wish.put != nullptr && takes_part(wish) &&
              (goes_beside(wish) || (wish.is_carried_over() && wish.candidate->version));
     };
-    is_open_ =
-        !change_.chains.empty() && (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move)
-                                                       : can_fail_later(decide_, wishes_));
+    is_open_ = !change_.chains.empty() &&
+               (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move) : can_fail);
   }
 
   void open_change() { ledger_.change_store_.store(tables_, change_); }
@@ -95,10 +114,16 @@ class Ledger::Decision {
     for (const Wish& wish : wishes_) {
       if (!wish.supersedes) continue;
       const ChangePtr old = ledger_.find_change(wish.candidate->change);
-      if (old->state == ChangeState::aborting) continue;
+      if (!old || old->state == ChangeState::aborting) continue;
       const std::string why = fmt::format("change {} has taken its place", change_.id);
       ledger_.take_step(*old, {.kind = Event::cancel, .why = make_refusal(Reason::superseded, why)});
     }
+  }
+
+  // The chain's last change, if that has given it its present spec or has retired it. Otherwise 0.
+  [[nodiscard]] ChangeId change_behind(const ChainPtr& chain) const {
+    if (!chain || chain->failed_change || ledger_.change_store_.find_open(tables_, chain->last_change)) return 0;
+    return chain->state == State::retired || chain->last_change <= chain->spec_revision ? chain->last_change : 0;
   }
 
   // A request that changes nothing is answered with the change that has done what it asks.
@@ -106,12 +131,23 @@ class Ledger::Decision {
     if (tables_.revision < change_.id) {
       const auto* known = std::ranges::find_if(wishes_, &Wish::candidate);
       if (known != wishes_.end()) return known->candidate->change;
-      return !wishes_.empty() && wishes_.front().chain ? wishes_.front().chain->last_change : 0;
+      return wishes_.empty() ? 0 : change_behind(wishes_.front().chain);
     }
     const ChangeId id = change_.id;
     change_.state = ChangeState::committed;
-    if (!is_open_) ledger_.change_store_.store(tables_, std::move(change_));
+    is_open_ ? note_chains_done_at_once() : void(ledger_.change_store_.store(tables_, std::move(change_)));
     return id;
+  }
+
+  void note_chains_done_at_once() {
+    const ChangePtr open = ledger_.change_store_.find_open(tables_, change_.id);
+    if (!open || !open->knows_who_left || ledger_.chains_left_in(open->id) == std::ssize(open->chains)) return;
+    Change change = *open;
+    for (const std::string& name : change.chains) {
+      if (const ChainPtr chain = ledger_.find(name); !chain || !is_in(*chain, change.id))
+        change.done_at_once.push_back(name);
+    }
+    ledger_.change_store_.store(tables_, std::move(change));
   }
 
   [[nodiscard]] Candidate candidate(Candidate::Kind kind) const {
@@ -162,9 +198,10 @@ class Ledger::Decision {
     const bool is_carried_over = leave_superseded(wish, chain);
     if (is_carried_over && !is_in_the_way(wish)) return ledger_.publish(before, std::move(chain));
     const bool is_gone = chain.committed.state == State::retired && !chain.immediate && !chain.timed;
-    if (!is_open_ || change_.interrupts || wish.is_paired || is_gone) {
+    const bool can_wait = is_open_ && (!change_.interrupts || retires_later(wish));
+    if (!can_wait || wish.is_paired || is_gone) {
       stop(tables_, chain);
-      if (chain.timed && !wish.keeps_timed) withdraw(tables_, chain, chain.timed);
+      if (!wish.keeps_timed) leave_timed_change(tables_, chain, before->spec);
     } else {
       if (!is_carried_over) place_in(chain) = candidate(Candidate::retire);
       if (is_in_the_way(wish)) {
@@ -188,7 +225,7 @@ class Ledger::Decision {
   // The new grants may lie in them.
   void free_rests() {
     for (const Wish& wish : wishes_) {
-      if (!wish.chain || !wish.chain->old_room) continue;
+      if (!takes_old_room(decide_, wish)) continue;
       const OldRoom& room = **wish.chain->old_room;
       ledger_.set_old_room(ledger_.find(wish.chain->id()), OldRoom{room.change, room.grants});
     }
@@ -196,7 +233,7 @@ class Ledger::Decision {
 
   // The grants that its chain had before this change, or before one that it supersedes: the best one and its twins.
   [[nodiscard]] std::vector<GrantPtr> lost_place(const Wish& wish) const {
-    if (wish.chain->old_room) return (*wish.chain->old_room)->grants;
+    if (takes_old_room(decide_, wish)) return (*wish.chain->old_room)->grants;
     std::vector<GrantPtr> grants;
     const Version& old = wish.chain->committed();
     if (!is_in_the_way(wish) || old.state == State::displaced) return grants;
@@ -215,7 +252,6 @@ class Ledger::Decision {
       if (std::vector<GrantPtr> grants = lost_place(wish); !grants.empty() && is_in(*chain, change_.id))
         ledger_.set_old_room(chain, OldRoom{change_.id, std::move(grants)});
     }
-    ledger_.are_old_rooms_due_ = true;
   }
 
   // In a changeover, another chain's new grant may be what needs its room.
@@ -236,6 +272,12 @@ class Ledger::Decision {
     if (!decide_.at) chain.failed_change.reset();
     chain.is_successor |= put.is_successor;
     if (needs_no_plan(decide_, wish)) return ledger_.publish(before, std::move(chain));
+    // The status may say `retired` only since make_way() has stopped the chain, so the wish decides.
+    if (wish.begins_a_life() && !(wish.is_paired && decide_.at)) {
+      forget_states(chain);
+    } else if (wish.chain) {
+      chain.state_witnesses = wish.chain->state_witnesses;
+    }
     if (!put.keeps.empty()) {
       edit(put, is_carried_over, chain);
     } else if (is_open_ && goes_beside(wish)) {
@@ -247,7 +289,6 @@ class Ledger::Decision {
       // An add that is superseded has been aborted, so this is an add too.
       put_at_once(put, wish.chain && wish.chain->duty && wish.chain->committed().state != State::retired, chain);
     }
-    if (!is_open_) drop_timed_if_done(tables_, chain);
     return ledger_.publish(before, std::move(chain),
                            is_interrupted(wish) && !wish.is_paired ? Telling::as_changed : Telling::as_it_looks);
   }
@@ -291,6 +332,7 @@ class Ledger::Decision {
   const Grants& in_the_way_;
   Change change_;
   bool is_open_ = false;  // otherwise it is committed at once
+  bool has_later_retire_ = false;
 };
 
 Outcome Ledger::make(const Decide& decide, const Wishes& wishes, const Grants& in_the_way) {

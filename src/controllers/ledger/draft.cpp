@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "ledger/candidate.h"
+#include "ledger/checks.h"
 #include "ledger/duty.h"
 #include "ledger/exposure.h"
 #include "ledger/lifecycle.h"
@@ -109,7 +110,8 @@ absl::InlinedVector<Version*, 3> Draft::all_versions() {
 }
 
 Version* Draft::with_frames() {
-  if (immediate && immediate->has_switched) return immediate->version ? &*immediate->version : nullptr;
+  if (immediate && immediate->has_switched)
+    return immediate->version && !immediate->version->over() ? &*immediate->version : nullptr;
   return committed.over() ? nullptr : &committed;
 }
 
@@ -129,7 +131,9 @@ Draft::Held Draft::find_grant(GrantId grant) {
 }
 
 void settle(const Tables& tables, const Chain* before, Draft& chain) {
-  note_statefulness(tables, before, chain);
+  note_statefulness(tables, chain);
+  if (before != nullptr && before->committed().generation != chain.committed.generation)
+    renew_timed_checklists(tables, chain);
   align_timed_change(tables, chain);
   give_orders(tables, before, chain);
   if (chain.immediate) {
@@ -143,6 +147,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   }
   for (Version* version : chain.all_versions()) settle(tables, *version, has_confirmed(tables, chain, *version->spec));
   name_first_instant(tables, chain.committed);
+  if (Version* leading = chain.with_frames()) name_first_instant(tables, *leading);  // if it is readmitted on trial
   give_orders(tables, before, chain);
   give_stints(tables, before, chain);
   settle_duty(tables, chain);

@@ -10,8 +10,9 @@ namespace hollowmere::ledger {
 namespace {
 
 bool has_end(const Chain& chain, NodeIndex end) {
-  const auto has = [&](const Spec& spec) { return std::ranges::count(ends_of(spec), end) > 0; };
-  return (!chain.over() && has(*chain.spec)) || (chain.timed && chain.next().spec && has(**chain.next().spec));
+  return std::ranges::any_of(chain.all_versions(), [&](const Version* version) {
+    return !version->over() && std::ranges::count(ends_of(*version->spec), end) > 0;
+  });
 }
 
 RefusalPtr refusal_for(const Tables& tables, const Spec& spec, const Chain* present) {

@@ -108,6 +108,10 @@ Outcome Ledger::run(const Vacated& vacated) {
 void Ledger::end_waits_for_room() {
   for (const std::string& id : std::vector(tables_.awaiting_room)) {
     const ChainPtr before = find(id);
+    if (!before) {
+      std::erase(tables_.awaiting_room, id);
+      continue;
+    }
     std::optional<Draft> chain;
     for (const Holding& holding : before->grants) {
       if (!holding.awaits_room || needs_freed_room(tables_, occupancy_.queues(), *holding.grant)) continue;

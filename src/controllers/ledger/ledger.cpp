@@ -31,6 +31,16 @@ bool has_ended_its_duty(const Chain& before, const Chain& after) {
   return before.duty && (!after.duty || look(*before.duty) != look(*after.duty));
 }
 
+// Retires and agents' reports come by the thousand, and take no room.
+bool books_nothing(const Command& command) {
+  if (const auto* decide = std::get_if<Decide>(&command.action)) {
+    return decide->moves.empty() &&
+           std::ranges::all_of(decide->steps, [](const Step& step) { return std::holds_alternative<Retire>(step); });
+  }
+  return std::holds_alternative<Started>(command.action) || std::holds_alternative<Confirm>(command.action) ||
+         std::holds_alternative<Checked>(command.action);
+}
+
 }  // namespace
 
 Ledger::Ledger(Tables tables, std::size_t remembered)
@@ -161,15 +171,17 @@ std::size_t Ledger::prefetch_expiries() const {
   occupancy_.prefetch(wave.grants);
 }
 
-Outcome Ledger::apply(const Command& command) {
-  Outcome outcome = outcome_of(command);
+Outcome Ledger::apply(const Command& command, bool more_follow) {
+  const bool tends_old_rooms = !more_follow || !books_nothing(command);
+  if (tends_old_rooms) tend_old_rooms();  // for the commands before it
+  Outcome outcome = outcome_of(command, tends_old_rooms);
   // Its controller's planners had set room aside for it, and may have refused a later request for the lack of that.
   const auto* decide = std::get_if<Decide>(&command.action);
   if (decide != nullptr && (outcome.repeated.value || outcome.refusal) && takes_room(*decide)) ++tables_.openings;
   return outcome;
 }
 
-Outcome Ledger::outcome_of(const Command& command) {
+Outcome Ledger::outcome_of(const Command& command, bool tends_old_rooms) {
   // The controller that took the request may not have heard of the revocation.
   if (command.author && !tables_.access->knows((*command.author)->name, command.token))
     return {.revision = tables_.revision, .refusal = make_refusal(Reason::unauthorized, "this token is revoked")};
@@ -201,7 +213,7 @@ Outcome Ledger::outcome_of(const Command& command) {
   if (names_a_revision && outcome.nominated.value) tables_.note_past_its_condition(*command.claim);
   stamp_.author.reset();
   advance_changes();
-  tend_old_rooms();
+  if (tends_old_rooms) tend_old_rooms();
   if (room_before != std::tuple(tables_.openings, tables_.freed_room.size()) ||
       std::holds_alternative<SetHealth>(command.action))
     end_waits_for_room();
@@ -356,10 +368,9 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
     if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;
     count_opening(holding.grant.get());
     occupancy_.release(*holding.grant);
-    are_old_rooms_due_ |= holding.is_candidate;
   }
-  are_old_rooms_due_ |= after.old_room && before->immediate() != nullptr && after.immediate() == nullptr;
   rebook_old_room(before.get(), after);
+  if (before) note_due_old_rooms(*before, after);
   if (std::ranges::count(after.grants, Phase::draining, &Holding::phase) > 0 || first_expiry(after) != kNever)
     ++tables_.openings;
   after.revision = ++tables_.revision;

@@ -16,6 +16,7 @@
 #include "ledger/draft.h"
 #include "ledger/moves.h"
 #include "ledger/need.h"
+#include "ledger/old_room_index.h"
 #include "ledger/request.h"
 #include "ledger/tables.h"
 #include "model/occupancy.h"
@@ -47,7 +48,8 @@ class Ledger {
   // Moves plant time forward, which frees the grants that have drained. An earlier time changes nothing.
   // The wall time stamps whatever happens until the next call.
   void advance(Micros now, Micros wall_us = 0);
-  Outcome apply(const Command& command);
+  // If more commands of the same log entry follow, it may leave them the upkeep of old rooms that all have in common.
+  Outcome apply(const Command& command, bool more_follow = false);
   // Does what a command, or the passing of time, has done to a Decider's ledger. It asks no rule, and checks only the
   // revisions and the capacity. Throws DecodeError if those are wrong, and the ledger is then of no further use.
   Outcome replay(const Effects& effects);
@@ -112,7 +114,7 @@ class Ledger {
   using Grants = absl::flat_hash_set<GrantPtr>;
   using Key = std::pair<std::uint64_t, std::uint64_t>;
 
-  Outcome outcome_of(const Command& command);
+  Outcome outcome_of(const Command& command, bool tends_old_rooms);
   Outcome run(const Decide& decide);
   Outcome run(const Commit& request);
   Outcome run(const Cancel& request);
@@ -141,6 +143,7 @@ class Ledger {
                                                  const std::vector<bool>& same) const;
   bool book_all(const std::vector<GrantPtr>& grants);
   bool book_instead(const std::vector<GrantPtr>& grants, const std::vector<GrantPtr>& yielding);
+  [[nodiscard]] std::vector<GrantPtr> not_owed(std::vector<GrantPtr> grants, const Wishes& wishes) const;
   std::optional<Grants> make_room(const Decide& decide, const Wishes& wishes, const std::vector<GrantPtr>& grants);
   Outcome make(const Decide& decide, const Wishes& wishes, const Grants& in_the_way);
   void add_grants(const Draft& chain, Version& version, const std::vector<GrantPtr>& grants, GrantId twin = 0);
@@ -149,8 +152,10 @@ class Ledger {
   [[nodiscard]] bool yields(const std::vector<GrantPtr>& booked);
   [[nodiscard]] Instant instant_of(const Decide& decide) const;
   [[nodiscard]] std::vector<ChangePtr> changes_set_for(Micros wall_us) const;
+  [[nodiscard]] bool is_undecided(ChangeId id) const;
   ChangePtr take_step(const Change& change, Event event);
   bool drive(ChangeId id, Event event);
+  void overtake(const ChainPtr& chain, ChangeId timed);
   void await_former_chains(const Change& change);
   void publish_following(const ChainPtr& before, const Change& change);
   [[nodiscard]] Stamp stamp_of_switch(const Change& timed) const;
@@ -169,6 +174,7 @@ class Ledger {
   void rebook_old_room(const Chain* before, const Chain& after);
   ChainPtr set_old_room(const ChainPtr& before, std::optional<OldRoom> room);
   bool return_to_old_room(const ChainPtr& before, bool is_last_chance);
+  void note_due_old_rooms(const Chain& before, const Chain& after);
   void tend_old_rooms();
   void tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains);
   void end_waits_for_room();
@@ -203,8 +209,8 @@ class Ledger {
   bool may_be_unsound_ = false;  // some grant may overbook the plant or lack a proof (ledger/unsound_grants.cpp)
   Contention contention_;
   NominationIndex nominated_;
-  absl::btree_set<std::string> with_old_room_;
-  bool are_old_rooms_due_ = false;  // only within one command
+  OldRoomIndex old_rooms_;
+  ChangeId being_made_ = 0;  // while a request takes effect: its change. No other moves on meanwhile.
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   // Present statuses, by when their next grant has drained and then by revision.

@@ -101,7 +101,8 @@ bool may_have_the_turn(const Ranked& ranked, const Holding& best) {
 }
 
 void keep_grants(const Tables& tables, const Version& version, const Roster& roster, std::vector<Holding>& grants) {
-  // Nothing flows, so no new grant can start, and no old one has anything to lose.
+  // Nothing flows, so a grant that does not deliver is not worth waiting for. One that does stays until its successor
+  // is ready, since the missing program may be back at any moment.
   const bool is_relieved =
       is_idle(version) && version.has_frames && roster.works() && roster.grants[0].holding->checklist.failed == 0;
   for (std::size_t index = 0; index < roster.grants.size(); ++index) {
@@ -125,7 +126,7 @@ void keep_grants(const Tables& tables, const Version& version, const Roster& ros
       }
       // A suspect grant runs on until the verdict, in case the alarm is false.
       if (ranked.delivers() && ranked.own_grade != Grade::suspect &&
-          !is_still_needed(tables, version, *roster.grants[0].holding, ranked) && (roster.complete() || is_relieved)) {
+          !is_still_needed(tables, version, *roster.grants[0].holding, ranked) && roster.complete()) {
         if (holding.is_held && holding.stopped_us != kNever) continue;  // it has released nothing
         if (changes_a_host(*tables.plant, holding, best)) {
           grants.push_back(handed_over(tables, holding, best));

@@ -1,16 +1,19 @@
 #include "ledger/old_room.h"
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "analysis/service.h"
+#include "base/sorted.h"
 #include "ledger/ledger.h"
 #include "model/chain_diff.h"
+#include "model/draw.h"
 #include "model/loans.h"
 #include "model/segment.h"
+#include "model/ways.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -26,37 +29,58 @@ struct Level {
   std::int64_t memory_mb = 0;
 };
 
-Level level_within_capacity(const Occupancy& occupancy, const Plant& plant, ResourceIndex resource) {
-  Level level;
+std::int32_t amount_within_capacity(const Occupancy& occupancy, const Plant& plant, ResourceIndex resource,
+                                    std::int32_t slot) {
   const std::span<const std::int32_t> row = occupancy.row(resource);
+  return row.empty() ? 0 : std::min(row[slot % row.size()], plant.capacity(resource));
+}
+
+std::int64_t memory_within_capacity(const Occupancy& occupancy, const Plant& plant, ResourceIndex resource) {
+  if (is_link_resource(resource)) return 0;
+  const NodeIndex node = index_of_resource(resource);
+  return std::min<std::int64_t>(occupancy.programs().used_mb(node), plant.nodes()[node].memory_mb.value_or(INT32_MAX));
+}
+
+Level level_within_capacity(const Occupancy& occupancy, const Plant& plant, ResourceIndex resource) {
+  Level level{.memory_mb = memory_within_capacity(occupancy, plant, resource)};
   for (std::int32_t slot = 0; slot < plant.timing().slots(); ++slot)
-    level.amounts.push_back(row.empty() ? 0 : std::min(row[slot % row.size()], plant.capacity(resource)));
-  if (!is_link_resource(resource)) {
-    const NodeIndex node = index_of_resource(resource);
-    level.memory_mb =
-        std::min<std::int64_t>(occupancy.programs().used_mb(node), plant.nodes()[node].memory_mb.value_or(INT32_MAX));
-  }
+    level.amounts.push_back(amount_within_capacity(occupancy, plant, resource, slot));
   return level;
 }
 
-// Raises `held` to `needed`, and adds the difference to the rest.
-void keep_slots(Level& held, Level needed, ResourceIndex resource, const Timing& timing, OldRoom& room) {
+// The slots of the hyperperiod in which the room's grants use the resource. Ascending.
+std::vector<std::int32_t> slots_of(const OldRoom& room, ResourceIndex resource, const Timing& timing) {
+  std::vector<std::int32_t> slots;
+  for (const GrantPtr& grant : room.grants) {
+    for (const Hop& hop : grant->hops) {
+      if (hop.resource != resource || hop.is_paced()) continue;
+      for_each_draw(*grant, timing.slot_us, resource, hop.runs, [&](const Draw& draw, std::int32_t /*instance*/) {
+        for_each_slot(draw, timing.slots(),
+                      [&](std::uint32_t slot) { slots.push_back(static_cast<std::int32_t>(slot)); });
+      });
+    }
+  }
+  sort_and_drop_repeats(slots);
+  return slots;
+}
+
+// The room's grants have just been booked. Raises `held` to what is now in use, and adds the difference to the rest.
+void keep_slots(Level& held, const Occupancy& occupancy, const Plant& plant, ResourceIndex resource, OldRoom& room) {
+  const Timing& timing = plant.timing();
   Hop hop{.resource = resource};
-  const auto slots = static_cast<std::int32_t>(needed.amounts.size());
-  for (std::int32_t slot = 0; slot < slots; ++slot) {
-    const std::int32_t present = held.amounts[slot];
-    const std::int32_t more = needed.amounts[slot] - present;
+  for (const std::int32_t slot : slots_of(room, resource, timing)) {
+    const std::int32_t more = amount_within_capacity(occupancy, plant, resource, slot) - held.amounts[slot];
+    if (more <= 0) continue;
+    held.amounts[slot] += more;
     Run* last = hop.runs.empty() ? nullptr : &hop.runs.back();
-    if (more <= 0) {
-      needed.amounts[slot] = present;
-    } else if (last != nullptr && last->first + last->count == slot && last->amount == more) {
+    if (last != nullptr && last->first + last->count == slot && last->amount == more) {
       ++last->count;
     } else {
       hop.runs.push_back({slot, 1, more});
     }
   }
-  const auto more_mb = static_cast<std::int32_t>(needed.memory_mb - held.memory_mb);
-  held = {std::move(needed.amounts), std::max(held.memory_mb, needed.memory_mb)};
+  const auto more_mb = static_cast<std::int32_t>(memory_within_capacity(occupancy, plant, resource) - held.memory_mb);
+  held.memory_mb += std::max(0, more_mb);
   if (hop.runs.empty() && more_mb <= 0) return;
   if (hop.runs.empty()) hop.runs.push_back({0, 1, 0});  // planners expect every job to have a run
   Grant rest{.period_us = timing.hyperperiod_us, .hops = {hop}, .chain = next_key(room)};
@@ -131,12 +155,34 @@ std::vector<bool> who_would_return(Occupancy& occupancy, std::span<const ChainPt
   return fits;
 }
 
+// Its old spec is wanted now: no change is about to retire it, and no newer spec has taken the frames.
+bool wants_its_room(const Chain& chain) {
+  const Candidate* own = chain.immediate();
+  return own == nullptr || (own->kind == Candidate::put && !own->has_switched);
+}
+
+// The room is the chain's own, so a cordon does not keep it out. A part that is drained may be switched off by now.
+bool may_return_to(const Tables& tables, const Grant& grant) {
+  const auto is_closed = [&](PartIndex part) {
+    const Health health = tables.health_on(grant, part);
+    return !is_well(health.condition) || health.mode == Mode::draining;
+  };
+  return (!tables.plant->has_segments() || keeps_to_ways(*tables.plant, grant)) && tables.programs->can_run(grant) &&
+         !any_part(*tables.plant, grant, is_closed);
+}
+
 }  // namespace
+
+bool takes_old_room(const Decide& decide, const Wish& wish) {
+  if (decide.at || !wish.chain || !wish.chain->old_room || !wish.is_last_word()) return false;
+  const bool is_taken_already = wish.candidate != nullptr && wish.candidate->change == (*wish.chain->old_room)->change;
+  return is_taken_already || wish.put == nullptr || wish.put->interrupt || wish.is_paired;
+}
 
 std::vector<GrantPtr> old_room_for(const Decide& decide, const Wishes& wishes) {
   std::vector<GrantPtr> grants;
   for (const Wish& wish : wishes) {
-    if (!decide.at) std::ranges::copy(rest_of_old_room(wish.chain.get()), std::back_inserter(grants));
+    if (takes_old_room(decide, wish)) std::ranges::copy(rest_of_old_room(wish.chain.get()), std::back_inserter(grants));
   }
   return grants;
 }
@@ -169,9 +215,8 @@ void work_out_rests(Occupancy& occupancy, const Plant& plant, std::span<OldRoom>
   for (OldRoom& room : rooms) {
     mark_loans(loans, room);
     for (const GrantPtr& grant : room.grants) occupancy.book(grant);
-    for_each_resource_with_slots(room, [&](ResourceIndex resource) {
-      keep_slots(held.at(resource), level_within_capacity(occupancy, plant, resource), resource, plant.timing(), room);
-    });
+    for_each_resource_with_slots(
+        room, [&](ResourceIndex resource) { keep_slots(held.at(resource), occupancy, plant, resource, room); });
   }
   for (const OldRoom& room : rooms) {
     for (const GrantPtr& grant : room.grants) occupancy.release(*grant);
@@ -191,7 +236,7 @@ std::vector<GrantPtr> successors_in(const Ledger& ledger, ChangeId id) {
   return successors;
 }
 
-RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const absl::btree_set<std::string>& retired,
+RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const OldRoomIndex& old_rooms,
                             const Decide& decide, std::span<const GrantPtr> booked,
                             const absl::flat_hash_set<GrantPtr>& leaving) {
   absl::flat_hash_set<std::string_view> named;
@@ -202,12 +247,14 @@ RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const ab
     if (!decide.at) named.insert(id_of(step));
   }
   if (!names_a_candidate) return nullptr;
-  absl::btree_map<ChangeId, std::vector<ChainPtr>> by_change;
-  for (const std::string& id : retired) {
-    if (const ChainPtr chain = ledger.find(id); !named.contains(id))
-      by_change[(*chain->old_room)->change].push_back(chain);
-  }
-  for (const auto& [change, chains] : by_change) {
+  for (const auto& [change, rooms] : old_rooms.by_change()) {
+    if (std::ranges::none_of(booked, std::bind_front(&OldRoomIndex::Rooms::share_a_resource_with, &rooms),
+                             [](const GrantPtr& grant) -> const Grant& { return *grant; }))
+      continue;
+    std::vector<ChainPtr> chains;
+    for (const std::string& id : rooms.chains) {
+      if (!named.contains(id)) chains.push_back(ledger.find(id));
+    }
     std::vector<GrantPtr> gone = successors_in(ledger, change);
     std::erase_if(gone, [&](const GrantPtr& grant) { return leaving.contains(grant); });
     gone.insert(gone.end(), leaving.begin(), leaving.end());
@@ -228,7 +275,7 @@ RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const ab
 }
 
 std::vector<GrantPtr> Ledger::old_room_for(const Decide& decide) const {
-  return with_old_room_.empty() ? std::vector<GrantPtr>() : ledger::old_room_for(decide, wishes_of(*this, decide));
+  return old_rooms_.empty() ? std::vector<GrantPtr>() : ledger::old_room_for(decide, wishes_of(*this, decide));
 }
 
 void Ledger::rebook_old_room(const Chain* before, const Chain& after) {
@@ -238,7 +285,25 @@ void Ledger::rebook_old_room(const Chain* before, const Chain& after) {
     occupancy_.release(*rest);
   }
   for (const GrantPtr& rest : rest_of_old_room(&after)) occupancy_.book(rest);
-  after.old_room ? void(with_old_room_.insert(after.id())) : void(with_old_room_.erase(after.id()));
+  old_rooms_.update(before, after);
+}
+
+// A change's old rooms depend on each other, and on the grants that its abort takes away.
+void Ledger::note_due_old_rooms(const Chain& before, const Chain& after) {
+  if (old_rooms_.empty()) return;
+  if (before.old_room != after.old_room || wants_its_room(before) != wants_its_room(after)) {
+    if (before.old_room) old_rooms_.mark_due((*before.old_room)->change);
+    if (after.old_room) old_rooms_.mark_due((*after.old_room)->change);
+  }
+  for (const Holding& gone : before.grants) {
+    if (!gone.is_candidate || std::ranges::count(after.grants, gone.id, &Holding::id) > 0) continue;
+    if (const Candidate* own = before.immediate()) old_rooms_.mark_due(own->change);
+    if (gone.phase != Phase::draining) continue;
+    // A grant that drains no longer says which change it was made for.
+    for (const auto& [change, rooms] : old_rooms_.by_change()) {
+      if (!is_undecided(change) || rooms.share_a_resource_with(*gone.grant)) old_rooms_.mark_due(change);
+    }
+  }
 }
 
 ChainPtr Ledger::set_old_room(const ChainPtr& before, std::optional<OldRoom> room) {
@@ -262,7 +327,9 @@ bool Ledger::return_to_old_room(const ChainPtr& before, bool is_last_chance) {
   std::vector<GrantPtr> grants;
   for (const GrantPtr& grant : room.grants) {
     const bool comes_first = grants.empty() && is_last_chance;
-    if (tables_.takes_grant(*grant) &&
+    // Release 0.5.0 let the plant change under the fallbacks of an old room.
+    const bool is_proven = !grant->is_fallback() || !analysis::grant_fault(plant(), *before->committed().spec, *grant);
+    if (is_proven && may_return_to(tables_, *grant) &&
         (comes_first ? book_before_idle_fallbacks(grant) : book_instead({grant}, room.rest))) {
       grants.push_back(grant);
     } else if (grants.empty() || !is_last_chance) {
@@ -281,12 +348,17 @@ bool Ledger::return_to_old_room(const ChainPtr& before, bool is_last_chance) {
 // Brings the old rooms up to date, after a change has been made or aborted, one of its grants has gone, or the plant
 // has changed.
 void Ledger::tend_old_rooms() {
-  if (!std::exchange(are_old_rooms_due_, false)) return;
-  absl::btree_map<ChangeId, std::vector<ChainPtr>> by_change;
-  for (const std::string& id : with_old_room_) by_change[(*find(id)->old_room)->change].push_back(find(id));
-  for (auto& [change, chains] : by_change) tend_old_rooms(change, std::move(chains));
-  are_old_rooms_due_ = false;
-  advance_changes();
+  for (std::vector<ChangeId> due = old_rooms_.due(); !due.empty(); due = old_rooms_.due()) {
+    for (const ChangeId change : due) {
+      if (const auto rooms = old_rooms_.by_change().find(change); rooms != old_rooms_.by_change().end()) {
+        std::vector<ChainPtr> chains;
+        for (const std::string& id : rooms->second.chains) chains.push_back(find(id));
+        tend_old_rooms(change, std::move(chains));
+      }
+      old_rooms_.mark_done(change);
+    }
+    advance_changes();
+  }
 }
 
 void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
@@ -294,11 +366,12 @@ void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
   // One that returns may cost another a fallback, and so give it a new status.
   std::erase_if(chains, [&](const ChainPtr& listed) {
     const ChainPtr chain = find(listed->id());
+    if (!chain->old_room) return true;
     const bool is_proven = std::ranges::none_of((*chain->old_room)->grants, [&](const GrantPtr& grant) {
       return any_part(plant(), *grant, [&](PartIndex part) { return !plant().has_part(part); }) ||
              (!grant->is_fallback() && analysis::grant_fault(plant(), *chain->committed().spec, *grant));
     });
-    const bool is_back = chain->immediate() == nullptr;
+    const bool is_back = wants_its_room(*chain);
     if (is_proven && is_back && chain->committed().has_no_place && return_to_old_room(chain, successors.empty()))
       return true;
     // With nothing left to wait for, a repair may use that room.
@@ -306,9 +379,10 @@ void Ledger::tend_old_rooms(ChangeId id, std::vector<ChainPtr> chains) {
     set_old_room(chain, std::nullopt);
     return true;
   });
+  for (ChainPtr& chain : chains) chain = find(chain->id());
+  std::erase_if(chains, [](const ChainPtr& chain) { return !chain->old_room; });
   std::vector<OldRoom> rooms;
-  for (ChainPtr& chain : chains) {
-    chain = find(chain->id());
+  for (const ChainPtr& chain : chains) {
     for (const GrantPtr& rest : rooms.emplace_back(**chain->old_room).rest) occupancy_.release(*rest);
   }
   work_out_rests(occupancy_, plant(), rooms, successors);

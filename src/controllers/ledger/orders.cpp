@@ -57,9 +57,11 @@ void ask_sources(const Tables& tables, const Holding& holding, ChainRecord& chai
 // hall. So it is named when a client or an abort ends that version. So is a real camera that its graph is without, and
 // the former host of one.
 void ask_unheard_sources(const Tables& tables, const Chain& before, const Version& was, Draft& chain) {
-  const bool has_ended = &was == &before.committed() ? chain.committed.state == State::retired ||
-                                                           chain.committed.spec_revision != was.spec_revision
-                                                     : !was.is_held && chain.version_of(was.generation) == nullptr;
+  // Only this one revision asks. If each did, each confirmation would bring the next order.
+  const bool is_retired_now = chain.committed.state == State::retired && was.state != State::retired;
+  const bool has_ended = &was == &before.committed()
+                             ? is_retired_now || chain.committed.spec_revision != was.spec_revision
+                             : !was.is_held && chain.version_of(was.generation) == nullptr;
   const bool is_edit = !chain.committed.over() && chain.committed.generation == was.generation;
   const bool was_out = was.state == State::revoked || was.state == State::displaced;
   if (!has_ended || (!was_out && (is_edit || !was.spec->attached))) return;

@@ -37,6 +37,14 @@ bool awaits_its_successor(const Draft& chain) {
   return own && own->is_alone && own->version && own->version->state != State::displaced && !is_idle(*own->version);
 }
 
+// Whether a new spec that has found no place takes its chain out of a change that is made all the same. That holds for
+// a timed one that had no place at its instant, and where there is no way back and nothing left to try. Any other loss
+// of a place is a failure of the change.
+bool leaves_its_change(const Change& change, const Candidate& own, const Version& version) {
+  if (change.interrupts) return !version.spec->attached || version.has_run;
+  return !version.has_run && has_lost_it_by_its_time(own);
+}
+
 // A verdict that is so late shows that no controller was working. The flag of a repair that is made now must last until
 // all chains of that failure have had their last try, or a higher priority could be revoked for its room. After the
 // final verdict a chain may have waited for a place in doubt, so only the end of its two seconds shows an absence.
@@ -160,14 +168,19 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
         version.displacement && tables_.time_us < version.displacement->began_us() + micros(timers::kLastRepair);
     if (has_time && !is_current) return;
   }
-  if (chain.immediate && chain.immediate->version && &version == &*chain.immediate->version) {
-    const RefusalPtr why = no_result(item.id, (*item.revocation)->message);
-    if (drive(chain.immediate->change, {.kind = Event::no_place, .why = why})) return;
-    // It leaves a change that is made all the same, and has one more try in the room of its old spec.
-    commit(tables_, chain);
+  const std::optional<Candidate>& own = chain.immediate;
+  const bool is_new = own && (own->version ? &version == &*own->version
+                                           : own->kind == Candidate::interruption && &version == &chain.committed);
+  const ChangePtr change = is_new ? find_change(own->change) : nullptr;
+  const bool leaves = change && leaves_its_change(*change, *own, version);
+  if (change && !leaves &&
+      drive(change->id, {.kind = Event::failure, .why = no_result(item.id, (*item.revocation)->message)}))
+    return;
+  if (leaves && own->version) {
+    commit(tables_, chain);  // it has one more try, in the room of its old spec
   } else if (version.over() || (version.has_frames && !awaits_its_successor(chain))) {
     undergo(version, LifeEvent::revoke, *item.revocation);
-    if (chain.immediate && chain.immediate->kind == Candidate::interruption) commit(tables_, chain);
+    if (leaves) commit(tables_, chain);
   } else {
     version.has_no_place = true;
   }
@@ -176,11 +189,17 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
 
 ChainPtr Ledger::readmit(const ChainPtr& before, const std::vector<GrantPtr>& booked) {
   Draft chain(*before);
-  const Version& lost = before->committed();
-  begin_version(
-      chain,
-      {.spec = lost.spec, .generation = tables_.revision + 1, .spec_revision = lost.spec_revision, .home = lost.home},
-      booked);
+  const Version& lost = before->leading();
+  Version version{
+      .spec = lost.spec, .generation = tables_.revision + 1, .spec_revision = lost.spec_revision, .home = lost.home};
+  version.is_candidate = lost.is_candidate;
+  if (&lost == &before->committed()) {
+    begin_version(chain, std::move(version), booked);
+  } else {
+    // It was revoked in a trial that a failure no longer aborts, and goes on with that.
+    version.is_held = lost.spec->attached && !tables_.programs->assumed;
+    add_grants(chain, chain.immediate->version.emplace(std::move(version)), booked);
+  }
   return publish(before, std::move(chain));
 }
 

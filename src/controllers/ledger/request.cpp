@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
 
+#include "ledger/checks.h"
 #include "ledger/ledger.h"
 
 namespace hollowmere::ledger {
@@ -14,12 +15,17 @@ const Candidate* candidate_for(const Decide& decide, const ChainPtr& chain) {
   return candidate ? &*candidate : nullptr;
 }
 
-// For a timed put, an immediate change must not be about to replace it.
+bool has_spec(const Version& version, const Spec& spec) { return !version.over() && *version.spec == spec; }
+
+bool is_gone(const ChainPtr& chain) { return !chain || (chain->state == State::retired && !chain->versions); }
+
+// For a timed put, no end of an immediate change may take that spec away.
 bool is_committed_spec(const Decide& decide, const Wish& wish) {
   if (!wish.chain || wish.is_paired) return false;
   const Version& committed = wish.chain->committed();
-  return !committed.over() && *committed.spec == *wish.put->spec &&
-         (!decide.at || (wish.chain->generation == committed.generation && !wish.chain->over()));
+  const Candidate* immediate = wish.chain->immediate();
+  return has_spec(committed, *wish.put->spec) &&
+         (!decide.at || immediate == nullptr || immediate->kind == Candidate::interruption);
 }
 
 bool is_met(const Decide& decide, const Wish& wish) {
@@ -27,10 +33,10 @@ bool is_met(const Decide& decide, const Wish& wish) {
   if (const Candidate* candidate = wish.candidate) {
     if (wish.put == nullptr || candidate->kind == Candidate::retire)
       return wish.put == nullptr && candidate->kind == Candidate::retire;
-    return *(candidate->version ? *candidate->version : wish.chain->committed()).spec == *wish.put->spec;
+    return has_spec(candidate->version ? *candidate->version : wish.chain->committed(), *wish.put->spec);
   }
   if (wish.put != nullptr) return is_committed_spec(decide, wish);
-  return !wish.chain || (wish.chain->state == State::retired && !wish.chain->versions);
+  return is_gone(wish.chain);
 }
 
 void mark_pairs(const Decide& decide, Wishes& wishes) {
@@ -52,7 +58,7 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
   };
   absl::flat_hash_map<ChangeId, Named> changes;
   for (const Wish& wish : wishes) {
-    if (wish.candidate == nullptr || (wish.is_paired && wish.put == nullptr)) continue;
+    if (wish.candidate == nullptr || !wish.is_last_word()) continue;
     Named& named = changes[wish.candidate->change];
     ++named.chains;
     named.has_put |= wish.put != nullptr;
@@ -81,6 +87,8 @@ bool Wish::is_carried_over() const {
   return supersedes && (is_met || (put != nullptr && !put->keeps.empty() && candidate->kind != Candidate::retire));
 }
 
+bool Wish::begins_a_life() const { return is_paired || is_gone(chain); }
+
 Wishes wishes_of(const Ledger& ledger, const Decide& decide) {
   Wishes wishes;
   wishes.reserve(decide.steps.size());
@@ -105,7 +113,9 @@ bool is_worth_keeping(const Version& version) {
   // One copy of a simulated chain may deliver long before the other is ready.
   const bool has_begun = version.from_us != 0 ||
                          (!version.is_held && std::ranges::count(version.grants, Phase::active, &Holding::phase) > 0);
-  return !version.over() && (version.has_run || (has_begun && std::ranges::none_of(version.grants, has_failed)));
+  // One branch of a graph may serve its sink while another fails.
+  const bool has_worked = version.has_run || has_result(version);
+  return !version.over() && (has_worked || (has_begun && std::ranges::none_of(version.grants, has_failed)));
 }
 
 bool has_not_begun(const Chain& chain, const Holding& holding) {

@@ -25,6 +25,10 @@ struct Wish {
 
   // It passes from the open change to the request's own, with no switch back.
   [[nodiscard]] bool is_carried_over() const;
+  // Exactly one wish for each chain says what becomes of it. In a pair, that is the put.
+  [[nodiscard]] bool is_last_word() const { return !is_paired || put != nullptr; }
+  // Of a put: the chain inherits no state from whatever has had its id.
+  [[nodiscard]] bool begins_a_life() const;
 };
 
 using Wishes = absl::InlinedVector<Wish, 1>;

@@ -93,9 +93,28 @@ void add_witnesses(const Holding& holding, Micros now_us, std::vector<StateWitne
   }
 }
 
+// `when` is added to the reason.
+RefusalPtr harm_of_switch(const Plant& plant, const Version& old, const Spec& spec, std::string_view when = "") {
+  if (!old.spec->attached || !spec.attached || old.over() || old.grants.empty()) return nullptr;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (spec.stages[stage].state_bytes == 0) continue;
+    if (const auto harm = harm_of(plant, old, spec, stage))
+      return refusal_for(stage, fmt::format("{}{}; allow that with interrupt", *harm, when));
+  }
+  return nullptr;
+}
+
+// A put that keeps its chain's grants, or has not been planned yet, is taken to keep their phase.
+Version version_after(const Put& put, const Chain& chain) {
+  Version version{.spec = put.spec, .grants = chain.grants};
+  if (put.keeps.empty() && !put.grants.empty()) version.grants = {{.spec = put.spec, .grant = put.grants.front()}};
+  return version;
+}
+
 }  // namespace
 
-RefusalPtr harm_to_state(const Ledger& ledger, const Step& step) {
+// Each switch that the put makes possible is checked: to its spec, and from there to the chain's timed one.
+RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) {
   const Put* put = std::get_if<Put>(&step);
   if (put == nullptr || !put->spec->attached || !has_state(*put->spec)) return nullptr;
   const ChainPtr chain = ledger.find(put->spec->id);
@@ -104,26 +123,30 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step) {
     if (const std::optional<std::size_t> stage = stage_misled_by_position(*chain, *put->spec))
       return refusal_for(*stage, "would be taken for another stage's by an older agent; finish the upgrade first");
   }
+  if (put->interrupt) return nullptr;
+  const Plant& plant = ledger.plant();
   const Version& old = chain->committed();
-  if (put->interrupt || old.over() || !old.has_run || !old.spec->attached || old.grants.empty()) return nullptr;
-  for (std::size_t stage = 0; stage < put->spec->stages.size(); ++stage) {
-    if (put->spec->stages[stage].state_bytes == 0) continue;
-    if (const auto harm = harm_of(*ledger.tables().plant, old, *put->spec, stage))
-      return refusal_for(stage, *harm + "; allow that with interrupt");
+  if (RefusalPtr harm = is_worth_keeping(old) ? harm_of_switch(plant, old, *put->spec) : nullptr) return harm;
+  if (is_timed) {
+    const Candidate* open = chain->immediate();
+    return open != nullptr && open->version ? harm_of_switch(plant, *open->version, *put->spec) : nullptr;
   }
-  return nullptr;
+  const bool is_new = *put->spec != *old.spec && *put->spec != *chain->spec;
+  if (!is_new || !chain->timed || !chain->next().spec) return nullptr;
+  return harm_of_switch(plant, version_after(*put, *chain), **chain->next().spec,
+                        fmt::format(", at the time of change {}", chain->next().change));
 }
 
-void note_statefulness(const Tables& tables, const Chain* before, Draft& chain) {
-  bool is_new = before == nullptr || (before->state == State::retired && !before->versions);
+void forget_states(Draft& chain) {
+  chain.stateful_since_us = 0;
+  chain.served_grant = 0;
+  chain.state_witnesses.clear();
+  chain.state_claims.clear();
+}
+
+void note_statefulness(const Tables& tables, Draft& chain) {
   for (const Version* version : chain.all_versions()) {
     if (version->state == State::retired) continue;
-    if (std::exchange(is_new, false)) {
-      chain.stateful_since_us = 0;
-      chain.served_grant = 0;
-      chain.state_witnesses.clear();
-      chain.state_claims.clear();
-    }
     if (chain.stateful_since_us == 0 && has_state(*version->spec)) chain.stateful_since_us = tables.time_us;
     if (chain.stateful_since_us == 0) continue;
     for (const Holding& holding : version->grants) {

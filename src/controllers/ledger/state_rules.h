@@ -11,7 +11,7 @@ class Ledger;
 
 // Why a step of a request would cost a running chain a state or some frames, if it would and has not allowed that with
 // `interrupt`.
-RefusalPtr harm_to_state(const Ledger& ledger, const Step& step);
+RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed);
 
 // Why the chain could not keep its states in the next plant, if it could not.
 std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain);
@@ -30,6 +30,9 @@ void note_state_limits(const Tables& tables, Draft& chain);
 void note_witnesses(const Tables& tables, Draft& chain);
 
 // Keeps ChainRecord::stateful_since_us and served_grant.
-void note_statefulness(const Tables& tables, const Chain* before, Draft& chain);
+void note_statefulness(const Tables& tables, Draft& chain);
+
+// For a put that begins a new life under an id that may have been used before.
+void forget_states(Draft& chain);
 
 }  // namespace hollowmere::ledger

@@ -133,7 +133,7 @@ Outcome Ledger::run(const SetPlant& set) {
   store_.renew_links(tables_);
   follow_plant(set, *previous);
   reissue_reworded(*previous, last_in_previous);
-  are_old_rooms_due_ = true;
+  old_rooms_.mark_all_due();
   weigh_stakes({}, true);
   count_opening();
   return {};

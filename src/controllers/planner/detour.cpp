@@ -143,13 +143,15 @@ std::optional<Grant> Detours::mirrored(NodeIndex failed, NodeIndex spare) const 
   return copy;
 }
 
-const Topology::Exits& Detours::exits_before(NodeIndex node) const {
-  const auto leads_there = [&](const Hop& hop) { return plant_.to(hop.resource) == node; };
-  return search_.topology().exits(plant_.from(std::ranges::find_if(twin_.hops, leads_there)->resource));
+// None for a node that no hop leads to, such as one whose agent only sends a device's frames.
+std::span<const Topology::Bay> Detours::bays_before(NodeIndex node) const {
+  const auto hop = std::ranges::find_if(twin_.hops, [&](const Hop& one) { return plant_.to(one.resource) == node; });
+  if (hop == twin_.hops.end()) return {};
+  return search_.topology().exits(plant_.from(hop->resource)).bays;
 }
 
 std::size_t Detours::neighbours_of(NodeIndex node) const {
-  for (const Topology::Bay& bay : exits_before(node).bays) {
+  for (const Topology::Bay& bay : bays_before(node)) {
     if (std::ranges::count(bay.arcs, node, &Topology::Arc::to) > 0) return bay.arcs.size();
   }
   return 0;
@@ -180,6 +182,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
                                            bool adds_compute) const {
   const Walk jobs = jobs_of(twin_);
   const WalkedHop* job = std::ranges::find(jobs, node_resource(failed), &WalkedHop::resource);
+  if (job == jobs.end()) return {};  // the node only hosts a device
   const Stage& stage = spec_.stages[job->stage()];
   const std::int32_t period = twin_.period_us / plant_.timing().slot_us;
   const std::int32_t wcet_us = wcet_on(stage, plant_.nodes()[failed]);
@@ -197,7 +200,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
   std::vector<std::int32_t> lent;
   // By the slots added, the same zone, the reserve that is there already, and the room for more.
   std::vector<std::tuple<std::int32_t, bool, std::int64_t, std::int64_t, NodeIndex>> ranked;
-  for (const Topology::Bay& bay : exits_before(failed).bays) {
+  for (const Topology::Bay& bay : bays_before(failed)) {
     const Node& kind = plant_.nodes()[search_.topology().sample_of(bay.district)];
     if (!analysis::has_labels(kind, stage) || wcet_on(stage, kind) > wcet_us) continue;
     const std::vector<std::int32_t> lengths =

@@ -47,7 +47,7 @@ class Detours {
   [[nodiscard]] absl::InlinedVector<Run, 3> runs_on(NodeIndex spare, const WalkedHop& job,
                                                     std::span<const std::int32_t> lengths,
                                                     const Borrowing& borrowing) const;
-  [[nodiscard]] const Topology::Exits& exits_before(NodeIndex node) const;
+  [[nodiscard]] std::span<const Topology::Bay> bays_before(NodeIndex node) const;
   [[nodiscard]] std::optional<ResourceIndex> link_between(NodeIndex from, NodeIndex to) const;
 
   GrantSearch& search_;

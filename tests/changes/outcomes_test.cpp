@@ -1,0 +1,238 @@
+// What `committed` and `aborted` say is true of every chain that a change names.
+
+#include <gmock/gmock.h>
+
+#include "changes/fixture.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+using ::testing::ElementsAre;
+
+TEST_F(Changes, N1524AChainThatRehearsesItsTimedSpecStaysInThatChange) {
+  const ChangeId timed = ask({put_of("a", "v1"), put_of("b", "v1")}, kLater);
+  switch_on_stopped_lines();
+  for (const char* model : {"v1", "v0"}) {
+    ask({put_of("a", model)});
+    obey(ledger, "a");
+    pass(kSecond);
+    ASSERT_EQ(model_of(chain("a")->committed()), model);
+  }
+  ledger.advance(kLater.plant_us);
+  for (const char* line : kLines) obey(ledger, line);
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v1");
+}
+
+TEST_F(Changes, N1539ATimedPutOfASpecThatIsOnlyOnTrialIsPartOfItsChange) {
+  const Put urgent = with_spec(put_of("a", "v0"), [](Spec& spec) { spec.priority = 9; });
+  ask({Put{.spec = urgent.spec, .keeps = present_grants(*chain("a"))}, put_of("b", "v1")});
+  const ChangeId timed = ask({urgent, put_of("b", "v2")}, kLater);
+  switch_on_stopped_lines();
+  ledger.advance(kLater.plant_us);
+  for (const char* line : kLines) obey(ledger, line);
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  EXPECT_EQ(chain("a")->spec->priority, 9);
+}
+
+TEST_F(Changes, N1526APlaceThatIsLostAfterTheInstantFailsATimedTrial) {
+  const ChangeId timed = ask({put_of("a", "v1", kEdgeB), put_of("b", "v1")}, kLater);
+  switch_on_stopped_lines();
+  ledger.advance(kLater.plant_us + 10 * kMillisecond);
+  obey(ledger, "b");
+  judge(kEdgeB, Condition::failed);
+  find_no_place("a");
+  for (const char* line : kLines) obey(ledger, line);
+  EXPECT_EQ(state(timed), ChangeState::aborted);
+  for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v0");
+}
+
+TEST_F(Changes, N1743AChangeNamesTheChainsThatHaveLeftIt) {
+  ask({put_of("a", "v1"), put_of("b", "v1")});
+  // The old spec of "a" needs no trial, so that chain is done at once.
+  const ChangeId id = ask({put_of("a", "v0"), put_of("b", "v2"), put_of("c", "v2")});
+  ask({Retire{"b"}});
+  switch_on_stopped_lines();
+  obey(ledger, "c");
+  ASSERT_EQ(state(id), ChangeState::committed);
+  EXPECT_THAT(ledger.find_change(id)->left, ElementsAre("b"));
+}
+
+// The change has had results for a minute when the new spec of "b", which has had no frame, loses its only place.
+class OldTrial : public Changes {
+ protected:
+  void SetUp() override {
+    id = ask({put_of("a", "v1"), with_spec(put_of("b", "v1", kEdgeB), [](Spec& spec) { spec.readmit = true; })});
+    switch_on_stopped_lines();
+    obey(ledger, "a");
+    pass(kAbortWithin);
+    judge(kEdgeB, Condition::failed);
+    find_no_place("b");
+  }
+
+  ChangeId id = 0;
+};
+
+TEST_F(OldTrial, N1527NeedsAttentionAndCanStillBeCancelled) {
+  ASSERT_EQ(state(id), ChangeState::trial);
+  EXPECT_THAT(ledger.find_change(id)->reason.value()->chains, ElementsAre("b"));
+  EXPECT_EQ(chain("b")->state, State::revoked);
+  EXPECT_FALSE(chain("b")->duty);
+  EXPECT_FALSE(ledger.apply({Cancel{.change = id}}).refusal);
+  for (const char* line : kLines) {
+    obey(ledger, line);
+    EXPECT_EQ(chain(line)->state, State::running);
+    EXPECT_EQ(model_of(*chain(line)), "v0");
+  }
+}
+
+TEST_F(OldTrial, N1527GoesOnWhenItsChainIsReadmitted) {
+  ASSERT_EQ(chain("b")->state, State::revoked);
+  repair("b", {.grants = put_of("b", "v1", kEdgeC).grants});
+  switch_on_stopped_lines();
+  EXPECT_EQ(state(id), ChangeState::trial);
+  EXPECT_EQ(model_of(chain("b")->committed()), "v0");
+  obey(ledger, "b");
+  EXPECT_EQ(state(id), ChangeState::committed);
+  EXPECT_EQ(chain("b")->state, State::running);
+  EXPECT_EQ(model_of(*chain("b")), "v1");
+}
+
+TEST_F(Changes, N1543ACorrectedChangeoverHasItsMinuteToo) {
+  ask({put_of("a", "v1"), put_of("b", "v1")});
+  switch_on_stopped_lines();
+  obey(ledger, "a");
+  const ChangeId corrected = ask({put_of("a", "v1"), put_of("b", "v2")});
+  switch_on_stopped_lines();
+  pass(kAbortWithin);
+  find("b", Check::stage, Finding::failed);
+  EXPECT_EQ(state(corrected), ChangeState::trial);
+}
+
+TEST_F(Changes, N1547ARetiredStatusKeepsItsOwnSpec) {
+  ask({put_of("a", "v2"), put_of("b", "v2")}, kLater);
+  ask({Retire{"a"}});
+  ask({Retire{"b"}, put_of("c", "v1")});
+  switch_on_stopped_lines();
+  obey(ledger, "c");
+  for (const char* line : kLines) {
+    ASSERT_FALSE(chain(line)->versions);
+    EXPECT_EQ(model_of(*chain(line)), "v0");
+  }
+}
+
+TEST_F(Changes, N1548ARequestThatChangesNothingNamesNoChangeOfAnotherSpec) {
+  const auto named = [&] { return ledger.apply(request({put_of("a", "v0")})).changes; };
+  EXPECT_THAT(named(), ElementsAre(chain("a")->generation));
+  for (const std::optional<Instant>& at : {std::optional(kLater), std::optional<Instant>()}) {
+    const ChangeId other = ask({put_of("a", "v1")}, at);
+    if (at) {
+      EXPECT_THAT(named(), ElementsAre());
+    }
+    ledger.apply({Cancel{.change = other}});
+    EXPECT_THAT(named(), ElementsAre());
+  }
+}
+
+// Each line has a node to itself, with no room for a second job that begins at another time.
+class Interruption : public Changes {
+ protected:
+  void SetUp() override {
+    run_on("a", kEdgeB);
+    run_on("b", kEdgeC);
+  }
+  static Put later_by(std::int32_t slots, Put put) {
+    Grant grant = *put.grants.front();
+    for (Hop& hop : std::span(grant.hops).subspan(1)) hop.runs.front().first += slots;
+    put.grants = {std::make_shared<const Grant>(std::move(grant))};
+    put.interrupt = true;
+    return put;
+  }
+  // A whole period later, so it needs the same slots and cannot share them.
+  static Put in_its_own_room(const std::string& model) { return later_by(10, put_of("a", model, kEdgeB)); }
+};
+
+TEST_F(Interruption, N1557KeepsTheStateUnlessTheRequestRetiresTheChain) {
+  ask({with_state(put_of("a", "v3", kEdgeB), 8)});
+  obey(ledger, "a");
+  pass(kSecond);
+  const ChainPtr before = chain("a");
+  const auto changeover = [&](std::vector<Step> steps) {
+    ledger.apply({Decide{.steps = std::move(steps), .changeover = true, .plant_version = 1}});
+    obey(ledger, "a");
+    pass(kSecond);
+  };
+  const Put again = with_spec(with_state(in_its_own_room("v3"), 8), [](Spec& spec) { ++spec.priority; });
+  changeover({again});
+  ASSERT_NE(chain("a")->generation, before->generation);
+  EXPECT_EQ(chain("a")->stateful_since_us, before->stateful_since_us);
+  EXPECT_EQ(chain("a")->state_witnesses, before->state_witnesses);
+  changeover({Retire{"a"}, again});
+  EXPECT_GT(chain("a")->stateful_since_us, before->stateful_since_us);
+}
+
+TEST_F(Interruption, N1537ItsCorrectionHasNoWayBackEither) {
+  ask({in_its_own_room("v1"), put_of("b", "v1")});
+  switch_on_stopped_lines();
+  const ChangeId corrected = ask({put_of("a", "v2"), put_of("b", "v2")});
+  switch_on_stopped_lines();
+  find("a", Check::stage, Finding::failed);
+  EXPECT_EQ(state(corrected), ChangeState::trial);
+  EXPECT_TRUE(ledger.find_change(corrected)->reason);
+  for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v2");
+}
+
+TEST_F(Interruption, N1538IsKeptWholeIfATimedChangeOvertakesIt) {
+  const ChangeId timed = ask({put_of("a", "v2"), put_of("b", "v2")}, kLater);
+  const ChangeId id = ask({in_its_own_room("v1"), put_of("b", "v1")});
+  switch_on_stopped_lines();
+  ledger.advance(kLater.plant_us);
+  ledger.apply({Cancel{.change = timed}});
+  switch_on_stopped_lines();
+  EXPECT_EQ(state(id), ChangeState::committed);
+  for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v1");
+}
+
+TEST_F(Interruption, N1526IsNotCommittedByTheLossOfItsUntriedSpec) {
+  const ChangeId id = ask({in_its_own_room("v1")});
+  switch_on_stopped_lines();
+  judge(kEdgeB, Condition::failed);
+  find_no_place("a");
+  EXPECT_EQ(chain("a")->state, State::revoked);
+  EXPECT_EQ(state(id), ChangeState::trial);
+  EXPECT_TRUE(ledger.find_change(id)->reason);
+  ask({put_of("a", "v1")});
+  obey(ledger, "a");
+  EXPECT_EQ(chain("a")->state, State::running);
+}
+
+TEST_F(Interruption, N1549SparesAChainThatOnlySharesTheNode) {
+  const auto in_the_gap = [](const std::string& model) {
+    Put put = later_by(6, put_of("b", model, kEdgeB));
+    Grant grant = *put.grants.front();
+    grant.hops[2].runs.front().count = 2;
+    put.grants = {std::make_shared<const Grant>(std::move(grant))};
+    return put;
+  };
+  ask({in_the_gap("v0")});
+  obey(ledger, "b");
+  pass(kSecond);
+  ask({in_its_own_room("v1"), in_the_gap("v2")});
+  EXPECT_EQ(chain("a")->immediate()->kind, Candidate::interruption);
+  EXPECT_EQ(chain("b")->immediate()->kind, Candidate::put);
+}
+
+TEST_F(Interruption, N1550AChainWhoseRoomIsNotNeededRunsUntilItsSuccessorIsReady) {
+  const ChangeId id = ask({in_its_own_room("v1"), Retire{"b"}, put_of("c", "v1")});
+  obey(ledger, "a");
+  pass(10 * kSecond);
+  EXPECT_EQ(chain("a")->state, State::running);
+  EXPECT_EQ(chain("b")->state, State::running);
+  switch_on_stopped_lines();
+  obey(ledger, "c");
+  EXPECT_EQ(chain("b")->state, State::retired);
+  EXPECT_EQ(state(id), ChangeState::committed);
+}
+
+}  // namespace
+}  // namespace hollowmere::ledger
