@@ -93,6 +93,9 @@ enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
 /* As `details`: it maps both files whole, whatever their size. Others are given only the first HM_MEMORY_BYTES, and get
  * a batch that needs more in several parts. */
 enum { HM_MAPS_ALL = 2 };
+/* As the `length` of `ready`: its `number` is the offset of the monotonic clock in the program's time namespace. The
+ * agent gives and takes all times by the program's clock. */
+enum { HM_STATES_OFFSET = 1 };
 /* A node's socket is programs/ID.sock, with %2F for each slash. A file's name has at most 255 bytes, so ".more/"
  * follows each HM_LONGEST_NAME_PART bytes of a longer one. */
 enum { HM_LONGEST_NAME_PART = 250, HM_SOCKET_NAME_BYTES = 4 * HM_TEXT_BYTES };
@@ -164,6 +167,7 @@ struct hm_program {
   int64_t back_by_us;                       /* a sink that keeps up asks for its next result by then; or 0 */
   int slow_for; /* so many more results, it counts that the sink has taken longer than a period */
   pid_t attached_by;
+  int64_t clock_offset_us; /* or INT64_MIN if it is not known */
   int64_t retry_at_us;
   void* memory[2];
   size_t memory_bytes[2];
@@ -173,6 +177,16 @@ static inline int64_t hm_now_us(void) {
   struct timespec now;
   clock_gettime(CLOCK_MONOTONIC, &now);
   return (int64_t)now.tv_sec * 1000000 + now.tv_nsec / 1000;
+}
+
+/* Of the monotonic clock, from a process's file timens_offsets. */
+static inline int64_t hm_clock_offset_us_(const char* path, int64_t if_unknown) {
+  long long seconds = 0, nanoseconds = 0;
+  FILE* file = fopen(path, "re");
+  if (!file) return if_unknown;
+  const int is_read = fscanf(file, "%*s %lld %lld", &seconds, &nanoseconds) == 2;
+  fclose(file);
+  return is_read ? (int64_t)(seconds * 1000000 + nanoseconds / 1000) : if_unknown;
 }
 
 static inline const char* hm_cause_name(enum hm_cause cause) {
@@ -327,6 +341,7 @@ static inline void hm_connect_(struct hm_program* self) {
     hm_give_up_(self, strerror(errno));
   }
   if (file >= 0) close(file);
+  if (self->socket >= 0) self->clock_offset_us = hm_clock_offset_us_("/proc/self/timens_offsets", INT64_MIN);
 }
 
 /* After mlockall(MCL_FUTURE), a new mapping is filled, or refused as too large. One that grows stays as it is. */
@@ -358,7 +373,8 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
     close(files[i]);
   }
   if (self->memory[0] && self->memory[1]) {
-    const struct hm_answer_record ready = {HM_READY, 0, 0, 0};
+    struct hm_answer_record ready = {HM_READY, 0, (uint64_t)self->clock_offset_us, 0};
+    if (self->clock_offset_us != INT64_MIN) ready.length = HM_STATES_OFFSET;
     self->problem[0] = 0;
     if (self->pin) self->pin(self->memory[0], self->memory_bytes[0]);
     hm_send_(self, ready);
@@ -367,8 +383,20 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
   }
 }
 
+/* The agent has hung up, so a spare or another host may have had later instances than those that still wait. */
+static inline void hm_drop_backlog_(struct hm_program* self) {
+  struct hm_agent_record last;
+  memset(&last, 0, sizeof last);
+  while (last.kind != HM_REFUSED && recv(self->socket, &last, sizeof last, 0) > 0) continue;
+  hm_give_up_(self, last.kind == HM_REFUSED ? last.text : "the agent has gone");
+}
+
 /* Adds one to `taken` if the record is a turn or a result. */
-static inline void hm_receive_(struct hm_program* self) {
+static inline void hm_receive_(struct hm_program* self, const struct pollfd* polled) {
+  if (polled->revents & POLLHUP) {
+    hm_drop_backlog_(self);
+    return;
+  }
   struct hm_agent_record* record = &self->records[self->taken];
   size_t control[CMSG_SPACE(2 * sizeof(int)) / sizeof(size_t)];
   struct iovec part = {record, sizeof *record};
@@ -462,7 +490,7 @@ static inline void hm_skip_overdue_(struct hm_program* self, int64_t end_us) {
     const struct hm_answer_record answer = {HM_DONE, HM_TOOK_LATE, result->number, 0};
     hm_send_(self, answer);
     self->taken = 0;
-    hm_receive_(self);
+    hm_receive_(self, &watched);
     result->skipped += skipped;
   }
 }
@@ -484,7 +512,7 @@ static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, 
     if (self->taken > 0 || (self->socket < 0 && (wait_ms < 0 || wait_ms > 10))) wait_ms = 10;
     struct pollfd watched = {self->socket, POLLIN, 0};
     const int readable = poll(&watched, 1, wait_ms);
-    if (readable > 0) hm_receive_(self);
+    if (readable > 0) hm_receive_(self, &watched);
     if (is_too_slow) hm_skip_overdue_(self, timeout_ms < 0 ? INT64_MAX : end_us);
     if (readable < 0 || (readable == 0 && (self->taken > 0 || (timeout_ms >= 0 && hm_now_us() >= end_us)))) break;
   }

@@ -11,6 +11,7 @@ import array
 import contextlib
 import fcntl
 import functools
+import itertools
 import json
 import logging
 import marshal
@@ -31,6 +32,7 @@ _ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT = range(1, 8)
 _CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant", "nothing")
 _MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
+_STATES_OFFSET = 1
 _DETAILS = 2 if struct.calcsize("P") >= 8 else 1  # 2 asks for more memory than a 32-bit process can map
 _ADD_SEALS, _SEAL_FUTURE_WRITE, _DONT_DUMP = 1033, 16, 16  # not every build of Python names them
 _RETRY_S = 0.05
@@ -39,6 +41,7 @@ _SLOW_AGAIN_WITHIN = 128  # results; a sink that takes longer than a period twic
 _LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_RECORD = struct.Struct("=IIQQ")
+_READY_RECORD = struct.Struct("=IIqQ")
 _ANSWER_DETAILS = struct.Struct("=IIQq")  # follows an answer that has kept a state, or says when its frame was taken
 _AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
@@ -86,7 +89,10 @@ class _Record(NamedTuple):
 
 
 class _Connection:
-    """One stay with one agent. Its memory stays mapped for as long as any view of it lives."""
+    """One stay with one agent. Its memory stays mapped for as long as any view of it lives.
+
+    A signal's handler may raise between any two of Python's instructions. So a record passes the socket, and that is
+    noted, within one call of a built-in function. Otherwise a turn could stay unanswered for ever."""
 
     def __init__(self, path: str, attach: bytes, pin: _Pin):
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
@@ -96,6 +102,7 @@ class _Connection:
         self.memory: list[memoryview] = []
         self.pin, self.pinned, self.pid = pin, contextlib.ExitStack(), os.getpid()
         self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
+        self.unnoted: list[bytes] = []  # records that have left the socket, and may not be in `owed` yet
         try:
             # A socket's address holds only 108 bytes, so the file is named through a descriptor.
             file = os.open(path, os.O_PATH)
@@ -111,19 +118,23 @@ class _Connection:
     def receive(self) -> _Record | None:
         """A turn or a result, or None for the agent's welcome."""
         files = array.array("i")
-        if self.memory:
-            data = self.socket.recv(_AGENT_RECORD.size)
+        if self.memory and any(events & select.POLLHUP for _, events in self.poller.poll(0)):
+            data = self._drop_backlog()
+        elif self.memory:
+            self.unnoted.extend(map(self.socket.recv, [_AGENT_RECORD.size]))
+            data = self.unnoted[-1]
         else:
             data, rights, _, _ = self.socket.recvmsg(_AGENT_RECORD.size, socket.CMSG_LEN(2 * files.itemsize))
             files.frombytes(b"".join(numbers for _, _, numbers in rights))
         try:
             if len(data) < _SHORTEST_RECORD_BYTES:
                 raise ConnectionError("the agent has gone")
-            record = _Record._make(_AGENT_RECORD.unpack(data.ljust(_AGENT_RECORD.size, b"\0")))
+            record = _record_in(data)
             if record.kind == _REFUSED:
                 raise ConnectionError(_text(record.text))
             if self.memory:
                 self.owed[record.number] = _GAVE_UP
+                self.unnoted.clear()
                 return record
             self.memory = [_map(files[0], mmap.PROT_READ), _map(files[1], mmap.PROT_READ | mmap.PROT_WRITE)]
             fcntl.fcntl(files[1], _ADD_SEALS, _SEAL_FUTURE_WRITE)
@@ -132,11 +143,24 @@ class _Connection:
             except BaseException:
                 self.socket.shutdown(socket.SHUT_RDWR)  # so a program that asks again attaches anew
                 raise
-            self.socket.send(_ANSWER_RECORD.pack(_READY, 0, 0, 0), socket.MSG_NOSIGNAL)
+            self.socket.send(_ready_record(), socket.MSG_NOSIGNAL)
             return None
         finally:
             for file in files:
                 os.close(file)
+
+    def _drop_backlog(self) -> bytes:
+        """Gives only the refusal, if any. A spare or another host may have had later instances than those that wait."""
+        waiting = iter(functools.partial(self.socket.recv, _AGENT_RECORD.size), b"")
+        return next((data for data in waiting if _record_in(data).kind == _REFUSED), b"")
+
+    def answer_the_rest(self) -> None:
+        for record in map(_record_in, self.unnoted):
+            if record.kind in (_TURN, _RESULT):
+                self.owed.setdefault(record.number, _GAVE_UP)
+        self.unnoted.clear()
+        for number, outcome in list(self.owed.items()):
+            self.answer(number, outcome)
 
     def close(self) -> None:
         self.socket.close()
@@ -160,13 +184,28 @@ class _Connection:
         record = _ANSWER_RECORD.pack(_DONE, outcome, number, length)  # a bad length leaves the turn open
         if kept is not None or taken_us is not None:
             record += _ANSWER_DETAILS.pack(kept is not None, taken_us is not None, kept or 0, taken_us or 0)
-        if self.owed.pop(number, None) is None:
+        if number not in self.owed:
             return
+        sending = map(self.socket.send, [record], [socket.MSG_NOSIGNAL])
         try:
-            self.socket.send(record, socket.MSG_NOSIGNAL)
+            next(map(self.owed.pop, itertools.compress([number], sending)))
         except OSError as error:  # if the agent has gone, the next read finds out
             if _is_from_signal_handler(error):
                 raise
+            del self.owed[number]
+
+
+def _record_in(data: bytes) -> _Record:
+    return _Record._make(_AGENT_RECORD.unpack(data.ljust(_AGENT_RECORD.size, b"\0")))
+
+
+def _ready_record() -> bytes:
+    """Tells the agent how far a time namespace shifts this process's monotonic clock."""
+    if not os.access("/proc/self/timens_offsets", os.R_OK):
+        return _READY_RECORD.pack(_READY, 0, 0, 0)
+    with open("/proc/self/timens_offsets") as file:
+        _, seconds, nanoseconds = file.readline().split()
+    return _READY_RECORD.pack(_READY, 0, int(seconds) * 10**6 + int(nanoseconds) // 1000, _STATES_OFFSET)
 
 
 def _map(file: int, protection: int) -> memoryview:
@@ -392,8 +431,7 @@ class Program(Generic[_Item]):
     def _take(self, timeout: float | None, whole_batch: bool) -> list[_Item]:
         end = time.monotonic() + (1e6 if timeout is None else timeout)
         if self._connection:
-            for number, outcome in list(self._connection.owed.items()):
-                self._connection.answer(number, outcome)
+            self._connection.answer_the_rest()
         is_too_slow = self._is_too_slow()
         while True:
             try:

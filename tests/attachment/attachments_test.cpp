@@ -1,8 +1,10 @@
 #include "attachment/attachments.h"
 
 #include <gmock/gmock.h>
+#include <grp.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <algorithm>
 #include <chrono>
@@ -512,6 +514,58 @@ TEST_F(Attached, TheSocketIsItsOwnersAlone) {
   using std::filesystem::perms;
   EXPECT_EQ(status(folder / "programs/hall%2Fcam.sock").permissions(), perms::owner_read | perms::owner_write);
   EXPECT_THROW(Attachments({folder / "programs/agent"}), std::system_error);
+}
+
+// N1572
+TEST_F(Attached, ASinkThatWakesAfterItsSpareHasBegunGetsNothingThatWasQueued) {
+  go_ahead_of_the_sink();
+  hm_program& first = attach(kSink);
+  for (std::uint64_t tag = 1; tag <= 3; ++tag) deliver(tag);
+  poll(2ms);
+  poll(1s);
+  hm_program& spare = attach(kSink);
+  deliver(4);
+  const hm_turn result = take(spare);
+  EXPECT_EQ(result.instance, 4);
+  EXPECT_EQ(result.skipped, 3);
+  hm_turn old{};
+  EXPECT_EQ(hm_next(&first, &old, 0), 0);
+  EXPECT_THAT(first.problem, HasSubstr("another process has taken its name"));
+}
+
+// N1587
+TEST_F(Attached, AnAgentThatLooksLateLetsTheSinkSayWhetherItTookAResultInTime) {
+  now = host_time(monotonic_now()) - 1h;
+  hm_program& sink = attach(kSink);
+  deliver(1);
+  ASSERT_EQ(take(sink).cause, HM_LATE);
+  EXPECT_THAT(poll(40ms).taken, IsEmpty());
+  hm_done(&sink, 0);
+  EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::overran, false)));
+}
+
+// N1573
+TEST_F(Attached, ASinkInATimeNamespaceGetsItsDeadlinesByItsOwnClock) {
+  go_ahead_of_the_sink();
+  hm_program& sink = open(kSink);
+  hm_turn result{};
+  ASSERT_EQ(hm_next(&sink, &result, 0), 0);
+  sink.clock_offset_us -= micros(1h + 1s);
+  greet(sink);
+  deliver(1);
+  result = take(sink);
+  EXPECT_EQ(result.finish_by_us, micros(now + 1ms - 1h - 1s));
+  EXPECT_EQ(result.cause, HM_LATE);
+}
+
+// N1599
+TEST_F(Attached, TheProgramsGroupMayEnterTheFoldersThatTheAgentMakesWhateverItsUmask) {
+  const mode_t before = umask(027);
+  const std::string own_group = getgrgid(getegid())->gr_name;
+  agent.emplace(Settings{folder / "new/programs/agent", own_group});
+  umask(before);
+  for (const char* made : {"new", "new/programs"})
+    EXPECT_EQ(std::filesystem::status(folder / made).permissions(), static_cast<std::filesystem::perms>(0751));
 }
 
 }  // namespace

@@ -256,6 +256,32 @@ class SdkTest(harness.TestCase):
             return any(one.cause == "failed" for one in iter(lambda: sink.next(0), None))
         wait_for(is_told, "the sink to hear of the failure")
 
+    def test_a_turn_is_answered_once_wherever_a_signal_handler_raises(self):
+        """N1584. A handler runs between two instructions, and so does this tracer."""
+        def raise_at(count):
+            left = iter(range(count))
+
+            def trace(frame, event, _):
+                frame.f_trace_opcodes = True
+                if event == "opcode" and next(left, None) is None:
+                    raise TimeoutError
+                return trace if frame.f_code.co_name in ("answer", "receive") else None
+            return trace
+
+        source = self.attach("source", "cam-1", "c")
+        self.cluster.put(harness.chain("c", attached=True, stages=[], deadline_us=1_000_000))
+        with self.assertNoLogs("hollowmere"):
+            for count in range(0, 1000, 2):
+                try:
+                    sys.settrace(raise_at(count))
+                    source.next(5).send(b"x")
+                    break
+                except TimeoutError:
+                    self.assertIsNotNone(source.next(5), f"no turn came after an error at instruction {count}")
+                finally:
+                    sys.settrace(None)
+        self.assertTrue(50 < count < 998, count)
+
     def test_a_forked_worker_keeps_no_name_taken(self):
         sink = self.attach("sink", "plc-1", "c")
         worker = os.fork()

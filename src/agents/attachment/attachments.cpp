@@ -1,6 +1,7 @@
 #include "attachment/attachments.h"
 
 #include <absl/container/node_hash_map.h>
+#include <fmt/core.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -41,6 +42,14 @@ ucred peer_of(int socket) {
   return peer;
 }
 
+// A time namespace shifts the monotonic clock. A program with the SDK of an earlier release does not say by how much.
+Duration clock_lead_of(int socket, const Ready& ready) {
+  const Micros own_us = hm_clock_offset_us_("/proc/self/timens_offsets", 0);
+  if (ready.clock_offset_us) return Duration(*ready.clock_offset_us - own_us);
+  const std::string file = fmt::format("/proc/{}/timens_offsets", peer_of(socket).pid);
+  return Duration(hm_clock_offset_us_(file.c_str(), own_us) - own_us);
+}
+
 // By default Linux stops a core's real-time tasks, the agent's among them, once they have used 950 ms of a second.
 bool may_be_throttled(pid_t process) {
   const int policy = process == 0 ? SCHED_OTHER : sched_getscheduler(process) & ~SCHED_RESET_ON_FORK;
@@ -52,8 +61,8 @@ bool may_be_throttled(pid_t process) {
   return runtime_us >= 0 && runtime_us < period_us;
 }
 
-std::unique_ptr<Crew> new_crew(const Program& program, uid_t user, Events& events) {
-  if (program.role == Role::sink) return std::make_unique<Reader>(user, events, program.node);
+std::unique_ptr<Crew> new_crew(const Program& program, uid_t user, Events& events, std::uint32_t skipped) {
+  if (program.role == Role::sink) return std::make_unique<Reader>(user, events, program.node, skipped);
   return std::make_unique<Workers>(user, events);
 }
 
@@ -202,7 +211,8 @@ class Attachments::State {
     if (greeting != nullptr) return attach(connection, *greeting, now);
     Crew& crew = *(*connection.entry)->second.crew;
     const auto* answer = std::get_if<Answer>(&request);
-    answer != nullptr ? crew.on_answer(socket, *answer, now) : crew.on_ready(socket, now);
+    answer != nullptr ? crew.on_answer(socket, crew.by_own_clock(socket, *answer), now)
+                      : crew.on_ready(socket, clock_lead_of(socket, std::get<Ready>(request)), now);
     settle(*connection.entry);
   }
 
@@ -212,9 +222,12 @@ class Attachments::State {
     if (connections_.size() - strangers_.size() >= kMostProcesses) throw InputError("too many processes are attached");
     const int socket = connection.socket.get();
     const ucred peer = peer_of(socket);
+    const auto held = entries.find(program);
+    const auto* former = held != entries.end() ? dynamic_cast<const Reader*>(held->second.crew.get()) : nullptr;
+    const std::uint32_t skipped = former != nullptr ? former->untaken() : 0;
     make_way(program, peer.uid, now);
     const auto [entry, is_new] = entries.try_emplace(program);
-    if (is_new) entry->second.crew = new_crew(program, peer.uid, events);
+    if (is_new) entry->second.crew = new_crew(program, peer.uid, events, skipped);
     try {
       entry->second.crew->join(socket, greeting);
     } catch (const InputError&) {

@@ -15,9 +15,18 @@ void Crew::join(int socket, const Attach& greeting) {
   processes_.try_emplace(socket, socket, greeting, inputs_);
 }
 
-void Crew::on_ready(int socket, HostTime now) {
+void Crew::on_ready(int socket, Duration clock_lead, HostTime now) {
   processes_.at(socket).on_ready();
+  processes_.at(socket).clock_lead = clock_lead;
   hand_out(now);
+}
+
+Answer Crew::by_own_clock(int socket, Answer answer) const {
+  // The process may have sent any number.
+  if (answer.taken)
+    answer.taken =
+        host_time(std::clamp(micros(*answer.taken), -kNever / 2, kNever / 2)) - processes_.at(socket).clock_lead;
+  return answer;
 }
 
 std::size_t Crew::ready() const {

@@ -19,7 +19,9 @@ class Crew {
   virtual ~Crew() = default;
 
   void join(int socket, const Attach& greeting);
-  void on_ready(int socket, HostTime now);
+  // `clock_lead` is how far the process's monotonic clock is ahead of the agent's.
+  void on_ready(int socket, Duration clock_lead, HostTime now);
+  [[nodiscard]] Answer by_own_clock(int socket, Answer answer) const;
   virtual void on_answer(int socket, const Answer& answer, HostTime now) = 0;
   void note_unread_at_exit(int socket) { processes_.at(socket).left_some_unread = true; }
   virtual void leave(int socket) = 0;

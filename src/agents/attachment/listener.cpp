@@ -44,6 +44,14 @@ bool add_to_access_list(const fs::path& path, gid_t group) {
   return setxattr(path.c_str(), "system.posix_acl_access", &list, sizeof list, 0) == 0;
 }
 
+// Only the socket's own mode says who may attach, so the umask must not keep anybody from reaching it.
+void make_folders(const fs::path& folder, std::error_code& error) {
+  if (fs::is_directory(folder, error) || !folder.has_relative_path()) return;
+  make_folders(folder.parent_path(), error);
+  if (!error && fs::create_directory(folder, error))
+    fs::permissions(folder, fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add, error);
+}
+
 void admit_group(const fs::path& path, const std::string& name) {
   const gid_t group = group_named(name);
   if (chown(path.c_str(), static_cast<uid_t>(-1), group) == 0) {
@@ -62,7 +70,9 @@ Listener::Listener(const Settings& settings) : path_(fs::absolute(settings.socke
   const auto must = [&](int outcome) {
     if (outcome != 0) throw std::system_error(errno, std::generic_category(), "cannot listen on " + path_.string());
   };
-  fs::create_directories(path_.parent_path());
+  std::error_code error;
+  make_folders(path_.parent_path(), error);
+  if (error) throw fs::filesystem_error("cannot create directories", path_.parent_path(), error);
   const ShortPath short_path(path_);
   sockaddr_un address{.sun_family = AF_UNIX};
   if (short_path.text().size() >= sizeof address.sun_path) throw InputError(path_.string() + " has too long a name");
@@ -107,7 +117,7 @@ void Listener::link(const std::string& node) const {
   std::error_code error;
   if (name == path_ || fs::read_symlink(name, error) == target) return;
   if (fs::is_symlink(name, error)) fs::remove(name, error);
-  if (target.has_parent_path()) fs::create_directories(name.parent_path(), error);
+  if (target.has_parent_path()) make_folders(name.parent_path(), error);
   fs::create_symlink(target, name, error);
   if (error) log(Level::warning, "no_link_to_socket", {{"node", node}, {"cause", error.message()}});
 }

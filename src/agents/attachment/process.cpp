@@ -93,7 +93,11 @@ std::optional<Process::Loan> Process::prepare(const Turn& turn) {
 
 bool Process::lend(Loan loan) {
   loan.record.number = ++sent_;
-  if (!send_record(socket_, loan.record, takes_details_)) return false;
+  hm_agent_record record = loan.record;
+  record.release_us += micros(clock_lead);
+  record.finish_by_us += micros(clock_lead);
+  if (record.taken_us != 0) record.taken_us += micros(clock_lead);
+  if (!send_record(socket_, record, takes_details_)) return false;
   loans_.push_back(std::move(loan));
   return true;
 }

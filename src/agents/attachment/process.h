@@ -26,6 +26,7 @@ class Process {
     bool is_over = false;            // the caller has been told how it ended
     bool is_stuck = false;           // it is timers::kFailingAfter overdue
     Duration excused{};              // the agent's own stalls since it began
+    bool awaits_word = false;        // a sink has taken it, and only the sink knows whether that was in time
     std::optional<HostTime> missed;  // when the caller was told that a sink has missed it
 
     [[nodiscard]] HostTime finish_by() const { return host_time(record.finish_by_us); }
@@ -60,6 +61,7 @@ class Process {
   // Whether it sees for itself that a result is late. Programs have done so since they have taken details.
   [[nodiscard]] bool minds_deadlines() const { return takes_details_; }
 
+  Duration clock_lead{};  // is added to the times of each record as it is sent
   bool hangs = false;
   bool left_some_unread = false;  // it has gone, and never saw at least the last of its loans
   std::uint64_t failures = 0;     // since its last good answer

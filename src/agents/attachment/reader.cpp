@@ -13,6 +13,14 @@ constexpr std::size_t kMostResultBytes = 2 * kLargestFrame;
 // How many of them its socket holds. Their memory is not freed when they become late.
 constexpr std::size_t kMostLent = 64;
 constexpr std::size_t kMostLentBytes = kMostResultBytes;
+// A result that has left the socket when the agent looks so soon after its deadline was taken in time.
+constexpr Duration kPromptLook = timers::kTickSlack;
+// After a later look the sink's answer decides, if that comes before the cycle has to be counted.
+constexpr Duration kWaitForWord = timers::kMaxLag - 3 * timers::kTick;
+
+HostTime verdict_due(const Process::Loan& loan) {
+  return loan.finish_by() + (loan.awaits_word ? kWaitForWord : Duration());
+}
 
 }  // namespace
 
@@ -48,6 +56,15 @@ void Reader::leave(int socket) {
   for (const Waiting& one : std::exchange(waiting_, {})) {
     if (!one.missed) events_.taken.push_back({one.result.tag, Cause::absent});
   }
+}
+
+std::uint32_t Reader::untaken() const {
+  const Process& process = processes_.begin()->second;
+  std::uint32_t count = skipped_;
+  for (const Process::Loan& loan : process.loans().last(std::min(process.unread(), process.loans().size())))
+    count += loan.record.skipped + 1;
+  for (const Waiting& one : waiting_) count += one.skipped + 1;
+  return count;
 }
 
 bool Reader::may_lend(const Result& result) const {
@@ -106,8 +123,11 @@ void Reader::expire(HostTime now) {
   std::size_t left = process.loans().size();
   for (Process::Loan& loan : process.loans()) {
     --left;
-    if (loan.finish_by() >= now || std::exchange(loan.is_over, true)) continue;
+    if (loan.is_over || verdict_due(loan) >= now) continue;
     if (process.unread() > left) loan.missed = now;
+    loan.awaits_word = !loan.missed && now > loan.finish_by() + kPromptLook;
+    if (verdict_due(loan) >= now) continue;
+    loan.is_over = true;
     loan.missed ? miss(loan.tag, now) : events_.taken.push_back({loan.tag});
   }
   judge(now);
@@ -130,7 +150,7 @@ HostTime Reader::next_expiry() const {
   }
   for (const auto& [socket, process] : processes_) {
     for (const Process::Loan& loan : process.loans()) {
-      if (!loan.is_over) after(loan.finish_by());
+      if (!loan.is_over) after(verdict_due(loan));
       if (behind_since_ && !process.hangs) after(*behind_since_ + timers::kHungAfter);
     }
   }

@@ -14,8 +14,12 @@ namespace hollowmere::attachment {
 // finds all that have come. The others wait here, where each can still be marked as late.
 class Reader final : public Crew {
  public:
-  Reader(uid_t user, Events& events, std::string node) : Crew(user, events), node_(std::move(node)) {}
+  // `skipped` is what the process that it replaces has left untaken.
+  Reader(uid_t user, Events& events, std::string node, std::uint32_t skipped)
+      : Crew(user, events), node_(std::move(node)), skipped_(skipped) {}
 
+  // How many results its process has yet to take, or to be told of.
+  [[nodiscard]] std::uint32_t untaken() const;
   void deliver(Result result, HostTime now);
   void on_answer(int socket, const Answer& answer, HostTime now) override;
   void leave(int socket) override;

@@ -22,6 +22,9 @@ static_assert(static_cast<int>(Role::sink) == HM_SINK && static_cast<int>(Cause:
 // Half of it holds the largest batch.
 constexpr std::size_t kWideReach = 2 * kLargestFrame * HM_MOST_FRAMES;
 
+// Linux allows no more in a time namespace.
+constexpr Micros kMostClockOffset = INT64_MAX / 1'000;
+
 template <typename Record>
 Record copy_of(std::string_view bytes) {
   Record record{};
@@ -62,6 +65,13 @@ Attach read_attach(const hm_attach_record& record) {
           within_file_size_limit(is_wide ? kWideReach : std::size_t{HM_MEMORY_BYTES})};
 }
 
+Ready read_ready(const hm_answer_record& record) {
+  if (record.length != HM_STATES_OFFSET) return {};
+  const auto offset_us = static_cast<Micros>(record.number);
+  if (offset_us < -kMostClockOffset || offset_us > kMostClockOffset) throw InputError("its clock is out of range");
+  return {offset_us};
+}
+
 Answer read_answer(const hm_long_answer_record& whole) {
   const hm_answer_record& record = whole.answer;
   const hm_outcome outcome = record.outcome > HM_TOOK_LATE ? HM_GAVE_UP : static_cast<hm_outcome>(record.outcome);
@@ -79,7 +89,7 @@ Request read_request(std::string_view bytes) {
     if (record.kind == HM_ATTACH) return read_attach(record);
   } else if (bytes.size() == sizeof(hm_answer_record) || bytes.size() == sizeof(hm_long_answer_record)) {
     const auto record = copy_of<hm_long_answer_record>(bytes);
-    if (record.answer.kind == HM_READY) return Ready{};
+    if (record.answer.kind == HM_READY) return read_ready(record.answer);
     if (record.answer.kind == HM_DONE) return read_answer(record);
   }
   throw InputError("it sent something that is no record");

@@ -18,7 +18,9 @@ struct Attach {
   std::size_t reach = HM_MEMORY_BYTES;  // how much of each memory the process is to use
 };
 
-struct Ready {};
+struct Ready {
+  std::optional<Micros> clock_offset_us;  // of its time namespace
+};
 
 struct Answer {
   std::uint64_t number = 0;
