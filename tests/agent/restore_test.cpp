@@ -77,5 +77,18 @@ TEST_F(Restore, AGrantThatLosesBothItsInstantsStarts) {
   EXPECT_GT(rig.delivery().on_time, 90);
 }
 
+// N1589
+TEST_F(Restore, TakesBackNoMissThatHasBeenTold) {
+  rig.admit({.id = 2, .generation = 2});
+  rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
+  rig.run(3 * kSecond);
+  const Delivery told = rig.delivery();
+  ASSERT_GT(told.lost, 200);
+  const Table restored{.epoch = 2, .at_us = rig.plant_time(), .duties = {Way{}.duty(kSecond)}};
+  rig.at(kPlc).frames.emplace_back(rig.at(kPlc).controller, encode(ToAgent(restored)));
+  rig.run(kSecond);
+  EXPECT_GT(rig.delivery().cycles(), told.cycles() + 50);
+}
+
 }  // namespace
 }  // namespace hollowmere::agent

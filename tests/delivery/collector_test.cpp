@@ -132,16 +132,20 @@ TEST_F(Counting, ASinkLosesTheCyclesForWhichItsNewProcessWaitedForTheControllers
 }
 
 // The old process died with the controllers, and the new one began 2 s before they were back.
+// N1588: its last tally had no cycle whose deadline was still to come.
 TEST_F(Counting, ThoseThatNobodyWatchedAreShownAsUnobserved) {
   pass(kSecond);
-  tally(7, 0, {.on_time = 100});
+  const Duty& duty = *ledger.find("c")->duty;
+  const auto counted = static_cast<std::uint64_t>((kSecond - duty.deadline_us) / duty.period_us);
+  ASSERT_LT(counted, 100);
+  tally(7, 0, {.on_time = counted});
   pass(10 * kSecond);
   controllers[0]->on_tallies(8, {kSwitch}, {.from_us = now(), .at_us = now(), .waited_us = 2 * kSecond}, now());
   deliver();
-  ASSERT_EQ(read(0).on_time, 100);
+  ASSERT_EQ(read(0).on_time, counted);
   for (const std::uint32_t member : {0, 1, 0}) {
-    EXPECT_EQ(read(member).unobserved, 1'000);
-    EXPECT_EQ(read(member).cycles(), 100);
+    EXPECT_EQ(read(member).unobserved, 1'100 - counted);
+    EXPECT_EQ(read(member).cycles(), counted);
   }
 }
 

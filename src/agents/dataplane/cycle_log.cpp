@@ -137,9 +137,10 @@ void CycleLog::end_before(std::int64_t period) {
 
 void CycleLog::end(Micros until_us) { end_before(ended_by(until_us)); }
 
-void CycleLog::end_unknown(Micros at_us) {
-  end(at_us);
-  end_before(end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles()));
+void CycleLog::end_unknown(Micros at_us, bool is_restored) {
+  const std::int64_t kept = is_restored ? told_before_ : 0;
+  end_before(std::max(kept, ended_by(at_us)));
+  end_before(std::max(kept, end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles())));
 }
 
 void CycleLog::end_unless_served(Micros until_us, Micros at_us) {

@@ -35,7 +35,8 @@ class CycleLog {
   // Periods that do not end by then were not due, even if they have been counted.
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.
-  void end_unknown(Micros at_us);
+  // If a restore has ended it, those that have been told were due, and they stay.
+  void end_unknown(Micros at_us, bool is_restored);
   // It ends at `until_us`, unless good periods show that it went on. Then it ends with the last of those before
   // `at_us`.
   void end_unless_served(Micros until_us, Micros at_us);

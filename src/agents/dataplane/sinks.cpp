@@ -189,7 +189,7 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
   const Micros first_frame_us = account.arrivals.empty() ? kNever : account.arrivals.front().first_release_us;
   account.watched_from_us = std::max(account.watched_from_us, std::min(restored_us_, first_frame_us));
   const auto later = std::ranges::upper_bound(account.logs, duty.from_us, {}, start_of);
-  if (later != account.logs.begin() && !std::prev(later)->ended()) std::prev(later)->end_unknown(duty.from_us);
+  if (later != account.logs.begin() && !std::prev(later)->ended()) std::prev(later)->end_unknown(duty.from_us, false);
   CycleLog& log = *account.logs.emplace(later, duty, account.watched_from_us);
   if (account.came_running && account.watched_from_us <= watching_since_) log.join(watching_since_);
   account.record_arrivals(account, log, now);
@@ -231,7 +231,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     const bool is_after_abort = duty.from_us > start_of(log) && !account.is_in_doubt;
     if (is_after_abort || (log.duty() == duty && !log.ended())) continue;
     // A ledger restored from a backup has taken up an earlier duty again.
-    log.end_unknown(now);
+    log.end_unknown(now, restored_us_ == now);
     close(account, now);
   }
   for (auto& [key, account] : accounts_) {
@@ -240,7 +240,7 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     if (found != kept.end() && found->second->generation == key.first) continue;
     // A later generation from a backup may date from before this one was taken up again.
     const bool succeeded = found != kept.end() && found->second->generation > key.first && !account.is_in_doubt;
-    account.open_log()->end_unknown(succeeded ? found->second->from_us : at_us);
+    account.open_log()->end_unknown(succeeded ? found->second->from_us : at_us, restored_us_ == now);
     account.is_in_doubt = true;
   }
 }

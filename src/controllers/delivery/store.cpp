@@ -76,8 +76,9 @@ struct Absence {
       return static_cast<std::uint64_t>(std::max<Micros>(0, ended_by(std::min(until_us, to_us)) - ended_by(from_us)));
     };
     const std::uint64_t cycles = periods_since(std::max(record.silent_us, record.presumed_us));
+    // A tally has only the cycles whose deadline has passed.
     const std::uint64_t unobserved =
-        is_replaced ? periods_since(record.counted_us) - periods_since(record.silent_us) : 0;
+        is_replaced ? periods_since(record.counted_us - duty.deadline_us) - periods_since(record.silent_us) : 0;
     if (cycles + unobserved == 0) return;
     Delivery& row =
         lost.emplace_back(Delivery{.id = chain, .lost = cycles, .longest_gap_cycles = periods_since(record.silent_us)});
