@@ -138,5 +138,18 @@ TEST(WallClocks, TheOnlyOneWaitsForAgentsThatMayStillKnowTheTime) {
   EXPECT_EQ(time_if_agents_call_after(1h), kTrue + 24h);
 }
 
+// N1510: the log's time goes on while no chain changes.
+TEST(WallClocks, OfAnEarlierReleaseAreReadFromBothTimesOfOneStatus) {
+  ledger::Tables tables = logged();
+  tables.wall_us = 0;
+  Chain chain{{testing::share(testing::chain_spec("c"))}};
+  chain.changed_us = kSecond;
+  chain.changed.wall_us = kLead + kSecond;
+  tables.chains.push_back(std::make_shared<const Chain>(chain));
+  WallClocks wall(0, 1, std::nullopt);
+  wall.read(tables, kLead + micros(kTrue), kStart);
+  EXPECT_EQ(wall.reckon(kStart).time, kTrue);
+}
+
 }  // namespace
 }  // namespace hollowmere::health

@@ -13,16 +13,15 @@ constexpr Micros kMostDisagreement = 60 * kSecond;
 constexpr Duration kToLoad = std::chrono::seconds(10);
 
 // A ledger that was converted from a release before 0.4.0 has no wall time. A timed change has both times, and by those
-// it is not made early. Failing that, the last change of a chain was no later than the snapshot, so it errs towards the
-// future.
+// it is not made early. Failing that, the newest status has both too.
 std::optional<Micros> lead_in(const ledger::Tables& tables) {
   if (tables.wall_us != 0) return tables.wall_us - tables.time_us;
-  Micros changed_us = 0;
+  ChainPtr newest;
   for (const ChainPtr& chain : tables.sorted_chains()) {
     if (chain->timed) return chain->next().at.wall_us - chain->next().at.plant_us;
-    changed_us = std::max(changed_us, chain->changed.wall_us);
+    if (chain->changed.wall_us != 0 && (!newest || chain->changed_us > newest->changed_us)) newest = chain;
   }
-  return changed_us != 0 ? std::optional(changed_us - tables.time_us) : std::nullopt;
+  return newest ? std::optional(newest->changed.wall_us - newest->changed_us) : std::nullopt;
 }
 
 }  // namespace
