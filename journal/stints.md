@@ -24,6 +24,8 @@ The forecast's guesses at which cycles were another host's are gone, and so are 
 
 ## What cannot be mended
 
+The promise has since been settled the other way, and [the hosts' pact](host-pact.md) keeps it.
+
 Take a host that has a whole chain and both its devices, and hears nobody else. In one world all other machines are dead, and the chain is promised to run on. In another only its own links to them are cut, and the chain is promised to be repaired or revoked within 2 s.
 The host sees the same in both, so it goes on in both. The controllers cannot tell the second from its death, so they repair. Then two hosts serve the device. Only the device hears both, so only it can decide. That is N1110.
 

@@ -17,4 +17,4 @@ Seeds from 141000001 need `--with full_plant protection graphs readmit changeove
 **Why the seed of N1280 seemed to hang.** No loop was endless within a step. An agent keeps removed grants for a moment, and compares all of a chain's grants in pairs at each install.
 With hundreds of them the run crawled, long before its limit of 1,000 revisions. It now fails at the 21st repair in a second.
 
-**What N1284 leaves.** An agent still drops its connection for one grant that it cannot accept. So any further gap between the proof and the agents' check would have the same reach.
+**What N1284 leaves.** An agent still drops its connection for one grant that it cannot accept. So any further gap between the proof and the agents' check would have the same reach. [That has been mended since](n1284-one-bad-grant.md).

@@ -41,7 +41,7 @@ groups:
         annotations: {summary: "Chain {{ $labels.name }} is revoked"}
       # Raise this if a program takes longer to load.
       - alert: HollowmereChainStopped
-        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard|without_source|without_sink|without_results|without_some_ends|failing_frames"}
+        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard|host_may_be_silent|without_source|without_sink|without_results|without_some_ends|failing_frames"}
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Chain {{ $labels.name }} is {{ $labels.kind }}"}

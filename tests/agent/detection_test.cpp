@@ -262,8 +262,7 @@ TEST(Start, AfterALongStallItServesOnlyWithTheCurrentTableOrWithoutAnyController
 TEST(Session, ReadsNoMoreFromAConnectionOnWhichAFrameMakesNoSense) {
   Rig rig(true);
   rig.run(50 * kMs);
-  protocol::Install broken = Way{}.install(0);
-  broken.path.pop_back();
+  const protocol::Table broken{.at_us = kNever};
   Rig::Process& process = rig.at(kSw1);
   for (const std::string& frame : {std::string("\xff\xff"), encode(protocol::ToAgent(broken))}) {
     const std::uint64_t tables = process.agent->counters().tables;

@@ -2,12 +2,42 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "one_chain.h"
 
 namespace hollowmere::agent {
 namespace {
 
 using Hearsay = OneChain;
+
+// Whether the camera's agent, with no controller, gives up a grant through edge1 on the word of that edge node.
+bool believes_removal(NodeIndex edge, Micros ahead_us) {
+  Rig rig;
+  rig.send(Way{.attached = true}.install(rig.plant_time()));
+  rig.run(100 * kMillisecond);
+  rig.fault(kCam, {Fault::Kind::cut});
+  rig.run(500 * kMillisecond);
+  EXPECT_NE(rig.at(kCam).agent->holding(1), nullptr);
+  const protocol::Terms answer{.grant = 1,
+                               .link = edge == kEdge1 ? 1U : 3U,
+                               .known_us = rig.plant_time() + ahead_us,
+                               .is_answer = true,
+                               .is_removed = true};
+  rig.at_each_step = [&](Rig::Process& /*any*/) {
+    for (auto& [from, came_us, bytes] : rig.at(kCam).datagrams) {
+      if (from == Rig::address_of(rig.at(edge))) bytes += encode(protocol::Record(answer));
+    }
+  };
+  rig.run(50 * kMillisecond);
+  return rig.at(kCam).agent->holding(1) == nullptr;
+}
+
+// N1646
+TEST(HearsayOfARemoval, CountsOnlyFromTheGrantsOwnPathAndOfALedgerThatCanExist) {
+  EXPECT_TRUE(believes_removal(kEdge1, 0));
+  EXPECT_FALSE(believes_removal(kEdge2, 0));
+  EXPECT_FALSE(believes_removal(kEdge1, 60 * kSecond));
+}
 
 TEST_F(Hearsay, ACancelledChangeCostsNoFrameOfASourceThatLosesTouchJustThen) {
   begin();

@@ -104,6 +104,30 @@ TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {
   EXPECT_EQ(cutting->message(), "1 chain with an old grant that cuts frames (active)");
 }
 
+TEST(Attention, NamesAChainWhoseHostHasLostTheControllersAndItsSpare) {
+  Layout layout = small_plant()->layout();
+  layout.nodes = {{.id = "host", .kind = NodeKind::edge, .lanes = 1},
+                  {.id = "spare", .kind = NodeKind::edge, .lanes = 1},
+                  {.id = "plc", .kind = NodeKind::device}};
+  layout.nodes[2].hosts = {0, 1};
+  layout.links.resize(2);
+  for (const NodeIndex host : {0, 1}) std::tie(layout.links[host].a, layout.links[host].b) = std::pair(host, 2);
+  const auto named_if_spare_is = [&](Condition condition) {
+    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
+    Chain chain = *make_status("c", 1);
+    chain.stints = {{{2}, 0}};
+    tables.chains.push_back(std::make_shared<const Chain>(chain));
+    tables.health.edit(node_part(0)).condition = Condition::unreachable;
+    tables.health.edit(node_part(1)).condition = condition;
+    const std::vector<Problem> problems = find_problems({.view = std::make_shared<const ledger::Tables>(tables),
+                                                         .cluster = std::make_shared<const controller::Cluster>()},
+                                                        {});
+    return std::ranges::find(problems, "host_may_be_silent", &Problem::kind)->names;
+  };
+  EXPECT_TRUE(named_if_spare_is(Condition::healthy).empty());
+  EXPECT_EQ(named_if_spare_is(Condition::failed), std::vector<std::string>{"c"});
+}
+
 TEST(Attention, NamesTheNodesOfAnAgentThatSaysItIsOverloaded) {
   const auto report = [](bool is_overloaded, NodeIndex node) {
     return std::make_shared<const protocol::Timings>(protocol::Timings{{}, is_overloaded, {{node}}});

@@ -29,6 +29,10 @@ def shell(*commands):
         subprocess.run(command.split(), check=True)
 
 
+def lease(address):
+    shell(f"ip address add {address}/32 dev near", f"ip route replace local {HERE} dev near table local src {address}")
+
+
 class Networks(harness.TestCase):
     def setUp(self):
         super().setUp()
@@ -203,9 +207,6 @@ class Networks(harness.TestCase):
         self.assertEqual((complaint["to"], complaint["cause"]), ("[fd77::1]:7403", "Network is unreachable"))
 
     def test_an_agent_whose_machine_gets_a_new_address_tells_its_neighbours(self):
-        def lease(address):
-            shell(f"ip address add {address}/32 dev near",
-                  f"ip route replace local {HERE} dev near table local src {address}")
         self.start_switches_and_edges(HERE)
         self.controller(0)
         self.agent("switches")
@@ -219,6 +220,24 @@ class Networks(harness.TestCase):
         self.logged("edges", "agent_starts_afresh")
         wait_for(lambda: self.cli("apply", "-f", "-", stdin=json.dumps(chain("c1")), expect=None).returncode == 0,
                  "a chain to run there", PROMPT_S)
+
+    def test_an_agent_whose_address_goes_keeps_its_grants_until_a_controller_answers(self):
+        """N1574: another address has a route towards the controller, as with a default route on a second card."""
+        self.start_switches_and_edges(HERE)
+        controller = self.controller(0)
+        self.agent("switches")
+        lease("10.9.0.23")
+        self.agent("edges", "0.0.0.0")
+        self.wait_healthy()
+        controller.kill()
+        controller.wait()
+        lease("10.9.0.24")
+        shell("ip address delete 10.9.0.23/32 dev near")
+        self.logged("edges", "address_gone")
+        time.sleep(2.5)
+        self.assertNotIn("agent_starts_afresh", (self.folder / "edges.log").read_text())
+        self.controller(0)
+        self.logged("edges", "agent_starts_afresh")
 
     def test_an_agent_without_listen_is_reached_from_other_machines(self):
         self.start_switches_and_edges(HERE)

@@ -4,6 +4,7 @@
 
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "simulation/host_waits.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -34,6 +35,7 @@ class Accounting {
  public:
   Accounting(World& world, const Record& record, const Breakdowns& breakdowns, const std::string& id)
       : world_(world), plant_(*record.tables().plant), breakdowns_(breakdowns), id_(id), history_(record.history(id)) {
+    host_waits_ = waits_of_hosts(record, breakdowns, id);
     SpecPtr timed;
     for (const Record::Status& status : history_) {
       // A source that hears late of the end of a timed change still makes it. SpecTerms checks for how long.
@@ -72,12 +74,10 @@ class Accounting {
       if (earlier.node != later.node || earlier.agent == later.agent || was_over(from, until)) continue;
       world_.count("frames that followed one of another host");
       const bool is_twice = earlier.instance_us == later.instance_us || are_of_one_period(earlier, later);
-      world_.require(!is_twice || may_have_two_hosts(earlier, later),
-                     "the {} of {} had instances {} and {} on two hosts", whose, id_, earlier.instance_us,
+      world_.require(!is_twice, "the {} of {} had instances {} and {} on two hosts", whose, id_, earlier.instance_us,
                      later.instance_us);
-      world_.require(earlier.at <= later.at || is_twice || may_have_two_hosts(earlier, later),
-                     "the {} of {} had instance {} after {}, on another host", whose, id_, earlier.instance_us,
-                     later.instance_us);
+      world_.require(earlier.at <= later.at || is_twice, "the {} of {} had instance {} after {}, on another host",
+                     whose, id_, earlier.instance_us, later.instance_us);
     }
   }
 
@@ -96,6 +96,9 @@ class Accounting {
     std::map<NodeIndex, Heard> heard;
     for (const Frame& frame : log.heard) heard[*plant_.find_node(frame.node)][frame.instance_us] = &frame;
     for (const Frame& sent : log.sent) {
+      const auto is_in_wait = [&](const Breakdowns::Span& wait) {
+        return wait.from <= sent.at + kLongestWait && sent.at <= wait.until;
+      };
       // The source's agent may have missed the latest news.
       const Micros from = breakdowns_.last_in_touch(sent.agent, sent.at) - kLongestWait;
       const Micros until = sent.at + kLongestWait;
@@ -104,8 +107,9 @@ class Accounting {
                excuses(has_stand_in(log, heard[sink.node], sent), "a frame of a former camera that heard late") ||
                excuses(may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent),
                        "a frame of a camera that was out of phase") ||
-               has_heard_other_host(log, heard[sink.node], sent) ||
-               was_sink_broken(sink.node, sent.at - kLongestWait, until);
+               was_sink_broken(sink.node, sent.at - kLongestWait, until) ||
+               excuses(std::ranges::any_of(host_waits_, is_in_wait),
+                       "a frame for a device that no host could be sure of");
       };
       const auto is_due_to_retire = [&](const Chain& chain) {
         return chain.timed && !chain.next().spec && chain.next().at.plant_us <= sent.instance_us;
@@ -148,21 +152,6 @@ class Accounting {
                                  [&](const Holding& one) { return is_broken(sink_host(plant_, *one.grant, sink)); });
     };
     return is_broken(sink) || (plant_.is_hosted(sink) && had_status(from, until, has_broken_host));
-  }
-
-  [[nodiscard]] bool has_heard_other_host(const Programs::Log& log, const Heard& heard, const Frame& sent) const {
-    return std::ranges::any_of(log.sent, [&](const Frame& other) {
-      return other.node == sent.node && other.agent != sent.agent && heard.contains(other.instance_us) &&
-             std::abs(other.instance_us - sent.instance_us) < sent.period_us && may_have_two_hosts(sent, other);
-    });
-  }
-
-  // A host that is out of touch keeps to its table, which is N1110.
-  [[nodiscard]] bool may_have_two_hosts(const Frame& one, const Frame& other) const {
-    const auto is_out_of_touch = [&](const Frame& frame) {
-      return breakdowns_.last_in_touch(frame.agent, frame.at) < frame.at;
-    };
-    return excuses(is_out_of_touch(one) || is_out_of_touch(other), "a device's former host that was out of touch");
   }
 
   template <class Test>
@@ -257,6 +246,7 @@ class Accounting {
   World& world_;
   const Plant& plant_;
   const Breakdowns& breakdowns_;
+  std::vector<Breakdowns::Span> host_waits_;
   const std::string& id_;
   const std::vector<Record::Status>& history_;
   std::vector<SpecPtr> specs_;  // in the order in which they took effect

@@ -1,5 +1,6 @@
 #include "simulation/agents.h"
 
+#include "agent/host_post.h"
 #include "base/codec.h"
 #include "model/graph.h"
 #include "model/hosted.h"
@@ -14,6 +15,7 @@ constexpr Micros kLeastStep = kMillisecond / 2;
 constexpr std::size_t kSocketDatagrams = 200;
 
 void trace_frames(const World& world, const std::string& sender, const std::string& datagram) {
+  if (agent::HostPost::is_word(datagram)) return;
   Decoder decoder(datagram);
   for (decoder.get<protocol::Header>(); !decoder.done();) {
     const auto record = decoder.get<protocol::Record>();
@@ -105,6 +107,7 @@ void Agents::kill(Host& host, bool closes_socket) {
     if (closes_socket) controllers_.hang_up(*session);
   }
   host.socket.clear();
+  host.silent_until.clear();
   host.process.kill();
   host.core.reset();
   host.machine.reset();
@@ -153,7 +156,14 @@ void Agents::turn(std::size_t number) {
   for (const auto& [member, session] : host.sessions) {
     if (controllers_.is_confirmed(*session)) host.core->on_controller_confirmed(member);
   }
-  if (host.machine) host.core->on_carrier(host.machine->take_report(), now);
+  if (host.machine) {
+    const carrier::Report report = host.machine->take_report();
+    for (const auto& [device, is_silent] : report.silences) {
+      world_.trace("{}: {} {}", plant_->nodes()[host.node].id, is_silent ? "is silent to" : "again serves", device);
+      host.silent_until[device] = is_silent ? kNever : world_.now();
+    }
+    host.core->on_carrier(report, now);
+  }
   agent::Output output = host.core->poll(now);
   if (host.machine) host.machine->obey(output.for_carrier);
   for (const carrier::Order& order : output.for_carrier) {

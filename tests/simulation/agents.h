@@ -24,6 +24,7 @@ class Agents {
     std::unique_ptr<Machine> machine;  // if the run has attached chains
     std::map<Member, std::shared_ptr<Controllers::Session>> sessions;
     bool deaf = false;                                                 // it sends, and no datagram reaches it
+    std::map<std::string, Micros> silent_until;                        // by hosted device, as its carrier has reported
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
     std::vector<agent::Fault> network_faults;
     Micros clock_offset_us = 0;

@@ -393,6 +393,26 @@ void Breakdowns::note_overload(Agents::Host& host) {
                  plant_->nodes()[host.node].id);
 }
 
+void Breakdowns::note_silences(const Agents::Host& host) {
+  const Micros now = world_.now();
+  const Micros since = now - micros(timers::kLease);
+  for (const auto& [id, until] : host.silent_until) {
+    if (until < now - kWatchEvery || (controller_harmed_at_ < since && !was_broken(host.node, since, now))) continue;
+    const NodeIndex device = *plant_->find_node(id);
+    if (std::ranges::any_of(plant_->nodes()[device].hosts, [&](NodeIndex one) { return was_mute(one, since, now); }))
+      silences_of_hosts_.emplace_back(device, Span{now - kWatchEvery - kCatchUp, now + kCatchUp});
+  }
+}
+
+bool Breakdowns::was_mute(NodeIndex node, Micros from, Micros until) const {
+  return std::ranges::any_of(breakdowns_, [&](const Breakdown& each) {
+    const bool stops_words =
+        each.kind <= Kind::pause || each.kind == Kind::deaf || each.kind >= Kind::clock_step || each.other != nullptr;
+    return stops_words && (is_in(node, *each.host) || (each.other != nullptr && is_in(node, *each.other))) &&
+           each.struck_at <= until && from <= each.over_at;
+  });
+}
+
 void Breakdowns::watch() {
   const Micros now = world_.now();
   if (!time_was_bent()) straight_until_ = now;
@@ -406,6 +426,7 @@ void Breakdowns::watch() {
   }
   for (Agents::Host& host : agents_.hosts()) {
     note_overload(host);
+    note_silences(host);
     const auto hides = [&](const Breakdown* each) { return each->host == &host && hides_the_ledger(each->kind); };
     if (no_majority_at_ != now && std::ranges::none_of(present_, hides)) continue;
     std::vector<Span>& spans = out_of_touch_[host.node];

@@ -55,6 +55,11 @@ class Breakdowns {
     Micros over_at = kNever;  // a little after its agent serves again
   };
 
+  struct Span {
+    Micros from = 0;
+    Micros until = 0;
+  };
+
   static Kind kind_of(Feature feature);
 
   Breakdowns(World& world, Mix& mix, Record& record, Controllers& controllers, Agents& agents);
@@ -98,6 +103,10 @@ class Breakdowns {
   [[nodiscard]] bool is_cut_off(NodeIndex node) const;
   [[nodiscard]] bool has_lost_controllers(NodeIndex node) const;
   [[nodiscard]] bool was_broken(NodeIndex node, Micros from, Micros until) const;
+  // Whether its agent may have been unable to answer another one.
+  [[nodiscard]] bool was_mute(NodeIndex node, Micros from, Micros until) const;
+  // By device: when one of its hosts said that it was silent, and had both of the reasons that this takes.
+  [[nodiscard]] const std::vector<std::pair<NodeIndex, Span>>& silences_of_hosts() const { return silences_of_hosts_; }
   // The last time, up to `at`, at which the node's agent surely followed the ledger.
   [[nodiscard]] Micros last_in_touch(NodeIndex node, Micros at) const;
   [[nodiscard]] Micros first_struck_at() const { return breakdowns_.empty() ? 0 : breakdowns_.front().struck_at; }
@@ -119,11 +128,6 @@ class Breakdowns {
   std::function<void(const Breakdown&)> on_begin = [](const Breakdown&) {};
 
  private:
-  struct Span {
-    Micros from = 0;
-    Micros until = 0;
-  };
-
   Breakdown* strike_part(Kind kind, const Holding* aim);
   Breakdown* sicken(Kind kind, const Holding* aim);
   Breakdown* sicken(Kind kind, const attachment::Program& program);
@@ -146,6 +150,7 @@ class Breakdowns {
   void require_no_grant_on_the_dead(const ledger::StatusChange& change) const;
   void mend(Breakdown& breakdown);
   void note_overload(Agents::Host& host);
+  void note_silences(const Agents::Host& host);
   void watch();
   [[nodiscard]] bool is_cleared(const Breakdown& breakdown) const;
   [[nodiscard]] bool is_promised(const Breakdown& breakdown) const;
@@ -164,6 +169,7 @@ class Breakdowns {
   std::list<Breakdown> breakdowns_;
   std::vector<Breakdown*> present_;
   std::map<NodeIndex, std::vector<Span>> out_of_touch_;  // by agent
+  std::vector<std::pair<NodeIndex, Span>> silences_of_hosts_;
   Dues dues_{record_.tables().plant};
   Micros no_majority_at_ = 0;  // the last time
   Micros controller_harmed_at_ = 0;

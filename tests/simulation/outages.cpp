@@ -6,6 +6,7 @@
 #include "model/state.h"
 #include "model/timers.h"
 #include "simulation/accounting.h"
+#include "simulation/host_waits.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -612,6 +613,8 @@ void Outages::require_no_lost_cycle() {
                                     "cycles of a keeper that has lost its power and a witness"});
         }
       }
+      for (const auto& [from, until] : waits_of_hosts(record_, breakdowns_, id))
+        outlet.allowed.push_back({from, until, kAnyNumber, "cycles of a device that no host could be sure of"});
       require_allowed(id, outlet);
     }
   }

@@ -12,6 +12,7 @@
 #include "agent/device_watch.h"
 #include "agent/fold.h"
 #include "agent/hearsay.h"
+#include "agent/host_post.h"
 #include "agent/link_monitor.h"
 #include "agent/link_notices.h"
 #include "agent/marking.h"
@@ -38,9 +39,9 @@ void require(bool condition, const char* complaint) {
   if (!condition) throw DecodeError(complaint);
 }
 
-void check_duty(const protocol::BeginDuty& begin) {
-  require(begin.duty.rate.is_valid_for(begin.duty.period_us) && is_instant(begin.duty.from_us),
-          "a duty is not consistent");
+// Its grants are left out for the same reason.
+bool is_inconsistent(const protocol::BeginDuty& begin) {
+  return !begin.duty.rate.is_valid_for(begin.duty.period_us) || !is_instant(begin.duty.from_us);
 }
 
 void check_stints(const protocol::SetStints& news) {
@@ -97,6 +98,11 @@ class Agent::Parts final : private dataplane::Listener {
     if (ways.take_change() && slice_) configure();
   }
 
+  void on_datagram(std::string_view from, std::string_view bytes, Micros waited_us) {
+    if (!HostPost::is_word(bytes)) return dataplane.on_datagram(from, bytes, now_, waited_us);
+    if (auto word = host_post_.open(from, bytes)) dataplane.give(std::move(*word));
+  }
+
   void on_fault(const Fault& fault) {
     if (fault.kind == Fault::Kind::cut) return session.set_cut(true);
     monitor.watch_inner_links(now_);
@@ -128,6 +134,8 @@ class Agent::Parts final : private dataplane::Listener {
     for (const carrier::ResultAge& age : report.ages) stopwatch_.add_age(age, now_.local);
     stopwatch_.note_shed(report.counters.messages_shed, now_.local);
     for (const protocol::Testimony& testimony : report.testimonies) session.send(testimony);
+    for (const protocol::HostWord& word : report.host_words)
+      host_post_.send(word, dataplane.keep_alive_dscp(), output_.datagrams);
     if (report.vacated != 0) session.send(protocol::Vacated{report.vacated});
     for (const carrier::Observation& seen : report.observations) facts.note(seen, now_);
     for (const carrier::TurnEnd& turn : report.turns) {
@@ -180,6 +188,7 @@ class Agent::Parts final : private dataplane::Listener {
       session.send(protocol::Confirmed{std::move(ask.chain), ask.order, switched_us});
     }
     if (shut_out_.poll(now_.local, session.is_served())) configure();
+    host_post_.poll(now_.local, session.is_served());
     if (const std::vector<LinkIndex> unused = ways.close_unused(now_.local); !unused.empty()) {
       dataplane.close_ports(unused, now_);
       monitor.close_ports(unused, now_);
@@ -285,7 +294,7 @@ class Agent::Parts final : private dataplane::Listener {
     // Halfway through a controller's frame, the table is that of no revision. The question will be repeated.
     if (meanwhile_) return;
     if (!terms.is_answer) return hearsay.answer(terms, back, now_);
-    if (session.is_served() || !hearsay.follow(terms, now_)) return;
+    if (session.is_served() || !hearsay.follow(terms, back, now_)) return;
     if (const GrantTable::Entry* entry = grants.find(terms.grant)) follow(*entry);
     if (!terms.is_removed) dataplane.give(carrier::InferStints{terms.grant});
     // The table is no longer that of its bookmark, and what is on its way from a controller may be older.
@@ -332,7 +341,9 @@ class Agent::Parts final : private dataplane::Listener {
     return reports;
   }
 
-  void tell_time(bool stepped) { dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving()}); }
+  void tell_time(bool stepped) {
+    dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_});
+  }
 
   void tell_service(bool is_served, std::uint64_t epoch) {
     const carrier::Service service{is_served, epoch, feature_version_};
@@ -365,12 +376,14 @@ class Agent::Parts final : private dataplane::Listener {
     if (!ack.clock) return;
     feature_version_ = ack.feature_version;
     take(*ack.clock);
-    if (dataplane.has_stints() && session.current() && ack.clock->echo_local_us)
-      dataplane.give(carrier::Informed{*ack.clock->echo_local_us - set_back_us_});
+    if (!session.current() || ack.offer == protocol::Offer::none || !ack.clock->echo_local_us) return;
+    informed_ = {*ack.clock->echo_local_us - set_back_us_, ack.feature_version >= protocol::kHostPactVersion};
+    if (dataplane.has_stints() || now_.local < stints_kept_until_) dataplane.give(informed_);
   }
 
   void take(const protocol::Welcome& welcome) {
     const bool is_first = !clock_.known();
+    cluster_ = welcome.cluster;
     take(welcome.clock);
     if (is_first) clock_.note_not_before(welcome.clock, micros(session.chosen_at()));
   }
@@ -407,7 +420,10 @@ class Agent::Parts final : private dataplane::Listener {
     configure();
   }
 
-  void take(protocol::Contact contact) { ways.set_contact(std::move(contact)); }
+  void take(protocol::Contact contact) {
+    ways.set_contact(std::move(contact));
+    host_post_.follow_contacts();
+  }
 
   void configure() {
     protocol::Slice slice = *slice_;
@@ -438,6 +454,7 @@ class Agent::Parts final : private dataplane::Listener {
     for (const auto& part : table_parts_) {
       for (const protocol::Install& install : part) staying.insert(install.holding.id);
     }
+    absl::erase_if(refused_, [&](GrantId grant) { return !staying.contains(grant); });
     for (const GrantId grant : grants.ids()) {
       if (staying.contains(grant)) continue;
       (*meanwhile_)();
@@ -447,6 +464,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void keep(GrantId grant) {
     (*meanwhile_)();
+    if (refused_.contains(grant)) return;
     const GrantTable::Entry* entry = grants.find(grant);
     require(entry != nullptr, "the table keeps a grant that never came");
     // A source works its start out again, and repeats a report that the last controller may have lost.
@@ -457,12 +475,13 @@ class Agent::Parts final : private dataplane::Listener {
   void take(protocol::Table table) {
     require(slice_ && clock_.known(), "the table came before the clock or the plant");
     require(is_instant(table.at_us), "the time is out of range");
-    std::ranges::for_each(table.duties, check_duty);
+    std::erase_if(table.duties, is_inconsistent);
     std::ranges::for_each(table.ended, check_end);
     std::ranges::for_each(table.stints, check_stints);
     tell_service(false, table.epoch);
-    dataplane.set_stints(table);
-    if (dataplane.has_stints()) dataplane.give(carrier::Informed{micros(session.chosen_at()) - set_back_us_});
+    informed_ = {micros(session.chosen_at()) - set_back_us_, table.has_host_pact};
+    host_post_.set_routes(std::move(table.host_routes));
+    if (dataplane.has_stints() || !table.stints.empty()) set_stints(table);
     table_local_ = now_.local;
     table_parts_.push_back(std::move(table.grants));
     remove_all_but(table.kept, table.at_us);
@@ -491,20 +510,38 @@ class Agent::Parts final : private dataplane::Listener {
   void remove(GrantId grant, Micros at_us) {
     grants.remove(grant, at_us, now_);
     ways.release(grant, now_.local);
+    refused_.erase(grant);
   }
 
   void take(protocol::Install install, Duration grace_of_new_ways = timers::kMostPatience) {
     (*meanwhile_)();
-    check_segments(install);
-    const Ways::Links links = use_ways(install.holding.id, install.ways, grace_of_new_ways);
-    if (!links.empty()) fold_segments(install, links);
-    hearsay.on_news(install.at_us);
-    follow(grants.install(std::move(install), now_));
+    const GrantId grant = install.holding.id;
+    try {
+      check_segments(install);
+      const Ways::Links links = use_ways(grant, install.ways, grace_of_new_ways);
+      if (!links.empty()) fold_segments(install, links);
+      if (is_instant(install.at_us)) hearsay.on_news(install.at_us);
+      follow(grants.install(std::move(install), now_));
+      refused_.erase(grant);
+    } catch (const DecodeError& error) {
+      refuse(grant, error);
+    }
   }
 
-  void take(const protocol::Update& update) {
+  // Every controller would send the same grant again, so hanging up would cut off all other chains. Its probes stop
+  // here, so it never starts.
+  void refuse(GrantId grant, const DecodeError& error) {
+    const bool is_news = !refused_.contains(grant);
+    remove(grant, now_.plant);
+    refused_.insert(grant);
+    if (is_news) output_.remarks.push_back(fmt::format("Grant {} is left out: {}.", grant, error.what()));
+  }
+
+  void take(const protocol::Update& update) try {
     hearsay.on_news(update.at_us);
     if (const GrantTable::Entry* entry = grants.update(update, now_)) follow(*entry);
+  } catch (const DecodeError& error) {
+    refuse(update.grant, error);
   }
 
   void take(const protocol::AskVacate& ask) {
@@ -524,12 +561,18 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::SetStints& news) {
     check_stints(news);
+    set_stints(news);
+  }
+
+  // The carrier needs the controllers' answers from its first stint on, and keeps the last for a while.
+  void set_stints(const auto& news) {
     dataplane.set_stints(news);
+    dataplane.give(informed_);
+    stints_kept_until_ = now_.local + micros(timers::kStintsKeptFor);
   }
 
   void take(const protocol::BeginDuty& begin) {
-    check_duty(begin);
-    dataplane.begin_duty(begin, now_);
+    if (!is_inconsistent(begin)) dataplane.begin_duty(begin, now_);
   }
 
   void take(const protocol::EndDuty& end) {
@@ -560,8 +603,13 @@ class Agent::Parts final : private dataplane::Listener {
   Marking marking_;
   ReportRelay relay_;
   ShutOut shut_out_;
+  HostPost host_post_{ways};
+  carrier::Informed informed_;
+  Micros stints_kept_until_ = -kNever;
+  absl::flat_hash_set<GrantId> refused_;  // that are in the ledger, and not in the table
   Stopwatch stopwatch_;
   PlantClock clock_;
+  std::uint64_t cluster_ = 0;
   Moment now_;
   Micros set_back_us_ = 0;  // the local clock less the host's
   Micros next_tick_;
@@ -613,7 +661,8 @@ void Agent::on_controller_confirmed(std::uint32_t controller) { parts_->session.
 void Agent::on_controller_progress(std::uint32_t controller) { parts_->session.note_progress(controller); }
 
 void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
-  parts_->dataplane.on_datagram(from, bytes, parts_->advance(now), waited_us);
+  parts_->advance(now);
+  parts_->on_datagram(from, bytes, waited_us);
 }
 
 void Agent::on_echo(const Echo& echo, Micros now) { parts_->devices.on_echo(echo, parts_->advance(now)); }

@@ -14,6 +14,15 @@ using dataplane::Moment;
 // A cancel and a graph's new spec give a second's notice, which is to do for several agents in a row.
 constexpr Micros kAskEvery = 50 * kMillisecond;
 
+// A ledger that is said to be of a later time would keep out every true answer until then.
+constexpr Micros kMostClockLead = 100 * kMillisecond;
+
+// In either direction. Only an agent that the grant passes has been told of it.
+bool crosses(const GrantTable::Entry& entry, ResourceIndex link) {
+  return std::ranges::any_of(
+      entry.hops(), [&](const Hop& hop) { return hop.resource == link || hop.resource == protocol::reversed(link); });
+}
+
 // The camera that it replaces is told to stop only once this one has said that it has heard, which it cannot. A
 // migration to another host is held too, but its old grant stops at the instant in any case.
 bool is_awaited(const GrantTable::Entry& entry, const GrantTable& grants) {
@@ -78,9 +87,10 @@ void Hearsay::answer(const protocol::Terms& question, ResourceIndex back, const 
   dataplane_.send(back, terms, now);
 }
 
-bool Hearsay::follow(const protocol::Terms& answer, const Moment& now) {
+bool Hearsay::follow(const protocol::Terms& answer, ResourceIndex back, const Moment& now) {
   const GrantTable::Entry* entry = grants_.find(answer.grant);
-  if (entry == nullptr || entry->is_withdrawn || grants_.of_chain(entry->holding.grant->chain).empty() ||
+  if (entry == nullptr || !crosses(*entry, back) || answer.known_us > now.plant + kMostClockLead) return false;
+  if (entry->is_withdrawn || grants_.of_chain(entry->holding.grant->chain).empty() ||
       answer.known_us <= known_us(answer.grant) || !is_instant(answer.known_us) || !is_instant(answer.from_us) ||
       !is_instant(answer.until_us) || !is_instant(answer.stop_us.value_or(0)) ||
       (!answer.is_removed && (is_awaited(*entry, grants_) || would_leave_a_gap(answer, *entry, grants_))))

@@ -20,8 +20,8 @@ class Hearsay {
 
   // Call these two only while no controller serves this agent. The second returns whether the table has changed.
   void ask(const dataplane::Moment& now);
-  bool follow(const protocol::Terms& answer, const dataplane::Moment& now);
-  // `back` is the direction that leads to the one who asks.
+  // Here and below, `back` is the direction that leads to the message's sender.
+  bool follow(const protocol::Terms& answer, ResourceIndex back, const dataplane::Moment& now);
   void answer(const protocol::Terms& question, ResourceIndex back, const dataplane::Moment& now);
 
  private:

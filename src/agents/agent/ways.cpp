@@ -32,6 +32,11 @@ void Ways::set_contact(protocol::Contact contact) {
   has_changed_ |= std::exchange(known->second, contact) != contact;
 }
 
+protocol::Contact Ways::contact_of(NodeIndex node) const {
+  const auto found = contacts_.find(node);
+  return found == contacts_.end() ? protocol::Contact{} : found->second;
+}
+
 Ways::Links Ways::use(GrantId grant, std::span<const protocol::WayView> ways, Micros now_local,
                       std::vector<Port>& opened) {
   std::ranges::for_each(ways, check);
@@ -79,8 +84,7 @@ void Ways::add_ports(LinkIndex index, const protocol::WayView& way, std::vector<
   if (way.device && !(nodes_.contains(way.a) && nodes_.contains(way.b))) return;
   for (const NodeIndex end : {way.a, way.b}) {
     if (!nodes_.contains(end)) continue;
-    const auto found = contacts_.find(way.other_end(end));
-    const protocol::Contact far = found == contacts_.end() ? protocol::Contact{} : found->second;
+    const protocol::Contact far = contact_of(way.other_end(end));
     Link link{.id = fmt::to_string(fmt::join(way.ids, " ")), .a = way.a, .b = way.b, .delay_us = way.delay_us};
     ports.push_back({end, index, std::move(link), far.address, far.is_inherited, far.is_revoked, way});
   }

@@ -30,6 +30,8 @@ class Ways {
   // Call it with each Slice.
   void set_nodes(const protocol::Slice& slice);
   void set_contact(protocol::Contact contact);
+  // Its address is empty if it has never been told.
+  [[nodiscard]] protocol::Contact contact_of(NodeIndex node) const;
   // The grant uses these ways from now on, and no others. Returns their indexes, and adds the ports that are new.
   Links use(GrantId grant, std::span<const protocol::WayView> ways, Micros now_local, std::vector<Port>& opened);
   void release(GrantId grant, Micros now_local);

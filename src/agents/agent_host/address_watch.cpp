@@ -27,7 +27,7 @@ bool AddressWatch::has_moved(Micros now) {
         {{"address", advertised_.text()},
          {"cause", "this machine no longer has the address that its neighbours send to; see --listen"}});
   }
-  return is_gone_ && net::has_address_to_advertise(host_, controllers_);
+  return std::exchange(is_heard_, false) && was_gone && is_gone_ && net::has_address_to_advertise(host_, controllers_);
 }
 
 }  // namespace hollowmere::agent_host

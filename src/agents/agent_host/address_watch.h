@@ -15,7 +15,9 @@ class AddressWatch {
   // `advertised` is the IP address and port that net::address_to_advertise() has made of `host` and `controllers`.
   AddressWatch(const std::string& advertised, std::string host, std::vector<net::Address> controllers);
 
-  // Whether that address has gone, and there is another to advertise. It looks only once a second.
+  void note_controller_heard() { is_heard_ = true; }
+  // Whether that address has gone, and a controller has answered at another. An agent that started afresh without one
+  // would drop its grants, and get none back. It looks only once a second.
   bool has_moved(Micros now);
 
  private:
@@ -24,6 +26,7 @@ class AddressWatch {
   std::vector<net::Address> controllers_;
   Micros next_look_ = 0;
   bool is_gone_ = false;
+  bool is_heard_ = false;  // a controller, since the last look
 };
 
 }  // namespace hollowmere::agent_host

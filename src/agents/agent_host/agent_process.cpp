@@ -52,6 +52,13 @@ agent::Settings completed(const AgentOptions& options, const std::string& addres
   return settings;
 }
 
+void log_silence(const carrier::Silence& silence) {
+  if (!silence.is_silent) return log(Level::info, "device_served_again", {{"device", silence.device}});
+  log(Level::warning, "device_not_served",
+      {{"device", silence.device},
+       {"cause", "neither a controller nor its other host answers, so that host may have taken it over"}});
+}
+
 class AgentProcess {
  public:
   AgentProcess(const AgentOptions& options, net::Credentials credentials)
@@ -105,6 +112,7 @@ class AgentProcess {
 
   // A frame can hold tens of thousands of grants, so reading it takes turns with the chains' frames.
   void hear_controller(std::uint32_t controller, std::string_view frame) {
+    address_.note_controller_heard();
     // It may be asked for its counts.
     hear_carrier(monotonic_now());
     Micros read_since = monotonic_now();
@@ -122,6 +130,7 @@ class AgentProcess {
     if (!report) return;
     agent_.on_carrier(*report, now);
     log_overload(*report, now);
+    std::ranges::for_each(report->silences, log_silence);
     carried_ = {
         {.counters = report->counters}, report->parcels_unopened, report->parcels_unsent, report->packets_overflowed};
   }

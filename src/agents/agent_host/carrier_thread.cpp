@@ -132,7 +132,7 @@ class Runner final : private carrier::Host {
            !report.delays.empty() || !report.run_times.empty() || !report.turns.empty() ||
            !report.lossy_ports.empty() || !report.port_uses.empty() || !report.casualties.empty() ||
            !report.sheddings.empty() || !report.ages.empty() || !report.drops.empty() || !report.late_answers.empty() ||
-           !report.testimonies.empty() || report.vacated != 0;
+           !report.testimonies.empty() || !report.host_words.empty() || !report.silences.empty() || report.vacated != 0;
   }
 
   void exchange_mail() {
@@ -155,6 +155,8 @@ class Runner final : private carrier::Host {
     move_to(all.ages, news.ages);
     move_to(all.drops, news.drops);
     move_to(all.late_answers, news.late_answers);
+    move_to(all.host_words, news.host_words);
+    move_to(all.silences, news.silences);
     move_to(all.testimonies, news.testimonies);
     all.vacated = std::max(all.vacated, std::exchange(news.vacated, 0));
     all.packets_overflowed = socket_.overflows();

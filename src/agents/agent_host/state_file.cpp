@@ -224,7 +224,8 @@ StateFiles::~StateFiles() {
 }
 
 std::unique_ptr<carrier::Shelf> StateFiles::open(const attachment::Program& sink) const {
-  return open_file(folder_ / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), kExtension), owner_);
+  const std::string_view extension = sink.role == attachment::Role::source ? ".time" : kExtension;
+  return open_file(folder_ / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), extension), owner_);
 }
 
 }  // namespace hollowmere::agent_host

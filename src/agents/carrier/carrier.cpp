@@ -128,11 +128,13 @@ Carrier::Carrier(const Settings& settings, Host& host)
 void Carrier::obey(const Order& order, Micros now) {
   set_time(now);
   std::visit([this](const auto& held) { take(held); }, order);
+  stints_.report(report_);
 }
 
 void Carrier::take(const SetClock& clock) {
   clock_ = clock;
   set_time(now_.local);
+  stints_.set_clock(clock);
   if (clock.stepped || !has_served_) witness_.begin_anew(now_);
   has_served_ |= clock.serving;
   if (!clock.stepped) return;
@@ -148,6 +150,7 @@ void Carrier::take(const SetClock& clock) {
 
 void Carrier::take(const protocol::Slice& slice) {
   fabric_.configure(slice, now_);
+  stints_.configure(slice);
   flows_.resolve(now_);
 }
 
@@ -228,8 +231,12 @@ void Carrier::take(const protocol::Remove& remove) {
 }
 
 void Carrier::take(const protocol::SetStints& news) {
-  stints_.set(news, now_.local);
+  stints_.set(news);
   outlets_.follow_stints(news.chain, now_);
+}
+
+void Carrier::take(const protocol::HostWord& word) {
+  for (const std::string& chain : stints_.hear(word)) outlets_.follow_stints(chain, now_);
 }
 
 void Carrier::take(const InferStints& order) {
@@ -249,6 +256,7 @@ void Carrier::take(const InferStints& order) {
 
 bool Carrier::step(Micros now) {
   set_time(now);
+  stints_.report(report_);
   if (tasks_.empty() || tasks_.begin()->first > now_.plant) {
     calls_.start_waiting(now_);
     // Only now, since a result that was among the tasks beats the news that there is none.
@@ -319,7 +327,7 @@ void Carrier::run(CallSource task) {
   for (const protocol::PlaceIndex place : flow->sources) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
     if (!is_due || flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
-    if (const auto window = window_at(place); !window || stints_.has_missed(*window, now_.plant)) continue;
+    if (!stints_.serve(flow->holding.spec->id, {flow->path[place], true}, {Cycles(*flow), task.release_us})) continue;
     if (leaves_turn(flows_, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     const Micros finish_us = last_chance(*flow, frame, place_of_program(*flow, place), slot_us());
     calls_.call_source(*flow, {{frame}}, std::max(task.release_us, finish_us), now_);

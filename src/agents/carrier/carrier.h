@@ -109,7 +109,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
 
   void set_time(Micros now) {
     now_ = {now, now + clock_.offset_us};
-    stints_.note_time(now);
+    stints_.note_time(now_);
     outlets_.note_time(now_);
   }
   void take(const SetClock& clock);
@@ -129,7 +129,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   void take(const protocol::Remove& remove);
   void take(const protocol::SetStints& news);
   void take(const InferStints& order);
-  void take(const Informed& order) { stints_.note_informed(order.at); }
+  void take(const Informed& order) { stints_.note_informed(order); }
+  void take(const protocol::HostWord& word);
   void take(const protocol::BeginDuty& begin) { outlets_.begin(begin, now_); }
   void take(const protocol::EndDuty& end) { outlets_.end(end, now_); }
 
@@ -195,7 +196,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Inbox inbox_{host_};
   Witness witness_;
   Calls calls_{host_, fabric_.timing(), report_, witness_};
-  Stints stints_{fabric_};
+  Stints stints_{fabric_, host_, settings_.seed};
   Outlets outlets_{host_, fabric_, stints_, report_};
   Pacers pacers_{host_};
   Shedder shedder_{report_};

@@ -107,8 +107,13 @@ void Forecast::hear(const Frame& frame) {
   term.follow_grants();
 }
 
-void Forecast::expect_until(Micros until_us) {
-  for (auto& [generation, term] : terms_) term.gone_us = std::max(term.gone_us, std::min(until_us, term.until_us));
+// A spec that has neither a duty nor an end goes on elsewhere only by a repair, which takes the sink at the first
+// instant that is open. If the handover is later than that, the spec has been retired and its chain is to come back.
+void Forecast::expect_until(Micros until_us, Micros now) {
+  for (auto& [generation, term] : terms_) {
+    if (term.has_duty || term.until_us != kNever || until_us <= term.cycles.after(now + micros(timers::kTimeToHear), 2))
+      term.gone_us = std::max(term.gone_us, std::min(until_us, term.until_us));
+  }
 }
 
 void Forecast::restart(Micros now) {

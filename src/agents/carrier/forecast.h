@@ -43,7 +43,7 @@ class Forecast {
   // Its spec has the source by now, whether or not an instant was named for it.
   void hear(const Frame& frame);
   // The sink is this host's until then, though the frames may be on grants that lead to the next.
-  void expect_until(Micros until_us);
+  void expect_until(Micros until_us, Micros now);
   // After a step of the clock.
   void restart(Micros now);
 

@@ -38,7 +38,8 @@ class Host {
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
   virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
 
-  // For the states that the agent keeps for this sink. Null if the host has no place that outlasts the process.
+  // For the states that the agent keeps for a sink. Given a source, it is for carrier/time_reached.h.
+  // Null if the host has no place that outlasts the process.
   virtual std::unique_ptr<Shelf> shelf_for(const attachment::Program& /*sink*/) { return nullptr; }
 
  protected:

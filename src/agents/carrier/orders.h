@@ -18,7 +18,8 @@ namespace hollowmere::carrier {
 struct SetClock {
   Micros offset_us = 0;  // plant time less the host's monotonic clock
   bool stepped = false;
-  bool serving = false;  // false while the table may be too old to send by
+  bool serving = false;       // false while the table may be too old to send by
+  std::uint64_t cluster = 0;  // whose time it is
   bool operator==(const SetClock&) const = default;
 };
 
@@ -72,6 +73,7 @@ struct InferStints {
 // The agent's controller has answered a heartbeat of that time, by the host's clock.
 struct Informed {
   Micros at = 0;
+  bool has_host_pact = false;  // as in protocol::Table
 };
 
 // What the agent has from its controllers.
@@ -82,10 +84,10 @@ struct Service {
   bool operator==(const Service&) const = default;
 };
 
-using Order =
-    std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause, SwitchOver,
-                 ClaimReserve, protocol::Remove, protocol::BeginDuty, protocol::EndDuty, SendTest, MayMark,
-                 protocol::AskVacate, protocol::SetStints, InferStints, Informed, protocol::Testimony, Service>;
+using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
+                           SwitchOver, protocol::HostWord, ClaimReserve, protocol::Remove, protocol::BeginDuty,
+                           protocol::EndDuty, SendTest, MayMark, protocol::AskVacate, protocol::SetStints, InferStints,
+                           Informed, protocol::Testimony, Service>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {
@@ -207,6 +209,12 @@ struct Shedding {
   bool is_shed = false;
 };
 
+// This agent has stopped serving a device, since another host may have it by now (carrier/host_pact.h). Or it goes on.
+struct Silence {
+  std::string device;
+  bool is_silent = false;
+};
+
 // Since the process started.
 struct Counters {
   std::uint64_t messages_sent = 0;      // over a link, to this process or another
@@ -231,6 +239,8 @@ struct Report {
   std::vector<ResultAge> ages;
   std::vector<Dropped> drops;
   std::vector<LateAnswer> late_answers;
+  std::vector<protocol::HostWord> host_words;
+  std::vector<Silence> silences;
   std::vector<protocol::Testimony> testimonies;  // for other agents
   Revision vacated = 0;                          // answers the latest AskVacate, or is 0
   Counters counters;

@@ -162,7 +162,7 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
 
 void Outlets::follow_stints(const std::string& chain, const Moment& now) {
   for (auto found = outlets_.lower_bound({chain, 0}); found != outlets_.end() && found->first.first == chain; ++found) {
-    found->second.forecast.expect_until(stints_.last_handover_us(chain, {found->first.second}));
+    found->second.forecast.expect_until(stints_.last_handover_us(chain, {found->first.second}), now.plant);
     wake(found->second, now.plant);
   }
 }
@@ -247,7 +247,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
     found->second.brought.note(flow, message, now.local);
     if (found->second.brought.is_worse(flow, label, now.local)) judged.frame.fate = Fate::lost;
   }
-  if (const auto arrival = arrival_of(flow, judged)) report_.observations.push_back(*arrival);
+  // A grant must not count as running while its sink's host has to hold the results back.
+  const bool is_held_back = stints_.is_contested(flow.holding.spec->id, {flow.path[place]}, frame.name_us);
+  if (const auto arrival = arrival_of(flow, judged); arrival && !is_held_back) report_.observations.push_back(*arrival);
   // A grant of an earlier phase than its picture must not make good the period before that.
   const Outcome outcome{.generation = generation,
                         .sink = static_cast<std::uint8_t>(flow.places[place].sink),
@@ -428,7 +430,12 @@ Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const
 
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
-  if (stints_.is_unsure_of(outlet.key->second)) return wake(outlet, now.plant + Stints::kRetryAfter);
+  if (stints_.is_unsure_of(outlet.key->second)) {
+    // That can last for hours, while results keep coming.
+    while (!outlet.waiting.empty() && outlet.waiting.begin()->second.frame.deadline_us < now.plant - kMostCatchUp)
+      outlet.waiting.erase(outlet.waiting.begin());
+    return wake(outlet, now.plant + Stints::kRetryAfter);
+  }
   const Micros ask_us = outlet.keeper ? outlet.keeper->inquire(now, report_.testimonies) : kNever;
   const Micros deadline_us = outlet.forecast.longest_deadline_us();
   const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
@@ -471,10 +478,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const auto& [chain, sink] = *outlet.key;
   const Forecast::Frame& frame = word.frame;
   const dataplane::SimulatedNode* node = fabric_.node(sink);
-  const std::optional<Stints::Window> window = window_of(outlet, frame.name_us);
-  const bool has_the_say = window && !stints_.has_missed(*window, now.plant);
-  const bool is_told =
-      node != nullptr && !node->silent && has_the_say && !outlet.may_be_replaced && is_news(outlet, word, now);
+  const bool is_told = node != nullptr && !node->silent && !outlet.may_be_replaced && is_news(outlet, word, now) &&
+                       stints_.serve(chain, {sink}, frame);
   if (is_told && word.holding && word.message.is_alive()) pass_keeper(*outlet.keeper, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;

@@ -11,81 +11,102 @@ constexpr Micros kLookEvery = micros(timers::kTimeToHear - timers::kUnsureAfter)
 
 }  // namespace
 
-void Stints::set(const protocol::SetStints& news, Micros now_local) {
-  for (const Stint& stint : news.stints) ends_.erase({news.chain, stint.end});
-  for (auto left = ends_.lower_bound({news.chain, {}}); left != ends_.end() && left->first.first == news.chain;
-       ++left) {
-    if (left->second.forget_local != kNever) continue;
-    left->second.forget_local = now_local + micros(timers::kStintsKeptFor);
-    to_forget_.emplace_back(left->second.forget_local, left->first);
+void Stints::configure(const protocol::Slice& slice) {
+  std::map<NodeIndex, HostPact::Hosts> by_device;
+  shared_devices_.clear();
+  for (const auto& [device, node] : slice.nodes) {
+    HostPact::Hosts hosts;
+    // One agent may serve several of them.
+    for (const NodeIndex host : node.hosts) (fabric_.node(host) != nullptr ? hosts.own : hosts.far).push_back(host);
+    if (hosts.own.empty()) continue;
+    if (!hosts.far.empty()) shared_devices_.push_back(device);
+    by_device[device] = std::move(hosts);
   }
-  for (const Stint& stint : news.stints) {
-    std::map<Micros, Span>& spans = ends_[{news.chain, stint.end}].spans;
-    // One agent may serve both hosts.
-    const bool is_own = fabric_.node(stint.host) != nullptr;
-    if (is_own != spans.rbegin()->second.is_own) spans[stint.from_us] = {is_own, stint.after_us};
-  }
+  pact_.set_hosts(std::move(by_device), now_);
+  if (!slice.nodes.empty()) reached_.open(slice.nodes.front().node.id, now_);
+}
+
+void Stints::set_clock(const SetClock& clock) {
+  reached_.set_clock(clock, now_);
+  if (clock.stepped) pact_.on_clock_step(now_);
 }
 
 void Stints::infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us,
                    Micros deadline_us) {
-  const auto found = ends_.find({chain, end});
-  if (found == ends_.end() || until_us <= from_us) return;
-  std::map<Micros, Span>& spans = found->second.spans;
-  const bool is_own_afterwards = std::prev(spans.upper_bound(until_us))->second.is_own;
-  spans.erase(spans.lower_bound(from_us), spans.lower_bound(until_us));
-  if (!std::prev(spans.upper_bound(from_us))->second.is_own)
-    spans[from_us] = {true, deadline_us != 0 ? from_us + deadline_us - micros(timers::kSwitchMargin) : 0};
-  if (until_us != kNever && !is_own_afterwards) spans.try_emplace(until_us, Span{false});
+  const Micros after_us = deadline_us != 0 ? from_us + deadline_us - micros(timers::kSwitchMargin) : 0;
+  pact_.infer({chain, end}, from_us, until_us, after_us, now_);
 }
 
-void Stints::note_time(Micros now_local) {
-  const Micros gap_us = now_local - std::min(now_local, std::exchange(now_local_, now_local));
-  if (ends_.empty()) return;
+void Stints::note_time(const dataplane::Moment& now) {
+  const Micros gap_us = now.local - std::min(now.local, std::exchange(now_, now).local);
+  reached_.note_time(now);
+  if (pact_.empty()) return;
   if (gap_us > micros(timers::kUnsureAfter)) {
-    woke_local_ = now_local;
-    unsure_until_local_ = std::max(unsure_until_local_, now_local + std::min(gap_us, micros(timers::kTableWait)));
+    woke_local_ = now.local;
+    unsure_until_local_ = std::max(unsure_until_local_, now.local + std::min(gap_us, micros(timers::kTableWait)));
   }
-  for (; !to_forget_.empty() && to_forget_.front().first <= now_local; to_forget_.pop_front()) {
-    const auto found = ends_.find(to_forget_.front().second);
-    if (found != ends_.end() && found->second.forget_local <= now_local) ends_.erase(found);
-  }
+  pact_.note_time(now);
 }
 
-Micros Stints::next_look() const { return ends_.empty() ? kNever : now_local_ + kLookEvery; }
+Micros Stints::next_look() const { return pact_.empty() ? kNever : now_.local + kLookEvery; }
+
+void Stints::note_informed(const Informed& order) {
+  informed_local_ = order.at;
+  pact_.note_informed(order.at);
+  if (order.has_host_pact) pact_.bind();
+}
+
+void Stints::report(Report& report) {
+  pact_.speak(now_, report.host_words);
+  if (now_.local < next_report_local_) return;
+  next_report_local_ = now_.local + kLookEvery;
+  for (const NodeIndex device : shared_devices_) {
+    const bool is_silent = !pact_.empty() && !pact_.would_have_heard(device, now_.local);
+    if (is_silent ? silent_devices_.insert(device).second : silent_devices_.erase(device) > 0)
+      report.silences.push_back({fabric_.node(device)->spec.id, is_silent});
+  }
+}
 
 // The control side may have woken a little sooner.
 bool Stints::is_unsure_of(NodeIndex device) const {
-  if (now_local_ >= unsure_until_local_ || informed_local_ >= woke_local_ - kLookEvery) return false;
+  if (!pact_.empty() && !pact_.would_have_heard(device, now_.local)) return true;
+  if (now_.local >= unsure_until_local_ || informed_local_ >= woke_local_ - kLookEvery) return false;
   const dataplane::SimulatedNode* node = fabric_.node(device);
   return node != nullptr && node->spec.hosts.size() > 1;
 }
 
 std::optional<Stints::Window> Stints::window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const {
-  const auto found = ends_.empty() ? ends_.end() : ends_.find({chain, end});
-  if (found == ends_.end()) return Window{};
-  const std::map<Micros, Span>& spans = found->second.spans;
-  const auto next = spans.upper_bound(name_us);
-  const Span& span = std::prev(next)->second;
-  if (!span.is_own) return std::nullopt;
+  if (pact_.empty()) return Window{};
+  const HostPact::Key key(chain, end);
+  const std::span<const Stint> stints = pact_.stints_of(key);
+  const auto is_own = [this](const Stint& stint) { return pact_.is_own(stint); };
+  const auto later = std::ranges::upper_bound(stints, name_us, {}, &Stint::from_us);
+  if (later != stints.begin() && !is_own(*std::prev(later))) return std::nullopt;
   Window window;
-  if (span.after_us != 0) window.from_us = begin_after(fabric_.timing(), span.after_us);
-  if (next != spans.end() && !next->second.is_own && next->second.after_us != 0)
-    window.until_us = next->second.after_us;
+  const auto first = std::find_if_not(std::make_reverse_iterator(later), stints.rend(), is_own).base();
+  if (first != stints.begin() && first->after_us != 0) window.from_us = begin_after(fabric_.timing(), first->after_us);
+  if (pact_.is_contested(key, name_us, now_.local)) window.from_us = std::max(window.from_us, now_.plant + kRetryAfter);
+  const auto next = std::find_if_not(later, stints.end(), is_own);
+  if (next != stints.end() && next->after_us != 0) window.until_us = next->after_us;
   return window;
 }
 
-bool Stints::has_missed(const Window& window, Micros now_plant) const {
-  const bool has_stalled = now_local_ < unsure_until_local_;
-  return now_plant - micros(has_stalled ? timers::kTickSlack : timers::kLeastPatience) > window.until_us;
+// After its window the next host has served later instances. But a stall that is too short to be a fault costs none.
+bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instance& instance) {
+  if (!reached_.serve(instance, end.is_source, now_)) return false;
+  if (pact_.empty()) return true;
+  const std::optional<Window> window = window_of(chain, end, instance.name_us);
+  const bool has_stalled = now_.local < unsure_until_local_ || silent_devices_.contains(end.device);
+  const Micros grace_us = micros(has_stalled ? timers::kTickSlack : timers::kLeastPatience);
+  return window && now_.plant - grace_us <= window->until_us && pact_.serve({chain, end}, instance, now_);
 }
 
 Micros Stints::last_handover_us(const std::string& chain, const HostedEnd& end) const {
-  const auto found = ends_.find({chain, end});
   Micros last_us = -kNever;
-  if (found == ends_.end()) return last_us;
-  for (const auto& [from_us, span] : found->second.spans) {
-    if (!span.is_own) last_us = from_us;
+  bool was_own = true;
+  for (const Stint& stint : pact_.stints_of({chain, end})) {
+    const bool is_own = pact_.is_own(stint);
+    if (std::exchange(was_own, is_own) && !is_own) last_us = stint.from_us;
   }
   return last_us;
 }

@@ -1,12 +1,13 @@
 #pragma once
 
-#include <deque>
-#include <map>
 #include <optional>
+#include <set>
 #include <string>
-#include <utility>
 #include <vector>
 
+#include "carrier/host_pact.h"
+#include "carrier/orders.h"
+#include "carrier/time_reached.h"
 #include "dataplane/fabric.h"
 #include "protocol/management.h"
 
@@ -30,47 +31,49 @@ class Stints {
     Micros until_us = kNever;
   };
 
-  explicit Stints(const dataplane::Fabric& fabric) : fabric_(fabric) {}
+  Stints(const dataplane::Fabric& fabric, Host& host, std::uint64_t boot)
+      : fabric_(fabric), pact_(boot), reached_(host) {}
 
-  // An end that it no longer names keeps its stints while its last frames may be told of.
-  void set(const protocol::SetStints& news, Micros now_local);
+  void configure(const protocol::Slice& slice);
+  void set(const protocol::SetStints& news) { pact_.set(news, now_); }
+  // Returns the chains whose stints have changed.
+  std::vector<std::string> hear(const protocol::HostWord& word) { return pact_.hear(word, now_); }
   // This agent has learned from a neighbour or from a frame that one of its grants has the end for that time. The
   // ledger has then given it the stint too, in news that has yet to come. The host before is taken to need nearly as
   // long as this one may: the deadline of a sink, or 0 for a source.
   void infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us, Micros deadline_us);
 
-  // Call it whenever the clock has been read, and by `next_look`. These times are local.
-  void note_time(Micros now_local);
+  // Call it whenever the clock has been read, and by `next_look`, which is local.
+  void note_time(const dataplane::Moment& now);
+  void set_clock(const SetClock& clock);
   [[nodiscard]] Micros next_look() const;
-  // All news that a controller had by then has come.
-  void note_informed(Micros at_local) { informed_local_ = at_local; }
-  // This agent has just stalled, and the end of its stint may be waiting unread. So it serves no device that has
-  // another host until a controller has answered. With no answer it goes on after as long again, since chains run
-  // without controllers.
+  void note_informed(const Informed& order);
+  // Adds the words for the other hosts that are due, and the devices for which this agent has fallen silent.
+  void report(Report& report);
+  // The end of this agent's stint may be on its way, so the device has to wait. That is so while it cannot be sure that
+  // it would have heard (carrier/host_pact.h). It is also so after a stall, until a controller has answered or as long
+  // again has passed, since that news may be waiting unread.
   [[nodiscard]] bool is_unsure_of(NodeIndex device) const;
 
   // None if the instance is another host's.
   [[nodiscard]] std::optional<Window> window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const;
-  // The next host has served later instances by now. But a stall that is too short to be a fault costs none.
-  [[nodiscard]] bool has_missed(const Window& window, Micros now_plant) const;
+  // The host before may still be serving it.
+  [[nodiscard]] bool is_contested(const std::string& chain, const HostedEnd& end, Micros name_us) const {
+    return !pact_.empty() && pact_.is_contested({chain, end}, name_us, now_.local);
+  }
+  // Call it for each turn and each word, once its window has begun. Returns whether this agent may give it.
+  bool serve(const std::string& chain, const HostedEnd& end, const Instance& instance);
   // Where this agent last has to pass the end on, or -kNever.
   [[nodiscard]] Micros last_handover_us(const std::string& chain, const HostedEnd& end) const;
 
  private:
-  using Key = std::pair<std::string, HostedEnd>;
-  struct Span {
-    bool is_own = true;
-    Micros after_us = 0;  // as in Stint
-  };
-  struct Timeline {
-    std::map<Micros, Span> spans{{-kNever, {}}};  // by their first instant
-    Micros forget_local = kNever;
-  };
-
   const dataplane::Fabric& fabric_;
-  std::map<Key, Timeline> ends_;
-  std::deque<std::pair<Micros, Key>> to_forget_;
-  Micros now_local_ = kNever;
+  HostPact pact_;
+  TimeReached reached_;
+  std::vector<NodeIndex> shared_devices_;  // that have a host in another agent
+  std::set<NodeIndex> silent_devices_;
+  Micros next_report_local_ = -kNever;  // of those
+  dataplane::Moment now_{.local = kNever};
   Micros woke_local_ = -kNever;  // from its last stall
   Micros unsure_until_local_ = -kNever;
   Micros informed_local_ = -kNever;

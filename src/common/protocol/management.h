@@ -15,6 +15,7 @@
 #include "model/delivery.h"
 #include "model/feature_version.h"
 #include "protocol/clock.h"
+#include "protocol/hosts.h"
 #include "protocol/link_report.h"
 #include "protocol/misses.h"
 #include "protocol/testimony.h"
@@ -302,7 +303,9 @@ struct EndDuty {
 struct SetStints {
   std::string chain;
   std::vector<Stint> stints;
-  TAGS(chain = 1, stints = 2);
+  Micros at_us = 0;  // the time and the revision of a ledger that has them
+  Revision revision = 0;
+  TAGS(chain = 1, stints = 2, at_us = 3, revision = 4);
 };
 
 // The first grants of the Table that follows. A large one comes in parts, so that the agent can pass frames between
@@ -323,7 +326,10 @@ struct Table {
   std::vector<WayView> probes;  // the ways that it watches even while no grant uses them
   std::vector<GrantId> kept;    // further grants, which have not changed since its Bookmark
   std::vector<SetStints> stints;
-  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7, kept = 8, stints = 9);
+  std::vector<HostRoute> host_routes;
+  bool has_host_pact = false;  // the cluster has reached kHostPactVersion
+  TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7, kept = 8, stints = 9,
+       host_routes = 60, has_host_pact = 61);
 };
 
 struct AskTallies {

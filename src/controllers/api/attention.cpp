@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <span>
 #include <utility>
@@ -86,6 +87,31 @@ void judge_chains(std::vector<Problem>& problems, const ledger::Tables& tables, 
         problem.example = fmt::format("{} waits for {}", chain->id(), waits_for(*chain, *tables.plant));
     }
   }
+}
+
+// A host that has lost both the controllers and another host of its device falls silent, and cannot say so.
+void judge_hosts(std::vector<Problem>& problems, const ledger::Tables& tables) {
+  Problem silent{"chain", "host_may_be_silent", true,
+                 "with a device whose host may have stopped, since no controller hears that host or its spare"};
+  const Plant& plant = *tables.plant;
+  const auto condition_of = [&](NodeIndex node) { return tables.health[node_part(node)].condition; };
+  std::set<std::pair<NodeIndex, NodeIndex>> alone;  // devices, and their hosts
+  for (NodeIndex device = 0; plant.has_segments() && device < plant.nodes().size(); ++device) {
+    const auto& hosts = plant.nodes()[device].hosts;
+    if (std::ranges::none_of(hosts, [&](NodeIndex host) { return is_silent(condition_of(host)); })) continue;
+    for (const NodeIndex host : hosts) {
+      if (is_out_of_touch(condition_of(host))) alone.emplace(device, host);
+    }
+  }
+  for (const ChainPtr& chain : alone.empty() ? std::vector<ChainPtr>() : tables.sorted_chains()) {
+    std::map<HostedEnd, NodeIndex> present;
+    for (const Stint& stint : chain->stints) {
+      if (stint.from_us <= tables.time_us) present[stint.end] = stint.host;
+    }
+    const auto is_alone = [&](const auto& one) { return alone.contains({one.first.device, one.second}); };
+    if (!chain->over() && std::ranges::any_of(present, is_alone)) silent.add(chain->id());
+  }
+  problems.push_back(std::move(silent));
 }
 
 void judge_changes(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census) {
@@ -278,6 +304,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
   if (reply.view) {
     judge_tokens(problems, *reply.view->access);
     judge_chains(problems, *reply.view, census);
+    judge_hosts(problems, *reply.view);
     judge_changes(problems, *reply.view, census);
     judge_parts(problems, *reply.view);
     judge_programs(problems, *reply.view, census.of_note);

@@ -177,7 +177,9 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
   if (before ? stints_for(*before) != stints_for(after) : !stints_for(after).empty()) {
     std::vector<NodeIndex> hosts = audience_of(*plant_, stints_for(after));
     if (before) std::ranges::copy(audience_of(*plant_, stints_for(*before)), std::back_inserter(hosts));
-    const auto stints = [&] { return protocol::SetStints{after.id(), stints_for(after)}; };
+    const auto stints = [&] {
+      return protocol::SetStints{after.id(), stints_for(after), after.changed_us, after.revision};
+    };
     tell_hosts(hosts, stints, hold, now);
   }
   // What is freed goes first, since what is added may take its slots.

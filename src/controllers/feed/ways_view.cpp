@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "base/codec.h"
 #include "base/sorted.h"
@@ -61,6 +62,34 @@ std::vector<protocol::WayView> probes_at(const Plant& plant, std::span<const Nod
   views.reserve(probes.size());
   for (const Way& probe : probes) views.push_back(view_of_way(plant, links_of(plant, probe)));
   return views;
+}
+
+std::vector<protocol::HostRoute> host_routes_at(const Plant& plant, std::span<const NodeIndex> nodes) {
+  if (!plant.has_segments()) return {};
+  const auto is_here = [&](NodeIndex node) { return std::ranges::binary_search(nodes, node); };
+  std::set<std::pair<NodeIndex, NodeIndex>> pairs;
+  for (const Node& device : plant.nodes()) {
+    for (const NodeIndex own : device.hosts) {
+      if (!is_here(own)) continue;
+      for (const NodeIndex far : device.hosts) {
+        if (!is_here(far)) pairs.emplace(own, far);
+      }
+    }
+  }
+  std::vector<protocol::HostRoute> routes;
+  for (const auto& [own, far] : pairs) {
+    routes.push_back({own, far});
+    // A further way is worth its datagrams only if it avoids a part that all earlier ones pass.
+    std::optional<std::vector<PartIndex>> shared;
+    for (const Way& way : ways_between(plant, own, far)) {
+      const protocol::WayView view = view_of_way(plant, links_of(plant, way));
+      const auto is_avoided = [&](PartIndex part) { return std::ranges::count(view.parts, part) == 0; };
+      if (view.a_ip == 0 || view.b_ip == 0 || (shared && std::erase_if(*shared, is_avoided) == 0)) continue;
+      if (!shared) shared = view.parts;
+      routes.push_back({own, far, own == view.a ? view.a_ip : view.b_ip, own == view.a ? view.b_ip : view.a_ip});
+    }
+  }
+  return routes;
 }
 
 }  // namespace hollowmere::feed

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/grant.h"
+#include "protocol/hosts.h"
 #include "protocol/way.h"
 
 namespace hollowmere::feed {
@@ -16,5 +17,7 @@ protocol::WayView view_of_way(const Plant& plant, std::vector<ResourceIndex> lin
 std::vector<protocol::WayView> ways_of(const Plant& plant, const Grant& grant);
 // The probes that end at any of the nodes, each once.
 std::vector<protocol::WayView> probes_at(const Plant& plant, std::span<const NodeIndex> nodes);
+// From the nodes, which ascend, to the other hosts of their devices.
+std::vector<protocol::HostRoute> host_routes_at(const Plant& plant, std::span<const NodeIndex> nodes);
 
 }  // namespace hollowmere::feed

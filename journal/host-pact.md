@@ -1,0 +1,38 @@
+# The hosts' pact
+
+**The problem.** [Stints](stints.md) give each instance to one host, but only a host that hears the controllers keeps to them. A pulled management cable, a revoked certificate and a restore each made two hosts serve one device.
+The promise is now that a host which cannot be sure falls silent, and that a loss of the controllers alone stops no chain.
+
+| Option | Verdict |
+|---|---|
+| A lease from the controllers | Every chain with a spare host would stop with them. |
+| The new host tells the old one, and trusts the cabling: if both reach the device, they reach each other | Not so for a host that only sends, that lacks its peer's new key, or that is shut out. |
+| A majority of agents as witnesses | A repair is promised even if only the new host and the controllers are left, so no third agent's word can make the old one sure. |
+| Never take a device from an `unreachable` host | It would mend one trigger. With the pact that handover is safe, and the find's PLC heard of 80 frames in 8 s, so the planner is unchanged. |
+| **A lease from either a controller or every other host, and a successor that waits for an answer or for both leases** | Chosen (`carrier/host_pact.h`). |
+
+The pact lives in the carrier, which alone knows the last instance that it has served. Lists of stints are ordered by the ledger's time, not its revision, so hosts on both sides of a restore still agree.
+The words bypass the simulated links, as they also take the management network. So `replay`'s cut of a link does not cut them, and a dead or deaf process does.
+
+## What it costs
+
+- A repair from a dead host serves the device about 0.7 s after the failure, where it took about 0.2 s. A camera then needs up to three periods more, so by arithmetic the two seconds hold only up to a period of about 0.4 s, and 0.6 s for a PLC. That widens N1480.
+- The frames of that wait are told to nobody, since the old host may have told of them.
+- A host that loses both the controllers and another host falls silent, also for a protected chain. One case is a pulled management cable and then a restart of the spare, whose new key the host cannot learn.
+  The ledger still says `running` then, and `status` shows `host_may_be_silent`.
+- Each pair of hosts sends 20 small datagrams a second each way, on each route. They take the keep-alives' class, and are not booked.
+
+## What it rests on
+
+- No controller that offers service lags by more than 300 ms.
+- The carrier does not stall between its look at the clock and its write to the program, and the program does not stall before it acts.
+- A host that has been out of touch since before the plant gave its device a further host knows nothing of that one. If it was the only host, it needs nobody's answer.
+- A host may miss both a handover and its cancel, while the other hears only the first and is then cut off from both. They can then overlap until that one's lease ends. The ledger would have to keep cancelled stints to end this.
+
+## How it was checked
+
+`HostPact/EveryCut.*` runs two real pacts through 20,736 scenes: six kinds of cut on each of four channels, a lagging controller, a handover that is taken back, a restart and slow words, for a camera and for a PLC.
+Without the pact the same model serves cycles twice.
+
+The simulation no longer excuses two hosts for any reason. It now excuses missing cycles in two cases (`tests/simulation/host_waits.h`): after a handover that involves a broken host, and while a host says that it is silent and has lost both.
+Its seeds showed one mistake: a chain said `running` while its new host still held the results back.

@@ -1,0 +1,135 @@
+#pragma once
+
+// Keeps two hosts from serving one device, whatever is cut. The ledger's stints say whose each instance is, but a host
+// may not hear of them. So a device's hosts tell each other what they know, and each keeps two rules:
+//
+// 1. It serves only while it is sure that it would have heard of a successor. For each other host of the device, that
+//    host or a controller must have answered it of late.
+// 2. When it learns that instances have been taken from another host, it serves none of them until that host has said
+//    that it knows, and where it has stopped. Failing that, it waits until the first rule has silenced that host.
+//
+// Both rules count by the hosts' own clocks, from when a question was sent, so no delay can make an answer seem fresh.
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "carrier/instance.h"
+#include "dataplane/dataplane.h"
+#include "model/timers.h"
+#include "protocol/hosts.h"
+
+namespace hollowmere::carrier {
+
+class HostPact {
+ public:
+  using Key = std::pair<std::string, HostedEnd>;  // a chain, and one of its ends
+  using Moment = dataplane::Moment;
+
+  static constexpr Micros kWordEvery = 50 * kMillisecond;
+  // Another host's answer holds for so long. One machine may be both that host and this agent's controller.
+  static constexpr Micros kPromise = micros(timers::kFailover) + 2 * kWordEvery;
+  // A controller's answer holds for so long. A repair waits for this, and for the most that a controller lags.
+  static constexpr Micros kLease = 350 * kMillisecond;
+  // When two hosts have been apart for so long, the repairs are over, and a lease outlasts a change of controller.
+  static constexpr Micros kLongApart = micros(timers::kPromise + timers::kOverdueAfter);
+  static constexpr Micros kLongLease = micros(timers::kLease);
+
+  struct Hosts {
+    std::vector<NodeIndex> own;  // of this agent
+    std::vector<NodeIndex> far;
+    bool operator==(const Hosts&) const = default;
+  };
+
+  explicit HostPact(std::uint64_t boot) : boot_(boot | 1) {}
+
+  // By device.
+  void set_hosts(std::map<NodeIndex, Hosts> hosts, const Moment& now);
+  // Until then other agents may be of a release that keeps no pact, so nothing is sent and neither rule holds.
+  void bind() { is_binding_ = true; }
+  // All news that a controller had by then has come.
+  void note_informed(Micros at_local) { informed_local_ = std::max(informed_local_, at_local); }
+
+  // An end that the news no longer names keeps its stints while its last frames may be told of.
+  void set(const protocol::SetStints& news, const Moment& now);
+  // Gives this agent the instances from `from_us` until `until_us`, as a later ledger must have done.
+  void infer(const Key& key, Micros from_us, Micros until_us, Micros after_us, const Moment& now);
+  // The caller has checked who sent it. Returns the chains whose stints have changed.
+  std::vector<std::string> hear(const protocol::HostWord& word, const Moment& now);
+  // Call it whenever the clock has been read.
+  void note_time(const Moment& now);
+  void on_clock_step(const Moment& now);
+  // Adds the words that are due. Call it after each of the calls above, and several times in kWordEvery.
+  void speak(const Moment& now, std::vector<protocol::HostWord>& words);
+
+  [[nodiscard]] bool empty() const { return ends_.empty(); }
+  [[nodiscard]] std::span<const Stint> stints_of(const Key& key) const;
+  [[nodiscard]] bool is_own(const Stint& stint) const;
+  // The first rule.
+  [[nodiscard]] bool would_have_heard(NodeIndex device, Micros now_local) const;
+  // The second rule: the instance has to wait.
+  [[nodiscard]] bool is_contested(const Key& key, Micros name_us, Micros now_local) const;
+  // Whether both rules let this agent serve an instance of its own stint now, and no other host can have served it or
+  // a later one. It then counts as served.
+  bool serve(const Key& key, const Instance& instance, const Moment& now);
+
+ private:
+  // A host from which instances have been taken, and which may have gone on with them.
+  struct Ousted {
+    NodeIndex host = 0;
+    Micros from_us = 0;
+    Micros stops_local = 0;  // from then on it serves none that it has not told of
+  };
+  struct End {
+    protocol::StintsVersion version;
+    std::vector<Stint> stints;
+    std::vector<Ousted> ousted;
+    Instance served;
+    Instance served_by_others;
+    Micros forget_local = kNever;
+  };
+  struct Untold {
+    Key key;
+    Micros first_sent_local = kNever;  // every later word has it too
+  };
+  // Between one node of this agent and another host.
+  struct Line {
+    std::deque<Untold> untold;
+    std::deque<Untold> read;  // by the far host, whose own news of them may still be to come
+    std::uint64_t far_boot = 0;
+    Micros far_sent_local = 0;  // of its latest word, by its own clock
+    Micros heard_local = 0;     // when any last came, or this line began
+    Micros sent_local = -kNever;
+    Micros echoed_local = -kNever;    // the latest word of this agent's that it has read
+    Micros answered_local = -kNever;  // and the latest that it has answered in full
+    bool is_due = false;
+
+    void forget(const Key& key);
+  };
+  using Pair = std::pair<NodeIndex, NodeIndex>;  // the own node and the far one
+
+  [[nodiscard]] bool is_shared(const Key& key, const Pair& pair) const;
+  bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now);
+  [[nodiscard]] static Micros silent_by(const Line& line, Micros decided_local);
+  static void tell(Line& line, const Key& key);
+  void tell_all(const Pair& pair, Line& line);
+  void take_answer(const protocol::HostWord& word, Line& line, const Moment& now);
+  bool take(const protocol::EndNews& news, Line& line, const Moment& now);
+  void forget_later(const Key& key, Micros now_local);
+  [[nodiscard]] protocol::HostWord word_for(const Pair& pair, Line& line, const Moment& now);
+
+  std::uint64_t boot_;
+  bool is_binding_ = false;
+  std::optional<Micros> began_local_;
+  Micros informed_local_ = -kNever;
+  std::map<NodeIndex, Hosts> hosts_;
+  std::map<Pair, Line> lines_;
+  std::map<Key, End> ends_;
+  std::deque<std::pair<Micros, Key>> to_forget_;
+};
+
+}  // namespace hollowmere::carrier

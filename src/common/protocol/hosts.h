@@ -1,0 +1,65 @@
+#pragma once
+
+// What the hosts of one device say to each other, so that only one of them serves it (carrier/host_pact.h). Agents send
+// this only once the cluster has reached kHostPactVersion.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/tags.h"
+#include "model/chain.h"
+
+namespace hollowmere::protocol {
+
+inline constexpr std::uint32_t kHostPactVersion = 5;
+
+// One way from a node of this agent to another host of one of its devices.
+struct HostRoute {
+  NodeIndex own = 0;
+  NodeIndex far = 0;
+  std::uint32_t own_ip = 0;  // both are 0 for the address that the far agent has advertised
+  std::uint32_t far_ip = 0;
+  TAGS(own = 1, far = 2, own_ip = 3, far_ip = 4);
+};
+
+// Of two lists of an end's stints, the one with the greater version holds. The ledger's time comes first, since
+// revisions may fall when a backup is restored.
+struct StintsVersion {
+  Micros ledger_us = 0;
+  Revision revision = 0;
+  std::uint32_t inferences = 0;   // that hosts have added to the ledger's list
+  std::uint64_t inferred_by = 0;  // the `boot` of the last to do so
+  auto operator<=>(const StintsVersion&) const = default;
+  TAGS(ledger_us = 1, revision = 2, inferences = 3, inferred_by = 4);
+};
+
+// What a host knows of one source or sink.
+struct EndNews {
+  std::string chain;
+  HostedEnd end;
+  StintsVersion version;
+  std::vector<Stint> stints;
+  Micros served_us = 0;  // the last instance that the sender has served, or 0
+  Micros served_cycle_from_us = 0;
+  Micros served_cycle_until_us = 0;
+  TAGS(chain = 1, end = 2, version = 3, stints = 4, served_us = 5, served_cycle_from_us = 6, served_cycle_until_us = 7);
+};
+
+struct HostWord {
+  NodeIndex from = 0;
+  NodeIndex to = 0;
+  std::uint64_t boot = 0;  // random for each process
+  Micros began_us = 0;     // plant time; an earlier process may have served any of its stints until then
+  Micros sent_local = 0;   // ascends, so it also numbers the words
+  // Of the latest word that the sender has read from the receiver.
+  std::uint64_t echo_boot = 0;
+  Micros echo_local = 0;
+  std::vector<EndNews> news;  // that the receiver has yet to echo
+  bool is_complete = false;   // there is no more such news than fits in this word
+  bool wants_answer = false;
+  TAGS(from = 1, to = 2, boot = 3, began_us = 4, sent_local = 5, echo_boot = 6, echo_local = 7, news = 8,
+       is_complete = 9, wants_answer = 10);
+};
+
+}  // namespace hollowmere::protocol

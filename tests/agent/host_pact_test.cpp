@@ -1,0 +1,182 @@
+// N1110: two hosts of one device under every combination of a few cuts, delays and restarts.
+
+#include "carrier/host_pact.h"
+
+#include <gtest/gtest.h>
+#include <array>
+
+#include "base/codec.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+constexpr Micros kMs = kMillisecond;
+constexpr Micros kCycle = 20 * kMs;
+constexpr Micros kBegin = 10 * kSecond;
+constexpr Micros kRepair = kBegin + 2'600 * kMs;  // the ledger gives the device to host 1
+constexpr Micros kEnd = kRepair + 2'200 * kMs;
+constexpr NodeIndex kDevice = 9;
+
+struct Cut {
+  Micros from = kNever;
+  Micros until = kNever;
+
+  [[nodiscard]] bool holds(Micros now) const { return from <= now && now < until; }
+};
+
+constexpr std::array<Cut, 6> kCuts{{{},
+                                    {kBegin + 100 * kMs},
+                                    {kRepair - 500 * kMs, kRepair + 300 * kMs},
+                                    {kRepair - 20 * kMs, kRepair + 1'500 * kMs},
+                                    {kRepair + 20 * kMs},
+                                    {kRepair + 280 * kMs}}};
+
+struct Scene {
+  std::array<Cut, 2> from_controller;  // by receiver
+  std::array<Cut, 2> from_other_host;
+  Micros lag = 0;                 // of host 0's controller
+  Micros delay = 0;               // of each word
+  Micros given_back_at = kNever;  // by the ledger
+  Micros restart_at = kNever;     // of host 1
+  bool is_source = false;
+  bool has_pact = true;
+  std::size_t chains = 1;
+};
+
+class Pair {
+ public:
+  explicit Pair(const Scene& scene) : scene_(scene) {
+    for (Micros now = kBegin; now < kEnd; now += kCycle) {
+      if (now == scene.restart_at) hosts_[1].reset();
+      for (const NodeIndex host : {0, 1}) run(host, now);
+    }
+  }
+
+  [[nodiscard]] bool is_once_and_in_order() const {
+    return std::ranges::adjacent_find(served, std::greater_equal()) == served.end();
+  }
+
+  std::vector<Micros> served;  // the cycles of the last chain
+
+ private:
+  [[nodiscard]] HostPact::Key key_of(std::size_t chain) const {
+    return {std::to_string(chain), {kDevice, scene_.is_source}};
+  }
+
+  [[nodiscard]] protocol::SetStints ledger_at(std::size_t chain, Micros time) const {
+    const auto [id, end] = key_of(chain);
+    protocol::SetStints news{id, {{end, 0, kSecond}}, kSecond, 1};
+    for (const Micros at : {kRepair, scene_.given_back_at}) {
+      if (at > time) break;
+      news.stints.push_back({end, static_cast<NodeIndex>(news.stints.size() % 2), at + 120 * kMs});
+      news.at_us = at;
+    }
+    return news;
+  }
+
+  void hear_controller(NodeIndex host, const HostPact::Moment& now) {
+    std::optional<HostPact>& pact = hosts_[host];
+    if (!pact) {
+      pact.emplace(2 * ++boots_).set_hosts({{kDevice, {{host}, {1 - host}}}}, now);
+      if (scene_.has_pact) pact->bind();
+    }
+    for (std::size_t chain = 0; chain < scene_.chains; ++chain)
+      pact->set(ledger_at(chain, now.plant - (host == 0 ? scene_.lag : 0)), now);
+    pact->note_informed(now.local);
+  }
+
+  void run(NodeIndex host, Micros time) {
+    const HostPact::Moment now{time + Micros{host} * 1'000 * kSecond, time};
+    if (!scene_.from_controller[host].holds(time)) hear_controller(host, now);
+    std::optional<HostPact>& pact = hosts_[host];
+    if (!pact) return;
+    for (auto& mail = mail_[host]; !mail.empty() && mail.front().first <= time; mail.pop_front())
+      pact->hear(mail.front().second, now);
+    std::vector<protocol::HostWord> words;
+    pact->speak(now, words);
+    for (protocol::HostWord& word : words) {
+      EXPECT_TRUE(word.news.size() < 2 || encode(word).size() < protocol::kMaxDatagramBytes);
+      if (!scene_.from_other_host[1 - host].holds(time))
+        mail_[1 - host].emplace_back(time + scene_.delay, std::move(word));
+    }
+    // The hosts' grants have different phases.
+    const Instance instance(Cycles(Duty{.period_us = kCycle}), time + (scene_.is_source ? kCycle : 0) + host);
+    const HostPact::Key key = key_of(scene_.chains - 1);
+    const auto later = std::ranges::upper_bound(pact->stints_of(key), instance.name_us, {}, &Stint::from_us);
+    if (pact->is_own(*std::prev(later)) && pact->serve(key, instance, now)) served.push_back(instance.start_us);
+  }
+
+  Scene scene_;
+  std::array<std::optional<HostPact>, 2> hosts_;
+  std::array<std::deque<std::pair<Micros, protocol::HostWord>>, 2> mail_;
+  std::uint64_t boots_ = 0;
+};
+
+constexpr std::size_t kAllCycles = (kEnd - kBegin) / kCycle;
+
+class EveryCut : public ::testing::TestWithParam<std::tuple<bool, Micros>> {};
+INSTANTIATE_TEST_SUITE_P(HostPact, EveryCut, ::testing::Combine(::testing::Bool(), ::testing::Values(0, 200 * kMs)));
+
+TEST_P(EveryCut, LeavesEachCycleToOneHostAndLetsAnInformedOneServe) {
+  const auto [is_source, delay] = GetParam();
+  const std::array<Scene, 4> kinds{{{},
+                                    {.lag = 280 * kMs},
+                                    {.lag = 280 * kMs, .given_back_at = kRepair + 200 * kMs},
+                                    {.restart_at = kRepair + 40 * kMs}}};
+  constexpr std::size_t kN = kCuts.size();
+  for (std::size_t number = 0; number < kN * kN * kN * kN * kinds.size(); ++number) {
+    Scene scene = kinds[number / (kN * kN * kN * kN)];
+    scene.from_controller = {kCuts[number % kN], kCuts[number / kN % kN]};
+    scene.from_other_host = {kCuts[number / (kN * kN) % kN], kCuts[number / (kN * kN * kN) % kN]};
+    scene.delay = delay;
+    scene.is_source = is_source;
+    const Pair pair(scene);
+    ASSERT_TRUE(pair.is_once_and_in_order()) << number;
+    const bool is_informed = !scene.from_controller[scene.given_back_at == kNever ? 1 : 0].holds(kRepair + kSecond);
+    ASSERT_TRUE(!is_informed || pair.served.back() >= kEnd - kCycle) << number;
+  }
+}
+
+TEST(HostPact, IsWhatKeepsAHostThatIsCutOffFromServingOn) {
+  EXPECT_FALSE(Pair({.from_controller = {Cut{kRepair}}, .has_pact = false}).is_once_and_in_order());
+}
+
+TEST(HostPact, CostsNoCycleWhileTheHostsHearEachOther) {
+  const Cut early{kBegin + 100 * kMs};
+  for (const auto& cuts : {std::array{early, Cut{}}, {Cut{}, early}, {early, early}})
+    EXPECT_EQ(Pair({.from_controller = cuts}).served.size(), kAllCycles);
+}
+
+// N1571
+TEST(HostPact, AHostThatARestoreGivesThePastServesNoneOfItAgain) {
+  const HostPact::Key key("c", {kDevice});
+  const Cycles cycles(Duty{.period_us = kCycle});
+  std::array hosts{HostPact(2), HostPact(4)};
+  const auto tell_both = [&](const std::vector<Stint>& stints, Micros time) {
+    std::vector<protocol::HostWord> words;
+    for (const NodeIndex host : {0, 1, 0, 1}) {
+      hosts[host].set_hosts({{kDevice, {{host}, {1 - host}}}}, {time, time});
+      hosts[host].bind();
+      hosts[host].note_informed(time);
+      hosts[host].set({"c", stints, time}, {time, time});
+      for (const protocol::HostWord& word : std::exchange(words, {})) hosts[host].hear(word, {time, time});
+      hosts[host].speak({time, time}, words);
+    }
+  };
+  tell_both({{key.second, 0, kSecond}, {key.second, 1, kBegin}}, kBegin);
+  const Micros last_us = kBegin + 5 * kCycle;
+  ASSERT_TRUE(hosts[1].serve(key, {cycles, last_us}, {last_us, last_us}));
+  const HostPact::Moment now{last_us + kCycle, last_us + kCycle};
+  tell_both({{key.second, 0, kSecond}}, now.plant);
+  EXPECT_FALSE(hosts[0].serve(key, {cycles, last_us}, now));
+  EXPECT_TRUE(hosts[0].serve(key, {cycles, last_us + kCycle}, now));
+}
+
+TEST(HostPact, HoldsWhenTheNewsNeedsManyWords) {
+  const Pair pair({.from_controller = {Cut{kRepair - kSecond}}, .chains = 50});
+  EXPECT_TRUE(pair.is_once_and_in_order());
+  EXPECT_GT(pair.served.size(), kAllCycles - HostPact::kPromise / kCycle);
+}
+
+}  // namespace
+}  // namespace hollowmere::carrier

@@ -1,0 +1,35 @@
+#include "simulation/host_waits.h"
+
+#include <set>
+
+#include "carrier/host_pact.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+constexpr Micros kLongestTakeover = micros(timers::kOverdueAfter) + carrier::HostPact::kLongLease;
+
+}  // namespace
+
+std::vector<Breakdowns::Span> waits_of_hosts(const Record& record, const Breakdowns& breakdowns,
+                                             const std::string& id) {
+  std::vector<Breakdowns::Span> waits;
+  std::set<NodeIndex> devices;
+  std::vector<Stint> before;
+  for (const Record::Status& status : record.history(id)) {
+    const std::vector<Stint>& stints = status.chain->stints;
+    if (stints == before) continue;
+    for (const Stint& stint : stints) devices.insert(stint.end.device);
+    const auto is_mute = [&](const Stint& old) {
+      return breakdowns.was_mute(old.host, status.at, status.at + micros(timers::kTimeToHear));
+    };
+    if (std::ranges::any_of(std::exchange(before, stints), is_mute))
+      waits.push_back({status.at, status.at + kLongestTakeover + 2 * Micros{status.chain->spec->period_us}});
+  }
+  for (const auto& [device, span] : breakdowns.silences_of_hosts()) {
+    if (devices.contains(device)) waits.push_back(span);
+  }
+  return waits;
+}
+
+}  // namespace hollowmere::simulation
