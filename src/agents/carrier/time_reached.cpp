@@ -32,7 +32,6 @@ void TimeReached::set_clock(const SetClock& clock, const dataplane::Moment& now)
 }
 
 void TimeReached::wait_for_mark(Micros now_us) {
-  if (cluster_ == 0) return;
   const Micros reached_us = mark_.served_us <= now_us + kLongestWaitAfterAJump ? mark_.served_us : mark_.steady_us;
   const bool waits = mark_.cluster == cluster_ && now_us < reached_us && reached_us <= now_us + kLongestWait;
   resume_us_ = waits ? reached_us + micros(timers::kTickSlack) : -kNever;
