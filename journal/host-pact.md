@@ -31,8 +31,8 @@ The words bypass the simulated links, as they also take the management network. 
 
 ## How it was checked
 
-`HostPact/EveryCut.*` runs two real pacts through 20,736 scenes: six kinds of cut on each of four channels, a lagging controller, a handover that is taken back, a restart and slow words, for a camera and for a PLC.
+`HostPact/EveryCut.*` runs two real pacts through 38,880 scenes: six kinds of cut on each of four channels, a lagging controller, a repair that is awaited, a handover that is taken back, a restart and slow words, for a camera and for a PLC.
 Without the pact the same model serves cycles twice.
 
 The simulation no longer excuses two hosts for any reason. It now excuses missing cycles in two cases (`tests/simulation/host_waits.h`): after a handover that involves a broken host, and while a host says that it is silent and has lost both.
-Its seeds showed one mistake: a chain said `running` while its new host still held the results back.
+Its seeds showed two mistakes. A chain said `running` while its new host still held the results back, and [the wait began only with the repair](bugs/n1760-late-repair-waits-twice.md).

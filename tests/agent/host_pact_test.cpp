@@ -38,6 +38,7 @@ struct Scene {
   Micros delay = 0;               // of each word
   Micros given_back_at = kNever;  // by the ledger
   Micros restart_at = kNever;     // of host 1
+  Micros displaced_at = kNever;   // the chain awaits the repair from then on
   bool is_source = false;
   bool has_pact = true;
   std::size_t chains = 1;
@@ -63,7 +64,7 @@ class Pair {
     return {std::to_string(chain), {kDevice, scene_.is_source}};
   }
 
-  [[nodiscard]] protocol::SetStints ledger_at(std::size_t chain, Micros time) const {
+  [[nodiscard]] protocol::SetStints ledger_at(std::size_t chain, Micros time, bool is_next) const {
     const auto [id, end] = key_of(chain);
     protocol::SetStints news{id, {{end, 0, kSecond}}, kSecond, 1};
     for (const Micros at : {kRepair, scene_.given_back_at}) {
@@ -71,6 +72,8 @@ class Pair {
       news.stints.push_back({end, static_cast<NodeIndex>(news.stints.size() % 2), at + 120 * kMs});
       news.at_us = at;
     }
+    news.awaits_repair = scene_.displaced_at <= time && time < kRepair;
+    news.is_next = is_next;
     return news;
   }
 
@@ -81,7 +84,9 @@ class Pair {
       if (scene_.has_pact) pact->bind();
     }
     for (std::size_t chain = 0; chain < scene_.chains; ++chain)
-      pact->set(ledger_at(chain, now.plant - (host == 0 ? scene_.lag : 0)), now);
+      pact->set(ledger_at(chain, now.plant - (host == 0 ? scene_.lag : 0),
+                          !scene_.from_controller[host].holds(now.plant - kCycle)),
+                now);
     pact->note_informed(now.local);
   }
 
@@ -115,11 +120,13 @@ class Pair {
 constexpr std::size_t kAllCycles = (kEnd - kBegin) / kCycle;
 
 class EveryCut : public ::testing::TestWithParam<std::tuple<bool, Micros>> {};
-INSTANTIATE_TEST_SUITE_P(HostPact, EveryCut, ::testing::Combine(::testing::Bool(), ::testing::Values(0, 200 * kMs)));
+INSTANTIATE_TEST_SUITE_P(HostPact, EveryCut,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(0, 80 * kMs, 200 * kMs)));
 
 TEST_P(EveryCut, LeavesEachCycleToOneHostAndLetsAnInformedOneServe) {
   const auto [is_source, delay] = GetParam();
-  const std::array<Scene, 4> kinds{{{},
+  const std::array<Scene, 5> kinds{{{},
+                                    {.lag = 280 * kMs, .displaced_at = kRepair - 400 * kMs},
                                     {.lag = 280 * kMs},
                                     {.lag = 280 * kMs, .given_back_at = kRepair + 200 * kMs},
                                     {.restart_at = kRepair + 40 * kMs}}};
@@ -145,6 +152,14 @@ TEST(HostPact, CostsNoCycleWhileTheHostsHearEachOther) {
   const Cut early{kBegin + 100 * kMs};
   for (const auto& cuts : {std::array{early, Cut{}}, {Cut{}, early}, {early, early}})
     EXPECT_EQ(Pair({.from_controller = cuts}).served.size(), kAllCycles);
+}
+
+// N1760: the two seconds have no room for that wait after a repair that has had to wait for the final verdict.
+TEST(HostPact, TheWaitForADeafHostRunsWhileTheChainAwaitsItsRepair) {
+  const Cut deaf{kRepair - micros(timers::kFailAfter)};
+  const Pair pair({.from_controller = {deaf}, .from_other_host = {deaf}, .displaced_at = deaf.from + 260 * kMs});
+  EXPECT_TRUE(pair.is_once_and_in_order());
+  EXPECT_EQ(std::ranges::count(pair.served, kRepair + 120 * kMs), 1);
 }
 
 // N1571

@@ -312,7 +312,8 @@ void Carrier::run(CallSource task) {
     return stints_.window_of(flow->holding.spec->id, {flow->path[place], true}, task.release_us);
   };
   for (const protocol::PlaceIndex place : flow->sources) {
-    if (stints_.is_unsure_of(flow->path[place])) return schedule(now_.plant + Stints::kRetryAfter, task);
+    if (stints_.is_unsure_of(flow->holding.spec->id, {flow->path[place], true}))
+      return schedule(now_.plant + Stints::kRetryAfter, task);
     if (const auto window = window_at(place); window && window->from_us > now_.plant)
       return schedule(window->from_us, task);
   }

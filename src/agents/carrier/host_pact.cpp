@@ -72,7 +72,7 @@ void HostPact::set_hosts(std::map<NodeIndex, Hosts> hosts, const Moment& now) {
       for (const NodeIndex far : both.far) {
         lines_.insert(known.extract({own, far}));
         // The process before this one may just have answered that host.
-        lines_.try_emplace({own, far}, Line{.heard_local = now.local});
+        lines_.try_emplace({own, far}, Line{.heard_local = now.local, .promised_local = now.local});
       }
     }
   }
@@ -99,16 +99,20 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
   for (const Stint& stint : news.stints) by_end[stint.end].push_back(stint);
   for (auto left = ends_.lower_bound({news.chain, {}}); left != ends_.end() && left->first.first == news.chain;
        ++left) {
-    if (!by_end.contains(left->first.second) && left->second.forget_local == kNever)
-      forget_later(left->first, now.local);
+    if (by_end.contains(left->first.second) || left->second.forget_local != kNever) continue;
+    forget_later(left->first, now.local);
+    left->second.awaits_since_local = left->second.last_informed_local = kNever;
   }
   for (auto& [hosted, stints] : by_end) {
     const Key key(news.chain, hosted);
     const protocol::StintsVersion version{news.at_us, news.revision};
     End& end = ends_[key];
     end.forget_local = kNever;
+    const Micros since_local = news.is_next ? end.awaits_since_local : kNever;
     // Another host may have told of a later ledger than this agent's controller has.
-    if (version >= end.version || !is_binding_) adopt(key, version, std::move(stints), now);
+    if (version >= end.version || !is_binding_) adopt(key, version, std::move(stints), now, since_local);
+    end.awaits_since_local = news.awaits_repair ? std::min(since_local, now.local) : kNever;
+    end.last_informed_local = news.awaits_repair ? std::min(end.last_informed_local, informed_local_) : kNever;
   }
 }
 
@@ -132,7 +136,8 @@ void HostPact::infer(const Key& key, Micros from_us, Micros until_us, Micros aft
 }
 
 // Returns whether the stints have changed.
-bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now) {
+bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now,
+                     Micros warned_local) {
   if (stints.size() > kMostStints) stints.erase(stints.begin() + 1, stints.end() - (kMostStints - 1));
   End& end = ends_[key];
   end.version = version;
@@ -147,7 +152,8 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     if (loss == losses.end()) continue;
     // A new process also finds handovers that are long past.
     const Micros age_us = end.stints.empty() ? now.plant - loss->second - micros(timers::kPromise) : 0;
-    end.ousted.push_back({pair.second, loss->second, silent_by(line, now.local - std::max<Micros>(0, age_us))});
+    const Micros decided_local = std::min(warned_local, now.local - std::max<Micros>(0, age_us));
+    end.ousted.push_back({pair.second, loss->second, silent_by(line, decided_local)});
   }
   end.stints = std::move(stints);
   return true;
@@ -158,7 +164,7 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
 Micros HostPact::silent_by(const Line& line, Micros decided_local) {
   const Micros informed_local = decided_local + micros(timers::kOverdueAfter);
   const Micros lease_us = line.echoed_local < informed_local - kLongApart ? kLongLease : kLease;
-  return std::max(line.heard_local + kPromise, informed_local + lease_us) + micros(timers::kSwitchMargin);
+  return std::max(line.promised_local + kPromise, informed_local + lease_us) + micros(timers::kSwitchMargin);
 }
 
 void HostPact::Line::forget(const Key& key) {
@@ -187,13 +193,22 @@ std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Mo
   const auto is_usable = [&](const protocol::EndNews& news) { return is_sound(news, now.plant); };
   if (found == lines_.end() || !is_instant(word.began_us) || !std::ranges::all_of(word.news, is_usable)) return {};
   Line& line = found->second;
-  if (std::exchange(line.far_boot, word.boot) != word.boot) {
-    line.far_sent_local = word.sent_local;
+  const bool is_new_process = std::exchange(line.far_boot, word.boot) != word.boot;
+  if (is_new_process) {
+    line.far_promise_local.reset();
     tell_all(pair, line);
   }
-  line.far_sent_local = std::max(line.far_sent_local, word.sent_local);
   line.heard_local = now.local;
-  line.is_due |= word.wants_answer;
+  // A word comes by several routes.
+  if (is_new_process || word.sent_local > line.far_sent_local) {
+    line.far_sent_local = word.sent_local;
+    line.is_due |= word.wants_answer;
+    // A host that is deaf goes on asking, and a promise that it never gets would still hold up its successor.
+    if (word.echo_boot == boot_ && word.echo_local > now.local - micros(timers::kMaxLag)) {
+      line.far_promise_local = word.sent_local;
+      line.promised_local = now.local;
+    }
+  }
   std::vector<std::string> changed;
   for (const protocol::EndNews& news : word.news) {
     if (is_shared({news.chain, news.end}, pair) && take(news, line, now)) changed.push_back(news.chain);
@@ -210,7 +225,7 @@ std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Mo
 
 // The far host has read this agent's words up to the echo, and has left nothing unsaid.
 void HostPact::take_answer(const protocol::HostWord& word, Line& line, const Moment& now) {
-  line.answered_local = std::max(line.answered_local, word.echo_local);
+  line.answered_local = std::max(line.answered_local, std::min(word.echo_local, word.promise_local.value_or(-kNever)));
   for (; !line.read.empty() && line.read.front().first_sent_local <= word.echo_local; line.read.pop_front()) {
     for (Ousted& ousted : ends_.at(line.read.front().key).ousted) {
       if (ousted.host == word.from)
@@ -243,6 +258,7 @@ void HostPact::speak(const Moment& now, std::vector<protocol::HostWord>& words) 
 }
 
 protocol::HostWord HostPact::word_for(const Pair& pair, Line& line, const Moment& now) {
+  const bool is_on_the_beat = line.sent_local <= now.local - kWordEvery;
   line.is_due = false;
   line.sent_local = std::max(now.local, line.sent_local + 1);
   protocol::HostWord word{.from = pair.first,
@@ -251,7 +267,8 @@ protocol::HostWord HostPact::word_for(const Pair& pair, Line& line, const Moment
                           .began_us = std::max<Micros>(0, now.plant - (now.local - began_local_.value_or(now.local))),
                           .sent_local = line.sent_local,
                           .echo_boot = line.far_boot,
-                          .echo_local = line.far_sent_local};
+                          .echo_local = line.far_sent_local,
+                          .promise_local = line.far_promise_local};
   std::size_t bytes = 0;
   for (Untold& untold : line.untold) {
     const End& end = ends_.at(untold.key);
@@ -267,7 +284,8 @@ protocol::HostWord HostPact::word_for(const Pair& pair, Line& line, const Moment
   }
   word.is_complete = word.news.size() == line.untold.size();
   // A host that has no stints only answers.
-  word.wants_answer = !word.news.empty() || (!ends_.empty() && line.answered_local < now.local - 2 * kWordEvery);
+  word.wants_answer =
+      !word.news.empty() || (is_on_the_beat && !ends_.empty() && line.echoed_local < now.local - 2 * kWordEvery);
   return word;
 }
 
@@ -294,13 +312,19 @@ void HostPact::on_clock_step(const Moment& now) {
   }
 }
 
-bool HostPact::would_have_heard(NodeIndex device, Micros now_local) const {
-  if (!is_binding_ || informed_local_ > now_local - kLease) return true;
+bool HostPact::would_have_heard(const Key& key, Micros now_local) const {
+  const auto found = ends_.find(key);
+  return found == ends_.end() ||
+         is_answered(key.second.device, std::min(informed_local_, found->second.last_informed_local), now_local);
+}
+
+bool HostPact::is_answered(NodeIndex device, Micros informed_local, Micros now_local) const {
+  if (!is_binding_ || informed_local > now_local - kLease) return true;
   const auto hosts = hosts_.find(device);
   return hosts == hosts_.end() || std::ranges::all_of(hosts->second.far, [&](NodeIndex far) {
            const Line& line = lines_.at({hosts->second.own.front(), far});
            return line.answered_local > now_local - kPromise ||
-                  (informed_local_ > now_local - kLongLease && line.heard_local < informed_local_ - kLongApart);
+                  (informed_local > now_local - kLongLease && line.heard_local < informed_local - kLongApart);
          });
 }
 
@@ -321,7 +345,7 @@ bool HostPact::serve(const Key& key, const Instance& instance, const Moment& now
   const auto may_serve_it = [&](const Ousted& one) {
     return one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
   };
-  if (is_binding_ && (!would_have_heard(key.second.device, now.local) || !instance.follows(end.served_by_others) ||
+  if (is_binding_ && (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others) ||
                       std::ranges::any_of(end.ousted, may_serve_it)))
     return false;
   if (instance.name_us > end.served.name_us) end.served = instance;

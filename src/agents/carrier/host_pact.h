@@ -8,6 +8,9 @@
 // 2. When it learns that instances have been taken from another host, it serves none of them until that host has said
 //    that it knows, and where it has stopped. Failing that, it waits until the first rule has silenced that host.
 //
+// While a chain awaits its repair, a controller's answers no longer count for the first rule. So the wait of the second
+// runs beside the search for a place, and not after it.
+//
 // Both rules count by the hosts' own clocks, from when a question was sent, so no delay can make an answer seem fresh.
 
 #include <deque>
@@ -69,8 +72,11 @@ class HostPact {
   [[nodiscard]] bool empty() const { return ends_.empty(); }
   [[nodiscard]] std::span<const Stint> stints_of(const Key& key) const;
   [[nodiscard]] bool is_own(const Stint& stint) const;
-  // The first rule.
-  [[nodiscard]] bool would_have_heard(NodeIndex device, Micros now_local) const;
+  // The first rule, for any chain of the device that awaits no repair, and for one end.
+  [[nodiscard]] bool would_have_heard(NodeIndex device, Micros now_local) const {
+    return is_answered(device, informed_local_, now_local);
+  }
+  [[nodiscard]] bool would_have_heard(const Key& key, Micros now_local) const;
   // The second rule: the instance has to wait.
   [[nodiscard]] bool is_contested(const Key& key, Micros name_us, Micros now_local) const;
   // Whether both rules let this agent serve an instance of its own stint now, and no other host can have served it or
@@ -91,6 +97,10 @@ class HostPact {
     Instance served;
     Instance served_by_others;
     Micros forget_local = kNever;
+    // These two while its chain awaits a repair: since when, as far as this agent is sure, and the last answer that
+    // counts.
+    Micros awaits_since_local = kNever;
+    Micros last_informed_local = kNever;
   };
   struct Untold {
     Key key;
@@ -101,8 +111,10 @@ class HostPact {
     std::deque<Untold> untold;
     std::deque<Untold> read;  // by the far host, whose own news of them may still be to come
     std::uint64_t far_boot = 0;
-    Micros far_sent_local = 0;  // of its latest word, by its own clock
-    Micros heard_local = 0;     // when any last came, or this line began
+    Micros far_sent_local = 0;                // of its latest word, by its own clock
+    Micros heard_local = 0;                   // when any last came, or this line began
+    std::optional<Micros> far_promise_local;  // as in this agent's words
+    Micros promised_local = 0;                // when that was last renewed, or this line began
     Micros sent_local = -kNever;
     Micros echoed_local = -kNever;    // the latest word of this agent's that it has read
     Micros answered_local = -kNever;  // and the latest that it has answered in full
@@ -113,7 +125,10 @@ class HostPact {
   using Pair = std::pair<NodeIndex, NodeIndex>;  // the own node and the far one
 
   [[nodiscard]] bool is_shared(const Key& key, const Pair& pair) const;
-  bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now);
+  [[nodiscard]] bool is_answered(NodeIndex device, Micros informed_local, Micros now_local) const;
+  // From `warned_local` on, the ledger without these stints has only been one that awaits the repair.
+  bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now,
+             Micros warned_local = kNever);
   [[nodiscard]] static Micros silent_by(const Line& line, Micros decided_local);
   static void tell(Line& line, const Key& key);
   void tell_all(const Pair& pair, Line& line);

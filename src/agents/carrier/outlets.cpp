@@ -430,7 +430,7 @@ Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const
 
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
-  if (stints_.is_unsure_of(outlet.key->second)) {
+  if (stints_.is_unsure_of(outlet.key->first, {outlet.key->second})) {
     // That can last for hours, while results keep coming.
     while (!outlet.waiting.empty() && outlet.waiting.begin()->second.frame.deadline_us < now.plant - kMostCatchUp)
       outlet.waiting.erase(outlet.waiting.begin());

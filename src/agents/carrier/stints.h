@@ -53,7 +53,7 @@ class Stints {
   // The end of this agent's stint may be on its way, so the device has to wait. That is so while it cannot be sure that
   // it would have heard (carrier/host_pact.h). It is also so after a stall, until a controller has answered or as long
   // again has passed, since that news may be waiting unread.
-  [[nodiscard]] bool is_unsure_of(NodeIndex device) const;
+  [[nodiscard]] bool is_unsure_of(const std::string& chain, const HostedEnd& end) const;
 
   // None if the instance is another host's.
   [[nodiscard]] std::optional<Window> window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const;

@@ -4,6 +4,7 @@
 // this only once the cluster has reached kHostPactVersion.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -58,8 +59,11 @@ struct HostWord {
   std::vector<EndNews> news;  // that the receiver has yet to echo
   bool is_complete = false;   // there is no more such news than fits in this word
   bool wants_answer = false;
+  // As `echo_local`, but only of a word which showed that the receiver hears the sender. It may serve on the strength
+  // of this.
+  std::optional<Micros> promise_local;
   TAGS(from = 1, to = 2, boot = 3, began_us = 4, sent_local = 5, echo_boot = 6, echo_local = 7, news = 8,
-       is_complete = 9, wants_answer = 10);
+       is_complete = 9, wants_answer = 10, promise_local = 11);
 };
 
 }  // namespace hollowmere::protocol

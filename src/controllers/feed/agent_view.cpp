@@ -146,6 +146,12 @@ const std::vector<Stint>& stints_for(const Chain& chain) {
   return chain.over() && chain.grants.empty() ? kNone : chain.stints;
 }
 
+// Its hosts may fall silent meanwhile, which must not keep a frame from a new grant or from a program in doubt.
+bool awaits_repair(const Chain& chain) {
+  return !stints_for(chain).empty() && chain.state == State::displaced && !chain.unheard && chain.displacement &&
+         !chain.displacement->program && std::ranges::count(chain.grants, Phase::installing, &Holding::phase) == 0;
+}
+
 std::vector<NodeIndex> audience_of(const Plant& plant, std::span<const Stint> stints) {
   std::vector<NodeIndex> nodes;
   for (const Stint& stint : stints) {

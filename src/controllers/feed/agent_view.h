@@ -32,6 +32,8 @@ std::vector<NodeIndex> path_of(const Plant& plant, const Grant& grant);
 std::vector<NodeIndex> audience_of(const Plant& plant, const Holding& holding);
 // None once it is over and its grants have gone, so that agents can forget it.
 const std::vector<Stint>& stints_for(const Chain& chain);
+// It has stints, a part has stopped it, and it has no new place yet.
+bool awaits_repair(const Chain& chain);
 // The nodes whose agents get the stints: all hosts of their devices.
 std::vector<NodeIndex> audience_of(const Plant& plant, std::span<const Stint> stints);
 

@@ -174,11 +174,13 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
     if (plant_->has_segments()) introduce_ends(*holding.grant);
     tell_hosts(audience_of(*plant_, holding), make, hold, now);
   };
-  if (before ? stints_for(*before) != stints_for(after) : !stints_for(after).empty()) {
+  if (before ? stints_for(*before) != stints_for(after) || awaits_repair(*before) != awaits_repair(after)
+             : !stints_for(after).empty()) {
     std::vector<NodeIndex> hosts = audience_of(*plant_, stints_for(after));
     if (before) std::ranges::copy(audience_of(*plant_, stints_for(*before)), std::back_inserter(hosts));
     const auto stints = [&] {
-      return protocol::SetStints{after.id(), stints_for(after), after.changed_us, after.revision};
+      return protocol::SetStints{after.id(),     stints_for(after),    after.changed_us,
+                                 after.revision, awaits_repair(after), true};
     };
     tell_hosts(hosts, stints, hold, now);
   }

@@ -71,7 +71,8 @@ void add_chain(const Plant& plant, const Chain& chain, const DraftsByNode& draft
   for (const NodeIndex node : audience_of(plant, stints_for(chain))) {
     Draft* host = drafts[node];
     if (host != nullptr && (host->table.stints.empty() || host->table.stints.back().chain != chain.id()))
-      host->table.stints.push_back({chain.id(), stints_for(chain)});
+      host->table.stints.push_back(
+          {.chain = chain.id(), .stints = stints_for(chain), .awaits_repair = awaits_repair(chain)});
   }
   if (!chain.duty) return;
   for (const Duty& duty : duties_of(*chain.duty)) {
