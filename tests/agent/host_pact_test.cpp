@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "carrier/stints.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -160,6 +161,39 @@ TEST(HostPact, TheWaitForADeafHostRunsWhileTheChainAwaitsItsRepair) {
   const Pair pair({.from_controller = {deaf}, .from_other_host = {deaf}, .displaced_at = deaf.from + 260 * kMs});
   EXPECT_TRUE(pair.is_once_and_in_order());
   EXPECT_EQ(std::ranges::count(pair.served, kRepair + 120 * kMs), 1);
+}
+
+class NoPrograms final : public Host {
+  void send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
+            std::span<const std::byte> /*payload*/) override {}
+  Micros flush() override { return 0; }
+  attachment::Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return {}; }
+  void call(const attachment::Program& /*program*/, attachment::Turn /*turn*/) override {}
+  void deliver(const attachment::Program& /*sink*/, attachment::Result /*result*/) override {}
+};
+
+// N1761: its chain was retired and put on the other host meanwhile, with stints that begin anew.
+TEST(HostPact, AHostThatHasBeenSilentTellsNothingFromBeforeAnothersFirstStint) {
+  const protocol::Slice slice{.timing = {.cycle_us = kCycle, .slot_us = 1'000, .hyperperiod_us = kCycle},
+                              .nodes = {{0, {.id = "edge", .kind = NodeKind::edge, .lanes = 1}},
+                                        {kDevice, {.id = "plc", .kind = NodeKind::device, .hosts = {0, 1}}}}};
+  dataplane::Fabric fabric(1);
+  NoPrograms host;
+  Stints stints(fabric, host, 1);
+  fabric.configure(slice, {kBegin, kBegin});
+  stints.note_time({kBegin, kBegin});
+  stints.configure(slice);
+  stints.set({"c", {{{kDevice}, 0, kSecond}}, kSecond});
+  stints.note_informed({kBegin, true});
+  Report report;
+  for (Micros now = kBegin; now <= kEnd; now += kCycle) {
+    stints.note_time({now, now});
+    stints.report(report);
+  }
+  ASSERT_EQ(report.silences.size(), 1);
+  stints.set({"c", {{{kDevice}, 1, kEnd - kSecond}}, kRepair});
+  stints.note_informed({kEnd, true});
+  EXPECT_FALSE(stints.serve("c", {kDevice}, {Cycles(Duty{.period_us = kCycle}), kEnd - kSecond - kCycle}));
 }
 
 // N1571

@@ -840,6 +840,13 @@ TEST(RealRestarts, AnAgentThatRestartsOrWhoseClockStepsCarriesOn) {
       works.rig.plant_offset += step_us;
       works.rig.run(1'500 * kMs);
       works.carriers.heard.clear();
+      if (step_us < 0) {
+        // N64: the sink has heard of those instances already.
+        works.rig.run(-step_us - 1'600 * kMs);
+        EXPECT_EQ(works.carriers.heard.size(), 0);
+        works.rig.run(1'600 * kMs);
+        works.carriers.heard.clear();
+      }
       works.rig.run(200 * kMs);
       EXPECT_THAT(works.misses(), IsEmpty()) << node << " " << step_us;
       EXPECT_EQ(works.carriers.heard.size(), 20);

@@ -62,8 +62,11 @@ void Stints::report(Report& report) {
   next_report_local_ = now_.local + kLookEvery;
   for (const NodeIndex device : shared_devices_) {
     const bool is_silent = !pact_.empty() && !pact_.would_have_heard(device, now_.local);
-    if (is_silent ? silent_devices_.insert(device).second : silent_devices_.erase(device) > 0)
+    if (is_silent ? silent_devices_.insert(device).second : silent_devices_.erase(device) > 0) {
       report.silences.push_back({fabric_.node(device)->spec.id, is_silent});
+      // It has yet to catch up, as after a stall.
+      if (!is_silent) unsure_until_local_ = std::max(unsure_until_local_, now_.local + 2 * kRetryAfter);
+    }
   }
 }
 
@@ -97,6 +100,11 @@ bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instanc
   if (pact_.empty()) return true;
   const std::optional<Window> window = window_of(chain, end, instance.name_us);
   const bool has_stalled = now_.local < unsure_until_local_ || silent_devices_.contains(end.device);
+  // What lies before the first stint has no window, so a host that has been away would catch up on it out of order.
+  const std::span<const Stint> stints = pact_.stints_of({chain, end});
+  if (has_stalled && !stints.empty() && !pact_.is_own(stints.front()) && instance.name_us < stints.front().from_us &&
+      stints.front().from_us < now_.plant)
+    return false;
   const Micros grace_us = micros(has_stalled ? timers::kTickSlack : timers::kLeastPatience);
   return window && now_.plant - grace_us <= window->until_us && pact_.serve({chain, end}, instance, now_);
 }
