@@ -12,4 +12,5 @@ The order is the fewest links, the fastest cables at the ends, and then ids. It 
 
 **Cost.** An attached chain no longer spreads over a host's cards, nor is it repaired onto the other one. Neither ever worked on real machines, since the packets stayed on the first card. Simulated chains keep all ways.
 
-**Grants of 0.5.0** stay where they are until their chain is placed again, so the changelog has a step for them.
+**Grants of 0.5.0** that are off the routed way get a flaw when the upgrade ends. Their chains then move if there is room, and otherwise stay.
+A change of the plant that would take the route off a grant is refused. `RoutedWay.*` tests both.

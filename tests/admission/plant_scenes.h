@@ -6,6 +6,14 @@
 
 namespace hollowmere::admission {
 
+// As if that release had taken the layout unchecked.
+inline ledger::Tables stored_with(const Bench& bench, const Layout& layout) {
+  ledger::Tables tables = ledger::decode_tables(ledger::save_tables(bench.ledger.tables()));
+  tables.plant = std::make_shared<const Plant>(layout);
+  tables.feature_version = 4;
+  return tables;
+}
+
 // The camera lives in its server's agent, so its pictures load no agent.
 inline Layout camera_on_its_server() {
   Layout layout = testing::small_layout();

@@ -10,14 +10,6 @@ using namespace hollowmere::testing;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-// As if that release had taken the layout unchecked.
-ledger::Tables stored_with(const Bench& bench, const Layout& layout) {
-  ledger::Tables tables = ledger::decode_tables(ledger::save_tables(bench.ledger.tables()));
-  tables.plant = std::make_shared<const Plant>(layout);
-  tables.feature_version = 4;
-  return tables;
-}
-
 TEST(UnsoundLedger, N1501AChainThatNoAgentCanCarryIsRevokedWithThatReason) {
   Bench old(camera_on_its_server());
   ASSERT_FALSE(old.put(real_chain("real")));

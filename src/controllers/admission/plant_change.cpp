@@ -10,6 +10,7 @@
 #include "ledger/plant_check.h"
 #include "ledger/ways_around.h"
 #include "model/plant_change.h"
+#include "model/routed_way.h"
 #include "model/timers.h"
 #include "repair/protect_again.h"
 
@@ -131,7 +132,7 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
     const auto take = [&](const Grants& grants) {
       const auto holds = [&](const GrantPtr& grant) {
         return tables.takes_grant(*grant) && !analysis::grant_fault(present, spec, *grant) &&
-               !ledger::harm_to_grant(present, *next, spec, *grant);
+               !unrouted_stretch(present, spec, *grant) && !ledger::harm_to_grant(present, *next, spec, *grant);
       };
       if (grants.empty() || !std::ranges::all_of(grants, holds)) return false;
       std::vector<const Grant*> all(grants.size());

@@ -136,7 +136,11 @@ void give_orders(const Tables& tables, const Chain* before, Draft& chain) {
   if (before == nullptr || tables.programs->assumed) return;
   ask_for_confirmation(tables, *before, chain);
   for (const Version* was : before->all_versions()) ask_unheard_sources(tables, *before, *was, chain);
-  std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return !tables.plant->has_part(node_part(source)); });
+  // After a change of the plant, there may be no agent left that could confirm for a node.
+  const Plant& plant = *tables.plant;
+  std::erase_if(chain.unconfirmed, [&](NodeIndex source) {
+    return !plant.has_part(node_part(source)) || plant.is_hosted(source) || plant.is_passive(source);
+  });
   for (Version* version : chain.all_versions()) note_stops(tables, chain, *version);
 }
 

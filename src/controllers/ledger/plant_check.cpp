@@ -9,8 +9,10 @@
 #include "model/chain_diff.h"
 #include "model/claims.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "model/occupancy.h"
 #include "model/protection.h"
+#include "model/routed_way.h"
 #include "model/ways.h"
 
 namespace hollowmere::ledger {
@@ -138,6 +140,12 @@ Harm harm_to_grant(const Plant& present, const Plant& next, const Spec& spec, co
   if (Harm fault = analysis::grant_fault(next, spec, grant);
       fault && fault != analysis::grant_fault(present, spec, grant))
     return fault;
+  if (const auto stretch = unrouted_stretch(next, spec, grant); stretch && !unrouted_stretch(present, spec, grant)) {
+    return fmt::format(
+        "{} would reach {} over other links than those booked, so the chain must be retired or use another host "
+        "meanwhile",
+        next.nodes()[stretch->host].id, next.nodes()[stretch->device].id);
+  }
   return readdressing_of(present, next, grant);
 }
 
@@ -164,7 +172,7 @@ std::vector<NodeIndex> ends_changing_agents(const Tables& tables, const Plant& n
 }
 
 bool is_heard(const Tables& tables, NodeIndex node) {
-  return tables.plant->has_part(node_part(node)) && is_well(tables.health[node_part(node)].condition);
+  return has_own_agent(*tables.plant, node) && is_well(tables.health[node_part(node)].condition);
 }
 
 Harm unavoidable_harm_to(const Tables& tables, const Plant& next, const Chain& chain, bool may_interrupt) {

@@ -7,6 +7,7 @@
 #include "analysis/service.h"
 #include "ledger/ledger.h"
 #include "model/graph.h"
+#include "model/routed_way.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -62,6 +63,22 @@ void take_away(const Tables& tables, Draft& chain, GrantId grant, const std::str
   std::erase_if(version.grants, [&](const Holding& holding) { return holding.id == grant; });
 }
 
+// Such a grant books other links than its host's route takes. It still carries frames, so it only gets a flaw, with
+// which its chain moves if there is room and otherwise stays. False if the chain has none.
+bool mark_unrouted_grants(const Plant& plant, Draft& chain) {
+  bool has_any = false;
+  for (Version* version : chain.all_versions()) {
+    for (Holding& holding : version->grants) {
+      if (holding.phase == Phase::draining || holding.grant->is_fallback() ||
+          !unrouted_stretch(plant, *holding.spec, *holding.grant))
+        continue;
+      holding.flaw = Flaw::unproven;
+      has_any = true;
+    }
+  }
+  return has_any;
+}
+
 }  // namespace
 
 void Ledger::take_unsound_grants() {
@@ -71,6 +88,14 @@ void Ledger::take_unsound_grants() {
     Draft chain(*before);
     for (const auto& [grant, why] : grants) take_away(tables_, chain, grant, why);
     publish(before, std::move(chain));
+  }
+  for (const ChainPtr& listed : tables_.sorted_chains()) {
+    if (listed->unconfirmed.empty() && std::ranges::none_of(listed->grants, &Grant::attached, &Holding::grant))
+      continue;
+    const ChainPtr before = find(listed->id());
+    Draft chain(*before);
+    // Settling also ends the wait for a source that an earlier change of the plant has left without an agent.
+    if (mark_unrouted_grants(plant(), chain) || !before->unconfirmed.empty()) publish(before, std::move(chain));
   }
   advance_changes();
 }

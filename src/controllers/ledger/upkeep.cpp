@@ -21,6 +21,15 @@ void set_way_health(std::vector<BadWay>& all, const BadWay& verdict) {
   if (verdict.condition != Condition::healthy) all.insert(place, verdict);
 }
 
+// No agent has spoken for the node in its new role, so its health says nothing yet.
+bool awaits_its_agent(const Plant& previous, const Plant& next, NodeIndex node) {
+  const auto is_in_an_agent = [&](const Plant& plant) {
+    return plant.has_part(node_part(node)) && !plant.is_passive(node) && !plant.is_hosted(node);
+  };
+  return is_in_an_agent(next) &&
+         (!is_in_an_agent(previous) || (has_own_agent(next, node) && !has_own_agent(previous, node)));
+}
+
 }  // namespace
 
 void Ledger::resettle(const std::vector<PartIndex>& parts) {
@@ -114,9 +123,9 @@ Outcome Ledger::run(const SetPlant& set) {
   for (NodeIndex node = 0; node < next->nodes().size(); ++node) {
     // A switch may have become passive, or a device have got a host or come to live in its switch's agent.
     if (!has_own_agent(*next, node) && !tables_.addresses[node].empty()) tables_.addresses.edit(node).clear();
-    if (next->is_passive(node) || next->is_hosted(node)) continue;
-    if (previous->has_part(node_part(node)) || !next->has_part(node_part(node))) continue;
-    tables_.set_health(node_part(node), {.condition = Condition::unreachable, .since_us = tables_.time_us});
+    const Health& was = tables_.health[node_part(node)];
+    if (awaits_its_agent(*previous, *next, node) && was.condition != Condition::failed)
+      tables_.set_health(node_part(node), {Condition::unreachable, was.mode, tables_.time_us});
   }
   for (const PartIndex part : altered) {
     if (next->has_part(part)) continue;
@@ -178,9 +187,9 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
   std::vector<PartIndex> parts = altered_parts(previous, plant());
   std::ranges::copy(devices_changing_homes(previous, plant()), std::back_inserter(parts));
   std::vector<ChainPtr> chains = chains_on(parts);
-  std::erase_if(chains, [](const ChainPtr& chain) {
-    return chain->spec->protection == Protection::none && !chain->versions && chain->unconfirmed.empty();
-  });
+  std::erase_if(chains,
+                [](const ChainPtr& chain) { return chain->spec->protection == Protection::none && !chain->versions; });
+  std::ranges::copy(unconfirmed_chains(), std::back_inserter(chains));
   absl::flat_hash_map<std::string_view, std::vector<SetPlant::WaysAround>> known;
   for (const SetPlant::WaysAround& change : set.ways_around) known[change.id].push_back(change);
   const auto has_ways = [](const Holding& holding) { return asks_for_protection(*holding.spec); };
