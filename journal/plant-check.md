@@ -20,3 +20,9 @@ Priority does not decide, since it never takes room from a healthy chain. The en
 ## Cost
 
 The decider books the whole ledger for each change of the plant, so decisions wait longer for one (N715).
+These are milliseconds of processor time, with 3,000 chains, from one run each on a busy machine. The site with all its chains was not measured.
+
+| Plant | A change, before | A change, now | Once, at feature version 5 |
+|---|---|---|---|
+| The steelworks | 3 | 12 | 14 |
+| The same with passive switches | 28 | 52 | 63 |
