@@ -4,7 +4,7 @@
 
 **How it showed.** A timed changeover's model died with each frame. The change was `committed`, and the chain lost its working spec and was revoked.
 
-**Cause.** A dead program is a lost place, and that came before three bad answers. A chain left a timed change whenever it lost its place, and the change then counted only those that stayed. An interrupting change had the same door.
+**Cause.** A dead program is a lost place, and that came before three bad answers. A chain left a timed change whenever it lost its place, and the change then counted only those that stayed. An interrupting change had the same door, which a later tester found as N1721.
 
 **Fix.** A lost place is a failure like any other. A chain leaves only if the failure began before the instant, or if its change has no way back and the chain has nothing left to try.
 

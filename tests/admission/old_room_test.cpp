@@ -2,6 +2,7 @@
 
 #include "ledger/old_room.h"
 #include "admission/plant_change.h"
+#include "admission/starts.h"
 #include "bench.h"
 #include "support/obedient_agents.h"
 
@@ -313,6 +314,100 @@ TEST_F(KeptRoom, N1534AStandbyOrAFallbackThatAChangeoverDropsKeepsItsRoomUntilTh
     EXPECT_EQ(ledger.find("old")->grants.size(), 2U);
     ASSERT_TRUE(admits({{Retire{"old"}}}));
   }
+}
+
+TEST_F(KeptRoom, N1715ACorrectionKeepsARetiredChainOnlyIfThatGetsItsRoomBack) {
+  reuse_a_part_of_the_lane();
+  const Put old = simulated("old", 9'000, {kEdgeA});
+  ASSERT_FALSE(admits({.steps = {old, simulated("new", 2'000, {kEdgeA}), attached("c", "v2")}, .changeover = true}));
+  EXPECT_TRUE(admits({.steps = {old, Retire{"new"}, attached("c", "v2")}, .changeover = true}));
+  EXPECT_EQ(ledger.find("old")->state, State::running);
+}
+
+TEST_F(KeptRoom, N1716AnEditPassesToACorrectionThatInterrupts) {
+  ASSERT_TRUE(admits({{simulated("big", 4'000, {kEdgeA}, 5'000)}}));
+  const Put loading = simulated("weld", 1'000, {kEdgeC});
+  decide({{loading}});
+  Spec edited = *loading.spec;
+  edited.priority = 9;
+  decide({.steps = {Put{share(edited)}, simulated("big", 1'000, {kEdgeB})}, .changeover = true});
+  Spec swapped = *simulated("big", 4'000, {kEdgeA}, 5'000).spec;
+  swapped.stages[0].program = "another";
+  ASSERT_TRUE(
+      admits({.steps = {Put{share(edited)}, Put{.spec = share(swapped), .interrupt = true}}, .changeover = true}));
+  EXPECT_EQ(ledger.find_change(ledger.find("big")->last_change)->state, ChangeState::committed);
+  EXPECT_EQ(ledger.find("weld")->spec->priority, 9);
+}
+
+TEST_F(KeptRoom, N1717TheMemoryOfAProgramIsKeptWhenItsLastOtherUserGoes) {
+  run_attached("c");
+  Spec mate = *simulated("mate", 1'000, {kEdgeA}, 6'000).spec;
+  mate.stages[0].program = "old";
+  ASSERT_TRUE(admits({{simulated("old", 6'000, {kEdgeA}, 6'000)}}));
+  ASSERT_TRUE(admits({{Put{share(mate)}}}));
+  begin_trial("c", {Retire{"old"}, simulated("new", 6'000, {kEdgeA})});
+  ASSERT_TRUE(admits({{Retire{"mate"}}}));
+  EXPECT_FALSE(admits_memory(6'000));
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+TEST_F(KeptRoom, N1718AChainThatLosesOneOfTwoCopiesGetsBothBack) {
+  run_attached("c");
+  Spec pair = *simulated("old", 9'000, {kEdgeA, kEdgeC}).spec;
+  pair.standby = true;
+  ASSERT_TRUE(admits({{Put{share(pair)}}}));
+  begin_trial("c", {Retire{"old"}, simulated("new", 2'000, {kEdgeA})});
+  EXPECT_FALSE(admits({{simulated("thief", 3'000, {kEdgeA})}}));
+  EXPECT_TRUE(runs_after_a_cancel());
+  EXPECT_EQ(ledger.find("old")->grants.size(), 2U);
+}
+
+TEST_F(KeptRoom, N1723ACancelledRetireIsNoFailureOfThePutBeforeIt) {
+  run_attached("c");
+  Result retried{.status = decide({{simulated("old", 1'000, {kEdgeA})}}).statuses.at(0)};
+  settle_without_frames();
+  begin_trial("c", {Retire{"old"}});
+  ASSERT_TRUE(runs_after_a_cancel());
+  EXPECT_TRUE(follow(ledger.find("old"), retried));
+  EXPECT_EQ(retried.refusal, nullptr);
+}
+
+// The camera of "c" has its turn 4 s before each release.
+class SlowCamera : public KeptRoom {
+ protected:
+  static constexpr std::int32_t kPeriod = 4'000'000;
+  static constexpr Instant kAt{10 * Micros{kPeriod}, 1};
+
+  SlowCamera() : KeptRoom(slow_layout()) {
+    attach(kCamera, ProgramRole::source, "c");
+    attach(kPlc, ProgramRole::sink, "c");
+    admits({{slow("v1")}});
+  }
+  static Layout slow_layout() {
+    Layout layout = small_layout();
+    layout.timing.hyperperiod_us = kPeriod;
+    return layout;
+  }
+  static Put slow(const char* program) {
+    Spec spec = *attached("c", program).spec;
+    spec.period_us = kPeriod;
+    return {share(spec)};
+  }
+  void wait_until_left(Micros left_us) { leader.pass(kAt.plant_us - left_us - ledger.tables().time_us); }
+  ledger::Outcome set_time() { return decide({.steps = {slow("v2")}, .changeover = true, .at = kAt}); }
+};
+
+TEST_F(SlowCamera, N1722ATimeWhoseTurnHasBegunIsRefused) {
+  wait_until_left(2 * kSecond);
+  EXPECT_EQ(set_time().refusal.value()->reason, Reason::too_late);
+}
+
+TEST_F(SlowCamera, N1722AChangeThatIsReadyOnlyAfterThatTurnIsNotArmed) {
+  const ChangeId id = set_time().changes.at(0);
+  wait_until_left(2 * kSecond);
+  start_all();
+  wait_until_left(0);
+  EXPECT_EQ(ledger.find_change(id)->state, ChangeState::aborted);
 }
 
 // Working the rests out again would put back the one that this takes away.

@@ -102,6 +102,19 @@ TEST_F(Evidence, N1563ATimedSpecMustSuitTheStateOfASpecOnTrial) {
   EXPECT_EQ(refusal_of(request({with_state(put_of("a", "v1"), 8)}, kLater)), Reason::impossible);
 }
 
+TEST_F(Evidence, N1714AStateIsNotGivenUpWithoutInterrupt) {
+  ask({with_state(put_of("a", "v1"), 16)});
+  obey(ledger, "a");
+  EXPECT_EQ(refusal_of(request({put_of("a", "v1")})), Reason::impossible);
+  EXPECT_FALSE(ledger.apply(request({put_of("a", "v2")})).refusal);
+}
+
+TEST_F(Evidence, N1728AStateThatTheRequestRetiresNeedsNoGuard) {
+  ask({with_state(put_of("a", "v1"), 16)});
+  obey(ledger, "a");
+  EXPECT_FALSE(ledger.apply(request({Retire{"a"}, with_state(put_of("a", "v1"), 8)})).refusal);
+}
+
 TEST_F(Evidence, U26AStateIsGuardedFromTheFirstFrameOn) {
   ask({with_state(put_of("c", "v1"), 16)});
   switch_on_stopped_lines();

@@ -58,6 +58,30 @@ TEST_F(Changes, N1743AChangeNamesTheChainsThatHaveLeftIt) {
   EXPECT_THAT(ledger.find_change(id)->left, ElementsAre("b"));
 }
 
+// N1713 is the first case, in which the timed put has the very spec that is being retired.
+TEST_F(Changes, N1712ARetireDoesNotEndATimedPutThatWasSetAfterIt) {
+  for (const char* model : {"v0", "v2"}) {
+    ledger = two_lines();
+    const ChangeId first = ask({Retire{"a"}, put_of("c", "v1")});
+    const ChangeId back = ask({Retire{"c"}, put_of("a", model)}, kLater);
+    switch_on_stopped_lines();
+    obey(ledger, "c");
+    ASSERT_EQ(state(first), ChangeState::committed);
+    ledger.advance(kLater.plant_us);
+    for (const char* line : {"a", "c"}) obey(ledger, line);
+    EXPECT_EQ(state(back), ChangeState::committed);
+    EXPECT_EQ(chain("a")->state, State::running);
+    EXPECT_EQ(model_of(*chain("a")), model);
+  }
+}
+
+TEST_F(Changes, N1712SuchAPutIsRefusedIfItsStateWouldDependOnThatRetire) {
+  ask({with_state(put_of("a", "v1"), 8)});
+  obey(ledger, "a");
+  ask({Retire{"a"}, put_of("c", "v1")});
+  EXPECT_EQ(refusal_of(request({with_state(put_of("a", "v1"), 8)}, kLater)), Reason::change_open);
+}
+
 // The change has had results for a minute when the new spec of "b", which has had no frame, loses its only place.
 class OldTrial : public Changes {
  protected:
@@ -169,6 +193,13 @@ TEST_F(Interruption, N1557KeepsTheStateUnlessTheRequestRetiresTheChain) {
   EXPECT_EQ(chain("a")->state_witnesses, before->state_witnesses);
   changeover({Retire{"a"}, again});
   EXPECT_GT(chain("a")->stateful_since_us, before->stateful_since_us);
+}
+
+TEST_F(Interruption, N1719ARetireAndAPutOfARevokedChainHaveNoWayBack) {
+  judge(kEdgeB, Condition::failed);
+  find_no_place("a");
+  const ChangeId id = ask({Retire{"a"}, put_of("a", "v1"), put_of("b", "v1")});
+  EXPECT_EQ(refusal_of({Cancel{.change = id}}), Reason::out_of_step);
 }
 
 TEST_F(Interruption, N1537ItsCorrectionHasNoWayBackEither) {

@@ -23,6 +23,14 @@ class Timed(harness.TestCase):
     def changes(self, *changes):
         return self.write("changes.json", list(changes))
 
+    def test_a_time_that_has_passed_is_refused(self):
+        """N1725: also if the next hyperperiod, with which it would begin, is still far away."""
+        cluster = self.start(harness.plant(slot_us=1000, hyperperiod_us=4_000_000), controllers=1, agents=1)
+        for index in range(4):
+            body = {"at": in_seconds(-0.1), "changes": [{"op": "put", "chain": chain(f"c{index}")}]}
+            self.assertEqual(cluster.call("POST", "/v1/changeovers", body, expect=409)["reason"], "too_late")
+            time.sleep(0.7)
+
     def test_it_outlives_a_node_and_switches_with_no_controller(self):
         cluster = self.start()
         cluster.cli("apply", "-f", self.changes(chain("moves", on=["edge-1"]), chain("goes", on=["edge-1"])))

@@ -327,7 +327,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
     if (request.dry_run) {
       RefusalPtr mismatch = drained_host_of(ledger, step);
-      if (!mismatch) mismatch = harm_to_state(ledger, step, decide.at.has_value());
+      if (!mismatch && request.present.back()) mismatch = harm_to_state(ledger, step, decide.at.has_value());
       if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));
     }

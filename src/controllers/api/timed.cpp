@@ -76,7 +76,8 @@ void with_instant(Call& call, Micros wall_us, std::function<void(Call&, const In
         return call.refuse(Reason::no_quorum, "this controller does not know plant time yet");
       const Micros plant_us = *reply.cluster->plant_us + ahead_us;
       const Micros hyperperiod_us = reply.plant->timing().hyperperiod_us;
-      then(call, {ceil_div(plant_us, hyperperiod_us) * hyperperiod_us, wall_us});
+      // A time that has passed must not be rounded up into the future.
+      then(call, {ahead_us > 0 ? ceil_div(plant_us, hyperperiod_us) * hyperperiod_us : plant_us, wall_us});
     });
   });
 }

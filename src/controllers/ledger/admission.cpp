@@ -11,6 +11,7 @@
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
 #include "ledger/state_rules.h"
+#include "model/state.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -34,14 +35,26 @@ RefusalPtr untimely(const Tables& tables, const Decide& decide, const Instant& a
         Reason::already_timed,
         fmt::format("chain {} has a change that is set for another time; cancel that first", wish.chain->id()));
   }
+  const Candidate* open = wish.chain ? wish.chain->immediate() : nullptr;
+  if (open != nullptr && open->kind == Candidate::retire && wish.chain->stateful_since_us != 0 && wish.put != nullptr &&
+      has_state(*wish.put->spec)) {
+    return make_refusal(
+        Reason::change_open,
+        fmt::format("change {} retires chain {}, so it is open whether its state goes on; send this again "
+                    "when that change has ended",
+                    open->change, wish.chain->id()));
+  }
   const Micros startup_us = wish.put != nullptr && !needs_no_plan(decide, wish) ? startup_of(*wish.put->spec) : 0;
   const Micros left_us = at.plant_us - tables.time_us;
-  if (left_us > kLeastNotice + startup_us) return nullptr;
+  Micros notice_us = wish.chain && !wish.is_met ? notice_for(*wish.chain) : kLeastNotice;
+  if (wish.put != nullptr && (!wish.is_met || wish.supersedes))
+    notice_us = std::max(notice_us, notice_for(*wish.put->spec));
+  if (left_us > notice_us + startup_us) return nullptr;
   if (left_us < 0 || (wish.put == nullptr && !wish.chain)) return too_late("that time has passed");
   return too_late(fmt::format("that time is {:.1f} s away, and chain {} needs {:.1f} s to get ready",
                               static_cast<double>(left_us) / kSecond,
                               wish.put != nullptr ? wish.put->spec->id : wish.chain->id(),
-                              static_cast<double>(kLeastNotice + startup_us) / kSecond));
+                              static_cast<double>(notice_us + startup_us) / kSecond));
 }
 
 RefusalPtr conflict(const Decide& decide, const Wish& wish) {
@@ -195,7 +208,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     if (RefusalPtr refusal = drained_host_of(*this, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
-    if (RefusalPtr refusal = harm_to_state(*this, decide.steps[index], decide.at.has_value()))
+    const bool ends_its_states = wishes[index].is_paired && !at;
+    if (RefusalPtr refusal = ends_its_states ? nullptr : harm_to_state(*this, decide.steps[index], at.has_value()))
       return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = at ? ledger::untimely(tables_, decide, *at, wishes[index]) : nullptr)
@@ -280,9 +294,11 @@ Outcome Ledger::run(const Decide& decide) {
   std::optional<Grants> in_the_way;
   if (tables_.nominations.empty() || spares_nominations(decide, grants, reusable(decide)))
     in_the_way = make_room(decide, wishes, grants);
-  const RefusalPtr harm = in_the_way && !old_rooms_.empty() && !grants.empty()
-                              ? harm_to_old_room(*this, occupancy_, old_rooms_, decide, grants, *in_the_way)
-                              : nullptr;
+  RefusalPtr harm;
+  if (in_the_way && !old_rooms_.empty()) {
+    harm = harm_to_old_room(*this, occupancy_, old_rooms_, decide, grants, *in_the_way);
+    if (!harm) harm = lack_of_old_room(occupancy_, decide, wishes, *in_the_way);
+  }
   for (const GrantPtr& rest : own_room) occupancy_.book(rest);
   if (!in_the_way) return {.again = true};
   if (harm) {

@@ -177,7 +177,10 @@ RefusalPtr why_aborted(const Change& change, const Version& committed) {
 }
 
 void abort(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate, const Change& change) {
-  const Revision put = candidate->version ? candidate->version->spec_revision : chain.committed.spec_revision;
+  // A retire has no spec of its own, and its abort must not pass for a failure of the put before it.
+  const Revision put = candidate->kind == Candidate::retire
+                           ? change.id
+                           : (candidate->version ? *candidate->version : chain.committed).spec_revision;
   // A timed change that is cancelled in time has never been the status's spec.
   const bool is_unseen = &candidate == &chain.timed && (*change.reason)->reason == Reason::cancelled;
   if (!is_unseen)
@@ -209,6 +212,16 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
                          : has_only_new_sources(*tables.plant, old, candidate) ? kTimeToHear
                                                                                : 0;
   return next_instant(tables, *old.spec, spec, std::max(more_us, beginning_of(old) - tables.time_us));
+}
+
+Micros notice_for(const Spec& spec) { return std::max(kLeastNotice, lead_of(spec) + kTimeToHear); }
+
+Micros notice_for(const Chain& chain) {
+  Micros notice_us = kLeastNotice;
+  for (const Version* version : chain.all_versions()) {
+    if (!version->over()) notice_us = std::max(notice_us, notice_for(*version->spec));
+  }
+  return notice_us;
 }
 
 bool may_overlap(const Spec& old, const Spec& spec) {
@@ -337,7 +350,9 @@ void commit(const Tables& tables, Draft& chain) {
   if (switches(candidate)) drain_all(chain.committed, candidate.switched_us);
   if (candidate.kind == Candidate::retire) {
     undergo(chain.committed, LifeEvent::retire);
-    leave_timed_change(tables, chain, chain.committed.spec);
+    // A timed put that was set after the retire is the later wish, and adds the chain again.
+    const bool is_put_again = chain.timed && chain.timed->version && chain.timed->change > candidate.change;
+    if (!is_put_again) leave_timed_change(tables, chain, chain.committed.spec);
   } else if (candidate.version) {
     std::ranges::move(chain.committed.grants, std::back_inserter(candidate.version->grants));
     chain.committed = std::move(*candidate.version);

@@ -14,6 +14,12 @@ Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Mic
 // The earliest at which this chain could switch to its immediate candidate.
 Micros earliest_switch(const Tables& tables, const Versions& chain);
 
+// How long before a timed change's instant the sources of that spec must be told. A real camera has its turn a period
+// before the release.
+Micros notice_for(const Spec& spec);
+// The most that any version of the chain needs.
+Micros notice_for(const Chain& chain);
+
 // Whether the new spec may simply run beside the old one until it takes over (Candidate::overlaps).
 bool may_overlap(const Spec& old, const Spec& spec);
 

@@ -83,6 +83,12 @@ bool Ledger::drive(ChangeId id, Event event) {
       event.instant_us = std::max(event.instant_us, earliest_switch(tables_, **chain->versions));
     });
   }
+  if (event.kind == Event::ready && before->at) {
+    // A slow camera may have had its turn for the instant already. The change then stays unarmed, and is aborted.
+    Micros notice_us = 0;
+    for_each_member([&](const ChainPtr& chain) { notice_us = std::max(notice_us, notice_for(*chain)); });
+    if (tables_.time_us + notice_us > before->at->plant_us) return false;
+  }
   const Stamp stamp = stamp_;
   if (event.kind == Event::time && before->at && before->state == ChangeState::armed) {
     for_each_member([&](const ChainPtr& chain) { overtake(chain, id); });

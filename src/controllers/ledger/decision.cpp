@@ -57,6 +57,7 @@ class Ledger::Decision {
   [[nodiscard]] bool is_interrupted(const Wish& wish) const {
     if (!wish.chain || decide_.at) return false;
     const Version& old = wish.chain->committed();
+    if (wish.is_paired && old.state == State::revoked) return true;  // no abort would make it wait for room again
     // A changeover may be aborted for another chain, and would then need even a version that has yet to run.
     if (decide_.changeover ? old.over() : !is_worth_keeping(old)) return false;
     const auto is_taken = [&](const Holding& one) {
@@ -100,8 +101,7 @@ class Ledger::Decision {
       has_later_retire_ |= retires_later(wish);
     }
     const auto is_move = [&](const Wish& wish) {
-      return wish.put != nullptr && takes_part(wish) &&
-             (goes_beside(wish) || (wish.is_carried_over() && wish.candidate->version));
+      return wish.put != nullptr && takes_part(wish) && (goes_beside(wish) || wish.is_carried_over());
     };
     is_open_ = !change_.chains.empty() &&
                (change_.interrupts ? change_.has_programs || std::ranges::any_of(wishes_, is_move) : can_fail);
@@ -190,6 +190,14 @@ class Ledger::Decision {
     });
   }
 
+  // A version that loses one of its grants gives up all, so that all of its place is kept as its old room.
+  void give_up_twins(Version& version) const {
+    const auto stays = [](const Holding& one) { return one.phase != Phase::draining; };
+    const auto is_taken = [&](const Holding& one) { return stays(one) && in_the_way_.contains(one.grant); };
+    if (!version.spec->attached && std::ranges::any_of(version.grants, is_taken))
+      std::erase_if(version.grants, [&](const Holding& one) { return stays(one) && !is_taken(one); });
+  }
+
   ChainPtr retire(const Wish& wish) {
     const ChainPtr before = ledger_.find(wish.chain->id());
     // It was retired long ago, and an earlier step has pushed it out of the remembered ones.
@@ -212,6 +220,7 @@ class Ledger::Decision {
         }
         // The room may be only the last frames of a version that is over already.
         if (!chain.committed.over()) {
+          give_up_twins(chain.committed);
           chain.committed.has_no_place = true;
           chain.committed.trouble =
               make_refusal(Reason::path_failed, fmt::format("change {} has taken its room", change_.id));

@@ -274,6 +274,30 @@ RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const Ol
   return nullptr;
 }
 
+RefusalPtr lack_of_old_room(Occupancy& occupancy, const Decide& decide, const Wishes& wishes,
+                            const absl::flat_hash_set<GrantPtr>& leaving) {
+  std::vector<ChainPtr> returning;
+  std::vector<GrantPtr> gone;
+  for (const Wish& wish : wishes) {
+    if (!wish.chain || !wish.is_last_word()) continue;
+    const bool is_withdrawn = wish.supersedes && !wish.is_carried_over();
+    if (is_withdrawn && takes_old_room(decide, wish) && needs_no_plan(decide, wish)) returning.push_back(wish.chain);
+    for (const Holding& one : wish.chain->grants) {
+      const bool is_aborted = is_withdrawn && one.is_candidate && !wish.chain->is_upcoming(one);
+      if (is_aborted || one.phase == Phase::draining || leaving.contains(one.grant)) gone.push_back(one.grant);
+    }
+  }
+  if (returning.empty()) return nullptr;
+  const std::vector<bool> fits = who_would_return(occupancy, returning, gone);
+  const auto misfit = std::find(fits.begin(), fits.end(), false);
+  if (misfit == fits.end()) return nullptr;
+  const Chain& chain = *returning[misfit - fits.begin()];
+  return make_refusal(Reason::no_room,
+                      fmt::format("chain {} cannot stay, since this request keeps the room that change {} has taken "
+                                  "from it; put it again when that change has ended",
+                                  chain.id(), (*chain.old_room)->change));
+}
+
 std::vector<GrantPtr> Ledger::old_room_for(const Decide& decide) const {
   return old_rooms_.empty() ? std::vector<GrantPtr>() : ledger::old_room_for(decide, wishes_of(*this, decide));
 }
@@ -296,12 +320,20 @@ void Ledger::note_due_old_rooms(const Chain& before, const Chain& after) {
     if (after.old_room) old_rooms_.mark_due((*after.old_room)->change);
   }
   for (const Holding& gone : before.grants) {
-    if (!gone.is_candidate || std::ranges::count(after.grants, gone.id, &Holding::id) > 0) continue;
-    if (const Candidate* own = before.immediate()) old_rooms_.mark_due(own->change);
-    if (gone.phase != Phase::draining) continue;
+    if (std::ranges::count(after.grants, gone.id, &Holding::id) > 0) continue;
+    if (gone.is_candidate && before.immediate() != nullptr) old_rooms_.mark_due(before.immediate()->change);
     // A grant that drains no longer says which change it was made for.
+    const bool was_aborted = gone.is_candidate && gone.phase == Phase::draining;
+    // No rest has the memory of a program that another chain keeps loaded.
+    const bool unloads = std::ranges::any_of(gone.grant->programs, [&](const ProgramUse& use) {
+      return occupancy_.programs().find(use.node, use.program).value_or(0) < use.memory_mb;
+    });
+    if (!was_aborted && !unloads) continue;
     for (const auto& [change, rooms] : old_rooms_.by_change()) {
-      if (!is_undecided(change) || rooms.share_a_resource_with(*gone.grant)) old_rooms_.mark_due(change);
+      bool is_touched = was_aborted && (!is_undecided(change) || rooms.share_a_resource_with(*gone.grant));
+      for (const ProgramUse& use : gone.grant->programs)
+        is_touched |= unloads && rooms.hops.contains(node_resource(use.node));
+      if (is_touched) old_rooms_.mark_due(change);
     }
   }
 }

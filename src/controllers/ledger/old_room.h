@@ -35,4 +35,10 @@ RefusalPtr harm_to_old_room(const Ledger& ledger, Occupancy& occupancy, const Ol
                             const Decide& decide, std::span<const GrantPtr> booked,
                             const absl::flat_hash_set<GrantPtr>& leaving);
 
+// A put of the spec that a superseded change retires gets no new grants, since it counts on the old ones. Gives the
+// refusal if those would not fit beside what the request keeps or has booked, or null. The chains' rests are not
+// booked.
+RefusalPtr lack_of_old_room(Occupancy& occupancy, const Decide& decide, const Wishes& wishes,
+                            const absl::flat_hash_set<GrantPtr>& leaving);
+
 }  // namespace hollowmere::ledger

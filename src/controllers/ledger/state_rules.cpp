@@ -93,10 +93,24 @@ void add_witnesses(const Holding& holding, Micros now_us, std::vector<StateWitne
   }
 }
 
+// The stage has no state, and takes the place of one with the same program whose state nothing goes on with.
+bool gives_up_a_state(const Spec& old, const Spec& spec, std::size_t stage) {
+  const auto count = [&](const Spec& of, bool has_state) {
+    return std::ranges::count_if(of.stages, [&](const Stage& one) {
+      return one.program == spec.stages[stage].program && (one.state_bytes > 0) == has_state;
+    });
+  };
+  return spec.stages[stage].state_bytes == 0 && count(spec, true) < count(old, true) &&
+         count(spec, false) > count(old, false);
+}
+
 // `when` is added to the reason.
 RefusalPtr harm_of_switch(const Plant& plant, const Version& old, const Spec& spec, std::string_view when = "") {
   if (!old.spec->attached || !spec.attached || old.over() || old.grants.empty()) return nullptr;
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (gives_up_a_state(*old.spec, spec, stage))
+      return refusal_for(
+          stage, fmt::format("would be given up{}, and no abort could bring it back; allow that with interrupt", when));
     if (spec.stages[stage].state_bytes == 0) continue;
     if (const auto harm = harm_of(plant, old, spec, stage))
       return refusal_for(stage, fmt::format("{}{}; allow that with interrupt", *harm, when));
@@ -116,9 +130,9 @@ Version version_after(const Put& put, const Chain& chain) {
 // Each switch that the put makes possible is checked: to its spec, and from there to the chain's timed one.
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) {
   const Put* put = std::get_if<Put>(&step);
-  if (put == nullptr || !put->spec->attached || !has_state(*put->spec)) return nullptr;
+  if (put == nullptr || !put->spec->attached) return nullptr;
   const ChainPtr chain = ledger.find(put->spec->id);
-  if (!chain) return nullptr;
+  if (!chain || (chain->stateful_since_us == 0 && !has_state(*put->spec))) return nullptr;
   if (ledger.tables().feature_version < kStateRecordsVersion) {
     if (const std::optional<std::size_t> stage = stage_misled_by_position(*chain, *put->spec))
       return refusal_for(*stage, "would be taken for another stage's by an older agent; finish the upgrade first");
