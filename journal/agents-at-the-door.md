@@ -12,4 +12,6 @@ It used to be whichever spoke next.
 
 `ExtremeFields` in `controller_test` fills every field of every kind by its tags, so it covers new ones by itself.
 
-**Not bounded:** how many sessions one certificate opens. Any agent's `traffic` still sets the share of chains for which lost cycles are presumed.
+A certificate may have two sessions for each node that it names, and two more. A further one ends the oldest.
+
+**Not bounded:** the sessions of a cluster without certificates. Any agent's `traffic` still sets the share of chains for which lost cycles are presumed.

@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/lone_controller.h"
+#include "support/known.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -124,6 +125,8 @@ TEST_F(Containment, ARepairThatCannotBeDecidedHoldsUpNoOther) {
   fail_their_node();
   expect_the_others_repaired();
   EXPECT_GT(struck, 0);
+  pass(2 * kSecond);
+  expected_failure("N1770", ledger().find("bad")->state != State::displaced);
   faulty.reset();
   expect_report("deciding");
 }

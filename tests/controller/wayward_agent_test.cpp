@@ -74,6 +74,17 @@ TEST_F(WaywardAgent, N1651AnAgentTellsOnlyOfMissesAndDropsAtItsOwnNodes) {
   EXPECT_THAT(answers.at("at sw").drops, ElementsAre(Field(&Drop::witness, kSwitch)));
 }
 
+TEST(AgentWithAnUnknownNode, N1793StartsOnlyIfARestoreMayHaveTakenThatNodeAway) {
+  for (const std::uint64_t epoch : {1, 2}) {
+    LoneController lone(ledger::genesis(small_plant(), epoch, true));
+    lone.say(1, Hello{kVersion, {"edge-a", "edge-later"}, "here", 1, kSupportedFeatureVersion});
+    lone.say(1, Subscribe{1});
+    lone.pass(20 * kMillisecond);
+    EXPECT_EQ(lone.closed.contains(1), epoch == 1);
+    EXPECT_EQ(lone.ledger().tables().addresses[kEdgeA], epoch == 1 ? "" : "here");
+  }
+}
+
 TEST(PlantTimeVote, N1645AnAgentHasOneVoteHoweverManySessionsItOpens) {
   constexpr Micros kTrue = 100 * kSecond;
   ledger::Ledger before(ledger::genesis(small_plant(), 1, true));

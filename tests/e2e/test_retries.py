@@ -43,6 +43,16 @@ class Retries(harness.TestCase):
         self.assertEqual([post(successor=True), post(grants=grants), post("?message=other"), post()],
                          [409, 409, 409, 200])
 
+    def test_n1727_a_drain_is_known_again_after_its_link_has_got_another_end(self):
+        layout = harness.plant()
+        layout["links"].append({"id": "spare", "a": "cell", "b": "edge-1", "mbps": 1000})
+        cluster = self.start_alone(layout)
+        drain = ("k", "POST", "/v1/maintenance", {"action": "drain", "links": ["spare"]})
+        self.assertEqual(self.send(*drain)[0], 200)
+        layout["links"][-1]["b"] = "edge-2"
+        cluster.call("PUT", "/v1/plant", layout)
+        self.assertEqual(self.send(*drain)[0], 200)
+
     def test_a_retry_may_name_nodes_that_have_been_removed(self):
         cluster = self.start_alone()
         calls = [("PUT", "/v1/chains/a", chain("a", on=["edge-3"]))]

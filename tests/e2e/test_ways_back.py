@@ -65,6 +65,23 @@ class WaysBack(Machines):
         self.admit("second", 2)
         self.assertEqual(self.held(0), ["first", "second"])
 
+    def test_n1794_so_it_does_one_that_comes_only_after_recover(self) -> None:
+        self.found()
+        backup = self.back_up()
+        self.stop()
+        for index in range(3):
+            shutil.rmtree(self.data(index))
+        run("init", "--data-dir", self.data(0), "--plant", self.plant)
+        self.boot(0, 1, 2)
+        self.assertEqual(self.held(2), [])
+        self.stop()
+        run("init", "--data-dir", self.data(0), "--backup", backup, "--replace")
+        run("recover", "--data-dir", self.data(0), "--accept-data-loss")
+        self.boot(0, 1)
+        self.assertEqual(self.held(1), ["first"])
+        self.boot(2)
+        self.assertEqual(self.held(2), ["first"])
+
     def test_a_restore_takes_three_controllers_to_five_and_back(self) -> None:
         self.found()
         backup = self.back_up()

@@ -168,6 +168,15 @@ TEST_F(NewHistory, N1NorHasTheOriginalOnceACopyHasRunInItsPlace) {
   EXPECT_FALSE(has_override(directory));
 }
 
+TEST_F(NewHistory, N1794AnOverrideEndsButTheClustersThatItReplacesAreRemembered) {
+  seed(directory, {.lineage = kNew, .state = bytes_of("recovered"), .replace = true, .founder = true, .replaces = {9}});
+  for (int start = 0; start < 2; ++start) {
+    Store(directory, 3).write(first_term());
+    EXPECT_FALSE(has_override(directory));
+    EXPECT_THAT(read_directory(directory).stored.replaces, testing::ElementsAre(9));
+  }
+}
+
 TEST_F(NewHistory, NorHasOneOfHardLinksOnceItIsUsed) {
   recover();
   fs::copy(directory, copy, fs::copy_options::recursive | fs::copy_options::create_hard_links);

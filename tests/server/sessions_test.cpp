@@ -74,6 +74,26 @@ TEST_F(SessionsTest, LetAnAgentSpeakOnlyForItsOwnNodes) {
               testing::HasSubstr("edge-2"));
 }
 
+// N1648: each connection can hold a large frame, so their number is bounded too.
+TEST_F(SessionsTest, EndTheOldestOfACertificateThatHasTooMany) {
+  greet();
+  const net::Credentials same(issuer_.agent("a", {"sw-1", "edge-1"}));
+  std::vector<net::ConnectionPtr> others;
+  std::vector<int> ended;
+  for (int number = 0; number < 7; ++number) {
+    frames_.clear();
+    others.push_back(net::connect(loop_, {"127.0.0.1", listener_.port()}, net::Channel::agent, same,
+                                  {.connect_us = 60 * kSecond},
+                                  {.on_frame = [](std::string_view) {},
+                                   .on_close = [&ended, number](const std::string&) { ended.push_back(number); }}));
+    others.back()->send(hello({"sw-1"}));
+    run_until([&] { return std::ranges::count(frames_, std::optional(hello({"sw-1"}))) > 0; });
+  }
+  run_until([&] { return !ended.empty(); });
+  EXPECT_THAT(ended, ElementsAre(0));
+  for (const net::ConnectionPtr& other : others) other->close();
+}
+
 TEST_F(SessionsTest, AreSilentDuringACutAndEndAfterIt) {
   const controller::SessionId session = greet();
   cuts_.obey("cut agents");

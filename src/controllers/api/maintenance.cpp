@@ -127,12 +127,13 @@ void set_mode(Call& call, const WriteOptions& options) {
     constexpr std::array kModes{Mode::cordoned, Mode::draining, Mode::open};
     const ledger::SetMode set{.parts = read_parts(body, *plant),
                               .mode = kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})]};
-    // A zone's parts may change between a request and its retry, so such a request is known by the names in it.
-    const auto canonical = [&] {
-      return fmt::format("mode {} {}", name_of(set.mode),
-                         body.find("zones") ? as_named(body) : fmt::to_string(fmt::join(set.parts, ",")));
-    };
-    call.ask(options.write(set, canonical), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
+    // A name may stand for other parts by the time of a retry, so a request is known by its names. Release 0.5.0 did
+    // that only for one with zones.
+    const auto describe = [&](const std::string& parts) { return fmt::format("mode {} {}", name_of(set.mode), parts); };
+    controller::Write write = options.write(
+        set, [&] { return describe(body.find("zones") ? as_named(body) : fmt::to_string(fmt::join(set.parts, ","))); });
+    if (write.whole_claim) write.whole_claim = options.with_details(options.claim(describe(as_named(body))));
+    call.ask(std::move(write), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
       call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
     });
   });

@@ -169,12 +169,13 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
   if (is_foreign(session)) return reject(session.id, "its time and its table are another cluster's", true);
   // An agent goes on without a node that a plant change has removed, or that a restored backup lacks.
   if (!session.subscription->had_table) {
+    const bool may_be_restored = tables.epoch > 1;
     const std::vector<std::string>& names = session.hello.nodes;
     for (const std::string& name : names) {
       const std::optional<NodeIndex> node = plant_->find_node(name);
       if (auto complaint = node ? why_it_runs_no_agent(*plant_, *node) : std::nullopt)
         return reject(session.id, std::move(*complaint));
-      if (!node && std::ranges::find(plant_->nodes(), name, &Node::id) == plant_->nodes().end())
+      if (!node && !may_be_restored && std::ranges::find(plant_->nodes(), name, &Node::id) == plant_->nodes().end())
         return reject(session.id, fmt::format("the plant has no node {}", name));
     }
     if (session.named.empty()) {

@@ -117,7 +117,7 @@ class Core {
 
   const Options options_;
   const Lineage lineage_;
-  std::vector<std::uint64_t> replaces_;  // until every member has joined
+  std::vector<std::uint64_t> replaces_;  // see Stored
   const std::uint32_t other_members_;
   std::mt19937_64 random_;
   const Boot boot_;

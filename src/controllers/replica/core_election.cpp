@@ -172,7 +172,6 @@ void Core::take_office() {
   leader_ = options_.self;
   leaderless_terms_ = 0;
   founder_ = false;
-  replaces_.clear();
   leads_until_ = stands_aside() ? clock_ + kLeastTerm : 0;
   put_own(std::make_shared<const std::string>());
   term_start_ = barrier_ = log_.last();

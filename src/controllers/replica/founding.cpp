@@ -18,6 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// In place of the seal of an override that has ended.
+constexpr const char* kEnded = "ended";
+
 struct Written {
   Lineage lineage;
   std::string seal;  // empty without the override
@@ -45,15 +48,19 @@ std::optional<Written> read_written(const fs::path& path) {
   return payload ? std::optional(decode<Written>(*payload)) : std::nullopt;
 }
 
+void write_written(const File& file, const Written& written) {
+  const std::string payload = encode(written);
+  file.write(0, frame_header({}, payload) + payload);
+  file.sync_data();
+}
+
 }  // namespace
 
 void write_founding(const fs::path& directory, const Lineage& lineage, const Founding& founding) {
   const File file(directory / kFoundingName, O_RDWR | O_CREAT | O_EXCL);
   std::random_device entropy;
-  const std::string payload = encode(Written{lineage, founding.founder ? seal_of(file) : "", founding.replaces,
-                                             std::uniform_int_distribution<std::uint64_t>()(entropy)});
-  file.write(0, frame_header({}, payload) + payload);
-  file.sync_data();
+  write_written(file, {lineage, founding.founder ? seal_of(file) : "", founding.replaces,
+                       std::uniform_int_distribution<std::uint64_t>()(entropy)});
 }
 
 Founding read_founding(const fs::path& directory, const Lineage& lineage) {
@@ -68,11 +75,17 @@ Founding read_founding(const fs::path& directory, const Lineage& lineage) {
 void end_founding(const fs::path& directory) {
   const fs::path path = directory / kFoundingName;
   if (!fs::exists(path)) return;
+  std::optional<Written> written = read_written(path);
+  if (written && written->seal == kEnded) return;
+  const bool was_override = written && !written->seal.empty();
   // A machine that has no such place still has the seal, so a failure here is no reason to stop.
-  if (const std::optional<Written> written = read_written(path); written && !written->seal.empty())
-    ::mknod(tombstone_of(*written).c_str(), S_IFREG | S_IRUSR, 0);
-  File(path, O_WRONLY | O_TRUNC).sync_all();
-  fs::remove(path);
+  if (was_override) ::mknod(tombstone_of(*written).c_str(), S_IFREG | S_IRUSR, 0);
+  const File file(path, O_WRONLY | O_TRUNC);
+  file.sync_all();
+  if (!was_override || written->replaces.empty()) return void(fs::remove(path));
+  // The history has begun without some members, which may still come with the data of a cluster that it replaces.
+  written->seal = kEnded;
+  write_written(file, *written);
 }
 
 }  // namespace hollowmere::replica

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
+#include <deque>
+#include <mutex>
 
 #include "base/codec.h"
 #include "base/log.h"
@@ -42,15 +44,48 @@ std::optional<SessionId> only_session_of(const feed::Order& order) {
   return std::nullopt;
 }
 
+// Each session can hold a large frame, so a certificate may have only so many. Any of its nodes may have an agent of
+// its own, with a connection that is dead and not yet closed. For any thread.
+class SessionsByKey {
+ public:
+  explicit SessionsByKey(std::function<void(SessionId)> close) : close_(std::move(close)) {}
+
+  // Past the limit it closes the oldest, since an agent that comes back must always get in.
+  void add(const net::Identity& agent, SessionId session) {
+    if (agent.every_node) return;
+    const std::lock_guard lock(mutex_);
+    std::deque<SessionId>& own = sessions_[agent.key_sha256];
+    own.push_back(session);
+    for (; own.size() > 2 * (agent.nodes.size() + 1); own.pop_front()) close_(own.front());
+  }
+
+  void remove(const net::Identity& agent, SessionId session) {
+    const std::lock_guard lock(mutex_);
+    const auto own = sessions_.find(agent.key_sha256);
+    if (own != sessions_.end() && std::erase(own->second, session) > 0 && own->second.empty()) sessions_.erase(own);
+  }
+
+ private:
+  std::function<void(SessionId)> close_;
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, std::deque<SessionId>> sessions_;
+};
+
 }  // namespace
 
 class Sessions::Shard {
  public:
-  Shard(feed::Outlet outlet, const Cuts& cuts, net::Loop& consumer, OnArrival on_arrival)
-      : outlet_(std::move(outlet)), cuts_(cuts), consumer_(consumer), on_arrival_(std::move(on_arrival)) {}
+  Shard(feed::Outlet outlet, const Cuts& cuts, net::Loop& consumer, OnArrival on_arrival,
+        std::shared_ptr<SessionsByKey> by_key)
+      : outlet_(std::move(outlet)),
+        cuts_(cuts),
+        consumer_(consumer),
+        on_arrival_(std::move(on_arrival)),
+        by_key_(std::move(by_key)) {}
 
   net::Handlers adopt(SessionId session, const net::ConnectionPtr& connection) {
     connections_[session] = connection;
+    by_key_->add(connection->identity(), session);
     backlogs_[session] = std::make_shared<Backlog>();
     return {.on_frame = [this, session](std::string_view frame) { hear(session, frame); },
             .on_close = [this, session, seat = seats](const std::string&) { end(session); }};
@@ -136,6 +171,7 @@ class Sessions::Shard {
 
   void end(SessionId session) {
     if (!connections_.contains(session) || !passes(session)) return;
+    by_key_->remove(connections_.at(session)->identity(), session);
     connections_.extract(session).mapped()->finish();
     backlogs_.erase(session);
     arrivals_.push_back({{session, std::nullopt}});
@@ -151,6 +187,7 @@ class Sessions::Shard {
   const Cuts& cuts_;
   net::Loop& consumer_;
   OnArrival on_arrival_;
+  std::shared_ptr<SessionsByKey> by_key_;
   absl::flat_hash_map<SessionId, net::ConnectionPtr> connections_;
   absl::flat_hash_set<SessionId> broken_;
   absl::flat_hash_map<SessionId, std::shared_ptr<Backlog>> backlogs_;
@@ -161,9 +198,11 @@ class Sessions::Shard {
 Sessions::Sessions(std::size_t threads, std::size_t handshake_threads, const Cuts& cuts, net::Loop& consumer,
                    const OnArrival& on_arrival)
     : handshakes_(handshake_threads) {
+  const auto by_key =
+      std::make_shared<SessionsByKey>([this](SessionId session) { post({feed::order::Close{session}}); });
   for (std::size_t index = 0; index < threads; ++index) {
     const auto serves = [=](SessionId session) { return session % threads == index; };
-    shards_.push_back(std::make_unique<Shard>(feed::Outlet(serves), cuts, consumer, on_arrival));
+    shards_.push_back(std::make_unique<Shard>(feed::Outlet(serves), cuts, consumer, on_arrival, by_key));
   }
 }
 
