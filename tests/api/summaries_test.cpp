@@ -119,9 +119,10 @@ TEST(Attention, NamesAChainWhoseHostHasLostTheControllersAndItsSpare) {
     tables.chains.push_back(std::make_shared<const Chain>(chain));
     tables.health.edit(node_part(0)).condition = Condition::unreachable;
     tables.health.edit(node_part(1)).condition = condition;
-    const std::vector<Problem> problems = find_problems({.view = std::make_shared<const ledger::Tables>(tables),
-                                                         .cluster = std::make_shared<const controller::Cluster>()},
-                                                        {});
+    const std::vector<Problem> problems =
+        find_problems({.view = std::make_shared<const ledger::Tables>(std::move(tables)),
+                       .cluster = std::make_shared<const controller::Cluster>()},
+                      {});
     return std::ranges::find(problems, "host_may_be_silent", &Problem::kind)->names;
   };
   EXPECT_TRUE(named_if_spare_is(Condition::healthy).empty());
