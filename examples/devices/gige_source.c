@@ -252,14 +252,14 @@ static void trigger(struct camera* camera) {
 static int settle_owed_pictures(struct camera* camera, int64_t until_us) {
   struct owed_pictures* owed = &camera->owed;
   while (owed->count > 0) {
-    const int is_overdue = hm_now_us() >= owed->last_trigger_us + owed->patience_us;
-    ArvBuffer* late = await_picture(camera, is_overdue ? 0 : until_us);
+    const int64_t overdue_us = owed->last_trigger_us + owed->patience_us;
+    ArvBuffer* late = await_picture(camera, MIN(overdue_us, until_us));
     if (late) {
       arv_stream_push_buffer(camera->stream, late);
       --owed->count;
       owed->has_any_come = 1;
       owed->patience_us = CLAMP((hm_now_us() - owed->first_trigger_us) * 3 / 2, LEAST_PATIENCE_US, MOST_PATIENCE_US);
-    } else if (!is_overdue) {
+    } else if (overdue_us > until_us) {
       return 0;
     } else if (owed->has_any_come) {
       owed->count = 0;
@@ -273,7 +273,7 @@ static int settle_owed_pictures(struct camera* camera, int64_t until_us) {
 }
 
 static void send_triggered(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
-  if (!settle_owed_pictures(camera, turn->finish_by_us)) return hm_fail(source);
+  if (!settle_owed_pictures(camera, hm_now_us())) return hm_fail(source);
   discard_waiting_pictures(camera);
   const int64_t triggered_us = hm_now_us();
   trigger(camera);
@@ -319,6 +319,7 @@ int main(int count, char** arguments) {
     if (turn.release_us > next_release_by_us) discard_waiting_pictures(&camera);
     next_release_by_us = turn.release_us + 2 * turn.period_us;
     set_running(&camera, 1);
+    settle_owed_pictures(&camera, turn.release_us - options.lead_us);
     sleep_until(turn.release_us - options.lead_us);
     (options.triggers ? send_triggered : send_waiting)(&source, &turn, &camera);
   }

@@ -57,8 +57,10 @@ struct plc {
   UA_WriteValue writes[MOST_VALUES + 2]; /* each has its variable's own type and size */
   size_t result_bytes;                   /* that the values take, apart from a ByteString */
   uint64_t counter;                      /* as last read or written */
-  int64_t counter_read_us, holds_result_until_us;
-  int is_spare; /* another copy has written since this one last got a word in time */
+  int64_t counter_read_us, held_until_us;
+  int64_t period_us; /* 0 before the first word */
+  int holds_result;  /* and not a cause */
+  int is_spare;      /* another copy has written since this one last got a word in time */
 };
 
 static volatile sig_atomic_t is_stopping;
@@ -332,6 +334,11 @@ static void move_counter(struct plc* plc, const struct options* options) {
 static void tell_cause(struct plc* plc, const struct options* options, enum hm_cause cause) {
   require_written(write_verdict(plc, options, cause, NULL, 0));
   move_counter(plc, options);
+  plc->holds_result = 0;
+}
+
+static int64_t late_from(const struct hm_turn* result) {
+  return result->finish_by_us + MIN(result->period_us, LONGEST_WRITING_US);
 }
 
 /* Returns why the PLC must not act on what it holds now, or HM_OK. */
@@ -349,7 +356,7 @@ static enum hm_cause write_result(struct plc* plc, const struct options* options
     complain(refusal);
     return HM_FAILED;
   }
-  if (hm_now_us() <= result->finish_by_us + MIN(result->period_us, LONGEST_WRITING_US)) return HM_OK;
+  if (hm_now_us() <= late_from(result)) return HM_OK;
   complain("the server has held a result up past its deadline");
   return HM_LATE;
 }
@@ -358,35 +365,44 @@ static void sleep_until(int64_t at_us) {
   for (int64_t left_us; (left_us = at_us - hm_now_us()) > 0;) usleep((useconds_t)left_us);
 }
 
+/* The PLC may be about to read the last verdict. Only a cause may follow a cause at once, since both have the same
+ * values. */
+static void await_plc(struct plc* plc, enum hm_cause next) {
+  if (plc->holds_result || next == HM_OK) sleep_until(plc->held_until_us);
+  plc->held_until_us = hm_now_us() + MIN(plc->period_us / 2, LONGEST_SPACING_US);
+}
+
 /* Silence, and a cause that comes long after its period, may only mean that another host has the chain. */
 static void write_unless_spare(struct plc* plc, const struct options* options, enum hm_cause cause, uint32_t periods) {
-  sleep_until(plc->holds_result_until_us);
+  await_plc(plc, cause);
   if (read_counter(plc, options) || plc->is_spare) return;
   plc->counter += periods - 1;
   tell_cause(plc, options, cause);
 }
 
-/* The copy that had the chain before may have got its last word only just now. That takes it three requests. */
-static void take_counter(struct plc* plc, const struct options* options) {
-  const int64_t began_us = hm_now_us();
+/* The copy that had the chain before may have got its last word only just now. That takes it three requests, and has
+ * ended when the period before this one is late. */
+static void take_counter(struct plc* plc, const struct options* options, const struct hm_turn* result) {
+  const int64_t began_us = hm_now_us(), other_done_us = late_from(result) - result->period_us;
   read_counter(plc, options);
-  if (!plc->is_spare) return;
-  sleep_until(hm_now_us() + 4 * (hm_now_us() - began_us) + TAKEOVER_MARGIN_US);
-  read_counter(plc, options);
+  if (plc->is_spare && began_us < other_done_us) {
+    sleep_until(MIN(hm_now_us() + 4 * (hm_now_us() - began_us) + TAKEOVER_MARGIN_US, other_done_us));
+    read_counter(plc, options);
+  }
   plc->is_spare = 0;
 }
 
 static void write_word(struct plc* plc, const struct options* options, const struct hm_turn* result) {
+  plc->period_us = result->period_us;
   if (result->skipped > 0) write_unless_spare(plc, options, HM_LATE, result->skipped);
   if (result->cause != HM_OK && hm_now_us() > result->finish_by_us + result->period_us)
     return write_unless_spare(plc, options, result->cause, 1);
-  sleep_until(plc->holds_result_until_us);
-  const int64_t began_us = hm_now_us();
-  take_counter(plc, options);
+  await_plc(plc, result->cause);
+  take_counter(plc, options, result);
   const enum hm_cause cause = result->cause == HM_OK ? write_result(plc, options, result) : result->cause;
   if (cause != HM_OK) return tell_cause(plc, options, cause);
   move_counter(plc, options);
-  plc->holds_result_until_us = began_us + MIN(result->period_us / 2, LONGEST_SPACING_US);
+  plc->holds_result = 1;
 }
 
 int main(int count, char** arguments) {
@@ -399,19 +415,17 @@ int main(int count, char** arguments) {
   signal(SIGTERM, stop);
   signal(SIGINT, stop);
   struct hm_turn result;
-  int has_had_a_word = 0;
   int64_t patience_us = LEAST_SILENCE_MS * 1000, silent_at_us = hm_now_us() + WATCH_AT_FIRST_MS * 1000;
   while (!is_stopping) {
     if (hm_next(&sink, &result, LEAST_SILENCE_MS / 2)) {
       write_word(&plc, &options, &result);
-      has_had_a_word = 1;
       patience_us = MAX(SILENT_AFTER_PERIODS * result.period_us, LEAST_SILENCE_MS * 1000);
       /* The next result may reach another host, as late as its deadline. */
       silent_at_us = MAX(hm_now_us(), result.finish_by_us) + patience_us;
     } else if (hm_now_us() >= silent_at_us) {
       /* A sink hears nothing while its own agent is down, or its chain has ended. But a spare's agent is silent too. */
       if (sink.problem[0]) complain(sink.problem);
-      if (sink.problem[0] || has_had_a_word)
+      if (sink.problem[0] || plc.period_us > 0)
         write_unless_spare(&plc, &options, HM_LOST, 1);
       else
         read_counter(&plc, &options);
@@ -422,6 +436,6 @@ int main(int count, char** arguments) {
     /* This renews the session's keys when they are due. */
     UA_Client_run_iterate(plc.client, 0);
   }
-  if (has_had_a_word) write_unless_spare(&plc, &options, HM_ABSENT, 1);
+  if (plc.period_us > 0) write_unless_spare(&plc, &options, HM_ABSENT, 1);
   UA_Client_delete(plc.client);
 }

@@ -6,7 +6,7 @@
  *
  * Small takes only 0 to 9, and LockedCause nothing. With $HIDES_CERTIFICATE the server leaves its certificate out of
  * its first encrypted answer. With $PRINTS_REQUESTS a line "request" follows each request's writes. With $SCAN_US it
- * answers only that often. SIGUSR1 clears Counter. */
+ * answers only that often. SIGUSR1 clears Counter. With $PRINTS_TIMES, "NAME@ MICROSECONDS" comes before each write. */
 #include <open62541/plugin/accesscontrol_default.h>
 #include <open62541/plugin/log_stdout.h>
 #include <open62541/server.h>
@@ -33,6 +33,7 @@ static void print_write(UA_Server* server, const UA_NodeId* session, void* sessi
   const UA_Variant* value = &data->value;
   UA_ByteString bytes = {value->type->memSize * (UA_Variant_isScalar(value) ? 1 : value->arrayLength), value->data};
   if (value->type == &UA_TYPES[UA_TYPES_BYTESTRING]) bytes = *(UA_ByteString*)value->data;
+  if (getenv("PRINTS_TIMES")) printf("%s@ %016llx\n", (char*)name, (long long)UA_DateTime_nowMonotonic() / 10);
   printf("%s ", (char*)name);
   for (size_t index = 0; index < bytes.length; ++index) printf("%02x", bytes.data[index]);
   puts("");

@@ -141,6 +141,12 @@ class GigeSource(bench.Bench):
         for word in self.heard(None, 8):
             self.assertTrue(word["cause"] or word["exposed_us"] > word["taken_us"] - 10_000, word)
 
+    def test_n1804_a_slow_chain_loses_only_the_frame_whose_picture_is_lost(self):
+        self.run_chain("--trigger", "--lead-us", 400_000, "--set", "ExposureTimeAbs=100", quirks=["--drop", 2],
+                       plant={**bench.plant(), "cycle_us": 3_000_000})
+        causes = [word["cause"] for word in self.heard(None, 2)]
+        self.assertEqual(sum(map(bool, causes[causes.index(None):])), 1, causes)
+
     def test_n1706_the_sink_hears_of_each_of_two_lost_pictures(self):
         self.run_chain("--set", "AcquisitionFrameRate=2", quirks=["--drop", 4, 6])
         wait_for(lambda: len(self.camera_log("block")) >= 12, "pictures")

@@ -1,5 +1,6 @@
 """hollowmere-opcua-sink against open62541's own server."""
 import signal
+import statistics
 import struct
 import subprocess
 import sys
@@ -166,6 +167,18 @@ class OpcuaSink(bench.Bench):
         results = self.frames_and_counters()
         for (frame, counter), (next_frame, next_counter) in zip(results, results[1:]):
             self.assertGreaterEqual(next_counter - counter, next_frame - frame, results)
+
+    def test_n1800_a_cause_stays_long_enough_to_be_read_before_a_result_replaces_it(self):
+        sink = self.run_chain(NUMBERED, ["Rest"], PRINTS_TIMES="1")
+        for _ in range(3):
+            sink.send_signal(signal.SIGSTOP)
+            time.sleep(1.3)
+            sink.send_signal(signal.SIGCONT)
+            self.await_cause(OK, 25)
+        writes = self.writes()
+        held_us = [int.from_bytes(after["Rest@"]) - int.from_bytes(before["Counter@"])
+                   for before, after in zip(writes, writes[1:]) if before["Cause"] != OK and after["Cause"] == OK]
+        self.assertGreater(statistics.median(held_us), bench.PERIOD_US / 10, held_us)
 
     def run_on_two_hosts(self, period_us, slow_us, **environment):
         """Each host of the PLC has a sink and a model, which takes `slow_us` on the first."""

@@ -289,6 +289,13 @@ class Confirmations(Changes):
         self.tell_the_cameras_agent("restore")
         self.cluster.cli("cancel", "--all", "--timeout", "1m")
 
+    def test_n1805_nor_is_a_cancel_of_all_after_a_correction_that_left_nothing_to_do(self):
+        at, present = in_seconds(3600), self.cluster.status("weld")["spec"]
+        self.await_change(self.send(put({**present, "bytes": 777}), at=at), "armed", unconfirmed=[])
+        self.tell_the_cameras_agent("cut")
+        self.cluster.call("POST", "/v1/changeovers", {"at": at, "changes": [put(present)]})
+        self.assertIn("Not confirmed by cam-1", self.cluster.cli("cancel", "--all", "--timeout", "1s", expect=5).stderr)
+
     def test_n1665_the_cancel_of_a_corrected_change_names_the_correction(self):
         at = in_seconds(3600)
         first, second = (self.send(put(chain("new", priority=priority)), at=at) for priority in (1, 2))

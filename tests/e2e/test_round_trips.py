@@ -43,6 +43,6 @@ class RoundTrips(harness.TestCase):
             (self.folder / name).mkdir()
         (self.folder / "chains/line4").symlink_to(self.folder / "elsewhere")
         self.write("elsewhere/weld.json", chain("weld"))
-        for undo in ("chains/line4/undo.json", "elsewhere/undo.json"):
+        for undo in ("chains/line4/undo.json", "elsewhere/undo.json", "chains/new/undo.json"):  # the last is N1801
             done = self.cluster.cli("apply", "-f", self.folder / "chains", "--undo", self.folder / undo, expect=2)
             self.assertIn("would be read with the folder", done.stderr)

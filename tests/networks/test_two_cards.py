@@ -39,3 +39,9 @@ class TwoCards(BedTest):
 
     def test_both_cards_are_as_near(self):
         self.require_booked_card(plant(1), "macs")
+
+    def test_n1806_a_camera_with_two_cables_sends_by_the_nearer(self):
+        layout = plant(1)
+        layout["links"][-1].update(b="cam", mac="02:00:00:00:00:21")
+        [route] = json.loads(self.build(layout).shell("cam", "ip -json route get 198.18.0.11"))
+        self.assertEqual(route["dev"], "eth2")

@@ -100,13 +100,13 @@ json::array unconfirmed_in(client::Client& client, json::array& changes) {
 // It had ended before the cancel, and the change that ended it stands.
 bool was_superseded(const json::value& change) { return text_of(change, "reason") == "superseded"; }
 
-// An earlier cancel has taken these off the list of timed changeovers, but their sources may still switch.
+// An earlier cancel or a correction has taken these off the list of timed changeovers, but their sources may still
+// switch.
 json::array timed_changes_aborting(client::Client& client) {
   json::array aborting;
   const json::value open = client::get(client, "/v1/changes?limit=0");
   for (const json::value& change : list_of(open, "changes")) {
-    if (text_of(change, "state") == "aborting" && field_of(change, "at").is_string() && !was_superseded(change))
-      aborting.push_back(change);
+    if (text_of(change, "state") == "aborting" && field_of(change, "at").is_string()) aborting.push_back(change);
   }
   return aborting;
 }
@@ -144,11 +144,14 @@ int cancel(const Arguments& arguments) {
       const json::value answer = client::body_of(response);
       if (field_of(answer, "state").is_string()) changes.push_back(answer);
       std::ranges::copy(list_of(answer, "changes"), std::back_inserter(changes));
-      if (!was_superseded(answer)) cancelled.push_back(request.subject);
+      if (was_superseded(answer)) {
+        code = kRefused;
+      } else {
+        cancelled.push_back(request.subject);
+      }
     }
     sources = await_confirmations(client, end_us, [&] { return unconfirmed_in(client, changes); });
     if (!sources.awaited.empty()) code = kFailed;
-    if (std::ranges::any_of(changes, was_superseded)) code = kRefused;
   } catch (const client::ApiError& error) {
     if (cancelled.empty()) throw;
     complain(harmless(fmt::format("the listed cancels stand, but it got no further ({}). Run it again to finish",

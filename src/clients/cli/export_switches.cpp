@@ -124,6 +124,7 @@ class Printer {
                      {"mbps", link.mbps},
                      {"trees", json::value_from(port.trees)}};
     if (!plant_.is_passive(node)) out["addresses"] = json_of(port.addresses);
+    if (!plant_.is_passive(node)) out["routed_ends"] = json_of(port.routed_ends);
     if (plant_.is_hosted(node)) return out;
     if (has_vlans()) {
       out["vlans"] = json::value_from(numbers_of(port.trees));
@@ -135,7 +136,6 @@ class Printer {
     }
     out["queue_bytes"] = port.queue_bytes;
     out["marks_packets_to"] = json::value_from(marked_destinations(port));
-    if (!plant_.is_passive(node)) out["routed_devices"] = json_of(port.routed_devices);
     out["entries"] = json_of(port.entries);
     if (port.subnets.empty()) return out;
     std::ranges::transform(port.subnets, std::back_inserter(out["subnets"].emplace_array()),
@@ -195,8 +195,9 @@ class Printer {
     for (const PortSetup& card : setup.ports) {
       if (!card.marked_destinations.empty())
         say("  It marks what it sends by {} to {}.", card.name, fmt::join(marked_destinations(card), ", "));
-      for (const TreeAddress& device : card.routed_devices)
-        say("  Its programs reach {} at {}, by {}.", id_of(device.node), ip_text(device.ip), card.name);
+      for (const TreeAddress& device : card.routed_ends)
+        say("  {} {} at {}, by {}.", is_device ? "It reaches" : "Its programs reach", id_of(device.node),
+            ip_text(device.ip), card.name);
     }
   }
 

@@ -376,9 +376,9 @@ bool stands_for(const std::string& path, const std::string& file) try {
   if (!fs::is_directory(path)) return false;
   const auto leads_to_it = [&](const fs::path& entry) {
     std::error_code absent;
-    return (fs::equivalent(entry, whole.parent_path(), absent) && has_an_ending(whole) &&
-            !is_hidden(whole.filename())) ||
-           (fs::equivalent(entry, whole, absent) && has_an_ending(entry));
+    if (!fs::is_directory(entry)) return has_an_ending(entry) && fs::equivalent(entry, whole, absent);
+    // The way out of a directory starts with a dot too.
+    return has_an_ending(whole) && std::ranges::none_of(fs::relative(whole, entry), is_hidden);
   };
   return leads_to_it(path) || std::ranges::any_of(entries_under(path), leads_to_it);
 } catch (const std::filesystem::filesystem_error&) {

@@ -263,7 +263,7 @@ class Script {
     add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, name);
     add("ip route replace default dev {} table {}", name, table);
     add("ip rule show from {0} | grep -q . || ip rule add from {0} table {1}", ip_text(own.ip), table);
-    for (const TreeAddress& device : port.routed_devices) {
+    for (const TreeAddress& device : port.routed_ends) {
       if (device.tree == own.tree) add("ip route replace {} dev {} src {}", ip_text(device.ip), name, ip_text(own.ip));
     }
     for (const TreeAddress& entry : port.entries) {
@@ -280,6 +280,7 @@ class Script {
         add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, port.name);
       }
       add("ip link set dev {} mtu {} up", port.name, packets_.mtu);
+      for (const TreeAddress& host : port.routed_ends) add("ip route replace {} dev {}", ip_text(host.ip), port.name);
     }
   }
 

@@ -137,7 +137,9 @@ class SetupBuilder {
     for (const NodeIndex host : plant_.nodes()[device].hosts) {
       for (const Way& way : bookable_ways(plant_, device, host, true)) {
         if (PortSetup* card = find_port(opposite(way.last)))
-          card->routed_devices.push_back(address_at(plant_, opposite(way.first), way.tree));
+          card->routed_ends.push_back(address_at(plant_, opposite(way.first), way.tree));
+        if (PortSetup* cable = find_port(way.first))
+          cable->routed_ends.push_back(address_at(plant_, way.last, way.tree));
       }
     }
   }

@@ -43,8 +43,8 @@ struct PortSetup {
   // A hosted device marks nothing, and neither do the programs that talk to it. So a switch marks what comes in by this
   // port for these addresses, and a host what it sends to them.
   std::vector<std::uint32_t> marked_destinations;
-  // Of a card: the hosted devices that its host's programs reach through it (model/routed_way.h).
-  std::vector<TreeAddress> routed_devices;
+  // Of a card: the hosted devices that a host reaches through it, or the hosts that a device does (model/routed_way.h).
+  std::vector<TreeAddress> routed_ends;
   // Static entries: a switch sends these addresses' frames out of this port, and a host finds them behind this card.
   std::vector<TreeAddress> entries;
   // With routes: it also takes whatever has no entry and lies in these subnets. Their `node` and `mac` mean nothing.
