@@ -180,6 +180,22 @@ class NewEpochs(harness.TestCase):
         self.assertIn(("suspended", ["stolen"]),
                       [(one["kind"], one["names"]) for one in cluster.get("/v1/cluster")["attention"]])
 
+    def test_n1771_the_ledgers_from_before_an_earlier_restore_vouch_for_no_token(self) -> None:
+        cluster = self.cluster
+        self.create_tokens("stolen")
+        backup = self.back_up()
+        self.restore(backup, 0)
+        cluster.wait_ready()
+        cluster.call("DELETE", "/v1/tokens/stolen")
+        for process in cluster.manifest["controllers"]:
+            cluster.kill(process)
+            for file in filter(Path.is_file, Path(process["data_dir"]).iterdir()):
+                file.unlink()
+        self.restore(backup, 0)
+        cluster.wait_ready()
+        time.sleep(2)  # the controllers confirm a token in a few tenths of a second
+        self.assertEqual(wait_for(lambda: self.read_as("stolen"), "an answer"), 503)
+
     def test_keys_of_large_statuses_are_backed_up_and_sent_in_little_space(self) -> None:
         cluster = self.cluster
         times = {hashlib.sha256(bytes([n])).hexdigest() * 3: 100 for n in range(64)}

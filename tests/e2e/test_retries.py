@@ -53,6 +53,19 @@ class Retries(harness.TestCase):
         cluster.call("PUT", "/v1/plant", layout)
         self.assertEqual(self.send(*drain)[0], 200)
 
+    def test_n1772_suggested_grants_are_known_again_after_their_node_was_away(self):
+        cluster, spec = self.start_alone(), chain("a", on=["edge-3"])
+        grants = cluster.put(spec)["grants"]
+        request = ("k", "POST", "/v1/changeovers", {"changes": [{"op": "put", "chain": spec, "grants": grants}]})
+        self.assertEqual(self.send(*request)[0], 200)
+        cluster.cli("retire", "a")
+        rewired = harness.plant()
+        for link in rewired["links"]:
+            link.update({end: "edge-2" for end in "ab" if link[end] == "edge-3"})
+        wait_for(lambda: cluster.request("PUT", "/v1/plant", without(rewired, "edge-3")).status == 200, "the drain")
+        cluster.call("PUT", "/v1/plant", harness.plant())
+        self.assertEqual(self.send(*request)[0], 200)
+
     def test_a_retry_may_name_nodes_that_have_been_removed(self):
         cluster = self.start_alone()
         calls = [("PUT", "/v1/chains/a", chain("a", on=["edge-3"]))]

@@ -113,7 +113,7 @@ std::string describe(const Changeover& changeover, const WriteOptions& options, 
 
 // Of a suggested grant, only what the client has said: the rest is worked out on a plant that may change before a
 // retry.
-void add_details(WriteOptions& options, const Changeover& changeover) {
+void add_details(WriteOptions& options, const Changeover& changeover, const Plant& plant) {
   for (const ledger::Step& step : changeover.steps) {
     const auto* put = std::get_if<ledger::Put>(&step);
     if (put == nullptr) continue;
@@ -121,7 +121,7 @@ void add_details(WriteOptions& options, const Changeover& changeover) {
     for (const GrantPtr& grant : put->suggested.value) {
       text += encode(grant->release_us);
       for (const Hop& hop : grant->hops) {
-        text += encode(hop.resource);
+        text += encode(plant.part_id(part_of(hop.resource)));
         for (const Run& run : hop.runs) text += encode(run);
       }
     }
@@ -220,7 +220,7 @@ void post_changeover(Call& call) {
     Changeover changeover = read_changeover(call.json(), *plant, given.dry_run);
     WriteOptions options = given;
     options.make_room |= changeover.make_room;
-    if (options.key) add_details(options, changeover);
+    if (options.key) add_details(options, changeover, *plant);
     if (changeover.at && options.wait_running)
       throw InputError("wait: a timed changeover is answered once it is saved; its statuses say when it is ready",
                        "wait");

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "replica/file.h"
+#include "replica/replaced_by.h"
 #include "replica/scan.h"
 
 namespace hollowmere::replica {
@@ -72,12 +73,14 @@ void keep_copy_before_upgrade(const fs::path& directory) {
   sync(directory);
 }
 
-void replace_files(const fs::path& directory, const std::function<void(const fs::path&)>& fill) {
+void replace_files(const fs::path& directory, std::uint64_t epoch, const std::function<void(const fs::path&)>& fill) {
   const fs::path undecided = directory / kUndecided;
   drop_undecided(directory);
   try {
     for (const fs::path& path : {undecided, undecided / kOutgoing}) give_to_owner(make_directory(path), directory);
     fill(undecided);
+    if (!store_files(directory).empty())
+      File(undecided / kOutgoing / replaced_by_name(epoch), O_WRONLY | O_CREAT).sync_all();
     for (const fs::path& file : store_files(undecided)) give_to_owner(file, directory);
     sync(undecided);
     fs::rename(undecided, directory / kDecided);

@@ -3,6 +3,7 @@
 // Moving a data directory's files. Every function needs the directory's lock, and throws StoreError or
 // std::filesystem::filesystem_error.
 
+#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <vector>
@@ -20,7 +21,7 @@ void keep_copy_before_upgrade(const std::filesystem::path& directory);
 
 // Gives the directory the files that `fill` writes and syncs in an empty one, and moves the present ones to a new
 // `replaced-N`. One rename decides: until then the directory is as it was, and from then on it has the new files.
-void replace_files(const std::filesystem::path& directory,
+void replace_files(const std::filesystem::path& directory, std::uint64_t epoch,
                    const std::function<void(const std::filesystem::path& empty)>& fill);
 
 // Ends a replacement that was decided and then interrupted. It must come before the directory is read.

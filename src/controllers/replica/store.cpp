@@ -93,7 +93,7 @@ class Directory {
 
   // The first record is that of a member that joins, or else follows the seed's snapshot.
   void begin(const Lineage& lineage, const Record& first, const Seed* seed = nullptr) {
-    replace_files(path_, [&](const fs::path& empty) {
+    replace_files(path_, lineage.epoch, [&](const fs::path& empty) {
       Directory next(empty, members_);
       next.lineage_ = lineage;
       if (seed != nullptr) {

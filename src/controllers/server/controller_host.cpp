@@ -166,7 +166,7 @@ void ControllerHost::recall_former_access(std::uint64_t cluster) {
   const std::uint64_t epoch = core_.ledger()->tables().epoch;
   if (std::exchange(recalled_in_, epoch) == epoch) return;
   archiver_.post([this, cluster, epoch] {
-    controller::FormerAccess former = read_former_access(directory_, cluster);
+    controller::FormerAccess former = read_former_access(directory_, cluster, epoch);
     for (const ledger::RevokedKey& key : former.revoked_keys) credentials_.revoke({key.sha256});
     thread_.post([this, epoch, former = std::move(former)] { core_.on_former_access(epoch, former); });
   });

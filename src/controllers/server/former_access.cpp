@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "ledger/suspension.h"
 #include "net/credentials.h"
+#include "replica/replaced_by.h"
 #include "server/revocations.h"
 #include "server/seeding.h"
 
@@ -21,9 +22,8 @@ constexpr const char* kDigestName = "access";
 // Of one folder.
 struct AccessDigest {
   std::uint64_t cluster = 0;
-  std::uint64_t epoch = 0;
   controller::FormerAccess access;
-  TAGS(cluster = 1, epoch = 2, access = 3);
+  TAGS(cluster = 1, access = 3);
 };
 
 AccessDigest digest_of(const Salvage& found) {
@@ -37,7 +37,7 @@ AccessDigest digest_of(const Salvage& found) {
     if (entry.kind == ledger::HistoryEntry::token_revoked)
       access.revoked_tokens.push_back({entry.name, entry.stamp.wall_us});
   }
-  return {found.state.cluster, tables.epoch, std::move(access)};
+  return {found.state.cluster, std::move(access)};
 }
 
 // Whatever is the matter with a ledger that was set aside, it must not stop the one that has replaced it.
@@ -61,23 +61,18 @@ AccessDigest read_folder(const fs::path& folder) {
 
 }  // namespace
 
-controller::FormerAccess read_former_access(const fs::path& directory, std::uint64_t cluster) {
-  std::vector<AccessDigest> digests;
+controller::FormerAccess read_former_access(const fs::path& directory, std::uint64_t cluster, std::uint64_t epoch) {
+  controller::FormerAccess all;
   attempt(directory, [&] {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (entry.path().filename().string().starts_with("replaced-")) digests.push_back(read_folder(entry.path()));
+      if (!entry.path().filename().string().starts_with("replaced-")) continue;
+      AccessDigest digest = read_folder(entry.path());
+      if (digest.cluster != cluster) continue;
+      if (fs::exists(entry.path() / replica::replaced_by_name(epoch))) all.in_force = std::move(digest.access.in_force);
+      std::ranges::move(digest.access.revoked_tokens, std::back_inserter(all.revoked_tokens));
+      std::ranges::move(digest.access.revoked_keys, std::back_inserter(all.revoked_keys));
     }
   });
-  std::ranges::sort(digests, {}, &AccessDigest::epoch);
-  controller::FormerAccess all;
-  for (AccessDigest& digest : digests) {
-    if (digest.cluster != cluster) continue;
-    all.in_force = std::move(digest.access.in_force);
-    std::ranges::move(digest.access.revoked_tokens, std::back_inserter(all.revoked_tokens));
-    std::ranges::move(digest.access.revoked_keys, std::back_inserter(all.revoked_keys));
-  }
-  // One that cannot be read may be the newest.
-  if (std::ranges::count(digests, 0U, &AccessDigest::cluster) > 0) all.in_force.clear();
   return all;
 }
 
