@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::carrier {
@@ -135,6 +136,46 @@ TEST_F(Keepers, N1042ServeOnlyWhileTheLedgerHasTheirClaim) {
   ++holding.state_claims.at(0).number;
   keeper->note_grant(holding, now, {now, now});
   EXPECT_TRUE(keeper->has_inquest());
+}
+
+TEST_F(Keepers, N1751DoubtACopyOfTheirShelfFromBeforeTheLastStart) {
+  start_process(kSecond);
+  keeper->keep(holding, child_of(0), Content::frame);
+  const std::string copy = shelf;
+  start_process();
+  keeper->keep(holding, child_of(1), Content::frame);
+  shelf = copy;
+  start_process();
+  EXPECT_FALSE(keeper->continues(holding, child_of(1)));
+}
+
+TEST_F(Keepers, GoOnAtOnceWhetherOrNotTheirLastProcessHasHeardOfItsClaim) {
+  start_process(kSecond);
+  keeper->keep(holding, child_of(0), Content::frame);
+  takes_claims = false;
+  const Micros claim = now;
+  start_process();
+  EXPECT_TRUE(keeper->continues(holding, child_of(1)));
+  holding.state_claims = {{kPlc, claim}};
+  start_process();
+  EXPECT_TRUE(keeper->continues(holding, child_of(1)));
+}
+
+TEST_F(Keepers, N1330GetBackTheCopyThatWasHeardThoughThePreferredOneWasLate) {
+  start_process(kSecond);
+  const StageStates heard = child_of(0);
+  keeper->keep(holding, heard, Content::frame);
+  shelf.clear();
+  start_process();
+  for (protocol::Testimony testimony : asked) {
+    Recollection known{5 * kSecond, {}, {{6 * kSecond, heard[0]}}};
+    if (testimony.witness == kEdgeB) ++known.made[0].state.name;
+    testimony.answer = encode(known);
+    questions.hear(testimony, now);
+  }
+  wait(0);
+  ASSERT_FALSE(keeper->has_inquest());
+  expected_failure("N1330", keeper->continues(holding, child_of(heard[0].name)));
 }
 
 // Its process has begun with an empty shelf.

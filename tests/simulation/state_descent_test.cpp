@@ -6,6 +6,7 @@
 #include "admission/plant_change.h"
 #include "replica/tally.h"
 #include "simulation/tracker_script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -256,6 +257,23 @@ TEST_P(Descent, N1750ARetiredChainsLastFramesOutlastANewPutAndANewTable) {
   plant.breakdowns.heal();
   EXPECT_THAT(plant.hears("strip", 4 * kSecond), testing::Not(testing::Contains("lost")));
   EXPECT_EQ(beginnings(), 2);
+}
+
+class DescentWithoutControllers : public Descent {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DescentWithoutControllers, ::testing::Values(0));
+
+TEST_P(DescentWithoutControllers, N1334AChainThatSaysRunningGivesResults) {
+  start(spec);
+  cut_power();
+  plant.breakdowns.heal();
+  const auto is_serving = [](const Agents::Host& host) { return host.core && host.core->serving(); };
+  for (int steps = 0; !std::ranges::all_of(plant.agents.hosts(), is_serving); plant.run(20))
+    ASSERT_LT(++steps, 100'000);
+  lose_controllers();
+  const std::size_t before = heard().size();
+  plant.run(3 * kSecond);
+  expected_failure("N1334", plant.status("strip")->state != State::running || heard().size() > before);
 }
 
 class HostedDescent : public Descent {

@@ -8,13 +8,9 @@
 namespace hollowmere::carrier {
 
 // A keeper can take a state for up to a period after it was made, and a grant runs on until its agents hear of its end.
-Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, bool may_claim, Questions& questions,
-                 const Moment& now)
-    : questions_(&questions),
-      margin_us_(holding.spec->period_us + micros(timers::kMaxLag)),
-      claim_(claim_of(holding.state_claims, sink)),
-      next_claim_local_(now.local) {
-  protocol::Testimony message{.chain = holding.grant->chain, .sink = sink, .asked_us = std::max(now.plant, claim_ + 1)};
+Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, Questions& questions, const Moment& now)
+    : questions_(&questions), margin_us_(holding.spec->period_us + micros(timers::kMaxLag)) {
+  protocol::Testimony message{.chain = holding.grant->chain, .sink = sink, .asked_us = now.plant};
   const std::int32_t stated_bytes = state_bytes_in(*holding.spec, sent_by(sink));
   const std::size_t bytes = stated_bytes > 0 ? stated_bytes : kMaxStateBytes;  // else they are another spec's states
   for (const StateWitness& witness : holding.state_witnesses) {
@@ -24,15 +20,6 @@ Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, bool may_
     summoned_.push_back({witness, witness.until_us,
                          same != summoned_.end() ? same->question : questions.add(message, bytes, now.local)});
   }
-  if (may_claim) own_claim_.emplace(message).replaced_claim = claim_;
-}
-
-bool Inquest::follow_claim(std::int64_t claim) {
-  if (own_claim_ && claim == own_claim_->asked_us) {
-    claim_ = claim;
-    own_claim_.reset();
-  }
-  return claim == claim_;
 }
 
 bool Inquest::may_hide_newer(const Summoned& one) const {
@@ -50,16 +37,9 @@ void Inquest::read_answer(Summoned& one) try {
   // It has told nothing.
 }
 
-std::optional<StageStates> Inquest::verdict(const Moment& now, std::vector<protocol::Testimony>& messages) {
+std::optional<StageStates> Inquest::verdict(const Moment& now) {
   for (Summoned& one : summoned_) {
     if (one.question && one.question->answer) read_answer(one);
-  }
-  if (own_claim_) {
-    if (now.local >= next_claim_local_) {
-      next_claim_local_ = now.local + protocol::kAskWitnessEvery;
-      messages.push_back(*own_claim_);
-    }
-    return std::nullopt;
   }
   bool is_sure = true;
   for (const Summoned& one : summoned_) {

@@ -9,25 +9,15 @@
 
 namespace hollowmere::carrier {
 
-// Gets a keeper the newest states, if it lacks them or cannot show that its own are the newest.
-//
-// It asks the witnesses. An old state would repeat what the sink has heard, so their word counts only if no witness
-// that is silent, or has lost its memory, can have made a newer one. It also has the ledger record the keeper's claim,
-// which puts the states that any other machine has saved in doubt.
+// Asks the witnesses for the states that a keeper lacks, or cannot show to be the newest. An old state would repeat
+// what the sink has heard. So their word counts only if no witness that is silent, or has lost its memory, can have
+// made a newer one.
 class Inquest {
  public:
-  // `may_claim` is false while the cluster's feature version has no claims.
-  Inquest(const protocol::HoldingView& holding, NodeIndex sink, bool may_claim, Questions& questions,
-          const Moment& now);
+  Inquest(const protocol::HoldingView& holding, NodeIndex sink, Questions& questions, const Moment& now);
 
-  // Takes the claim that the ledger now has. False if that is a rival's, whose states this inquest may not find.
-  bool follow_claim(std::int64_t claim);
-  // The one that the ledger has, which is this inquest's own by the time of the verdict.
-  [[nodiscard]] std::int64_t claim() const { return claim_; }
-
-  // Reads the answers, and adds the claim to `messages` if that is due. None while it goes on, and empty if the states
-  // are lost.
-  std::optional<StageStates> verdict(const Moment& now, std::vector<protocol::Testimony>& messages);
+  // Reads the answers that have come. None while it goes on, and empty if the states are lost.
+  std::optional<StageStates> verdict(const Moment& now);
 
  private:
   struct Summoned {
@@ -43,9 +33,6 @@ class Inquest {
   Micros margin_us_;
   std::vector<Summoned> summoned_;
   Recollection known_;
-  std::int64_t claim_;
-  std::optional<protocol::Testimony> own_claim_;  // until the ledger has it
-  Micros next_claim_local_;
 };
 
 }  // namespace hollowmere::carrier

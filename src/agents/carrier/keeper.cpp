@@ -48,35 +48,51 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
   if (is_other_life && holding.phase == Phase::draining) return;
   const bool has_had_break = std::exchange(known_, known) != known;
   const std::int64_t claim = claim_of(holding.state_claims, sink_);
-  if (inquest_ && !has_had_break && inquest_->follow_claim(claim)) {
-    // It goes on.
-  } else if (!inquest_ && has_newest(holding, has_had_break)) {
-    head_.claim = claim;
-    head_.epoch = known.epoch;
-  } else {
+  if (claim == head_.next_claim) head_.claim = *std::exchange(head_.next_claim, std::nullopt);
+  const bool goes_on = inquest_ ? !has_had_break && claim == head_.claim : has_newest(holding, has_had_break);
+  const bool had_states_before = known.keeps_since_us < changed_us;
+  head_.claim = claim;
+  head_.epoch = known.epoch;
+  if (has_had_break || !goes_on) had_states_before ? begin_claim(holding, now) : head_.next_claim.reset();
+  if (!goes_on) {
     head_.newest_grant = 0;
-    if (known.keeps_since_us >= changed_us) {
-      // The sink has had no state before this status. Those of the life before are still needed for its last frames.
-      take_over(claim, is_other_life && !inquest_ ? kept_ : StageStates());
+    if (had_states_before) {
+      inquest_.emplace(holding, sink_, *questions_, now);
     } else {
-      inquest_.emplace(holding, sink_, service_->feature_version >= kStateRecordsVersion, *questions_, now);
+      // Those of the life before are still needed for its last frames.
+      take_over(is_other_life && !inquest_ ? kept_ : StageStates());
     }
   }
   head_.newest_grant = std::max({head_.newest_grant, holding.id, holding.served_grant});
   save();
 }
 
+void Keeper::begin_claim(const protocol::HoldingView& holding, const Moment& now) {
+  head_.next_claim = std::max(now.plant, head_.claim + 1);
+  claim_ = {.chain = holding.grant->chain, .sink = sink_, .asked_us = *head_.next_claim, .replaced_claim = head_.claim};
+  next_claim_local_ = now.local;
+}
+
 Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& messages) {
+  if (head_.next_claim && service_->feature_version >= kStateRecordsVersion) {
+    if (now.local >= next_claim_local_) {
+      next_claim_local_ = now.local + protocol::kAskWitnessEvery;
+      messages.push_back(claim_);
+    }
+    return now.plant + (next_claim_local_ - now.local);
+  }
   if (!inquest_) return kNever;
-  std::optional<StageStates> states = inquest_->verdict(now, messages);
+  std::optional<StageStates> states = inquest_->verdict(now);
   if (!states) return now.plant + protocol::kAskWitnessEvery;
-  take_over(inquest_->claim(), std::move(*states));
+  take_over(std::move(*states));
   save();
   return kNever;
 }
 
-void Keeper::take_over(std::int64_t claim, StageStates states) {
-  head_ = {.life = known_->life, .newest_grant = head_.newest_grant, .claim = claim, .epoch = known_->epoch};
+void Keeper::take_over(StageStates states) {
+  head_.life = known_->life;
+  head_.untold_reset_us = head_.first_untold_us = std::nullopt;
+  head_.last_return.reset();
   kept_ = std::move(states);
   note_beginnings(kept_);
   inquest_.reset();

@@ -13,7 +13,8 @@ namespace hollowmere::carrier {
 // told only if its turns began with these.
 //
 // It serves only while the ledger shows that nobody else can have kept them since it did. Otherwise it holds an
-// inquest, whose verdict replaces them.
+// inquest, whose verdict replaces them. After any break it has the ledger record a new claim, which puts all states
+// in doubt that were saved before: on another machine, or in a copy of this one's disk.
 class Keeper {
  public:
   // Goes on with what an earlier process has left on the shelf. Without a shelf, the states end with this object.
@@ -65,9 +66,11 @@ class Keeper {
     Micros life = 0;           // the chain's `stateful_since_us`
     GrantId newest_grant = 0;  // that this keeper has known of
     std::int64_t claim = 0;
-    std::uint64_t epoch = 0;  // release 0.5.0 has saved none
+    std::uint64_t epoch = 0;                 // release 0.5.0 has saved none
+    std::optional<std::int64_t> next_claim;  // that it has asked for, and that the ledger may have by now
     std::optional<LastReturn> last_return;
-    TAGS(untold_reset_us = 1, life = 2, newest_grant = 3, claim = 4, epoch = 5, last_return = 6, first_untold_us = 7);
+    TAGS(untold_reset_us = 1, life = 2, newest_grant = 3, claim = 4, epoch = 5, last_return = 6, first_untold_us = 7,
+         next_claim = 8);
   };
   // What the last grant has said of the ledger.
   struct Known {
@@ -78,8 +81,9 @@ class Keeper {
   };
 
   [[nodiscard]] bool has_newest(const protocol::HoldingView& holding, bool has_had_break) const;
-  // The ledger has that claim, and these are the newest states.
-  void take_over(std::int64_t claim, StageStates states);
+  void begin_claim(const protocol::HoldingView& holding, const Moment& now);
+  // These are the newest states.
+  void take_over(StageStates states);
   void recount_cycles(const Spec& spec, Micros release_us);
   void save();
   void note_beginnings(const StageStates& states);
@@ -96,6 +100,8 @@ class Keeper {
   StageStates kept_;
   std::optional<Known> known_;
   std::optional<Inquest> inquest_;
+  protocol::Testimony claim_;  // that asks for `next_claim`
+  Micros next_claim_local_ = 0;
   Micros next_due_us_ = -kNever;
   bool serves_through_restore_ = false;  // only while the restored ledger's table is being installed
 };

@@ -38,7 +38,7 @@ TestimonyRelay::Addressed TestimonyRelay::work(const ledger::Ledger& ledger,
       const Kind kind = testimony.answer ? Kind::answer : testimony.replaced_claim ? Kind::claim : Kind::question;
       const ChainPtr chain = find_chain(ledger, testimony.chain);
       const auto is_named = [&](const StateWitness& one) {
-        return one.sink == testimony.sink && one.node == testimony.witness;
+        return one.sink == testimony.sink && (kind == Kind::claim || one.node == testimony.witness);
       };
       if (!chain || std::max(testimony.sink, testimony.witness) >= agents.size() ||
           std::ranges::none_of(chain->state_witnesses, is_named))
