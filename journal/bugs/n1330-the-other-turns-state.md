@@ -1,6 +1,6 @@
 # N1330: after a loss of power, a state can be that of another turn
 
-**Open.** Found by reading, while designing [the witnesses](../state-witnesses.md). No test or seed has shown it.
+**Open.** Found by reading, while designing [the witnesses](../state-witnesses.md). No seed has shown it. `Keepers.N1330*` does, and is marked as expected to fail.
 
 Two turns can begin with one state: two copies of a stage, or two frames of which one overtakes the other. The sink hears one of them.
 The next return of the state tells the witnesses which. If the sink's machine dies before that, they go by a rule: the later deadline, and then the greater name.

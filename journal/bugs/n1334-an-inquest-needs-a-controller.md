@@ -7,4 +7,4 @@ so the chain said `running` and gave no result for 1.1 s. The state went on.
 
 The keeper's 2 s also ran while no controller served it, and the state then began anew. They now run only while its agent is served (`NewKeeper.N1334*`).
 
-The chain still gives no result until a controller is back, and says `running` meanwhile.
+The chain still gives no result until a controller is back, and says `running` meanwhile. `DescentWithoutControllers.N1334*` shows that, and is marked as expected to fail.

@@ -9,6 +9,7 @@ Mended. Found by an independent tester, which is a model.
 **Fix.** While an abort can follow, a turn that keeps more than the old limit fails as `too_large`. The program gets no error, so it does not crash on a call that its spec allows.
 
 A limit for every trial would have locked out the commonest reason to raise it: a tracker whose state no longer fits. So there is none if the old spec was failing, or if the first result commits the change.
+We first took that to hold for every lone chain with one sink. A tester then let the tracker skip, which left the stage after it untried.
 To keep the last state that fitted would repeat what the sink has heard.
 
 The simulation's trackers used a larger limit at once, so seed 98 then lost frames. They now wait for the commit, except in this bug's test.

@@ -98,6 +98,13 @@ TEST_F(Shelves, AreRemovedWhenTooManyOthersHaveBeenUsedSince) {
   EXPECT_FALSE(is_kept_after(std::chrono::days(91)));
 }
 
+TEST_F(Shelves, N1753StayOnTheDiskIfTheyCannotBeTakenBack) {
+  write("kept");
+  fs::remove(only_file());
+  { const StateFiles files(folder + "/gone", disk); }
+  EXPECT_EQ(read(), "kept");
+}
+
 TEST_F(Shelves, AreDoneWithoutIfTheFolderIsGone) { EXPECT_EQ(StateFiles(folder + "/gone", "").open(kPlc), nullptr); }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ledger/state_rules.h"
 #include "model/state.h"
 #include "model/state_names.h"
 #include "support/small_plant.h"
@@ -98,6 +99,15 @@ TEST_F(StateNaming, GivesASpecThatIsPutAgainItsOwn) {
   EXPECT_EQ(put({{"a", 1}, {"b", 2}}), first);
 }
 
+TEST_F(StateNaming, N1754IsNotMisledByATimedSpecWithAnotherSink) {
+  Spec timed = graph_of({{"a", 2}});
+  ++timed.sink;
+  std::vector present{states_of(graph_of({{"a", 1}}))};
+  present.push_back(name_states(states_of(timed), present, {}, 1));
+  EXPECT_EQ(name_states(states_of(graph_of({{"a", 2}})), present, {}, 2).states[0].identity,
+            present[0].states[0].identity);
+}
+
 TEST_F(StateNaming, RecordsNothingDuringAnUpgradeAndKnowsWhatMustWait) {
   tables.feature_version = kStateRecordsVersion - 1;
   admit({{"a", 1}, {"b", 2}});
@@ -105,6 +115,22 @@ TEST_F(StateNaming, RecordsNothingDuringAnUpgradeAndKnowsWhatMustWait) {
   EXPECT_EQ(stage_misled_by_position(chain, graph_of({{"a", 1}})), std::nullopt);
   put({{"a", 1}});
   EXPECT_TRUE(chain.state_names.empty());
+}
+
+TEST(StateLimits, N1561HoldForALoneChainIfAStageFollowsTheOneWithState) {
+  Spec larger = graph_of({{"a", 1}});
+  const Version old{.spec = share(larger), .generation = 1};
+  larger.stages[0].state_bytes *= 2;
+  const auto limits = [&] {
+    const Version next{.spec = share(larger), .generation = 2};
+    Chain chain;
+    chain.spares_old_states = true;
+    chain.versions = std::make_shared<const Versions>(Versions{old, Candidate{.is_alone = true, .version = next}});
+    return state_limits_of(chain, {.generation = 2, .spec = next.spec, .is_candidate = true});
+  };
+  EXPECT_THAT(limits(), ElementsAre(8, 0));
+  larger.stages.pop_back();
+  EXPECT_THAT(limits(), ElementsAre());
 }
 
 }  // namespace

@@ -197,6 +197,22 @@ TEST_P(Descent, N1556ACancelOnAStoppedLineCostsNoState) {
   EXPECT_TRUE(counts_without_a_break());
 }
 
+TEST_P(Descent, N1752NorDoesALossOfPowerInThatTrial) {
+  start(spec);
+  plant.stop_line(camera_of(0));
+  spec.stages[1].program = "other0";
+  const ChangeId change = plant.put(spec).changes.at(0);
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  cut_power();
+  boot_after(kMillisecond);
+  plant.cancel(change);
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  EXPECT_TRUE(counts_without_a_break());
+}
+
 TEST_P(Descent, N1560ANodeWitnessesAStateWhileTheCameraIsOff) {
   start(spec);
   const NodeIndex first = node_of_tracker();

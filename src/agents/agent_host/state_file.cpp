@@ -199,8 +199,11 @@ void StateFiles::take_back(const fs::path& copy) const {
   const fs::path path = folder_ / copy.filename().replace_extension(kExtension);
   if (!content.starts_with(checksum_of(bytes))) {
     log(Level::warning, "state_damaged", {{"file", copy.string()}});
-  } else if (const auto shelf = open_file(path, owner_); shelf && shelf->read().empty()) {
-    shelf->write(bytes);
+  } else {
+    const auto shelf = open_file(path, owner_);
+    if (shelf && shelf->read().empty()) shelf->write(bytes);
+    // It may be the only copy. If this process serves the chain, its claim puts the copy in doubt (carrier/keeper.h).
+    if (!shelf || (shelf->read().empty() && !bytes.empty())) return;
   }
   std::error_code ignored;
   fs::last_write_time(path, fs::last_write_time(copy), ignored);
@@ -213,6 +216,7 @@ StateFiles::~StateFiles() {
     auto shelf = file.owner == owner_ ? open_file(file.path, owner_) : nullptr;
     if (!shelf) continue;
     const std::string bytes = shelf->read();
+    if (bytes.empty()) continue;
     const fs::path copy = data_dir_ / file.path.filename().replace_extension(kCopyExtension);
     try {
       replace_file(copy, checksum_of(bytes) + bytes, S_IRUSR | S_IWUSR);

@@ -62,12 +62,15 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
   turn.trial_state_bytes = most_bytes_;
   // A late copy of a line's first frame has the same instance, but gets the state that this frame has left.
   if (!returned_) turn.state_since = turn.instance.name;
+  returned_us_ = instance_us + delay_of(*flow.holding.spec, sent_by(keeper_.second));
 }
 
 attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept) {
   if (!holds_states_) return made;
   if (kept && has_own_) states_.back().bytes = kept->text();
-  if (has_turn_) witness_->note(keeper_, {.made = {{states_.back().instance_us + deadline_us_, states_.back()}}});
+  // The witness has noted the return already, unless that was empty.
+  if (has_turn_)
+    witness_->note(keeper_, {returned_us_, {}, {{states_.back().instance_us + deadline_us_, states_.back()}}});
   return with_states(made, std::exchange(states_, {}));
 }
 

@@ -32,6 +32,7 @@ class TurnStates {
  private:
   StageStates states_;                  // that go on; once a turn has begun, the stage's own is the last
   std::optional<StageState> returned_;  // none if the keeper has none for this stage
+  Micros returned_us_ = 0;              // when the keeper sent the states back for the turn
   bool holds_states_ = false;           // the stage's message ends with states
   bool has_own_ = false;
   bool has_turn_ = false;  // and so leaves a state

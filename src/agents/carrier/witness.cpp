@@ -73,6 +73,8 @@ void Witness::make_room() {
 }
 
 void Witness::note_return(const Flow& flow, const Label& label, StageStates states) {
+  // A program on trial that has left no state has ended none, and an abort would need the old program's.
+  if (states.empty() && flow.holding.is_candidate) return;
   const hollowmere::Message message = flow.places[label.frame.hop].message;
   note({flow.grant().chain, source_of(message)},
        {label.taken_us + delay_of(*flow.holding.spec, message), std::move(states)});

@@ -89,6 +89,20 @@ bool has_identity(std::span<const StateNames> lists, std::uint64_t identity) {
   });
 }
 
+// A timed spec with another sink may be the best match for a stage, though the state goes on from the spec that runs.
+void prefer_own_sinks(const StateNames& states, std::span<const StateNames> present, Predecessors& found) {
+  for (const StateNames& names : present) {
+    const Predecessors others = predecessors_of(states, {&names, 1});
+    for (std::size_t index = 0; index < found.size(); ++index) {
+      const NodeIndex sink = states.states[index].sink;
+      const NamedState* other = others[index];
+      if (found[index] != nullptr && found[index]->sink != sink && other != nullptr && other->sink == sink &&
+          !is_taken(found, *other))
+        found[index] = other;
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::size_t> stages_with_state(const Spec& spec) {
@@ -143,7 +157,8 @@ Predecessors predecessors_of(const StateNames& states, std::span<const StateName
 StateNames name_states(StateNames states, std::span<const StateNames> present, std::span<const StateNames> former,
                        std::uint64_t salt) {
   if (present.empty() && former.empty()) return states;
-  const Predecessors continued = predecessors_of(states, present);
+  Predecessors continued = predecessors_of(states, present);
+  prefer_own_sinks(states, present, continued);
   const Predecessors taken_up = predecessors_of(states, former);
   for (std::size_t index = 0; index < continued.size(); ++index) {
     const NamedState* old = continued[index];

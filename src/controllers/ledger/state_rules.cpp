@@ -50,9 +50,13 @@ RefusalPtr refusal_for(std::size_t stage, std::string_view why) {
                                                  .field = fmt::format("stages[{}].state_bytes", stage)});
 }
 
-// Whether the first result at its sink commits the change, so that no abort can follow a state that has grown.
+// Whether the first state to reach the sink commits the change, so that no abort can follow one that has grown. A skip
+// brings its state too, but tries no stage after it.
 bool ends_with_first_result(const Candidate& candidate) {
-  return candidate.is_alone && candidate.version->spec->other_sinks.empty() && !candidate.version->sink_missing;
+  const Spec& spec = *candidate.version->spec;
+  const auto first_with_state = std::ranges::find_if(spec.stages, &Stage::state_bytes);
+  return candidate.is_alone && spec.other_sinks.empty() && spec.stages.end() - first_with_state <= 1 &&
+         !candidate.version->sink_missing;
 }
 
 // Whether the committed spec may have to go on with a state that a turn on this grant leaves.
