@@ -108,6 +108,18 @@ TEST_F(StateNaming, N1754IsNotMisledByATimedSpecWithAnotherSink) {
             present[0].states[0].identity);
 }
 
+TEST_F(StateNaming, N1755SeesThatATimedSpecWouldGetAnotherCamerasState) {
+  admit({{"", 1}});
+  Draft draft(chain);
+  const SpecPtr timed = share(graph_of({{"", 2}}));
+  draft.timed = Candidate{.version = Version{.spec = timed}};
+  note_state_names(tables, &chain, draft);
+  chain.state_names = draft.state_names;
+  chain.versions = std::make_shared<const Versions>(draft);
+  EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}, {"b", 2}})), 0);
+  EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}})), std::nullopt);
+}
+
 TEST_F(StateNaming, RecordsNothingDuringAnUpgradeAndKnowsWhatMustWait) {
   tables.feature_version = kStateRecordsVersion - 1;
   admit({{"a", 1}, {"b", 2}});

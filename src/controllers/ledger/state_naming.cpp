@@ -106,4 +106,18 @@ std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Sp
   return std::nullopt;
 }
 
+std::optional<std::size_t> stage_crossed_with(const Chain& chain, const Spec& other, const Spec& spec) {
+  const std::vector<StateNames> present = present_names(chain);
+  const StateNames* others = find_names(present, states_of(other));
+  if (others == nullptr) return std::nullopt;
+  const StateNames* known = find_names(present, states_of(spec));
+  const StateNames own = known != nullptr ? *known : name_states(states_of(spec), present, chain.state_names, 0);
+  const std::vector<const NamedState*> matches = predecessors_of(own, {others, 1});
+  for (std::size_t index = 0; index < matches.size(); ++index) {
+    const auto same = std::ranges::find(others->states, own.states[index].identity, &NamedState::identity);
+    if (same != others->states.end() && &*same != matches[index]) return stages_with_state(spec)[index];
+  }
+  return std::nullopt;
+}
+
 }  // namespace hollowmere::ledger

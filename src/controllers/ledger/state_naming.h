@@ -21,4 +21,8 @@ bool has_unclear_predecessor(const Spec& old, const Spec& spec, std::size_t stag
 // A stage of the new spec that would get another state than its own from agents that go by identity_by_position.
 std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Spec& spec);
 
+// A stage of the new spec that would share its state with a stage of `other` which it does not match. `other` is one
+// of the chain's specs, whose states have their identities for good.
+std::optional<std::size_t> stage_crossed_with(const Chain& chain, const Spec& other, const Spec& spec);
+
 }  // namespace hollowmere::ledger

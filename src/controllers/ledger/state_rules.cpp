@@ -141,6 +141,16 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
     if (const std::optional<std::size_t> stage = stage_misled_by_position(*chain, *put->spec))
       return refusal_for(*stage, "would be taken for another stage's by an older agent; finish the upgrade first");
   }
+  if (chain->versions) {
+    const std::optional<Candidate>& other = is_timed ? (*chain->versions)->immediate : (*chain->versions)->timed;
+    const auto stage =
+        other && other->version ? stage_crossed_with(*chain, *other->version->spec, *put->spec) : std::nullopt;
+    if (stage) {
+      return refusal_for(
+          *stage, fmt::format("would be shared with another stage of the spec of change {}; end that change first",
+                              other->change));
+    }
+  }
   if (put->interrupt) return nullptr;
   const Plant& plant = ledger.plant();
   const Version& old = chain->committed();
