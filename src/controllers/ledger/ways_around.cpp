@@ -11,15 +11,16 @@
 
 namespace hollowmere::ledger {
 
-bool Ways::exist(const Spec& spec, PartIndex part) {
-  if (!is_line(spec)) return analysis::has_way_around(plant_, spec, part);
+bool Ways::exist(const Spec& spec, const Grant& grant, PartIndex part) {
+  const std::vector<Stretch> stretches = stretches_of(plant_, grant);
+  if (!is_line(spec) || !stretches.empty()) return analysis::has_way_around(plant_, spec, part, stretches);
   if (is_zone_part(part) && holds_an_end(plant_, spec, part)) return false;
   Key key{part, {}, {}};
   for (const NodeIndex end : {spec.source, spec.sink}) {
     const auto ports = plant_.ports(end);
     const bool has_one_link = ports.size() == 1;
     if (part == node_part(end) || (has_one_link && part == link_part(ports[0].link))) return false;
-    const bool is_like_its_neighbours = has_one_link && !plant_.is_hosted(end) && !plant_.links()[ports[0].link].trees;
+    const bool is_like_its_neighbours = has_one_link && !plant_.links()[ports[0].link].trees;
     std::get<1>(key).push_back(is_like_its_neighbours ? ports[0].to : end);
   }
   for (const Stage& stage : spec.stages) std::get<2>(key).emplace_back(stage.needs, stage.on);
@@ -35,8 +36,9 @@ bool Ways::is_too_close(const Chain& chain, const Holding& standby) {
 }
 
 bool Ways::are_too_close(const Spec& spec, const Grant& standby, const Grant& twin) {
-  return !analysis::has_own_edge_nodes(standby, twin) ||
-         any_part(plant_, standby, [&](PartIndex part) { return uses(plant_, twin, part) && exist(spec, part); });
+  return !analysis::has_own_edge_nodes(standby, twin) || any_part(plant_, standby, [&](PartIndex part) {
+    return uses(plant_, twin, part) && exist(spec, twin, part) && exist(spec, standby, part);
+  });
 }
 
 std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain, CanPart can_part) {
@@ -46,7 +48,7 @@ std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain, CanPart 
     if (!asks_for_protection(spec) || holding.grant->is_fallback() || holding.phase == Phase::draining) continue;
     std::vector<PartIndex> parts;
     std::ranges::copy_if(holding.grant->unavoidable, std::back_inserter(parts), [&](PartIndex part) {
-      return is_named_by(spec.protection, plant_, part) && exist(spec, part);
+      return is_named_by(spec.protection, plant_, part) && exist(spec, *holding.grant, part);
     });
     const bool too_close =
         is_too_close(chain, holding) && (holding.flaw == Flaw::too_close || can_part(chain, holding));

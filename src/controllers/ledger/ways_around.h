@@ -32,7 +32,8 @@ class Ways {
   using Key = std::tuple<PartIndex, std::vector<NodeIndex>,
                          std::vector<std::pair<std::vector<std::string>, std::vector<NodeIndex>>>>;
 
-  bool exist(const Spec& spec, PartIndex part);
+  // The chain's hosted devices keep the stretches that they have in that grant.
+  bool exist(const Spec& spec, const Grant& grant, PartIndex part);
 
   const Plant& plant_;
   absl::btree_map<Key, bool> known_;

@@ -14,8 +14,10 @@ constexpr int kMostSearches = 4;
 
 // A part that the bound stages cannot avoid may have a way around for the chain itself.
 GrantPtr unbound(const Plant& plant, const Spec& spec, const Spec& bound, Grant grant) {
+  const std::vector<Stretch> stretches = stretches_of(plant, grant);
   std::erase_if(grant.unavoidable, [&](PartIndex part) {
-    return analysis::has_way_around(plant, spec, part) && !analysis::has_way_around(plant, bound, part);
+    return analysis::has_way_around(plant, spec, part, stretches) &&
+           !analysis::has_way_around(plant, bound, part, stretches);
   });
   return std::make_shared<const Grant>(std::move(grant));
 }
