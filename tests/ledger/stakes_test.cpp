@@ -58,5 +58,47 @@ TEST_F(Stakes, FollowAWitnessThatThePlantGains) {
   expect_alike(true);
 }
 
+// One chain has lost kEdgeA, and has a repair on kEdgeB.
+class StakeOfARepair : public LedgerTest {
+ protected:
+  void SetUp() override {
+    run("c", kEdgeA);
+    Spec pinned = chain_spec("pinned", 1'000);
+    pinned.stages[0].on = {kEdgeA, kEdgeB};
+    Grant grant = *grant_on(kEdgeA, 1);
+    for (Hop& hop : grant.hops) hop.runs[0].first += 6;
+    apply(request(Put{.spec = share(pinned), .grants = {std::make_shared<const Grant>(grant)}}));
+    start("pinned");
+    judge(kEdgeA, Condition::down, ledger.tables().time_us);
+    repair("c", {.grants = {grant_on(kEdgeB)}});
+  }
+  // It asks for nothing but the lanes of kEdgeC, which only "c" could use.
+  bool a_put_waits() {
+    const auto lanes = std::make_shared<const Grant>(Grant{0, 10'000, {grant_on(kEdgeC)->hops[2]}});
+    return ledger.must_wait({.steps = {Put{.spec = share(chain_spec("new")), .grants = {lanes}}}, .plant_version = 1});
+  }
+};
+
+// U4
+TEST_F(StakeOfARepair, LastsWhileAnotherChainMayTakeItBack) {
+  start("c");
+  ASSERT_EQ(state("c"), State::running);
+  ASSERT_EQ(state("pinned"), State::displaced);
+  EXPECT_TRUE(a_put_waits());
+  apply(request(Retire{"pinned"}));
+  EXPECT_FALSE(a_put_waits());
+}
+
+// N1602, N1603
+TEST_F(StakeOfARepair, EndsWithItsTwoSecondsThoughItNeverStarts) {
+  apply(request(Retire{"pinned"}));
+  pass(1'900 * kMillisecond);
+  EXPECT_TRUE(a_put_waits());
+  EXPECT_LE(ledger.next_expiry(), ledger.tables().time_us + 100 * kMillisecond);
+  pass(100 * kMillisecond);
+  ASSERT_EQ(state("c"), State::displaced);
+  EXPECT_FALSE(a_put_waits());
+}
+
 }  // namespace
 }  // namespace hollowmere::ledger

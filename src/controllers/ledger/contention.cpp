@@ -2,11 +2,14 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
+#include <concepts>
 #include <ranges>
 
 #include "analysis/proof.h"
+#include "ledger/hit.h"
 #include "ledger/need.h"
 #include "model/graph.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -70,6 +73,22 @@ Stake stake_of(const Tables& tables, const Version& version) {
   return need->verdict == Condition::suspect ? Stake::suspected : Stake::placeless;
 }
 
+// When the two seconds end for the last of the version's repairs that pass the test. Nothing if there is none.
+std::optional<Micros> end_of_repairs(const Version& version, std::predicate<Holding> auto test) {
+  std::optional<Micros> end_us;
+  for (const Holding& holding : version.grants) {
+    if (holding.repairs && test(holding))
+      end_us = std::max(end_us, std::optional(holding.repairs->began_us() + micros(timers::kPromise)));
+  }
+  return end_us;
+}
+
+// No verdict ends the wait for a grant that does not start, so it holds others up only for its two seconds.
+Micros end_of_start(const Chain& chain) {
+  const auto is_starting = [](const Holding& holding) { return holding.phase == Phase::installing; };
+  return end_of_repairs(chain.leading(), is_starting).value_or(chain.changed_us + micros(timers::kPromise));
+}
+
 std::optional<PartIndex> distant_cause_of(const Plant& plant, const Version& chain) {
   const auto is_on_it = [&](const Holding& one) { return uses(plant, *one.grant, chain.displacement->cause); };
   if (!chain.displacement || std::ranges::any_of(chain.grants, is_on_it)) return std::nullopt;
@@ -113,7 +132,26 @@ bool Contention::update(const Tables& tables, const Chain& chain) {
   } else if (!causes_.empty()) {
     causes_.erase(chain.id());
   }
-  return displaced.update(*tables.plant, leading.spec, stake_of(tables, leading));
+  const Stake stake = stake_of(tables, leading);
+  if (stake >= Stake::suspected) {
+    unplaced_.insert(chain.id());
+  } else if (!unplaced_.empty()) {
+    unplaced_.erase(chain.id());
+  }
+  const std::optional<Micros> flagged_until_us =
+      end_of_repairs(leading, [&](const Holding& holding) { return is_flagged(tables, holding); });
+  repaired_.update(tables, leading.spec, flagged_until_us ? Stake::suspected : Stake::none,
+                   flagged_until_us.value_or(kNever));
+  return displaced.update(tables, leading.spec, stake, stake == Stake::starting ? end_of_start(chain) : kNever);
+}
+
+bool Contention::lapse(const Tables& tables) {
+  repaired_.lapse(tables);
+  return displaced.lapse(tables);
+}
+
+bool Contention::want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
+  return displaced.want(tables, occupancy, grant) || (!unplaced_.empty() && repaired_.want(tables, occupancy, grant));
 }
 
 std::vector<std::string> Contention::that_depend_on(std::span<const PartIndex> parts, bool any) const {
@@ -125,9 +163,34 @@ std::vector<std::string> Contention::that_depend_on(std::span<const PartIndex> p
   return ids;
 }
 
-void Contention::on_new_plant(const Plant& plant) { displaced.on_new_plant(plant); }
+void Contention::on_new_plant(const Plant& plant) {
+  displaced.on_new_plant(plant);
+  repaired_.on_new_plant(plant);
+}
 
-bool Contenders::update(const Plant& plant, const SpecPtr& spec, Stake stake) {
+void Contenders::set_lapse(const std::string& id, Micros until_us) {
+  if (const auto known = lapse_of_.empty() ? lapse_of_.end() : lapse_of_.find(id); known != lapse_of_.end()) {
+    lapses_.erase({known->second, id});
+    lapse_of_.erase(known);
+  }
+  if (until_us == kNever) return;
+  lapses_.emplace(until_us, id);
+  lapse_of_.emplace(id, until_us);
+}
+
+bool Contenders::lapse(const Tables& tables) {
+  const bool is_due = next_lapse() <= tables.time_us;
+  while (next_lapse() <= tables.time_us) {
+    const SpecPtr spec = waiting_.at(lapses_.begin()->second);
+    update(tables, spec, Stake::none, kNever);
+  }
+  return is_due;
+}
+
+bool Contenders::update(const Tables& tables, const SpecPtr& spec, Stake stake, Micros until_us) {
+  const Plant& plant = *tables.plant;
+  if (until_us <= tables.time_us) stake = Stake::none;
+  set_lapse(spec->id, stake == Stake::none ? kNever : until_us);
   const auto needs_memory = [](const Stage& stage) { return stage.memory_mb > 0; };
   const auto list_if = [&](Specs& specs, bool belongs) {
     if (belongs) specs[spec->id] = spec;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -23,8 +25,11 @@ class Contenders {
     placeless,  // it has none, and its path is down
   };
 
-  // True if it has stopped waiting.
-  bool update(const Plant& plant, const SpecPtr& spec, Stake stake);
+  // True if it has stopped waiting. The stake lapses at the plant time `until_us`.
+  bool update(const Tables& tables, const SpecPtr& spec, Stake stake, Micros until_us);
+  // Ends the stakes whose time is over. True if there was one.
+  bool lapse(const Tables& tables);
+  [[nodiscard]] Micros next_lapse() const { return lapses_.empty() ? kNever : lapses_.begin()->first; }
   void on_new_plant(const Plant& plant);
 
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
@@ -39,6 +44,7 @@ class Contenders {
   using Specs = absl::flat_hash_map<std::string, SpecPtr>;
 
   void count(const Plant& plant, const Spec& spec, std::int64_t sign);
+  void set_lapse(const std::string& id, Micros until_us);
 
   Specs waiting_;
   Specs connected_;  // those of them that are not cut off
@@ -46,7 +52,9 @@ class Contenders {
   // it help a chain that has found no place by the time that its path is down, which may lack a process or one long
   // gap.
   Specs placeless_;
-  absl::btree_map<int, std::int64_t> priorities_;  // how many have each
+  absl::btree_map<int, std::int64_t> priorities_;           // how many have each
+  absl::btree_set<std::pair<Micros, std::string>> lapses_;  // of the stakes that have a time limit
+  absl::flat_hash_map<std::string, Micros> lapse_of_;       // the same by chain
   Scarcity scarcity_;
   mutable Reach reach_;
 };
@@ -57,6 +65,10 @@ struct Contention {
 
   // After any change of the chain, or of the health of its path. True if it has stopped waiting.
   bool update(const Tables& tables, const Chain& chain);
+  // After the ledger's time has moved on. True if a displaced chain has stopped waiting.
+  bool lapse(const Tables& tables);
+  // Whether the grant takes room that a displaced chain needs, or one whose repair such a chain may yet take.
+  [[nodiscard]] bool want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const;
   void on_new_plant(const Plant& plant);
 
   // A stake also depends on parts that are on no path of its chain: the one that displaced it, and the neighbours of
@@ -65,6 +77,8 @@ struct Contention {
 
  private:
   absl::flat_hash_map<std::string, std::optional<PartIndex>> causes_;  // of all that have lost a path
+  Contenders repaired_;                                                // those whose repairs are flagged (ledger/hit.h)
+  absl::flat_hash_set<std::string> unplaced_;  // the displaced chains that may take such a repair in the final solve
 };
 
 }  // namespace hollowmere::ledger

@@ -73,6 +73,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
   stamp_.wall_us = tables_.wall_us = wall_us;
   tables_.time_us = std::max(tables_.time_us, now);
   take_unsound_grants();
+  if (contention_.lapse(tables_)) ++tables_.openings;
   if (nominated_.first_end() <= tables_.time_us)
     end_nominations([&](const Nomination& nomination) { return nomination.until_us <= tables_.time_us; });
   while (change_store_.next_due() <= tables_.time_us) {

@@ -105,7 +105,8 @@ class Ledger {
   [[nodiscard]] Micros next_drained() const { return expiries_.empty() ? kNever : expiries_.begin()->first.first; }
   // The same, or when it has a nomination to end or a change to move on.
   [[nodiscard]] Micros next_expiry() const {
-    return std::min({nominated_.first_end(), next_drained(), change_store_.next_due()});
+    return std::min(
+        {nominated_.first_end(), next_drained(), change_store_.next_due(), contention_.displaced.next_lapse()});
   }
 
  private:

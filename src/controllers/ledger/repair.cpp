@@ -65,8 +65,8 @@ const Version* planned_version(const ChainPtr& chain, const Repair::Item& item) 
 }  // namespace
 
 bool Ledger::competes(std::span<const GrantPtr> grants) const {
-  return std::ranges::any_of(
-      grants, [&](const GrantPtr& grant) { return contention_.displaced.want(tables_, occupancy_, *grant); });
+  return std::ranges::any_of(grants,
+                             [&](const GrantPtr& grant) { return contention_.want(tables_, occupancy_, *grant); });
 }
 
 // Gives the grants back if they take room that a displaced chain is waiting for.

@@ -31,6 +31,7 @@ Outcome Ledger::replay(const Effects& effects) {
       effects.rare && (effects.rare->layout || std::ranges::any_of(effects.rare->health, changes_a_witness));
   if (effects.rare) replay_rare(*effects.rare);
   replay_statuses(effects);
+  contention_.lapse(tables_);
   if (effects.rare && (concerns_all || !effects.rare->parts.empty())) {
     renew_needs(effects.rare->parts, before);
     weigh_stakes(effects.rare->parts, concerns_all);

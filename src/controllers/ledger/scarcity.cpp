@@ -19,7 +19,8 @@ constexpr std::int64_t kSlack = 2;
 // away.
 constexpr std::int64_t kFewestSpareLanes = 4;
 constexpr std::int64_t kMostSpareLanes = 32;
-constexpr std::size_t kNeighbourhood = 128;  // switches
+constexpr std::int64_t kMostSpareCables = 4;  // likewise, of edge nodes
+constexpr std::size_t kNeighbourhood = 128;   // switches
 
 template <class Map>
 void add_to(Map& map, const typename Map::key_type& key, std::int64_t amount) {
@@ -39,6 +40,13 @@ std::int64_t free_on(const Plant& plant, const Occupancy& occupancy, ResourceInd
   const std::int64_t slots = plant.timing().slots();
   const std::int64_t repeats = row.empty() ? 0 : slots / std::ssize(row);
   return plant.capacity(resource) * slots - repeats * std::accumulate(row.begin(), row.end(), std::int64_t{0});
+}
+
+// A segment books its rate all the time, and a message that is due before its period ends needs more than its mean
+// rate. This is how many such messages the least rate would carry in a hyperperiod. Zero in a plant without segments.
+std::int64_t paced_instances(const Plant& plant, const Spec& spec) {
+  if (!plant.has_segments()) return 0;
+  return plant.timing().hyperperiod_us / std::max(spec.deadline_us, plant.timing().slot_us);
 }
 
 // Visits `start` and then the switches around it, nearest first, until `visit` returns true. Says whether it did.
@@ -72,10 +80,12 @@ void Scarcity::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
     pool->second.total += sign * slots;
     if (pool->second.total == 0) pools_.erase(pool);
   }
-  const std::int64_t size = instances * wire_bytes(bytes);
+  const std::int64_t size = std::max(instances, paced_instances(plant, spec)) * wire_bytes(bytes);
   add_to(sizes_, size, sign);
+  total_size_ += sign * size;
   const auto count_end = [&](NodeIndex end) {
     for (const NodeIndex node : {end, plant.home(end)}) add_to(bytes_at_, node, sign * size);
+    for (const NodeIndex host : plant.nodes()[end].hosts) add_to(bytes_at_, host, sign * size);
   };
   for (const Source& source : sources_of(spec)) count_end(source.node);
   for (const Sink& sink : sinks_of(spec)) count_end(sink.node);
@@ -84,7 +94,7 @@ void Scarcity::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
 bool Scarcity::is_scarce(const Tables& tables, const Occupancy& occupancy, ResourceIndex resource) const {
   if (sizes_.empty()) return false;
   const Plant& plant = *tables.plant;
-  if (is_link_resource(resource)) return is_link_scarce(plant, occupancy, resource);
+  if (is_link_resource(resource)) return is_link_scarce(tables, occupancy, resource);
   const NodeIndex edge = index_of_resource(resource);
   return std::ranges::any_of(pools_, [&](const auto& keyed) {
     return analysis::may_run(plant, keyed.second.stage, edge) && is_short(tables, occupancy, keyed.second, edge);
@@ -110,16 +120,43 @@ bool Scarcity::is_short(const Tables& tables, const Occupancy& occupancy, const 
   });
 }
 
-bool Scarcity::is_link_scarce(const Plant& plant, const Occupancy& occupancy, ResourceIndex link) const {
+bool Scarcity::may_use(const Plant& plant, NodeIndex edge) const {
+  return plant.nodes()[edge].kind == NodeKind::edge &&
+         (bytes_at_.contains(edge) || std::ranges::any_of(pools_, [&](const auto& keyed) {
+            return analysis::may_run(plant, keyed.second.stage, edge);
+          }));
+}
+
+// Whether the edge nodes around this one lack plenty of room on their cables, in the direction of this one's.
+bool Scarcity::are_cables_short(const Tables& tables, const Occupancy& occupancy, NodeIndex edge,
+                                ResourceIndex cable) const {
+  const Plant& plant = *tables.plant;
+  const std::int64_t whole = std::int64_t{plant.capacity(cable)} * plant.timing().slots();
+  std::int64_t spare = -std::min(kSlack * total_size_, kMostSpareCables * whole);
+  return !walk_outward(plant, edge, [&](NodeIndex at) {
+    for (const Plant::Port& port : plant.ports(at)) {
+      if (may_use(plant, port.to) && tables.health[node_part(port.to)].takes_grants() &&
+          tables.health[link_part(port.link)].takes_grants())
+        spare += free_on(plant, occupancy, plant.to(cable) == edge ? port.out : port.in);
+    }
+    return spare >= 0;
+  });
+}
+
+bool Scarcity::is_link_scarce(const Tables& tables, const Occupancy& occupancy, ResourceIndex link) const {
+  const Plant& plant = *tables.plant;
   const std::array ends{plant.from(link), plant.to(link)};
   for (const NodeIndex end : ends) {
-    // Only switches forward. So a device's link serves that device alone, and an edge node's goes with its lanes.
+    // Only switches forward. So a device's link serves that device alone, and an edge node's those who may use it.
     if (plant.nodes()[end].kind == NodeKind::device) return bytes_at_.contains(end);
   }
   const auto is_edge = [&](NodeIndex end) { return plant.nodes()[end].kind == NodeKind::edge; };
-  if (std::ranges::any_of(ends, is_edge)) return false;
-  // Close to its ends a chain has little choice of slots.
-  if (bytes_at_.contains(ends[0]) || bytes_at_.contains(ends[1])) return true;
+  if (const auto* const edge = std::ranges::find_if(ends, is_edge); edge != ends.end()) {
+    if (!may_use(plant, *edge)) return false;
+    if (are_cables_short(tables, occupancy, *edge, link)) return true;
+  } else if (bytes_at_.contains(ends[0]) || bytes_at_.contains(ends[1])) {
+    return true;  // close to its ends a chain has little choice of slots
+  }
   const std::int64_t free = free_on(plant, occupancy, link);
   // On a link that is more than half full, no slot need be free in all periods of even the smallest chain.
   return free < kSlack * sizes_.rbegin()->first ||

@@ -33,11 +33,16 @@ class Scarcity {
 
   [[nodiscard]] static bool is_short(const Tables& tables, const Occupancy& occupancy, const Pool& pool,
                                      NodeIndex edge);
-  [[nodiscard]] bool is_link_scarce(const Plant& plant, const Occupancy& occupancy, ResourceIndex link) const;
+  // Whether it is an edge node that one of the chains may use, for a stage or as a device's host.
+  [[nodiscard]] bool may_use(const Plant& plant, NodeIndex edge) const;
+  [[nodiscard]] bool are_cables_short(const Tables& tables, const Occupancy& occupancy, NodeIndex edge,
+                                      ResourceIndex cable) const;
+  [[nodiscard]] bool is_link_scarce(const Tables& tables, const Occupancy& occupancy, ResourceIndex link) const;
 
   absl::btree_map<std::pair<std::vector<std::string>, std::vector<NodeIndex>>, Pool> pools_;
-  Amounts bytes_at_;                                   // the chains' sources and sinks, and the homes of those
+  Amounts bytes_at_;                                   // the chains' sources and sinks, and their homes and hosts
   absl::btree_map<std::int64_t, std::int64_t> sizes_;  // how many chains send each amount
+  std::int64_t total_size_ = 0;
 };
 
 }  // namespace hollowmere::ledger
