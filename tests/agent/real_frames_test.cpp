@@ -108,6 +108,19 @@ TEST(RealDelay, ALinkThatIsSlowerThanItsProfileIsDegradedButNotOneWhoseHostIsLat
   EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
 }
 
+// N1603, N1618
+TEST(RealDelay, SoIsOneThatIsOnlyALittleSlowerOnceThatCostsFrames) {
+  Works works(false);
+  works.admit(attached());
+  const auto delay_to = [](const std::string& to) { return Micros{to == std::to_string(kEdge1) ? 2'500 : 0}; };
+  works.rig.delay = [&](const Datagram& datagram) { return delay_to(datagram.to); };
+  works.rig.run(kSecond);
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), IsEmpty());
+  works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
+  works.rig.run(300 * kMs);
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
+}
+
 TEST_P(RealFrames, AGrantIsReportedOnlyWhenAWordHasReachedItsSinkInTime) {
   carriers.has_sink = false;
   carriers.is_stalled = [&](NodeIndex) { return rig.plant_time() % (2 * kPeriod) != 0; };

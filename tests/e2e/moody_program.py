@@ -3,7 +3,7 @@
     moody_program.py FOLDER source|stage|sink NODE NAME
 
 A stage gives up on frames that begin with "bad", and one named "broken" on all.
-It crashes on the frame "kills" or with that among the params, and hangs on "jams".
+It crashes on "kills" and hangs on "jams", as its frame or among its params.
 The sink prints a JSON line for each period.
 """
 import json
@@ -25,7 +25,7 @@ def mood():
 
 
 for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
-    while mood() == "hangs" or (role == "stage" and item.input == b"jams"):
+    while mood() == "hangs" or (role == "stage" and (item.input == b"jams" or item.params.get("jams"))):
         time.sleep(0.05)
     if role == "sink":
         print(json.dumps({"instance": item.instance, "cause": item.cause, "program": item.program, "node": item.node}),

@@ -82,6 +82,32 @@ class CrashingPrograms(harness.TestCase):
         wait_for(lambda: self.next_causes("c0", 3) == [None] * 3, "the old recipe's results")
         self.assertEqual(self.copies(), 1)
 
+    def check_that_a_fallback_is_spared(self, harm):
+        """N1130"""
+        self.begin(2, [1])
+        protected = {**self.cluster.status("c0")["spec"], "protection": "edge"}
+        self.cluster.put(protected, wait="running")
+        self.cluster.put({**protected, "params": {harm: True}}, wait="running", expect=409)
+        wait_for(lambda: self.copies() == 1, "the loss of one copy")
+        wait_for(lambda: self.next_causes("c0", 15) == [None] * 15, "the old recipe's results", timeout=20)
+        self.assertEqual(self.copies(), 1)
+
+    def test_so_does_a_protected_chains_recipe(self):
+        self.check_that_a_fallback_is_spared("kills")
+
+    def test_so_does_a_protected_chains_recipe_that_hangs_the_model(self):
+        self.check_that_a_fallback_is_spared("jams")
+
+    def test_a_new_protected_chain_whose_recipe_hangs_the_model_leaves_a_copy_to_the_others(self):
+        """N1130"""
+        self.begin(2, [1, 2])
+        spec = self.cluster.status("c0")["spec"]
+        self.cluster.cli("retire", "c0")
+        self.cluster.put({**spec, "protection": "edge", "params": {"jams": True}})
+        self.cluster.wait_state("c0", "revoked")
+        wait_for(lambda: self.next_causes("c1", 15) == [None] * 15, "the other chain's results", timeout=20)
+        self.assertEqual(self.copies(), 1)
+
     def test_they_are_kept_from_an_only_copy_that_is_restarted(self):
         self.begin(1, [1, 1], supervised=True)
         self.set_mood("cam-1", "kills c0")

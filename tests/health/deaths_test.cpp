@@ -36,7 +36,7 @@ class Deaths : public ::testing::Test {
     Spec spec = attached(id);
     spec.stages[0].on = {node};
     Chain chain;
-    chain.spec = std::make_shared<const Spec>(spec);
+    chain.spec = std::make_shared<const Spec>(id == "pinned" ? spec : attached(id));
     chain.grants.emplace_back().grant = plan(spec);
     chain.is_failing = is_failing;
     tables.chains.push_back(std::make_shared<const Chain>(std::move(chain)));
@@ -126,6 +126,21 @@ TEST_F(Deaths, TheChainsOfABatchGetNoSeatsUntilOneOfThemHasKilledByItself) {
   die(kEdgeB, {"c"}, false);
   EXPECT_FALSE(plan(attached("mate"))->seats.empty());
   EXPECT_TRUE(plan(attached("c"))->seats.empty());
+}
+
+// N1613
+TEST_F(Deaths, OneBarsTheLastCopyThatTheChainsOfTheDeadOneAreAboutToNeed) {
+  for (const char* id : {"c", "other"}) run_on(kEdgeA, id);
+  die(kEdgeC, {}, false);
+  die(kEdgeA, {"c"}, true);
+  EXPECT_THAT(barred("c"), ElementsAre(kEdgeB));
+}
+
+TEST_F(Deaths, TheLastCopyIsNotKeptForOtherSuspectsOrForChainsThatCannotGoThere) {
+  for (const char* id : {"c", "mate", "pinned"}) run_on(kEdgeA, id);
+  die(kEdgeC, {}, false);
+  die(kEdgeA, {"c", "mate"}, true);
+  for (const char* id : {"c", "mate"}) EXPECT_THAT(barred(id), IsEmpty());
 }
 
 }  // namespace

@@ -205,6 +205,44 @@ TEST_F(PassiveRing, ADeviceThatStopsAnsweringFailsAloneButOneThatNeverAnsweredDo
   }
 }
 
+// N1616
+TEST_F(PassiveRing, ADeadDeviceStaysFailedWhenAHostReturnsThatHasYetToMissIt) {
+  PassiveRig& rig = start();
+  rig.broken = {node_part(server(2))};
+  rig.devices_answer_pings = true;
+  rig.pass(2s);
+  rig.broken.insert(node_part(kCamera));
+  rig.pass(2s);
+  ASSERT_EQ(rig.node(kCamera), Condition::failed);
+  rig.broken = {node_part(kCamera)};
+  rig.pass(2s);
+  EXPECT_EQ(rig.node(kCamera), Condition::failed) << rig.story;
+  rig.broken.clear();
+  rig.pass(200ms);
+  EXPECT_TRUE(rig.all_is_healthy()) << rig.story;
+}
+
+// N1617
+TEST_F(PassiveRing, ADeadDeviceHasFailedThoughAnotherFailureCutsItsStretchToOneHost) {
+  const NodeIndex far_switch = cabling.add_switch();
+  const PartIndex trunk = link_part(cabling.join(0, far_switch));
+  const std::array far{cabling.add_host(far_switch), cabling.add_host(far_switch)};
+  cabling.layout.nodes[kCamera].hosts = {server(0), far[0]};
+  for (const auto& order : {std::array{node_part(kCamera), trunk}, std::array{trunk, node_part(kCamera)}}) {
+    PassiveRig& rig = start();
+    rig.devices_answer_pings = true;
+    rig.pass(200ms);
+    for (const PartIndex part : order) {
+      rig.broken.insert(part);
+      rig.pass(2s);
+    }
+    EXPECT_EQ(rig.node(kCamera), Condition::failed) << rig.story;
+    rig.broken = {trunk};
+    rig.pass(200ms);
+    EXPECT_EQ(rig.node(kCamera), Condition::healthy) << rig.story;
+  }
+}
+
 TEST_F(PassiveRing, PingsThatWereAnsweredBeforeACutDoNotDelayItsVerdict) {
   PassiveRig& rig = start();
   rig.devices_answer_pings = true;

@@ -153,9 +153,9 @@ class Agent::Parts final : private dataplane::Listener {
     }
     for (const carrier::PortUse& use : report.port_uses) dataplane.note(use, now_);
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
-    for (const auto& [link, jitter_us, allowed_us] : report.delays) {
+    for (const auto& [link, jitter_us, allowed_us, is_missed] : report.delays) {
       if (!Ways::is_way(index_of_resource(link))) stopwatch_.add({link}, jitter_us, now_.local);
-      if (jitter_us > allowed_us) monitor.note_late_frame(protocol::reversed(link), allowed_us, now_);
+      if (jitter_us > allowed_us) monitor.note_late_frame(protocol::reversed(link), allowed_us, is_missed, now_);
     }
     for (const carrier::RunTime& run : report.run_times) {
       stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);
@@ -328,7 +328,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (monitor.has_backlog()) return;
     for (const protocol::LinkNotice& notice : monitor.take_defects(now_, !has_real_frames))
       notices.receive(notice, now_);
-    if (has_real_frames) protection.check_programs(programs_, now_);
+    if (has_real_frames) protection.check_programs(programs_, facts, now_);
     next_defect_ = has_real_frames ? monitor.next_defect(now_) : kNever;
   }
 

@@ -46,6 +46,10 @@ void ChecklistFacts::follow(const GrantTable::Entry& entry, const Moment& now) {
   const HoldingView& holding = entry.holding;
   if (!holding.spec->attached || holding.grant->is_fallback()) return;
   const Checks untested = holding.checklist.untested;
+  // An aborted spec releases a few more frames, which are as deadly as its first.
+  if (const auto watch = watches_.find(holding.id); holding.phase == Phase::draining && watch != watches_.end() &&
+                                                    std::ranges::any_of(watch->second.records, &Record::may_be_deadly))
+    return;
   if (holding.phase == Phase::draining || (untested == 0 && !holding.awaits_report()))
     return void(watches_.erase(holding.id));
   std::vector<Record>& records =
@@ -65,6 +69,16 @@ bool ChecklistFacts::awaits_word(const GrantTable::Entry& entry, NodeIndex sink)
   return watch != watches_.end() && std::ranges::count(watch->second.sinks_with_word, sink) == 0;
 }
 
+bool ChecklistFacts::may_be_deadly(const GrantTable::Entry& entry, std::size_t stage) const {
+  // A repair or a migration has only a new node, and its spec has run elsewhere.
+  const bool is_new_spec = entry.holding.is_candidate || (!entry.holding.is_repair && !entry.protects);
+  const auto watch = watches_.find(entry.holding.id);
+  return is_new_spec && watch != watches_.end() &&
+         std::ranges::any_of(watch->second.records, [&](const Record& record) {
+           return record.check.index == stage && record.may_be_deadly();
+         });
+}
+
 void ChecklistFacts::note(const Observation& seen, const Moment& now) {
   if (watches_.empty()) return;
   for (const auto& [id, entry] : grants_.of_chain(seen.chain)) {
@@ -76,6 +90,7 @@ void ChecklistFacts::note(const Observation& seen, const Moment& now) {
     }
     for (Record& record : found->second.records) {
       if (record.check != seen.check || record.node != seen.node) continue;
+      record.is_unanswered = seen.is_unanswered.value_or(record.is_unanswered);
       note_answer(*entry->holding.spec, record, seen, now.local);
       has_news_ = true;
     }
@@ -175,6 +190,7 @@ std::vector<protocol::Checked> ChecklistFacts::take_reports(bool is_tick, const 
   absl::erase_if(watches_, [&](const auto& watch) { return grants_.find(watch.first) == nullptr; });
   for (auto& [id, watch] : watches_) {
     const HoldingView& holding = grants_.find(id)->holding;
+    if (holding.phase == Phase::draining) continue;
     // Time says nothing of a grant on which its sources may not be sending.
     if (was_stalled || holding.awaits_report() || holding.is_unconfirmed || !ordered_term(holding).contains(now.plant))
       watch.sending_from_local = now.local;

@@ -26,6 +26,8 @@ class ChecklistFacts {
 
   // Whether that sink has yet to get a word in time over the new grant, of whatever content.
   [[nodiscard]] bool awaits_word(const GrantTable::Entry& entry, NodeIndex sink) const;
+  // Whether that stage of a new spec has yet to pass, and its program has died on the last frame or still works on it.
+  [[nodiscard]] bool may_be_deadly(const GrantTable::Entry& entry, std::size_t stage) const;
 
  private:
   // What is known of one untested entry. The times are local, so that a step of plant time proves nothing.
@@ -33,6 +35,7 @@ class ChecklistFacts {
     Check check;
     NodeIndex node = 0;
     bool has_passed = false;
+    bool is_unanswered = false;  // as in carrier::Observation
     int bad_answers = 0;
     carrier::Observation first_bad;
     Micros first_bad_local = 0;
@@ -42,6 +45,8 @@ class ChecklistFacts {
     bool is_served_elsewhere = false;     // the last real frame on another grant has arrived
     Micros repeat_local = -kNever;        // when `told` is to be told again
     Checklist told;
+
+    [[nodiscard]] bool may_be_deadly() const { return check.kind == Check::stage && is_unanswered && !has_passed; }
   };
 
   struct Watch {

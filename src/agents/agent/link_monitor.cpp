@@ -189,8 +189,9 @@ void LinkMonitor::degrade(ResourceIndex link, const Moment& now) {
   if (LinkSession* session = session_on(link)) session->degrade(now.local);
 }
 
-void LinkMonitor::note_late_frame(ResourceIndex link, Micros allowed_us, const Moment& now) {
-  if (LinkSession* session = session_on(link)) session->note_late_frame(allowed_us, shared_, time_at(now, now.local));
+void LinkMonitor::note_late_frame(ResourceIndex link, Micros allowed_us, bool is_missed, const Moment& now) {
+  if (LinkSession* session = session_on(link))
+    session->note_late_frame(allowed_us, is_missed, shared_, time_at(now, now.local));
 }
 
 void LinkMonitor::judge(const Moment& now) {
@@ -222,6 +223,7 @@ void LinkMonitor::judge(const Moment& now) {
 absl::flat_hash_map<NodeIndex, LinkMonitor::Hearing> LinkMonitor::hearing_by_node(const Moment& now) const {
   absl::flat_hash_map<NodeIndex, Hearing> all;
   for (PortIndex port = 0; port < ports_.size(); ++port) {
+    if (ports_[port].way && ports_[port].way->device) all[ports_[port].node].is_host = true;
     if (!is_judged(port)) continue;
     Hearing& node = all[ports_[port].node];
     ++node.ports;
@@ -257,10 +259,11 @@ std::vector<protocol::LinkNotice> LinkMonitor::take_defects(const Moment& now, b
   for (auto& [port, defect] : defects) {
     const NodeIndex node = ports_[port].node;
     // A node that misses all of several neighbours is itself the failed part. Fallbacks around those would only take
-    // the reserve from the ones around it.
+    // the reserve from the ones around it. But a host needs no neighbour to serve its devices, and may be the last
+    // server that is left. So it starts its fallbacks, as doubted ones, which yield the reserve to all others.
     if (missed[node] >= 2 && missed[node] >= hearing.at(node).ports) {
       deaf_local_[node] = now.local;
-      continue;
+      if (!hearing.at(node).is_host) continue;
     }
     // It misses the first of them up to a tick before the last, and hears them again as far apart.
     defect.is_doubted = !defect.ended && may_be_deaf(*sessions_[port], hearing.at(node), now);

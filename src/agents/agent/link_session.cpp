@@ -116,6 +116,9 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   echo_ = {keep_alive.discriminator, sample.transit_us + sample.corrections_us};
   clock_.add(sample, settings.clock_error_us);
   transit_us_ = sample.transit_us;
+  // A transit includes the offset of the two clocks, so it counts only as far as the round trip bears it out.
+  lasting_excess_.add(std::min(transit_us_ - link_delay_us_, 2 * (clock_.delay_us() - link_delay_us_)),
+                      settings.tick_us);
   const bool is_far_deaf = keep_alive.deaf_ms >= least_deafness_ms(settings);
   // The echo of an end that is deaf is old, and may be from before a step of this clock.
   if (!is_far_deaf && is_too_slow(arrival.frames_lag, settings)) count_error(settings, now);
@@ -258,8 +261,11 @@ void LinkSession::count_error(const MonitorSettings& settings, const MonitorTime
 
 // A late timer makes a frame late too, and another link would be no better. A keep-alive is stamped when it leaves, so
 // it shows whether the time went on the way.
-void LinkSession::note_late_frame(Micros allowed_us, const MonitorSettings& settings, const MonitorTime& now) {
+void LinkSession::note_late_frame(Micros allowed_us, bool is_missed, const MonitorSettings& settings,
+                                  const MonitorTime& now) {
   if (transit_us_ > link_delay_us_ + std::max(allowed_us, micros(timers::kSwitchMargin))) count_error(settings, now);
+  // A shorter delay is no proof, unless it lasts and costs frames.
+  if (is_missed && lasting_excess_.us() > std::max(allowed_us, micros(timers::kTickSlack))) degrade(now.local);
 }
 
 void LinkSession::degrade(Micros now_local) {
@@ -340,11 +346,13 @@ bool LinkSession::enter(LinkState state, Micros since_local) {
 }
 
 protocol::LinkReport LinkSession::report(const MonitorTime& now) const {
+  const bool is_cut = Ways::is_way(link_) && state_ == LinkState::silent &&
+                      now.local - arrived_local_ >= micros(timers::kLeastPatience);
   return {.link = link_,
           .witness = node_,
           .state = state_,
           .since_us = since_local_ + now.correction_us,
-          .loss_ppm = static_cast<std::uint32_t>(loss_ * 1e6),
+          .loss_ppm = is_cut ? protocol::kAllLostPpm : static_cast<std::uint32_t>(loss_ * 1e6),
           .delay_us = clock_.delay_us(),
           .offset_us = clock_.lead_us() + card_lead_us_};
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "agent/clock_offset.h"
+#include "agent/lasting_delay.h"
 #include "agent/pulses.h"
 #include "base/clocks.h"
 #include "dataplane/dataplane.h"
@@ -66,7 +67,7 @@ class LinkSession {
   // From the next keep-alive on, and for a while.
   void degrade(Micros now_local);
   // A real frame has come with more jitter than that.
-  void note_late_frame(Micros allowed_us, const MonitorSettings& settings, const MonitorTime& now);
+  void note_late_frame(Micros allowed_us, bool is_missed, const MonitorSettings& settings, const MonitorTime& now);
   // On the awake clock: when the detection time runs out, unless a host is unsteady.
   [[nodiscard]] Micros due(const MonitorSettings& settings) const;
   // The same by the local clock, at the earliest. The awake clock catches up after a late tick, and so can run fast.
@@ -145,10 +146,11 @@ class LinkSession {
   std::optional<protocol::KeepAlive::Echo> echo_;
   std::optional<std::uint16_t> confirmed_process_;  // the other end's discriminator, when the link last worked
   Micros link_delay_us_;
-  Micros transit_us_ = 0;    // of the last keep-alive
-  ClockOffset clock_;        // of the two hosts
-  Micros card_lead_us_ = 0;  // of the far node's simulated clock
-  double loss_ = 0;          // a moving average
+  Micros transit_us_ = 0;        // of the last keep-alive
+  ClockOffset clock_;            // of the two hosts
+  Micros card_lead_us_ = 0;      // of the far node's simulated clock
+  double loss_ = 0;              // a moving average
+  LastingDelay lasting_excess_;  // beyond `link_delay_us_`, on the way here
   LeakyBucket errors_;
   LeakyBucket outages_;
   LeakyBucket dropouts_;

@@ -11,7 +11,7 @@ namespace hollowmere::agent {
 using dataplane::Moment;
 using protocol::DefectNotice;
 
-void ProtectionSwitch::check_programs(const ProgramWatch& programs, const Moment& now) {
+void ProtectionSwitch::check_programs(const ProgramWatch& programs, const ChecklistFacts& facts, const Moment& now) {
   const auto before = std::exchange(stopped_, {});
   for (const NodeIndex node : programs.edge_nodes()) {
     for (const auto& [id, entry] : grants_.protected_on(node_resource(node))) {
@@ -23,6 +23,7 @@ void ProtectionSwitch::check_programs(const ProgramWatch& programs, const Moment
         const Micros since_us = known != before.end() ? known->second : now.plant;
         const bool is_gone = !programs.is_ready(node, program);
         const bool works = !is_gone && !programs.has_just_failed(node, program, entry->holding.grant->chain);
+        if (!works && known == before.end() && facts.may_be_deadly(*entry, job.stage())) continue;
         if (!works) stopped_.emplace(std::pair(id, hop), since_us);
         // A failure may be the frames' own fault, so it never takes the reserve from a part that is surely down.
         if (!works || known != before.end()) pass_from(*entry, node, {since_us, now.plant, is_gone, works}, now);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <utility>
 
+#include "agent/checklist_facts.h"
 #include "agent/grant_table.h"
 #include "agent/program_watch.h"
 
@@ -19,7 +20,10 @@ class ProtectionSwitch {
 
   // To a grant whose program is not ready on a node here, or has failed on its last frame, that node is as silent as a
   // dead one. Call it at each tick, and when a program comes, goes or fails.
-  void check_programs(const ProgramWatch& programs, const dataplane::Moment& now);
+  //
+  // A new spec's frames go to no fallback while the program has lived through none of them. A mistyped recipe would
+  // kill that copy too, which the old spec and other chains need (ledger/deadly_trial.h).
+  void check_programs(const ProgramWatch& programs, const ChecklistFacts& facts, const dataplane::Moment& now);
   void receive(const protocol::DefectNotice& notice, const dataplane::Moment& now);
 
  private:

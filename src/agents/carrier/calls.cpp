@@ -418,6 +418,11 @@ void Calls::observe(const Call& call, const attachment::Done& done) {
   const bool is_bad = seen.fate == Fate::failed || seen.fate == Fate::too_large ||
                       (done.has_died && !call.is_bystander()) || has_overrun;
   seen.kind = is_bad ? Observation::bad : seen.fate == Fate::on_time ? Observation::good : Observation::excused;
+  if (done.is_at_work || (done.has_died && !call.is_bystander())) {
+    seen.is_unanswered = true;
+  } else if (done.run_time && !done.has_died) {
+    seen.is_unanswered = false;
+  }
   report_.observations.push_back(seen);
 }
 
@@ -458,6 +463,8 @@ void Calls::on_overrun(const attachment::Overrun& overrun, const Moment& now) {
   const Call& call = found->second;
   if (call.is_stuck) report_.casualties.push_back({call.program, call.key.chain, call.key.stage, Casualty::answered});
   if (call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
+  Observation& seen = report_.observations.emplace_back(call.subject);
+  std::tie(seen.kind, seen.fate, seen.is_unanswered) = std::tuple(Observation::excused, Fate::overran, false);
   report_.late_answers.push_back({call.key.chain, call.taken_us, call.key.node, call.key.stage, now.plant});
   note_run_time(call, overrun.run_time);
 }

@@ -392,7 +392,8 @@ void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
     const Link& link = flow.places[frame.hop].entry->link;
     const Micros planned_us = frame.release_us + frame.age_us + link.delay_us + flow.legs[frame.hop - 1].queue_us;
     report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
-                              simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss)});
+                              simulator::draw_jitter(fabric_.jitter(link.jitter), kMaxMiss),
+                              at_us > last_chance(flow, frame, frame.hop, slot_us())});
     if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
   }
   if (!message.is_alive()) drop_notes_.note_arrived(flow, message, at_us, now_);

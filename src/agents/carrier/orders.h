@@ -134,6 +134,8 @@ struct Observation {
   protocol::Fate fate = protocol::Fate::on_time;
   std::uint8_t culprit = 0;  // of an arrival whose fate is a program's fault, numbered as in attachment::Turn
   GrantId grant = 0;         // of an arrival; a program's turn serves all grants of its generation that pass it
+  // Of a program: true if it has died with the frame or still has it in hand, and false once it has given any answer.
+  std::optional<bool> is_unanswered;
 };
 
 // What a link's profile is meant to bound: how long after its slots and its `delay_us` a message was whole at the far
@@ -141,7 +143,8 @@ struct Observation {
 struct LinkDelay {
   ResourceIndex link = 0;  // the direction that arrives here
   Micros jitter_us = 0;
-  Micros allowed_us = 0;  // the link's profile makes a longer one as rare as a miss may be
+  Micros allowed_us = 0;   // the link's profile makes a longer one as rare as a miss may be
+  bool is_missed = false;  // the message came too late for the rest of its way
 };
 
 struct RunTime {

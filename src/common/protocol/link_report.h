@@ -21,13 +21,17 @@ enum class LinkState : std::uint8_t {
   silent,    // no keep-alive passes in time, in one direction or in both
 };
 
+// The `loss_ppm` of a silent way on which nothing arrives. A way is also silent while its keep-alives come and are
+// refused, for a wrong clock.
+inline constexpr std::uint32_t kAllLostPpm = 1'000'000;
+
 // One end's view of a cable, or of a way that a grant or a probe uses. Nothing is reported of a stretch.
 struct LinkReport {
   LinkIndex link = 0;  // for a way, the witness's own cable
   NodeIndex witness = 0;
   LinkState state = LinkState::silent;
   Micros since_us = 0;  // plant time; for a silence, when the link was last heard
-  // The latest measurements, for people. No verdict depends on them.
+  // The latest measurements, for people. No verdict depends on them, apart from kAllLostPpm.
   std::uint32_t loss_ppm = 0;
   Micros delay_us = 0;     // half the round trip
   Micros offset_us = 0;    // how far the other end's clock is ahead, give or take `delay_us`

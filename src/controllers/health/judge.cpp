@@ -406,17 +406,47 @@ class Evaluation {
     return passive_ != nullptr && !(passive_->bad_ways.empty() && passive_verdicts_.ways.empty());
   }
 
-  // The best of the stretches between the two. One that passes a part in doubt says nothing against its device.
+  // Healthy unless the stretch has a silence of its own, with the verdicts that are being made.
+  [[nodiscard]] Verdict own_silence(const KnownWay& stretch) const {
+    const ledger::BadWay* bad = ledger::find_bad_way(passive_verdicts_.ways, stretch.name);
+    if (bad == nullptr) bad = ledger::find_bad_way(passive_->bad_ways, stretch.name);
+    return bad != nullptr && is_silent(bad->condition) ? Verdict{bad->condition, plant_time(bad->since_us)} : Verdict{};
+  }
+
+  [[nodiscard]] Verdict worst_part(const KnownWay& way) const {
+    return present(std::ranges::max(way.parts, {}, [&](PartIndex part) { return present_[part].condition; }));
+  }
+
+  // Whether a host misses the device. A part in doubt explains that, unless the device was silent already.
+  [[nodiscard]] bool is_missed_by_a_host(NodeIndex device) const {
+    return std::ranges::any_of(probes_of(plant_).stretches_at(device), [&](const Way& name) {
+      const KnownWay& way = *passive_->words.ways().find(name);
+      return passive_->words.of(way).is_silent() && is_silent(own_silence(way).condition) &&
+             (worst_part(way).condition < Condition::doubted || is_silent(present(node_part(device)).condition));
+    });
+  }
+
+  // One that passes a part in doubt says nothing against its device. But while a host misses the device, only an answer
+  // speaks for it: a stretch without one neither ends the device's silence, nor is any better than its own parts.
+  [[nodiscard]] Verdict judge_stretch(NodeIndex device, const KnownWay& way) const {
+    const Verdict own = own_silence(way);
+    const Verdict part = worst_part(way);
+    if (is_silent(own.condition) && part.condition < Condition::doubted) return own;
+    if (passive_->words.of(way).passes() || !is_missed_by_a_host(device)) return {};
+    Verdict was = present(node_part(device));
+    if (is_silent(was.condition)) was.condition = std::max(was.condition, evidence_.condition_for(now_ - was.since));
+    const Verdict worse = std::ranges::max({was, part}, {}, &Verdict::condition);
+    return is_silent(worse.condition) ? worse : Verdict{};
+  }
+
+  // The best of the stretches between the two.
   [[nodiscard]] Verdict best_stretch(NodeIndex device, NodeIndex host) const {
     std::optional<Verdict> best;
     for (const Way& name : has_bad_ways() ? probes_of(plant_).stretches_at(device) : std::span<const Way>()) {
       const KnownWay& way = *passive_->words.ways().find(name);
-      const auto is_blamed = [&](PartIndex part) { return present_[part].condition >= Condition::doubted; };
       if (std::ranges::count(way.ends, host) == 0) continue;
-      const ledger::BadWay* bad = ledger::find_bad_way(passive_verdicts_.ways, name);
-      if (bad == nullptr) bad = ledger::find_bad_way(passive_->bad_ways, name);
-      if (bad == nullptr || !is_silent(bad->condition) || std::ranges::any_of(way.parts, is_blamed)) return {};
-      if (!best || bad->condition < best->condition) best = {bad->condition, plant_time(bad->since_us)};
+      const Verdict own = judge_stretch(device, way);
+      if (!best || own.condition < best->condition) best = own;
     }
     return best.value_or(Verdict{});
   }

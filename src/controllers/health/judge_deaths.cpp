@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "analysis/proof.h"
+#include "ledger/deadly_trial.h"
 #include "model/timers.h"
 
 namespace hollowmere::health {
@@ -67,10 +69,11 @@ void clear_batch_mates(Suspects& suspects) {
 // What the ledger says of the suspects and of their programs' users. It takes one pass over all chains.
 class Usage {
  public:
-  Usage(const ledger::Tables& tables, const Suspects& suspects) {
+  Usage(const ledger::Tables& tables, const Suspects& suspects) : plant_(*tables.plant), suspects_(suspects) {
     for (const auto& [key, suspect] : suspects) {
       chains_[suspect.chain] = nullptr;
       users_[suspect.program];
+      blameless_stages_[suspect.program];
     }
     tables.chains.for_each([&](const ChainPtr& chain) {
       if (chain && chain->spec->attached && chain->state != State::retired) note(*chain);
@@ -89,6 +92,12 @@ class Usage {
     return nodes;
   }
 
+  // Whether a chain that is under no suspicion calls the program, and could do so on that node.
+  [[nodiscard]] bool is_needed_on(ProgramKey program, NodeIndex node) const {
+    return std::ranges::any_of(blameless_stages_.at(program),
+                               [&](const Stage* stage) { return analysis::may_run(plant_, *stage, node); });
+  }
+
  private:
   struct User {
     ChainKey chain;
@@ -101,11 +110,37 @@ class Usage {
     for (const Holding& holding : chain.grants) {
       for (const ProgramUse& use : holding.grant->programs) {
         const auto wanted = users_.find(use.program);
-        if (wanted != users_.end() && holding.phase != Phase::draining) wanted->second.push_back({key, use.node});
+        if (wanted != users_.end() && holding.phase != Phase::draining && !is_withheld(chain, holding, use.program))
+          wanted->second.push_back({key, use.node});
+      }
+    }
+    for (const Version* version : chain.all_versions()) {
+      for (const Stage& stage : version->spec->stages) {
+        const auto wanted = blameless_stages_.find(key_of_name(stage.program));
+        if (wanted != blameless_stages_.end() && !version->over() && suspect_of(wanted->first, key) == nullptr)
+          wanted->second.push_back(&stage);
       }
     }
   }
 
+  // Null if no death of the program counts against the chain.
+  [[nodiscard]] const Suspect* suspect_of(ProgramKey program, ChainKey chain) const {
+    const auto found = suspects_.find({program, chain});
+    return found == suspects_.end() || found->second.deaths.empty() ? nullptr : &found->second;
+  }
+
+  // A fallback that is kept from the chain's frames gives the chain no claim to its copy.
+  [[nodiscard]] bool is_withheld(const Chain& chain, const Holding& fallback, ProgramKey program) const {
+    const Suspect* suspect = suspect_of(program, fallback.grant->chain);
+    return suspect != nullptr && fallback.grant->is_fallback() &&
+           std::ranges::any_of(chain.grants, [&](const Holding& twin) {
+             return twin.id == fallback.twin && ledger::has_died_untried(*suspect, chain.committed(), twin);
+           });
+  }
+
+  const Plant& plant_;
+  const Suspects& suspects_;
+  absl::flat_hash_map<ProgramKey, std::vector<const Stage*>> blameless_stages_;
   absl::flat_hash_map<ChainKey, const Chain*> chains_;
   absl::flat_hash_map<ProgramKey, std::vector<User>> users_;
 };
@@ -133,6 +168,16 @@ std::vector<NodeIndex> ready_copies(const AttachedPrograms& present, std::span<c
   return nodes;
 }
 
+// One death on a new spec's frames says nothing against the old spec, which needs the last copy after the abort. The
+// new spec alone is kept from that copy (repair/last_copy.h).
+bool is_only_its_trial(const Suspect& suspect, const Chain* chain) {
+  if (chain == nullptr || suspect.deaths.size() != 1) return false;
+  // A hang is dated when the process is given up, which may be after the abort.
+  const bool was_aborted = chain->failed_change && chain->immediate() == nullptr &&
+                           suspect.deaths.front().at_us < chain->committed().from_us + micros(timers::kHungAfter);
+  return was_aborted || ledger::endangers_old_spec(suspect, *chain, chain->leading());
+}
+
 std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeIndex> copies, const Usage& usage) {
   const std::vector<Death>& deaths = suspect.deaths;
   const bool has_had_all_tries = deaths.size() >= kMostKilledCopies;
@@ -150,8 +195,9 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
     if (has_had_all_tries && death == deaths.end()) return false;
     // The chains of a copy that it has killed are going to need the last one.
     if (is_blamed) return is_last ? of_others.empty() : !of_others.contains(node);
+    const bool is_needed = is_last && (of_others.contains(node) || usage.is_needed_on(suspect.program, node));
     // It keeps the copies that it has, and may go back to one that has been restarted after a single death.
-    return !is_last || !of_others.contains(node) || own.contains(node) ||
+    return !is_needed || own.contains(node) || is_only_its_trial(suspect, usage.chain_of(suspect)) ||
            (death != deaths.end() && !death->is_repeated);
   };
   std::erase_if(copies, is_open);

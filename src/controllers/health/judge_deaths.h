@@ -12,7 +12,7 @@ namespace hollowmere::health {
 // The chains whose frames a stage's process had in hand when it died or hung, each with the copies of that program that
 // it must be kept from. Otherwise every repair would hand such frames to the next node, until no copy is left.
 //
-// One death may be the node's own, so it only keeps the chain from the program's last copy, if other chains use that.
+// One death may be the node's own, so it only keeps the chain from the program's last copy, if other chains need that.
 // The frames are blamed if the program dies on a second node before it has answered any of them, or on a third. The
 // chain then gets no copy that others use, and after the third none that it has not killed already.
 //

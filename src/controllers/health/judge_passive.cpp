@@ -48,6 +48,7 @@ class Inquiry {
     }
     for (const auto& [part, view] : views_) out_.parts[part] = verdict_without_blame(part, view);
     blame_for_broken_ways();
+    for (const auto& [part, view] : views_) end_doubt_of_host(part, view);
     for (const auto& [part, view] : views_) {
       if (!is_link_part(part) && is_dark(part) && !is_silent(verdict(part).condition))
         judge_by_its_agents(index_of_part(part), view);
@@ -68,6 +69,8 @@ class Inquiry {
     // The rest is complete only if no way passes.
     std::optional<PlantTime> last_broken;  // when the last of its broken ways fell silent
     bool has_lost_agent = false;
+    bool is_host_connected =
+        false;  // it is the cable of a host whose pings are answered, and whose clock is not at fault
     PlantTime last_crossed = plant_time(-kNever);
     PlantTime said = plant_time(-kNever);  // of the latest report of a silence
   };
@@ -114,17 +117,49 @@ class Inquiry {
       view.said = std::max(view.said, word.said);
       last_silence = std::max(last_silence, word.since);
     }
-    if (!awaits_probes && is_dark(part) && has_passed_a_ping(part, last_silence + timers::kLeastPatience))
+    if (awaits_probes || !is_dark(part) || !has_passed_a_ping(part, last_silence + timers::kLeastPatience)) return;
+    // A ping does not clear its host's own cable. That also stands for the host's clock and its firewall, which can
+    // stop keep-alives and let pings through.
+    if (const std::optional<NodeIndex> host = agent_on(part)) {
+      view.is_host_connected = !refuses_keep_alives(*host, part);
+    } else {
       view = {WayWord::works, true};
+    }
   }
 
-  // A ping does not clear its host's own cable. That also stands for the host's clock and its firewall, which can stop
-  // keep-alives and let pings through.
+  // Nothing unless the part is an agent's own cable.
+  [[nodiscard]] std::optional<NodeIndex> agent_on(PartIndex part) const {
+    if (!is_link_part(part)) return std::nullopt;
+    const Link& link = plant_.links()[index_of_part(part)];
+    const NodeIndex end = plant_.is_passive(link.a) ? link.b : link.a;
+    return plant_.is_passive(end) || plant_.is_hosted(end) ? std::nullopt : std::optional(end);
+  }
+
+  // Whether a way over the host's cable is silent though its keep-alives arrive, as they do from a wrong clock.
+  [[nodiscard]] bool refuses_keep_alives(NodeIndex host, PartIndex cable) const {
+    return std::ranges::any_of(words_.ways().on(cable), [&](const KnownWay* way) {
+      const protocol::LinkReport* report = way->is_stretch ? nullptr : report_on(evidence_, *way, host);
+      return report != nullptr && report->state == protocol::LinkState::silent &&
+             report->loss_ppm < protocol::kAllLostPpm;
+    });
+  }
+
+  // Of parts that the keep-alives cannot tell apart, one that passes pings is the less likely to have failed.
+  void prefer_parts_without_pings(Culprit& culprit) const {
+    const auto passes_pings = [&](PartIndex part) { return views_.at(part).is_host_connected; };
+    if (!std::ranges::all_of(culprit.parts, passes_pings)) std::erase_if(culprit.parts, passes_pings);
+  }
+
+  // A host may have no other agent left to hear, so no keep-alive would ever end the doubt about its cable.
+  void end_doubt_of_host(PartIndex part, const View& view) {
+    const bool has_other_explanation = !culprits_.contains(part) && (view.last_broken || view.has_lost_agent);
+    if (view.is_host_connected && has_other_explanation && verdict(part).condition == Condition::doubted)
+      out_.parts[part] = {Condition::unwatched, now_};
+  }
+
   [[nodiscard]] bool has_passed_a_ping(PartIndex part, PlantTime after) const {
     return std::ranges::any_of(words_.ways().on(part), [&](const KnownWay* way) {
-      if (!way->is_stretch || part == (plant_.is_hosted(way->ends[0]) ? way->parts.back() : way->parts.front()))
-        return false;
-      return words_.of(*way).kind == WayWord::works && words_.of(*way).said > after;
+      return way->is_stretch && words_.of(*way).kind == WayWord::works && words_.of(*way).said > after;
     });
   }
 
@@ -196,7 +231,10 @@ class Inquiry {
     }
     for (Failure& failure : failures) {
       failure.culprits = find_culprits(failure.dark_parts);
-      for (const Culprit& culprit : failure.culprits) culprits_.insert(culprit.parts.begin(), culprit.parts.end());
+      for (Culprit& culprit : failure.culprits) {
+        prefer_parts_without_pings(culprit);
+        culprits_.insert(culprit.parts.begin(), culprit.parts.end());
+      }
     }
     for (const auto& [ways, dark_parts, culprits] : failures) {
       for (const Culprit& culprit : culprits) {

@@ -202,9 +202,18 @@ IsStarting starting_grants(const ledger::Tables& tables) {
   };
 }
 
+IsLostHost lost_hosts(const ledger::Tables& tables, PlantTime now) {
+  return [&tables, now](NodeIndex host) {
+    if (!tables.plant->has_part(node_part(host))) return false;
+    const Health& health = tables.health[node_part(host)];
+    return health.condition == Condition::failed && now - plant_time(health.since_us) >= timers::kPromise;
+  };
+}
+
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
                                             const AttachedPrograms& present, PlantTime now,
-                                            const IsStarting& is_starting) {
+                                            const IsStarting& is_starting, const IsLostHost& is_lost) {
+  const auto is_on_lost_host = [&](const AttachedProgram& one) { return one.host && is_lost && is_lost(*one.host); };
   const auto is_current = [&](const Testimony& last) {
     return last.exists() && now - last.sent() < timers::kOverdueAfter && plant.has_part(node_part(last.node));
   };
@@ -216,7 +225,7 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
     for (const AttachedProgram& told : last.programs.all) {
       if (!makes_sense(told)) continue;
       inquiry.hear(told);
-      if (told.processes > 0 && is_current(last)) attached.push_back(&told);
+      if (told.processes > 0 && is_current(last) && !is_on_lost_host(told)) attached.push_back(&told);
     }
   }
   std::ranges::stable_partition(attached, [](const AttachedProgram* told) { return told->role == ProgramRole::stage; });
@@ -231,6 +240,15 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
     if (is_news(verdict, known)) verdicts.push_back(std::move(verdict));
   }
   for (const AttachedProgram& known : present.all) {
+    if (is_on_lost_host(known) && known.processes > 0) {
+      verdicts.push_back({.node = known.node,
+                          .role = known.role,
+                          .name = known.name,
+                          .since_us = micros(now),
+                          .condition = Condition::failed,
+                          .host = known.host});
+      continue;
+    }
     const Testimony& last = evidence.of(known.witness());
     if (!is_current(last) || last.programs.processes(known.node, known.role, key_of_name(known.name), known.host) > 0)
       continue;

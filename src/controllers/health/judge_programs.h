@@ -14,14 +14,20 @@ using IsStarting = std::function<bool(ChainKey, ProgramKey, NodeIndex)>;
 // The tables must outlive the result.
 IsStarting starting_grants(const ledger::Tables& tables);
 
+// Whether a device's host has failed, and its chains have all been repaired or revoked since.
+using IsLostHost = std::function<bool(NodeIndex)>;
+// The tables must outlive the result.
+IsLostHost lost_hosts(const ledger::Tables& tables, PlantTime now);
+
 // The programs whose agents say something else of them than the ledger does. Those of a node that is not heard stay as
-// they are, since its own verdict covers them.
+// they are, since its own verdict covers them. A device's programs on a lost host have gone, or its chains would look
+// for no other host.
 //
 // A chain whose frames keep failing on a stage tries another node. If they fail there too, the frames are at fault, and
 // all is as before. A stage that fails on all its chains is `degraded`, and gets no new one. If it goes on failing on
 // frames that another node does well on, it has `failed`, as if it had died.
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
                                             const AttachedPrograms& present, PlantTime now,
-                                            const IsStarting& is_starting = {});
+                                            const IsStarting& is_starting = {}, const IsLostHost& is_lost = {});
 
 }  // namespace hollowmere::health

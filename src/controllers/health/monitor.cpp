@@ -256,7 +256,8 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   next_ruling_ = at.now + timers::kHeartbeatEvery / 2;
   const Plant& plant = *at.tables->plant;
   ledger::SetHealth set = judge_parts(at, now);
-  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now, starting_grants(*at.tables));
+  set.programs = judge_programs(plant, evidence_, *at.tables->programs, now, starting_grants(*at.tables),
+                                lost_hosts(*at.tables, now));
   set.suspects = judge_deaths(*at.tables, evidence_, set.programs, now);
   if (set.verdicts.empty() && set.ways.empty() && set.programs.empty() && set.suspects.empty()) return;
   std::vector<VerdictRecord> records;

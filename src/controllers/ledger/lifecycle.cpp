@@ -257,8 +257,7 @@ std::vector<NodeIndex> agents_before_start(const Tables& tables, const Version& 
     return {};
   std::vector<NodeIndex> nodes;
   for (const PartIndex part : parts_on(*tables.plant, *roster.grants[0].holding->grant)) {
-    if (!is_link_part(part) && tables.health[part].condition == Condition::unreachable)
-      nodes.push_back(index_of_part(part));
+    if (is_out_of_reach(tables, *roster.grants[0].holding->grant, part)) nodes.push_back(index_of_part(part));
   }
   return nodes;
 }
@@ -315,9 +314,10 @@ void note_health(const Tables& tables, const Roster& roster, Version& version) {
   if (tables.is_all_open()) return;
   if (best.grade == Grade::degraded && !best.worst_program) version.degraded = index_of_part(best.worst_part);
   const Holding& in_use = best.fallback != nullptr ? *best.fallback : *best.holding;
+  // Only an agent can tell whether the grant runs. A hosted device may be heard through a host that is not on the path.
   version.unheard = !any_part(*tables.plant, *in_use.grant, [&](PartIndex part) {
     return !is_link_part(part) && !tables.plant->is_passive(index_of_part(part)) &&
-           tables.health[part].condition != Condition::unheard;
+           !tables.plant->is_hosted(index_of_part(part)) && tables.health[part].condition != Condition::unheard;
   });
   if (version.state != State::displaced) return;
   version.unheard |=
@@ -483,7 +483,7 @@ std::string describe(const Plant& plant, const Spec& spec, const Displacement& f
 
 bool is_carrying(const Tables& tables, const Version& version, const Holding& fallback) {
   const auto twin = std::ranges::find(version.grants, fallback.twin, &Holding::id);
-  return twin != version.grants.end() && trigger_of(tables, *twin, fallback) != Trigger::none;
+  return twin != version.grants.end() && trigger_of(tables, version, *twin, fallback) != Trigger::none;
 }
 
 void settle(const Tables& tables, Version& version, bool is_confirmed) {

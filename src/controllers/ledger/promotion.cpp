@@ -25,8 +25,8 @@ GrantPtr as_grant(const Grant& fallback, const Holding& twin) {
 
 // A fallback may also carry around a failure that it does not cover, but no reserve was kept for that. A dead node's
 // links are silent too.
-bool has_reserve(const Tables& tables, const Holding& twin, const Holding& fallback) {
-  const Trigger trigger = trigger_of(tables, twin, fallback);
+bool has_reserve(const Tables& tables, const Version& version, const Holding& twin, const Holding& fallback) {
+  const Trigger trigger = trigger_of(tables, version, twin, fallback);
   const auto is_silent_node = [&](PartIndex part) {
     return !is_link_part(part) && is_silent(tables.health[part].condition);
   };
@@ -91,7 +91,7 @@ std::vector<Rival> rivals_on(const Ledger& ledger, const Occupancy& occupancy, c
       const Holding& twin = *std::ranges::find(other->grants, holding.twin, &Holding::id);
       if (rank(tables, *other, twin).fallback != &holding) continue;
       rivals.back().twin = &twin;
-      rivals.back().claim = {is_for_lost_zone(tables, holding), has_reserve(tables, twin, holding),
+      rivals.back().claim = {is_for_lost_zone(tables, holding), has_reserve(tables, *other, twin, holding),
                              depends_on(tables, *other, twin), priority_of(*other)};
     }
   }
@@ -115,7 +115,7 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
   // A chain that only leaves a degraded link takes nothing that another's frames depend on.
   const Standing claim{.is_for_lost_zone = need.kind == Need::carried && is_for_lost_zone(tables_, *need.fallback),
-                       .has_reserve = has_reserve(tables_, *need.best, *need.fallback),
+                       .has_reserve = has_reserve(tables_, *need.version, *need.best, *need.fallback),
                        .is_needed = need.version->has_frames,
                        .priority = need.kind == Need::carried ? priority_of(*before) : -1};
   const bool booked = book_from_reserve(claim, grant);

@@ -2,7 +2,9 @@
 
 #include <tuple>
 
+#include "ledger/deadly_trial.h"
 #include "ledger/programs.h"
+#include "model/segment.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -53,6 +55,8 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
     // Nothing tells whether a stretch still gets over a doubted link. So its chain leaves if it can, and else stays.
     if (tables.health[part].condition == Condition::doubted && is_link_part(part))
       grade = std::max(grade, Grade::degraded);
+    if (holding.phase == Phase::installing && is_out_of_reach(tables, *holding.grant, part))
+      grade = std::max(grade, Grade::stranded);
     if (may_have_dropped_grants(tables, part)) grade = std::max(grade, Grade::evacuated);
     if (grade > worst ||
         (grade == worst && grade >= Grade::suspect && blame_of(plant, part) > blame_of(plant, worst_part))) {
@@ -72,11 +76,14 @@ Ranked rank_path(const Tables& tables, const Holding& holding) {
   return ranked;
 }
 
-// To one grant, a node on which its program has gone is as silent as a dead one.
-bool is_silent_to(const Tables& tables, const Grant& grant, PartIndex part) {
+// Whether the agents turn the grant's frames away from that node. One on which its program has gone is as silent as a
+// dead one, unless those frames would kill the fallback's program too.
+bool is_bypassed(const Tables& tables, const Version& version, const Holding& holding, PartIndex part) {
+  const Grant& grant = *holding.grant;
   return is_silent(tables.health_on(grant, part).condition) ||
          std::ranges::any_of(called_programs(grant), [&](const ProgramUse& use) {
-           return node_part(use.node) == part && is_silent(tables.health_of(part, use.program).condition);
+           return node_part(use.node) == part && is_silent(tables.health_of(part, use.program).condition) &&
+                  !has_died_untried(*tables.programs, version, holding);
          });
 }
 
@@ -85,7 +92,7 @@ const Holding* fallback_of(const Tables& tables, const Version& version, const H
   const Holding* surest = nullptr;
   std::pair best(false, Trigger::none);
   for (const Holding& other : version.grants) {
-    const std::pair merit(other.phase != Phase::installing, trigger_of(tables, holding, other));
+    const std::pair merit(other.phase != Phase::installing, trigger_of(tables, version, holding, other));
     if (merit.second == Trigger::none || merit <= best) continue;
     best = merit;
     surest = &other;
@@ -98,7 +105,7 @@ bool may_be_carried(const Tables& tables, const Version& version, const Holding&
   const auto strands = [&](PartIndex part) { return grade_of(tables.health[part], holding.phase) == Grade::stranded; };
   return any_part(*tables.plant, *holding.grant, strands) &&
          std::ranges::any_of(version.grants, [&](const Holding& other) {
-           return trigger_of(tables, holding, other, true) != Trigger::none;
+           return trigger_of(tables, version, holding, other, true) != Trigger::none;
          });
 }
 
@@ -128,20 +135,37 @@ PartIndex cause_of_silence(const Tables& tables, PartIndex part) {
   return is_cut_off ? node_part(ports.front().to) : part;
 }
 
+bool is_out_of_reach(const Tables& tables, const Grant& grant, PartIndex part) {
+  const Condition condition = tables.health[part].condition;
+  if (is_link_part(part) || !is_out_of_touch(condition)) return false;
+  const Plant& plant = *tables.plant;
+  const auto is_heard = [&](NodeIndex node) {
+    return !plant.is_hosted(node) && is_well(tables.health[node_part(node)].condition);
+  };
+  return condition == Condition::unreachable ||
+         std::ranges::any_of(segments_of(grant.hops), [&](const Segment& segment) {
+           const NodeIndex sender = segment.sender(plant);
+           const NodeIndex receiver = segment.receiver(plant);
+           return (node_part(sender) == part && is_heard(receiver)) ||
+                  (node_part(receiver) == part && is_heard(sender));
+         });
+}
+
 bool may_have_dropped_grants(const Tables& tables, PartIndex part) {
   return tables.health[part].condition == Condition::unreachable && !is_link_part(part) &&
          tables.is_inherited(index_of_part(part));
 }
 
 // As the agents choose it: the first silence along the path is the one whose notice gets back to the keeping node.
-Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback, bool may_be_stranded) {
+Trigger trigger_of(const Tables& tables, const Version& version, const Holding& grant, const Holding& fallback,
+                   bool may_be_stranded) {
   if (!fallback.grant->is_fallback() || fallback.twin != grant.id ||
       (fallback.phase == Phase::draining && grant.phase != Phase::draining))
     return Trigger::none;
   const auto far_end = [&](const Hop& hop) { return node_part(tables.plant->to(hop.resource)); };
   const auto broken = std::ranges::find_if(grant.grant->hops, [&](const Hop& hop) {
     return is_silent(tables.health_on(*grant.grant, part_of(hop.resource)).condition) ||
-           is_silent_to(tables, *grant.grant, far_end(hop));
+           is_bypassed(tables, version, grant, far_end(hop));
   });
   if (broken == grant.grant->hops.end()) return Trigger::none;
   if (const Ranked own = rank_path(tables, fallback);
@@ -150,7 +174,7 @@ Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fa
   const auto covers = [&](PartIndex part) { return std::ranges::binary_search(fallback.grant->covers, part); };
   const PartIndex near_end = node_part(tables.plant->from(broken->resource));
   for (const PartIndex end : {far_end(*broken), near_end}) {
-    if (covers(end) && is_silent_to(tables, *grant.grant, end)) return Trigger::silent_end;
+    if (covers(end) && is_bypassed(tables, version, grant, end)) return Trigger::silent_end;
   }
   if (covers(part_of(broken->resource))) return Trigger::link;
   if (covers(far_end(*broken))) return Trigger::far_end;

@@ -55,7 +55,8 @@ struct Ranked {
 // What a working fallback covers of its grant's first silent link, from the least sure cause to the surest. A dead
 // node's links are reported one by one, so either end may be the cause.
 enum class Trigger : std::uint8_t { none, near_end, far_end, link, silent_end };
-Trigger trigger_of(const Tables& tables, const Holding& grant, const Holding& fallback, bool may_be_stranded = false);
+Trigger trigger_of(const Tables& tables, const Version& version, const Holding& grant, const Holding& fallback,
+                   bool may_be_stranded = false);
 
 // What a graph's grant delivers while the silent parts carry nothing.
 Remnant remnant_of(const Tables& tables, const Holding& holding);
@@ -66,6 +67,10 @@ PartIndex cause_of_silence(const Tables& tables, PartIndex part);
 // The node's agent has not been heard since a restore, so it may have dropped a grant after the backup was made. It may
 // as well be running it, so a chain leaves as in a drain.
 bool may_have_dropped_grants(const Tables& tables, PartIndex part);
+
+// Whether the part is a node that no controller can give the grant, though the controllers are not the island. Beside
+// an `unreachable` node, that is an `unheard` one which the grant joins to an agent that is heard.
+bool is_out_of_reach(const Tables& tables, const Grant& grant, PartIndex part);
 
 Ranked rank(const Tables& tables, const Version& version, const Holding& holding);
 // Whether it is the standby or the second copy of that grant, and waits for an agent that is out of touch.

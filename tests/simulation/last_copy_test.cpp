@@ -1,0 +1,89 @@
+// A model has two copies, and dies on one chain's frames.
+
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using attachment::Role;
+using Kind = Breakdowns::Kind;
+using Words = Script::Words;
+
+// The parameter says whether the model hangs. Otherwise it crashes.
+class LastCopy : public ::testing::TestWithParam<bool> {
+ protected:
+  LastCopy() {
+    for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+    plant.agents.programs.on_work = [this](const attachment::Program& program, const attachment::Turn& turn,
+                                           attachment::Done& done) {
+      if (program.role != Role::stage || turn.params.size() == 0) return;
+      const bool hangs = GetParam();
+      done = {.tag = turn.tag,
+              .cause = hangs ? attachment::Cause::overran : attachment::Cause::absent,
+              .is_at_work = hangs,
+              .has_died = !hangs};
+      plant.world.after(run_time_of("m") + 100, [this, program, hangs] {
+        plant.breakdowns.strike(hangs ? Kind::program_hangs : Kind::program_dies, program, 60 * kSecond);
+      });
+    };
+  }
+
+  Spec protected_line(const std::string& params) {
+    Spec spec = plant.line("c", "m");
+    spec.protection = Protection::edge;
+    spec.params = params;
+    return spec;
+  }
+  [[nodiscard]] std::ptrdiff_t copies() const {
+    return std::ranges::count_if(plant.agents.programs.all(), [](const auto& one) {
+      return one.first.name == "m" && one.second.processes > 0 && one.second.mood == Mood::well;
+    });
+  }
+
+  static constexpr const char* kDeadly = R"({"kills":true})";
+  Script plant;
+};
+INSTANTIATE_TEST_SUITE_P(CrashesOrHangs, LastCopy, ::testing::Bool());
+
+// N1130
+TEST_P(LastCopy, GetsNoDeadlyRecipeThroughAFallback) {
+  plant.admit(protected_line(""));
+  ASSERT_FALSE(plant.put(protected_line(kDeadly)).refusal);
+  plant.run(4 * kSecond);
+  EXPECT_EQ(copies(), 1);
+  EXPECT_EQ(plant.status("c")->spec->params, "");
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+// A simulated process is never reported as far overdue, so tests/e2e/test_crashing_programs.py has the case of a hang.
+using LastCopyOfOthers = LastCopy;
+INSTANTIATE_TEST_SUITE_P(Crashes, LastCopyOfOthers, ::testing::Values(false));
+
+// N1130
+TEST_P(LastCopyOfOthers, OutlivesANewProtectedChainWithADeadlyRecipe) {
+  plant.admit(plant.line("other", "m", 1));
+  ASSERT_FALSE(plant.put(protected_line(kDeadly)).refusal);
+  plant.run(4 * kSecond);
+  EXPECT_EQ(copies(), 1);
+  EXPECT_EQ(plant.status("c")->state, State::revoked);
+  EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
+}
+
+// N1130
+TEST_P(LastCopy, IsOpenToTheOldRecipeThoughAnotherChainUsesIt) {
+  Spec other = plant.line("other", "m", 1);
+  other.stages[0].on = {edge_of(1)};
+  plant.admit(other);
+  Spec spec = plant.line("c", "m");
+  plant.admit(spec);
+  spec.params = kDeadly;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(4 * kSecond);
+  EXPECT_EQ(copies(), 1);
+  for (const char* id : {"c", "other"}) EXPECT_EQ(plant.hears(id, kSecond), Words{"m"}) << id;
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation

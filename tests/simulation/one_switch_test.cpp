@@ -1,0 +1,139 @@
+// A few servers on one passive switch, where a failure can leave an agent with no other to hear.
+
+#include <gmock/gmock.h>
+
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using attachment::Role;
+using Kind = Breakdowns::Kind;
+
+constexpr NodeIndex kSwitch = 0, kCamera = 1, kPlc = 2;
+constexpr NodeIndex server(std::uint32_t number) { return 3 + number; }
+constexpr LinkIndex cable_of(NodeIndex node) { return node - 1; }
+
+// The camera and the PLC run no agent.
+auto one_switch(std::uint32_t servers, const std::vector<NodeIndex>& hosts) {
+  return [=](Layout& layout) {
+    Link cable = layout.links.back();
+    layout.nodes = {{.id = "sw", .kind = NodeKind::network_switch, .passive = true, .buffer_bytes = 2'000'000}};
+    for (const char* id : {"cam", "plc"}) layout.nodes.emplace_back(Node{id, NodeKind::device}).hosts = hosts;
+    for (std::uint32_t number = 0; number < servers; ++number)
+      layout.nodes.push_back({.id = fmt::format("edge{}", number), .kind = NodeKind::edge, .lanes = 1});
+    layout.links.clear();
+    for (NodeIndex node = kCamera; node < layout.nodes.size(); ++node) {
+      std::tie(cable.id, cable.a, cable.b) = std::tuple("to-" + layout.nodes[node].id, kSwitch, node);
+      layout.links.push_back(cable);
+    }
+  };
+}
+
+Spec line_on(const Script& plant, std::vector<NodeIndex> servers, bool is_attached = false) {
+  Spec spec = plant.line("c", "m");
+  std::tie(spec.source, spec.sink, spec.attached) = std::tuple(kCamera, kPlc, is_attached);
+  spec.stages[0].on = std::move(servers);
+  return spec;
+}
+
+NodeIndex node_of_stage(const Script& plant) {
+  return index_of_resource(jobs_of(*plant.status("c")->grants.at(0).grant).front().resource);
+}
+
+void set_mode(Script& plant, NodeIndex node, Mode mode) {
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(node)}, mode}}});
+}
+
+// N1600
+TEST(OneSwitch, AChainOnAServerThatDiesWithBothItsWitnessesSaysUnheard) {
+  Script plant(1, one_switch(5, {server(1), server(3)}));
+  plant.admit(line_on(plant, {server(1)}));
+  plant.run(kSecond);
+  for (const std::uint32_t number : {0, 1, 2}) plant.breakdowns.inflict(Kind::kill, server(number));
+  plant.run(2 * kSecond);
+  EXPECT_TRUE(plant.status("c")->unheard);
+}
+
+// N1602
+TEST(OneSwitch, ARepairLeavesAServerThatHasDiedWithBothItsWitnesses) {
+  Script plant(1, one_switch(5, {server(3)}));
+  plant.admit(line_on(plant, {server(0), server(1), server(4)}));
+  ASSERT_EQ(node_of_stage(plant), server(0));
+  plant.run(kSecond);
+  for (const std::uint32_t number : {0, 1, 2}) plant.breakdowns.inflict(Kind::kill, server(number));
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::running);
+  EXPECT_EQ(node_of_stage(plant), server(4));
+}
+
+// N1601
+TEST(OneSwitch, AChainMovesToTheOtherOfTwoServersWhenACableIsCut) {
+  Script plant(1, one_switch(2, {server(0), server(1)}));
+  plant.admit(line_on(plant, {}));
+  plant.run(kSecond);
+  const NodeIndex first = node_of_stage(plant);
+  plant.breakdowns.inflict(Kind::silence_link, first, cable_of(first));
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::running);
+  EXPECT_NE(node_of_stage(plant), first);
+  EXPECT_EQ(plant.record.tables().health[link_part(cable_of(first))].condition, Condition::failed);
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_TRUE(plant.record.tables().is_all_open());
+}
+
+TEST(OneSwitch, PingsDoNotOpenTheCableOfAHostWhoseClockMayBeWrong) {
+  Script plant(1, one_switch(2, {server(0)}));
+  plant.breakdowns.inflict(Kind::skew, server(0));
+  plant.run(2 * kSecond);
+  for (const NodeIndex node : {server(0), server(1)})
+    EXPECT_EQ(plant.record.tables().health[link_part(cable_of(node))].condition, Condition::doubted);
+}
+
+// N1605
+TEST(OneSwitch, AHostThatMissesAllOtherServersStartsItsOwnFallback) {
+  Script plant(1, one_switch(3, {server(0)}));
+  // The host is busy when the chain is admitted, and gets the fallback only when the third server has gone.
+  Spec earlier = line_on(plant, {server(0)});
+  earlier.id = "earlier";
+  earlier.stages[0].wcet_us = 19'000;
+  earlier.stages[0].program.clear();
+  plant.admit(earlier);
+  Spec spec = line_on(plant, {});
+  spec.protection = Protection::edge;
+  plant.admit(spec);
+  plant.retire("earlier");
+  plant.breakdowns.inflict(Kind::kill, server(2));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(node_of_stage(plant), server(1));
+  ASSERT_FALSE(plant.status("c")->protection_missing);
+  const auto switched = [&] { return plant.agents.host_of(server(0)).core->counters().frames_switched; };
+  const std::uint64_t before = switched();
+  plant.breakdowns.inflict(Kind::kill, server(1));
+  plant.run(200 * kMillisecond);
+  EXPECT_GE(switched() - before, 8);
+}
+
+// N1612
+TEST(OneSwitch, AProgramOnADeadSpareHostKeepsNoChainFromBeingRepaired) {
+  Script plant(1, one_switch(4, {server(0), server(1)}));
+  for (const char* node : {"edge2", "edge3"}) plant.agents.programs.set({Role::stage, node, "m"}, {1});
+  plant.run(200 * kMillisecond);
+  set_mode(plant, server(1), Mode::cordoned);
+  plant.admit(line_on(plant, {}, true));
+  set_mode(plant, server(1), Mode::open);
+  plant.breakdowns.inflict(Kind::kill, server(1));
+  plant.run(2 * kSecond);
+  plant.agents.programs.set({Role::sink, "plc", "c"}, {});
+  plant.run(kSecond);
+  plant.breakdowns.inflict(Kind::kill, node_of_stage(plant));
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("c")->state, State::admitted);
+  plant.agents.programs.set({Role::sink, "plc", "c"}, {1});
+  plant.run(kSecond);
+  EXPECT_EQ(plant.status("c")->state, State::running);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
