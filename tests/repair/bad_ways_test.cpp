@@ -61,6 +61,23 @@ TEST_F(BadWays, AreAvoidedByTheRepairUntilNoWayIsLeft) {
   EXPECT_EQ(state("a"), State::revoked);
 }
 
+// N1606
+TEST(PassiveCable, IsScarceOnceAnotherChainsRateIsBookedOnIt) {
+  Layout layout = small_layout();
+  std::tie(layout.nodes[kSwitch].passive, layout.nodes[kSwitch].buffer_bytes) = std::pair(true, 1 << 22);
+  const Tables tables = genesis(std::make_shared<const Plant>(std::move(layout)), 1, true);
+  Spec spec = chain_spec("large", 1'000);
+  spec.bytes = 450'000;
+  spec.stages[0].on = {kEdgeB};
+  Scarcity scarcity;
+  scarcity.count(*tables.plant, spec, 1);
+  Occupancy occupancy(tables.plant);
+  const ResourceIndex cable = link_resource(link_to(kEdgeB), true);
+  EXPECT_FALSE(scarcity.is_scarce(tables, occupancy, cable));
+  ASSERT_TRUE(occupancy.book(std::get<job_pool::Grants>(job_pool::planner_for(tables).plan(spec)).front()));
+  EXPECT_TRUE(scarcity.is_scarce(tables, occupancy, cable));
+}
+
 TEST_F(BadWays, ADoubtedLinkTakesNoGrantButStopsNoChain) {
   leader.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::doubted}}}});
   leader.pass(3 * kSecond);

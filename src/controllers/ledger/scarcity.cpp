@@ -38,15 +38,19 @@ std::int64_t amount_at(const absl::flat_hash_map<NodeIndex, std::int64_t>& amoun
 std::int64_t free_on(const Plant& plant, const Occupancy& occupancy, ResourceIndex resource) {
   const auto row = occupancy.row(resource);
   const std::int64_t slots = plant.timing().slots();
+  // Segments book a rate, and no slots.
+  if (is_link_resource(resource) && plant.is_paced(resource))
+    return (highest_rate(plant, resource) - occupancy.queues().fill(resource).rate) * slots;
   const std::int64_t repeats = row.empty() ? 0 : slots / std::ssize(row);
   return plant.capacity(resource) * slots - repeats * std::accumulate(row.begin(), row.end(), std::int64_t{0});
 }
 
-// A segment books its rate all the time, and a message that is due before its period ends needs more than its mean
-// rate. This is how many such messages the least rate would carry in a hyperperiod. Zero in a plant without segments.
-std::int64_t paced_instances(const Plant& plant, const Spec& spec) {
-  if (!plant.has_segments()) return 0;
-  return plant.timing().hyperperiod_us / std::max(spec.deadline_us, plant.timing().slot_us);
+// The least that such a message books on a link, over the hyperperiod. A segment books its rate all the time, so a
+// message that is due before its period ends needs more than its mean rate.
+std::int64_t size_of(const Plant& plant, const Spec& spec, std::int32_t bytes) {
+  const Micros within_us = plant.has_segments() ? std::min(spec.period_us, spec.deadline_us) : spec.period_us;
+  return std::int64_t{wire_bytes(bytes)} * plant.timing().hyperperiod_us /
+         std::max<Micros>(within_us, plant.timing().slot_us);
 }
 
 // Visits `start` and then the switches around it, nearest first, until `visit` returns true. Says whether it did.
@@ -80,7 +84,7 @@ void Scarcity::count(const Plant& plant, const Spec& spec, std::int64_t sign) {
     pool->second.total += sign * slots;
     if (pool->second.total == 0) pools_.erase(pool);
   }
-  const std::int64_t size = std::max(instances, paced_instances(plant, spec)) * wire_bytes(bytes);
+  const std::int64_t size = size_of(plant, spec, bytes);
   add_to(sizes_, size, sign);
   total_size_ += sign * size;
   const auto count_end = [&](NodeIndex end) {
