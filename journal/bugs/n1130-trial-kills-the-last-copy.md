@@ -11,4 +11,24 @@ Barring the node, as for other suspects, would bar the old spec too.
 
 **Test.** `test_a_recipe_that_crashes_the_model_leaves_its_other_copy_to_the_old_recipe` in `tests/e2e/test_crashing_programs.py` found no copy left before.
 
-**Cost.** The line stands until the verdict on the dead copy, about a second. A new spec that already has a fallback or a standby on the other copy still reaches it.
+**Cost.** The line stands until the verdict on the dead copy, about a second.
+
+## The rest: protected chains
+
+A new spec with a fallback on the other copy still reached it, and so did a new protected chain. Reading found that.
+
+**Fix.** A new spec's frames go to no fallback while its program has died on the last one, or still has that in hand, and has answered none well. The stage's own agent decides that, so it needs no controller.
+The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), so it neither counts on that fallback nor makes it the grant. One death in a trial also no longer bars the old spec from a last copy that others use.
+
+**Wrong guesses.** The rule first ended with the abort, and the aborted spec's last frames hung the other copy. It also asked for an open change, and a new chain is in none.
+
+**Tests.** `tests/simulation/last_copy_test.cpp`, and three in `tests/e2e/test_crashing_programs.py`.
+
+**Cost.** If a process is killed with a new spec's first frame in hand, or only one node's copy crashes on it, that spec is repaired instead of falling back. With two copies its change aborts, and a new chain is revoked if others need the last copy.
+
+**What no design can mend,** while chains share a process and promise 7 stands:
+
+- *A running chain's bad frames, through its fallback.* Until the fallback's copy has had a frame, a crash on frames looks exactly like a kill with a frame in hand. Promise 7 demands that the fallback gets the next frames after the kill, so it gets them after the crash too.
+- *A standby, or the second copy of full protection.* It has no gap only because it works on each frame before anybody knows how its twin has fared. That includes a new recipe's first frame.
+
+Both need another promise or another process: a gap at each new spec, or copies that serve only the protected chain. A user gets the latter from a `program` name of its own.

@@ -8,6 +8,7 @@
 #include "model/protection.h"
 #include "net/sealer.h"
 #include "simulator/physics.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -119,6 +120,18 @@ TEST(RealDelay, SoIsOneThatIsOnlyALittleSlowerOnceThatCostsFrames) {
   works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
   works.rig.run(300 * kMs);
   EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
+}
+
+TEST(RealDelay, SoIsOneThatIsLessThanAMillisecondSlower) {
+  Works works(false);
+  works.admit(attached(),
+              changed(attached().install(0), [](Grant& grant, Spec&) { grant.hops[2].runs[0].first -= 4; }));
+  const auto delay_to = [](const std::string& to) { return Micros{to == std::to_string(kEdge1) ? 750 : 0}; };
+  works.rig.delay = [&](const Datagram& datagram) { return delay_to(datagram.to); };
+  works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
+  works.rig.run(2 * kSecond);
+  ASSERT_GT(works.rig.delivery().jitter, kSecond / kPeriod);
+  expected_failure("N1780", !works.rig.links_in(kEdge1, LinkState::degraded).empty());
 }
 
 TEST_P(RealFrames, AGrantIsReportedOnlyWhenAWordHasReachedItsSinkInTime) {

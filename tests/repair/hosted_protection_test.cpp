@@ -1,19 +1,19 @@
-// A protected chain whose camera and PLC run no agent.
+// Chains whose camera and PLC run no agent.
 
 #include <gmock/gmock.h>
 
 #include "fixture.h"
 #include "ledger/ways_around.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
 
-// kEdgeC hosts the devices.
-PlantPtr with_gpus(const std::vector<NodeIndex>& servers) {
+PlantPtr with_gpus(const std::vector<NodeIndex>& servers, const std::vector<NodeIndex>& hosts = {kEdgeC}) {
   Layout layout = small_layout();
   layout.nodes[kSwitch].passive = true;
   layout.nodes[kSwitch].buffer_bytes = 1 << 22;
-  for (const NodeIndex device : {kCamera, kPlc}) layout.nodes[device].hosts = {kEdgeC};
+  for (const NodeIndex device : {kCamera, kPlc}) layout.nodes[device].hosts = hosts;
   for (const NodeIndex server : servers) layout.nodes[server].labels = {"gpu"};
   return std::make_shared<const Plant>(std::move(layout));
 }
@@ -30,6 +30,25 @@ TEST(HostedProtection, ASecondServerIsAWayAroundTheFirst) {
                                            [](const Chain& /*chain*/, const Holding& /*standby*/) { return true; });
   ASSERT_EQ(changes.size(), 1);
   EXPECT_THAT(changes.front().parts, ::testing::ElementsAre(node_part(kEdgeA)));
+}
+
+TEST(HostedRepair, KeepsItsHostIfOnlyACordonedOneHasTheProgram) {
+  Tables tables = genesis(with_gpus({}, {kEdgeA, kEdgeC}), 1, true);
+  tables.programs = std::make_shared<const AttachedPrograms>();
+  Ledger ledger(std::move(tables));
+  ledger.apply({SetHealth{.programs = {{kEdgeB, ProgramRole::stage, "m", 1}}}});
+  ledger.apply({SetMode{{node_part(kEdgeC)}, Mode::cordoned}});
+  Leader leader(ledger, 1);
+  Spec spec = chain_spec("c");
+  spec.attached = true;
+  spec.stages[0].program = "m";
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
+  const AttachedProgram sink{.node = kPlc, .role = ProgramRole::sink, .name = "c", .processes = 1, .host = kEdgeC};
+  leader.apply({SetHealth{.programs = {{kEdgeA, ProgramRole::stage, "m", 1}, sink}}});
+  leader.apply({SetHealth{{{node_part(kEdgeB), Condition::failed}}}});
+  leader.mend();
+  expected_failure("N1781", ledger.find("c")->state != State::revoked);
 }
 
 }  // namespace

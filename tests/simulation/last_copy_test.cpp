@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -69,6 +70,17 @@ TEST_P(LastCopyOfOthers, OutlivesANewProtectedChainWithADeadlyRecipe) {
   EXPECT_EQ(copies(), 1);
   EXPECT_EQ(plant.status("c")->state, State::revoked);
   EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
+}
+
+// The standby works on the first frame before anybody knows how its twin has fared.
+TEST_P(LastCopyOfOthers, OutlivesANewChainWithAStandbyAndADeadlyRecipe) {
+  plant.admit(plant.line("other", "m", 1));
+  Spec spec = plant.line("c", "m");
+  spec.standby = true;
+  spec.params = kDeadly;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(4 * kSecond);
+  expected_failure("N1130", copies() == 1);
 }
 
 // N1130
