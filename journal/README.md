@@ -5,7 +5,20 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 "The contract" in these pages is what the manual has as [the promises](../docs/promises.md) and [the rules of grants](../docs/model.md).
 
 Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
-[Known issues](../docs/known-issues.md) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
+[Known issues](../README.md#known-issues) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
+
+## Rules that ended a family of bugs
+
+- [checks-of-0.6.0](checks-of-0.6.0.md): who tried these fixes, and what the fixes broke.
+- [plant-check](plant-check.md): a new plant is checked against the whole ledger.
+- [rules-of-changes](rules-of-changes.md): one wish for each chain, and outcomes that are true.
+- [state-rules](state-rules.md): a state's name, and when it is in doubt.
+- [host-pact](host-pact.md): one host serves a device, whatever is cut.
+- [routed-way](routed-way.md): one way between a host and a device.
+- [adapters-signal-last](adapters-signal-last.md): the PLC's counter moves last.
+- [absent-evidence](absent-evidence.md): silence is no sign of health.
+- [containment](containment.md): a failed check costs one request.
+- [agents-at-the-door](agents-at-the-door.md): each message is checked once.
 
 ## Aims and figures
 

@@ -109,7 +109,7 @@ The measure is the promises' own words: that the manual describes a behaviour do
 
 ### They excuse a real departure
 
-Those that are left are among [the known issues](../docs/known-issues.md).
+Those that are left are among [the known issues](../README.md#known-issues).
 
 | Rule | Promise | Why it is a departure | The excuse's limits |
 |---|---|---|---|

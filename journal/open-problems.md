@@ -1,6 +1,6 @@
 # Open problems
 
-[Known issues](../docs/known-issues.md) lists the bugs that are open. This page has the rest: aims that are missed, limits of the design, and what is not tested.
+[Known issues](../README.md#known-issues) lists the bugs that are open. This page has the rest: aims that are missed, limits of the design, and what is not tested.
 Each line links to its evidence. Take a line out when it is done. [Figures](../docs/figures.md) has the current numbers.
 
 ## Aims that are missed

@@ -111,7 +111,8 @@ TEST(OldData, ALogThatStoppedItsControllersOpens) {
 // Release 0.5.0 then began to convert the directory, and stopped at that list at each start.
 TEST(OldData, N1504ADirectoryWhoseConversionStoppedOpensAndSoDoesItsBackup) {
   const fs::path stopped = HOLLOWMERE_SOURCE_DIR "/tests/server/fixtures/stopped-in-conversion";
-  for (Backup& state : std::array{salvage(stopped / "data").state, decode_backup(replica::read_what_is_left(stopped / "backup").bytes)}) {
+  for (Backup& state : std::array{salvage(stopped / "data").state,
+                                  decode_backup(replica::read_what_is_left(stopped / "backup").bytes)}) {
     const ledger::Ledger ledger(std::move(state.tables));
     EXPECT_EQ(ledger.find("other")->state, State::running);
     EXPECT_EQ(ledger.find("weld")->state, State::running);

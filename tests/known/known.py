@@ -1,4 +1,4 @@
-"""Marks a test as expected to fail, for a bug in docs/known-issues.md.
+"""Marks a test as expected to fail, for a bug in the README's known issues.
 
 Only the test's `demand` may fail. Anything else that goes wrong is a fault of its set-up, and fails it as usual. When
 the bug is fixed, take the mark off, and move the test to its own kind.
