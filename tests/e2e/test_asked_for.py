@@ -255,7 +255,9 @@ class Undo(Commands):
         self.apply(tomorrow, "--prune", "-l", "line=4", "--at", "+12h")
         before = self.wishes()
         self.apply([tomorrow[1], tomorrow[3]], "--prune", "-l", "line=4", *self.undo)
-        self.assertEqual(self.cluster.get("/v1/changeovers")["changeovers"], [])
+        # Only the retired chains have left it. A put of the timed spec takes none out (N1524).
+        [rest] = self.cluster.get("/v1/changeovers")["changeovers"]
+        self.assertEqual([sorted(rest[key]) for key in ("add", "move", "retire")], [[], ["begins-early", "early"], []])
         self.put_back()
         self.assertEqual(self.wishes(), before)
 

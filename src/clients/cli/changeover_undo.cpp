@@ -56,7 +56,7 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
   const SpecPtr& spec = done->change.spec;
   client::Change back = is_in_force(item.before) ? client::change_to(item.before, *plant_)
                                                  : back_to_waiting(item.change.id, item.before, *plant_);
-  // A retire ends a timed change, and so does a put of that very spec.
+  // A retire ends a timed change, and up to release 0.5.0 so does a put of that very spec.
   back.next = is_timed() ? std::nullopt : client::next_of(item.before, *plant_);
   if (back.next && spec && back.spec && !are_same(spec, back.next->spec)) back.next.reset();
   if (are_same(spec, back.spec) && !back.next) return std::nullopt;
