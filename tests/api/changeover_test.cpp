@@ -52,6 +52,13 @@ TEST_F(Changeover, N1545ATimedOneCannotRetireAndPutOneChain) {
   const Answer answer = client.read_answer();
   EXPECT_EQ(answer.status, 400);
   EXPECT_NE(answer.body.find("cannot go with `at`"), std::string::npos) << answer.body;
+  // N1814: release 0.5.0 may have accepted it, so with a key the ledger is asked.
+  client.request("POST", "/v1/changeovers", body + "}", "Idempotency-Key: k\r\n");
+  const std::vector<ScriptedService::Write> writes = service.take_writes();
+  ASSERT_NE(writes.at(0).write.objection, nullptr);
+  EXPECT_EQ(writes[0].write.objection->reason, Reason::bad_input);
+  writes[0].done({.revision = 1, .repeated = true});
+  EXPECT_EQ(client.read_answer().status, 200);
 }
 
 // Its first change has been made at the revision that it names.

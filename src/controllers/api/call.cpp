@@ -127,7 +127,7 @@ void Call::sign(controller::Write& write) {
   write.command.author = author;
   write.command.token = caller.token;
   write.token_replaced = caller.is_replaced;
-  write.objection = objection_;
+  if (objection_) write.objection = objection_;
   has_written_ |= !write.dry_run;
 }
 

@@ -1,6 +1,7 @@
 // POST /v1/changeovers.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "api/batch.h"
@@ -72,13 +73,25 @@ void check_ids(const std::vector<ledger::Step>& steps, const format::Items& chan
           "{} is also in changes[{}]; an atomic changeover or a dry run names an id once, or retires and then puts it",
           format::quote(last->first), last->second));
     }
-    if (is_timed) {
-      changes[index].fail(
-          fmt::format("a retire and then a put interrupt {}, and so cannot go with `at`; send the put alone",
-                      format::quote(last->first)));
-    }
     last->second = index;
   }
+}
+
+// Null unless the changeover is timed, and retires and then puts one id.
+RefusalPtr timed_interruption_in(const Changeover& changeover) {
+  absl::flat_hash_set<std::string_view> ids;
+  for (std::size_t index = 0; changeover.at && index < changeover.steps.size(); ++index) {
+    const std::string& id = id_of(changeover.steps[index]);
+    if (ids.insert(id).second) continue;
+    const std::string field = fmt::format("changes[{}]", index);
+    return std::make_shared<const Refusal>(Refusal{
+        .reason = Reason::bad_input,
+        .message =
+            fmt::format("{}: a retire and then a put interrupt {}, and so cannot go with `at`; send the put alone",
+                        field, format::quote(id)),
+        .field = field});
+  }
+  return nullptr;
 }
 
 Changeover read_changeover(const boost::json::value& value, const Plant& plant, bool dry_run) {
@@ -193,6 +206,7 @@ void decide_whole(Call& call, const WriteOptions& options, Changeover changeover
                                             .if_ledger = options.if_match,
                                             .at = changeover.at},
                              [&] { return describe(changeover, options, plant); });
+  if (RefusalPtr why = timed_interruption_in(changeover)) write.objection = std::move(why);
   decide(call, std::move(write), [options, steps = std::move(changeover.steps)](Call& call, auto& reply) {
     answer_whole(call, reply, steps, options);
   });
@@ -224,8 +238,11 @@ void post_changeover(Call& call) {
     if (changeover.at && options.wait_running)
       throw InputError("wait: a timed changeover is answered once it is saved; its statuses say when it is ready",
                        "wait");
+    // Release 0.5.0 accepted that, so with a key the ledger must first be asked whether this is a retry.
+    const RefusalPtr objection = timed_interruption_in(changeover);
+    if (objection && !options.key) throw InputError(objection->message, objection->field);
     call.forget_body();
-    if (changeover.at) {
+    if (changeover.at && !objection) {
       return with_instant(call, changeover.at->wall_us, [=](Call& call, const Instant& at) mutable {
         changeover.at = at;
         decide_whole(call, options, std::move(changeover), *plant);
