@@ -202,6 +202,14 @@ TEST_F(Interruption, N1719ARetireAndAPutOfARevokedChainHaveNoWayBack) {
   EXPECT_EQ(refusal_of({Cancel{.change = id}}), Reason::out_of_step);
 }
 
+TEST_F(Interruption, N1744ItsRetireEndsATimedChangeThatWasSetBefore) {
+  ask({put_of("b", "v2")}, kLater);
+  switch_on_stopped_lines();
+  ask({in_its_own_room("v1"), Retire{"b"}, put_of("c", "v1")});
+  ledger.advance(kLater.plant_us);
+  EXPECT_EQ(chain("b")->state, State::retired);
+}
+
 TEST_F(Interruption, N1537ItsCorrectionHasNoWayBackEither) {
   ask({in_its_own_room("v1"), put_of("b", "v1")});
   switch_on_stopped_lines();

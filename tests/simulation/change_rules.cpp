@@ -177,12 +177,13 @@ void ChangeRules::drop_those_that_left(OpenChange& change, const ledger::Command
   for (const std::string& id : touched_) {
     const auto wish = change.wishes.find(id);
     if (wish == change.wishes.end() || is_in(*status_of(id), told.id)) continue;
-    if (!told.at && !wish->second.spec && !is_aborted(told)) retired_.insert(id);
+    const bool is_overtaken_alone = told.interrupts && !is_aborted(told) && has_timed_change_due(id, told.id);
+    if (!told.at && !wish->second.spec && !is_aborted(told) && (!is_overtaken_alone || told.id > revision_))
+      retired_.insert(id);
     const bool is_retired = told.at && retired_.contains(id);
     const bool has_it_already = told.id > revision_ && is_same(wish->second.spec, accounts_[id].committed);
     const bool has_lost_its_place = is_made && would_revoke(cause, id);
     const bool is_interrupted = told.interrupts && !wish->second.spec && told.id > revision_;
-    const bool is_overtaken_alone = told.interrupts && !is_aborted(told) && has_timed_change_due(id, told.id);
     const Candidate* was = accounts_[id].status ? accounts_[id].status->immediate() : nullptr;
     const bool had_the_frames = is_overtaken_alone && was != nullptr && was->version && was->has_switched;
     if (has_lost_its_place || is_interrupted || had_the_frames) commit(id, wish->second.spec);

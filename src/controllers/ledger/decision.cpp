@@ -76,8 +76,9 @@ class Ledger::Decision {
   }
 
   // In a change that interrupts: it is a retire whose room is not needed, so its chain runs on until the switch.
+  // A chain with a timed change stops at once, or that could fall due first and undo the retire.
   [[nodiscard]] bool retires_later(const Wish& wish) const {
-    return wish.put == nullptr && takes_part(wish) && !wish.is_paired && !is_in_the_way(wish) &&
+    return wish.put == nullptr && takes_part(wish) && !wish.is_paired && !is_in_the_way(wish) && !wish.chain->timed &&
            is_worth_keeping(wish.chain->committed());
   }
 
