@@ -2,6 +2,7 @@
 // both the controllers and the device's other host.
 
 #include "simulation/two_hosts.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -78,6 +79,22 @@ TEST_P(OneHost, AHostThatHasFallenSilentGoesOnWhenAControllerAnswers) {
   plant.run(3 * kSecond);
   EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
   plant.expect_no_cycle_twice();
+}
+
+TEST(FormerHost, HasItsLastGoodResultsCountedThoughItWasDeaf) {
+  TwoHosts plant(true);
+  plant.start();
+  plant.breakdowns.inflict(TwoHosts::Kind::deaf, plant.former);
+  plant.run(2 * kSecond);
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  const TwoHosts::Frames heard = plant.heard();
+  const std::int64_t cycles =
+      heard.back().instance_us / plant.spec.period_us - heard.front().instance_us / plant.spec.period_us + 1;
+  std::int64_t missed = 0;
+  for (const Delivery& row : plant.agents.deliveries()) missed += row.cycles() - row.on_time;
+  expected_failure("N1763",
+                   missed == cycles - std::ranges::count(heard, attachment::Cause::none, &Programs::Frame::cause));
 }
 
 // N1585

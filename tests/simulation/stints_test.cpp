@@ -233,6 +233,8 @@ TEST(FormerHost, StopsServingTheDevicesThoughItHearsNobody) {
   plant.run(2 * kSecond);
   ASSERT_NE(plant.plcs_host(), plant.former);
   plant.expect_no_cycle_twice();  // N1110
+  // The former host goes on until its lease ends, so the one gap is shorter than its successor's wait.
+  EXPECT_THAT(plant.jumps_in(plant.heard()), ::testing::ElementsAre(::testing::Le(kSecond / 2 / plant.spec.period_us)));
 }
 
 TEST(FormerHost, KeepsNoFrameFromAChainThatComesBackThroughAnother) {
