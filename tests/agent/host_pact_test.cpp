@@ -196,6 +196,19 @@ TEST(HostPact, AHostThatHasBeenSilentTellsNothingFromBeforeAnothersFirstStint) {
   EXPECT_FALSE(stints.serve("c", {kDevice}, {Cycles(Duty{.period_us = kCycle}), kEnd - kSecond - kCycle}));
 }
 
+// N1764
+TEST(TimeReached, LeavesOutAJumpOfTheClockBeforeTheFirstInstance) {
+  NoPrograms host;
+  TimeReached reached(host);
+  const Cycles cycles(Duty{.period_us = kCycle});
+  reached.note_time({kBegin, kBegin});
+  const Micros jumped = kBegin + 300 * kSecond;
+  reached.note_time({jumped, jumped});
+  ASSERT_TRUE(reached.serve({cycles, jumped}, false, {jumped, jumped}));
+  reached.set_clock({.stepped = true}, {jumped, kBegin});
+  EXPECT_TRUE(reached.serve({cycles, kBegin + kCycle}, false, {jumped + kCycle, kBegin + kCycle}));
+}
+
 // N1571
 TEST(HostPact, AHostThatARestoreGivesThePastServesNoneOfItAgain) {
   const HostPact::Key key("c", {kDevice});

@@ -41,7 +41,7 @@ void TimeReached::wait_for_mark(Micros now_us) {
 // A carrier that serves a chain wakes in each of its cycles.
 void TimeReached::note_time(const dataplane::Moment& now) {
   const Micros gap_us = now.local - std::min(now.local, std::exchange(read_local_, now.local));
-  const bool may_be_a_jump = longest_cycle_us_ > 0 && gap_us > longest_cycle_us_ + micros(timers::kMaxLag);
+  const bool may_be_a_jump = gap_us > longest_cycle_us_ + micros(timers::kMaxLag);
   jumped_us_ = std::max<Micros>(0, jumped_us_ + (may_be_a_jump ? gap_us : -gap_us / kToForgetAGap));
 }
 
