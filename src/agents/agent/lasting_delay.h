@@ -14,7 +14,8 @@ class LastingDelay {
   // Call it for each keep-alive.
   void add(Micros delay_us, Micros tick_us) {
     least_us_ = std::min(least_us_, delay_us);
-    if ((span_us_ += tick_us) < micros(timers::kMaxLag)) return;
+    span_us_ += tick_us;
+    if (span_us_ < micros(timers::kMaxLag)) return;
     least_before_us_ = std::exchange(least_us_, kNever);
     span_us_ = 0;
   }
