@@ -1,0 +1,41 @@
+# Who tried the fixes of 0.6.0
+
+All testers are models that had not written the code. Each find has a script on real processes, and a control without the trigger.
+
+| Tested | Part | Finds | Caused by a fix |
+|---|---|---|---|
+| 0.5.0 | The core, with a record of requests and frames | 18: N1712 to N1729 | |
+| 0.5.0 | Clients and adapters | 11: N1703 to N1711, and scripts for W2 and W3 | |
+| 0.5.0 | The operator's tools | 7: N1751, N1790 to N1794, and N1724 again | |
+| Fixes | Adapters, routes, exported scripts and commands | 7: N1800 to N1806 | 5 |
+| Fixes | Plants, changes, guards and restores | 4: N1771, N1772, N1812, N1814 | 3 |
+| Fixes | States, hosts and counts | 5: N1754, N1755, N1810, and rests of N1042 and N1561 | 2 |
+
+N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
+
+Upgrades from 0.5.0, one process at a time, held in 14 runs under load, and in one with TLS, state and hosted devices. Nobody tested the limits of what-ifs and of agents' messages but their author.
+
+## The simulation found what merging broke
+
+Six developers mended one family each. CI's seeds all passed after their first merge, and six failed after the second.
+Three were N1744 and two were N1764, both caused by fixes and mended. The sixth is N1765, which is listed as an open seed.
+No campaign of fresh seeds has run, and a seed still changes its scene with the product.
+
+## Changed tests
+
+The testers also read the assertions that the fixes had changed, and found most as strict or rightly different. These were not:
+
+- The excuse for a change of host allowed 1.2 s where the wait is 0.7 s, and `FormerHost.StopsServing...` allowed any gap. Both were narrowed.
+- The search of changes lets an operator cancel a trial that used to commit itself (N1527).
+- `test_new_epochs` waits for a token to be confirmed, where it demanded 200 at once (K6).
+- The adapters' tests no longer cover root's packet socket.
+
+## The scripts of open bugs
+
+`tests/known/finds` has the testers' scripts, reformatted by a program so that they pass the linter. That broke two of them, in their set-up, which a run of the copies on 0.5.0 showed.
+So the runner takes only an exit code of 1 together with the script's own verdict for the bug. They took 200 s together. Their folders keep the testers' near-identical libraries, since each goes when its bugs are mended.
+
+## What the work itself showed
+
+Compiling set the pace. A file takes about 10 s, and `-O0` saved only a fifth of that, since the time goes into headers. With six trees on 24 cores, one rebuild after a merge took a quarter of an hour.
+So the developers merged at two fixed times, and shared each rebuild through the compiler's cache.
