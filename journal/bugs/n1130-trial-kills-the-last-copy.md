@@ -18,9 +18,9 @@ Barring the node, as for other suspects, would bar the old spec too.
 A new spec with a fallback on the other copy still reached it, and so did a new protected chain. Reading found that.
 
 **Fix.** A new spec's frames go to no fallback while its program has died on the last one, or still has that in hand, and has answered none well. The stage's own agent decides that, so it needs no controller.
-The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), so it neither counts on that fallback nor makes it the grant. One death in a trial also no longer bars the old spec from a last copy that others use.
+The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), so it neither counts on that fallback nor makes it the grant.
 
-**Wrong guesses.** The rule first ended with the abort, and the aborted spec's last frames hung the other copy. It also asked for an open change, and a new chain is in none.
+**Wrong guesses.** The rule first ended with the abort, and the aborted spec's last frames hung the other copy. It also asked for an open change, and a new chain is in none. Opening a last copy that others use to the old spec caused [N1782](n1782-trial-excuses-bad-pictures.md).
 
 **Tests.** `tests/simulation/last_copy_test.cpp`, and three in `tests/e2e/test_crashing_programs.py`.
 

@@ -19,7 +19,8 @@ class LastCopy : public ::testing::TestWithParam<bool> {
     for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
     plant.agents.programs.on_work = [this](const attachment::Program& program, const attachment::Turn& turn,
                                            attachment::Done& done) {
-      if (program.role != Role::stage || turn.params.size() == 0) return;
+      const bool is_bad_picture = are_pictures_at_fault && turn.instance.chain == "c" && copies() < 2;
+      if (program.role != Role::stage || (turn.params.size() == 0 && !is_bad_picture)) return;
       const bool hangs = GetParam();
       done = {.tag = turn.tag,
               .cause = hangs ? attachment::Cause::overran : attachment::Cause::absent,
@@ -45,6 +46,7 @@ class LastCopy : public ::testing::TestWithParam<bool> {
 
   static constexpr const char* kDeadly = R"({"kills":true})";
   Script plant;
+  bool are_pictures_at_fault = false;  // after the first death, the frames of "c" kill with any recipe
 };
 INSTANTIATE_TEST_SUITE_P(CrashesOrHangs, LastCopy, ::testing::Bool());
 
@@ -83,18 +85,19 @@ TEST_P(LastCopyOfOthers, OutlivesANewChainWithAStandbyAndADeadlyRecipe) {
   expected_failure("N1130", copies() == 1);
 }
 
-// N1130
-TEST_P(LastCopy, IsOpenToTheOldRecipeThoughAnotherChainUsesIt) {
+// N1782
+TEST_P(LastCopyOfOthers, OutlivesPicturesThatTurnDeadlyDuringATrial) {
   Spec other = plant.line("other", "m", 1);
   other.stages[0].on = {edge_of(1)};
   plant.admit(other);
   Spec spec = plant.line("c", "m");
   plant.admit(spec);
+  are_pictures_at_fault = true;
   spec.params = kDeadly;
   ASSERT_FALSE(plant.put(spec).refusal);
   plant.run(4 * kSecond);
   EXPECT_EQ(copies(), 1);
-  for (const char* id : {"c", "other"}) EXPECT_EQ(plant.hears(id, kSecond), Words{"m"}) << id;
+  EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
 }
 
 }  // namespace

@@ -168,8 +168,8 @@ std::vector<NodeIndex> ready_copies(const AttachedPrograms& present, std::span<c
   return nodes;
 }
 
-// One death on a new spec's frames says nothing against the old spec, which needs the last copy after the abort. The
-// new spec alone is kept from that copy (repair/last_copy.h).
+// One death on a new spec's frames is most likely that spec's fault, so the old spec may have a last copy that is idle
+// (repair/last_copy.h). It gets none that others use, since the pictures may be at fault after all.
 bool is_only_its_trial(const Suspect& suspect, const Chain* chain) {
   if (chain == nullptr || suspect.deaths.size() != 1) return false;
   // A hang is dated when the process is given up, which may be after the abort.
@@ -195,10 +195,11 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
     if (has_had_all_tries && death == deaths.end()) return false;
     // The chains of a copy that it has killed are going to need the last one.
     if (is_blamed) return is_last ? of_others.empty() : !of_others.contains(node);
-    const bool is_needed = is_last && (of_others.contains(node) || usage.is_needed_on(suspect.program, node));
+    const bool is_needed =
+        is_last && (of_others.contains(node) || (usage.is_needed_on(suspect.program, node) &&
+                                                 !is_only_its_trial(suspect, usage.chain_of(suspect))));
     // It keeps the copies that it has, and may go back to one that has been restarted after a single death.
-    return !is_needed || own.contains(node) || is_only_its_trial(suspect, usage.chain_of(suspect)) ||
-           (death != deaths.end() && !death->is_repeated);
+    return !is_needed || own.contains(node) || (death != deaths.end() && !death->is_repeated);
   };
   std::erase_if(copies, is_open);
   return copies;

@@ -1,0 +1,15 @@
+# N1782: a trial excused pictures that crashed a model
+
+**Found by** an independent tester, which is a model, in the fix of [N1130](n1130-trial-kills-the-last-copy.md). No release had it.
+
+**It showed** when a chain got a harmless recipe while its line stood, and the line's first pictures crashed the model. The change aborted, and the old spec took the same pictures to the last copy, on which a healthy chain ran.
+
+**Cause.** I had put a single death in a trial down to the new spec, and lifted every bar for the old one.
+
+**Fix.** The old spec gets the last copy only while no other chain uses it, as in 0.5.0.
+
+**Test.** `OutlivesPicturesThatTurnDeadlyDuringATrial` in `tests/simulation/last_copy_test.cpp`.
+
+**Cost.** A mistyped recipe can still get its own unprotected chain revoked, if others use the last copy. And pictures that turn bad during a trial can still take an idle last copy that others are about to need.
+
+**Still open, as N1783.** The same tester found that copies on failed or drained nodes count among those that are left. With such a third copy, a recipe kills both usable ones. `ready_copies` and `last_copy_kept` would have to look at the nodes' health.
