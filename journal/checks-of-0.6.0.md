@@ -10,6 +10,7 @@ All testers are models that had not written the code. Each find has a script on 
 | Fixes | Adapters, routes, exported scripts and commands | 7: N1800 to N1806 | 5 |
 | Fixes | Plants, changes, guards and restores | 4: N1771, N1772, N1812, N1814 | 3 |
 | Fixes | States, hosts and counts | 5: N1754, N1755, N1810, and rests of N1042 and N1561 | 2 |
+| Fixes | Verdicts, last copies and timed puts | 3: N1782, N1783, N1816 | 2 |
 
 N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
 
