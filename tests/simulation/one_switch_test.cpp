@@ -91,6 +91,47 @@ TEST(OneSwitch, PingsDoNotOpenTheCableOfAHostWhoseClockMayBeWrong) {
     EXPECT_EQ(plant.record.tables().health[link_part(cable_of(node))].condition, Condition::doubted);
 }
 
+Condition cable_condition(const Script& plant, NodeIndex node) {
+  return plant.record.tables().health[link_part(cable_of(node))].condition;
+}
+
+// N1816
+TEST(OneSwitch, ACutOfTheOtherCableDoesNotOpenAHostWhoseClockIsWrong) {
+  Script plant(1, one_switch(2, {server(0), server(1)}));
+  plant.breakdowns.inflict(Kind::skew, server(1));
+  plant.run(2 * kSecond);
+  plant.breakdowns.inflict(Kind::silence_link, server(0), cable_of(server(0)));
+  plant.run(2 * kSecond);
+  EXPECT_EQ(cable_condition(plant, server(1)), Condition::doubted);
+}
+
+// N1816
+TEST(OneSwitch, AClockThatWentWrongWithNoWitnessIsDoubtedWhenOneReturns) {
+  Script plant(1, one_switch(2, {server(0), server(1)}));
+  plant.run(kSecond);
+  const auto do_to_cable = [&](agent::Fault::Kind kind) {
+    for (Agents::Host& host : plant.agents.hosts())
+      plant.agents.tell_of_network(host, {.kind = kind, .links = {"to-edge0"}, .if_crossed = true});
+  };
+  do_to_cable(agent::Fault::Kind::silence);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(cable_condition(plant, server(1)), Condition::unwatched);
+  plant.breakdowns.inflict(Kind::skew, server(1));
+  plant.run(kSecond);
+  do_to_cable(agent::Fault::Kind::restore);
+  plant.run(kSecond);
+  EXPECT_EQ(cable_condition(plant, server(1)), Condition::doubted);
+}
+
+TEST(OneSwitch, AClockThatHasBeenBlamedCastsNoDoubtOnTheLastGoodServer) {
+  Script plant(1, one_switch(3, {server(0), server(1)}));
+  plant.breakdowns.inflict(Kind::skew, server(0));
+  plant.run(2 * kSecond);
+  plant.breakdowns.inflict(Kind::kill, server(2));
+  plant.run(2 * kSecond);
+  EXPECT_TRUE(is_well(cable_condition(plant, server(1))));
+}
+
 // N1605
 TEST(OneSwitch, AHostThatMissesAllOtherServersStartsItsOwnFallback) {
   Script plant(1, one_switch(3, {server(0)}));

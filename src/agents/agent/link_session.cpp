@@ -98,6 +98,8 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   if (!is_instant(keep_alive.sent_us) || !is_instant(keep_alive.correction_us) ||
       (echo && !is_instant(echo->transit_us)))
     return false;
+  const auto is_clock_off = [&] { return clock_.is_off() || std::abs(card_lead_us_) > settings.clock_error_us; };
+  const bool was_clock_off = is_clock_off();
   if (!echo_ || echo_->discriminator != keep_alive.discriminator) {
     clock_ = {};
     sequence_ = keep_alive.sequence - 1;
@@ -127,8 +129,9 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   far_stalls_ms_ = keep_alive.stalls_ms;
   // A frame in its place would have been dropped.
   card_lead_us_ = -arrival.card_transit_us;
-  refusing_ = clock_.is_off() || std::abs(card_lead_us_) > settings.clock_error_us ||
-              sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
+  refusing_ = is_clock_off() || sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
+  // The way carries again, and a wrong clock keeps it silent. The part that had cut it does not explain that.
+  if (Ways::is_way(link_) && state_ == LinkState::silent && !was_clock_off && is_clock_off()) since_local_ = now.local;
   arrived_local_ = arrival.local;
   note_lapses(pulses_.note_keep_alive(arrival.local));
   note_far_deafness(keep_alive.deaf_ms * kMillisecond, arrival.local, settings);
@@ -346,7 +349,8 @@ bool LinkSession::enter(LinkState state, Micros since_local) {
 }
 
 protocol::LinkReport LinkSession::report(const MonitorTime& now) const {
-  const bool is_cut = Ways::is_way(link_) && state_ == LinkState::silent &&
+  // A clock that was wrong when the last keep-alive came may still be so.
+  const bool is_cut = Ways::is_way(link_) && state_ == LinkState::silent && !refusing_ &&
                       now.local - arrived_local_ >= micros(timers::kLeastPatience);
   return {.link = link_,
           .witness = node_,

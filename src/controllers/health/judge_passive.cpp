@@ -48,7 +48,10 @@ class Inquiry {
     }
     for (const auto& [part, view] : views_) out_.parts[part] = verdict_without_blame(part, view);
     blame_for_broken_ways();
-    for (const auto& [part, view] : views_) end_doubt_of_host(part, view);
+    for (const auto& [part, view] : views_) {
+      end_doubt_of_host(part, view);
+      renew_doubt_of_host(part);
+    }
     for (const auto& [part, view] : views_) {
       if (!is_link_part(part) && is_dark(part) && !is_silent(verdict(part).condition))
         judge_by_its_agents(index_of_part(part), view);
@@ -135,13 +138,15 @@ class Inquiry {
     return plant_.is_passive(end) || plant_.is_hosted(end) ? std::nullopt : std::optional(end);
   }
 
-  // Whether a way over the host's cable is silent though its keep-alives arrive, as they do from a wrong clock.
+  // The host's report that the way is silent though its keep-alives arrive, as they do from a wrong clock. Else null.
+  [[nodiscard]] const protocol::LinkReport* refusal_on(const KnownWay& way, NodeIndex host) const {
+    const protocol::LinkReport* report = way.is_stretch ? nullptr : report_on(evidence_, way, host);
+    const bool is_refusal =
+        report != nullptr && report->state == protocol::LinkState::silent && report->loss_ppm < protocol::kAllLostPpm;
+    return is_refusal ? report : nullptr;
+  }
   [[nodiscard]] bool refuses_keep_alives(NodeIndex host, PartIndex cable) const {
-    return std::ranges::any_of(words_.ways().on(cable), [&](const KnownWay* way) {
-      const protocol::LinkReport* report = way->is_stretch ? nullptr : report_on(evidence_, *way, host);
-      return report != nullptr && report->state == protocol::LinkState::silent &&
-             report->loss_ppm < protocol::kAllLostPpm;
-    });
+    return std::ranges::any_of(words_.ways().on(cable), [&](const KnownWay* way) { return refusal_on(*way, host); });
   }
 
   // Of parts that the keep-alives cannot tell apart, one that passes pings is the less likely to have failed.
@@ -155,6 +160,21 @@ class Inquiry {
     const bool has_other_explanation = !culprits_.contains(part) && (view.last_broken || view.has_lost_agent);
     if (view.is_host_connected && has_other_explanation && verdict(part).condition == Condition::doubted)
       out_.parts[part] = {Condition::unwatched, now_};
+  }
+
+  // A witness has come back, and one of the two clocks is wrong. An earlier failure of the way does not tell which.
+  void renew_doubt_of_host(PartIndex part) {
+    const std::optional<NodeIndex> host = agent_on(part);
+    if (!host || !is_dark(part) || !is_well(verdict(part).condition)) return;
+    for (const KnownWay* way : words_.ways().on(part)) {
+      const protocol::LinkReport* refusal = refusal_on(*way, *host);
+      if (refusal == nullptr || words_.of(*way).kind != WayWord::broken || !has_old_failure(*way)) continue;
+      const PlantTime since = plant_time(refusal->since_us);
+      const auto explains_it = [&](PartIndex other) {
+        return is_silent(present_[other].condition) && since - present(other).since <= kAtOnce;
+      };
+      if (std::ranges::none_of(way->parts, explains_it)) out_.parts[part] = {Condition::doubted, since};
+    }
   }
 
   [[nodiscard]] bool has_passed_a_ping(PartIndex part, PlantTime after) const {
