@@ -26,7 +26,10 @@ The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), s
 
 **Cost.** If a process is killed with a new spec's first frame in hand, or only one node's copy crashes on it, that spec is repaired instead of falling back. With two copies its change aborts, and a new chain is revoked if others need the last copy.
 
-**What no design can mend,** while chains share a process and promise 7 stands:
+**A second process now saves the fallback's copy.** It took three, since an agent withheld frames only after two deaths of its own. Frames that come on a fallback and kill a process get no last one, until a dead one is replaced.
+`OutlivesDeadlyPicturesThatComeThroughAFallback` in `tests/simulation/last_copy_test.cpp` shows it. The price is paid in a double failure: a chain whose fallback's process is killed with its frame in hand waits for that process, or for a repair.
+
+**What no design can mend,** while a copy has only one process, chains share it, and promise 7 stands:
 
 - *A running chain's bad frames, through its fallback.* Until the fallback's copy has had a frame, a crash on frames looks exactly like a kill with a frame in hand. Promise 7 demands that the fallback gets the next frames after the kill, so it gets them after the crash too.
 - *A standby, or the second copy of full protection.* It has no gap only because it works on each frame before anybody knows how its twin has fared. That includes a new recipe's first frame.

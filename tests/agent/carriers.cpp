@@ -79,6 +79,7 @@ class Carriers::Machine final : public carrier::Host {
     const Micros at = all_.rig_.now() + answer.after_us;
     attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
     done.has_died = answer.dies;
+    if (answer.finds_no_process) done = {.tag = turn.tag, .cause = Cause::overran};
     if (at > micros(turn.finish_by)) {
       done = {.tag = turn.tag, .cause = Cause::overran, .is_at_work = true};
       overruns_.emplace(at, attachment::Overrun{turn.tag, Duration(answer.after_us)});

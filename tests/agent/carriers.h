@@ -20,6 +20,7 @@ class Carriers {
     Micros after_us = 0;
     attachment::Cause cause = attachment::Cause::none;
     bool dies = false;
+    bool finds_no_process = false;  // in time
   };
   struct Called {
     attachment::Program program;

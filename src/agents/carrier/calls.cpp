@@ -201,6 +201,8 @@ void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
 void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
                        const Moment& now) {
   const std::uint32_t hop = message.label.frame.hop;
+  const attachment::Program program = stage_on(flow, hop);
+  shortage_.note_use(program, message.label.frame.grant, flow.period_us, now.plant);
   if (flow.legs[hop].inputs <= 1) {
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
@@ -221,15 +223,15 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   if (usable + returns < inputs_needed(*flow.holding.spec, stage)) {
     explain_lack(message, inputs, flow.legs[hop].inputs - returns);
     if (message.is_alive()) message.payload = states.end({}, std::nullopt);
-    report_.turns.push_back({stage_on(flow, hop), flow.grant().chain, message.label.taken_us, flow.period_us,
-                             TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
+    report_.turns.push_back({program, flow.grant().chain, message.label.taken_us, flow.period_us, TurnEnd::spared,
+                             static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
   if (!states.is_whole()) return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::lost);
   message.label.exposure_us = oldest_exposure(inputs);
   if (origins.size() > 1) message.lineage = lineage_of(flow, stage, inputs);
   message.payload = std::ranges::find(origins, Cause::none, &attachment::Origin::cause)->input;
-  call(flow, stage_on(flow, hop), message, std::move(origins), std::move(states), window, now);
+  call(flow, program, message, std::move(origins), std::move(states), window, now);
 }
 
 void Calls::inherit(const Flow& flow, const Moment& now) {
@@ -293,6 +295,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .called_us = now.plant,
                      .finish_us = window.finish_us,
                      .is_on_trial = is_tried(flow.holding),
+                     .is_on_fallback = flow.grant().is_fallback(),
+                     .priority = spec.priority,
                      .grant = frame.grant,
                      .behind = stages_behind(spec, flow.places[place].message),
                      .lineage = message.lineage,
@@ -303,7 +307,9 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
-    if (quarantine_.withholds(program, call.frames(), flow.period_us, now.plant))
+    if (quarantine_.withholds(program, call.frames(), flow.period_us, now.plant) ||
+        slow_frames_.withholds(program, call.frames(), flow.period_us, now.plant) ||
+        shortage_.withholds(program, call.grant, now.plant))
       return on_done({.tag = tags_, .cause = Cause::failed}, now);
     call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
   }
@@ -378,6 +384,14 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
   std::erase_if(busy, [&](const auto& other) { return other->open == 0 || other->due_us <= seating.start_us; });
   // The process that it was booked with has gone. It may wait for another, but not into other chains' slots.
   const bool must_wait = busy.size() >= processes;
+  for (const attachment::Turn& turn : turns) {
+    batch->priority = std::max(batch->priority, calls_.at(turn.tag).priority);
+    batch->grants.push_back(calls_.at(turn.tag).grant);
+  }
+  if (must_wait && !busy.empty()) {
+    const Batch& lowest = **std::ranges::min_element(busy, {}, &Batch::priority);
+    if (lowest.priority < batch->priority) batch->waits_for = lowest.grants;
+  }
   busy.push_back(batch);
   for (attachment::Turn& turn : turns) {
     if (must_wait) turn.finish_by = std::min(turn.finish_by, on_host(seating.due_us, now));
@@ -449,6 +463,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
     report_.turns.push_back(
         {call.program, call.key.chain, call.taken_us, call.key.period_us, kind, call.key.stage, call.is_on_trial});
   }
+  note_use_of_process(call, done, now);
   if (done.has_died) note_casualty(call, Casualty::dead, now);
   if (done.run_time && !done.has_died && call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   if (done.run_time) note_run_time(call, *done.run_time);
@@ -472,22 +487,28 @@ void Calls::on_overrun(const attachment::Overrun& overrun, const Moment& now) {
 void Calls::on_unanswered(const attachment::Unanswered& turn, const Moment& now) {
   const auto found = calls_.find(turn.tag);
   if (found == calls_.end() || found->second.key.stage == 0) return;
-  found->second.is_stuck = true;
-  note_casualty(found->second, turn.is_final ? Casualty::dead : Casualty::stuck, now);
+  Call& call = found->second;
+  if (!std::exchange(call.is_stuck, true) && call.is_alone())
+    slow_frames_.note_overrun(call.program, call.frames(), call.called_us);
+  note_casualty(call, turn.is_final ? Casualty::dead : Casualty::stuck, now);
 }
 
 // A source's death harms no other chain.
 void Calls::note_casualty(const Call& call, Casualty::Kind kind, const Moment& now) {
   if (!call.batch || call.is_bystander()) return;
-  const bool is_alone = call.is_on_probation || call.batch->run_times.size() == 1;
+  const bool is_alone = call.is_on_probation || call.is_alone();
   const bool is_repeated = kind == Casualty::dead &&
                            quarantine_.note_death(call.program, call.frames(), is_alone, call.called_us, now.plant);
+  if (kind == Casualty::dead && is_alone && call.is_on_fallback)
+    quarantine_.note_death_on_fallback(call.program, call.frames());
   report_.casualties.push_back({call.program, call.key.chain, call.key.stage, kind, is_alone, is_repeated});
 }
 
 void Calls::on_presence(const attachment::Presence& presence) {
   if (presence.program.role != attachment::Role::stage) return;
   quarantine_.note_presence(presence);
+  slow_frames_.forget(presence.program);
+  shortage_.forget(presence.program);
   presence.processes == 0 ? void(crews_.erase(presence.program))
                           : void(crews_[presence.program].processes = presence.processes);
 }
@@ -503,8 +524,21 @@ void Calls::answer(const Call& call, const Label& asked) {
   answered_.push_back({{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
 }
 
+void Calls::note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now) {
+  if (!call.batch) return;
+  if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant);
+  if (!done.is_at_work) slow_frames_.note_crowded_out(call.program, call.frames());
+  if (!call.batch->waits_for.empty())
+    shortage_.note_starved(call.program, call.grant, call.batch->waits_for, now.plant);
+}
+
 void Calls::note_run_time(const Call& call, Duration run_time) {
   if (micros(run_time) <= call.owed_us()) slow_jobs_.erase(call.job());
+  if (micros(run_time) <= call.owed_us() || call.fate == Fate::on_time) {
+    slow_frames_.note_in_time(call.program, call.frames());
+  } else if (call.is_alone()) {
+    slow_frames_.note_overrun(call.program, call.frames(), call.called_us);
+  }
   if (!call.batch || ++call.batch->answered < call.batch->run_times.size()) return;
   for (RunTime& one : call.batch->run_times) {
     one.us = micros(run_time);
@@ -521,6 +555,8 @@ void Calls::sweep(Micros now_plant) {
   if (now_plant < swept_us_ + dataplane::kMaxCatchUp) return;
   swept_us_ = now_plant;
   quarantine_.sweep(now_plant);
+  slow_frames_.sweep(now_plant);
+  shortage_.sweep(now_plant);
   absl::erase_if(slow_jobs_, [&](const auto& slow) { return slow.second.until_us < now_plant; });
   absl::erase_if(last_turns_,
                  [&](const auto& last) { return last.second.end_us < now_plant - dataplane::kMaxCatchUp; });
@@ -538,6 +574,8 @@ void Calls::clear() {
   waiting_.clear();
   next_start_us_ = kNever;
   quarantine_.clear();
+  slow_frames_.clear();
+  shortage_.clear();
   for (auto& [program, crew] : crews_) crew.busy.clear();
   answered_.clear();
 }

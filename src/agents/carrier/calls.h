@@ -14,7 +14,9 @@
 #include "carrier/lanes.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
+#include "carrier/process_shortage.h"
 #include "carrier/quarantine.h"
+#include "carrier/slow_frames.h"
 #include "carrier/turn_states.h"
 
 namespace hollowmere::carrier {
@@ -85,6 +87,9 @@ class Calls {
     std::uint64_t first_tag = 0;
     std::size_t open = 0;          // turns that have not ended
     bool has_probationer = false;  // one of its frames is on probation, and takes the blame for a death
+    std::int32_t priority = 0;     // the highest of its chains
+    absl::InlinedVector<GrantId, 1> grants;
+    absl::InlinedVector<GrantId, 1> waits_for;  // those of a lower priority that have the process which it needs
   };
 
   // Of a stage's program.
@@ -132,8 +137,10 @@ class Calls {
     bool is_on_trial = false;      // a failure is then put down to the new spec, and not to the program
     bool is_on_probation = false;  // see Quarantine
     bool is_stuck = false;         // it has been reported as such
-    GrantId grant = 0;             // whose inputs it got
-    StageSet behind = 0;           // its stage, and all that lead to that
+    bool is_on_fallback = false;
+    std::int32_t priority = 0;
+    GrantId grant = 0;    // whose inputs it got
+    StageSet behind = 0;  // its stage, and all that lead to that
     Lineage lineage;
     Observation subject;                    // names its entry of a checklist
     absl::InlinedVector<Label, 1> waiting;  // one for each grant that shares the turn
@@ -146,6 +153,7 @@ class Calls {
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
     [[nodiscard]] Quarantine::Frames frames() const { return {key.chain, key.generation_or_bytes, key.stage}; }
+    [[nodiscard]] bool is_alone() const { return batch && batch->grants.size() == 1; }
     [[nodiscard]] bool is_bystander() const { return batch && batch->has_probationer && !is_on_probation; }
   };
 
@@ -158,6 +166,7 @@ class Calls {
   void answer(const Call& call, const Label& asked);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   void note_casualty(const Call& call, Casualty::Kind kind, const Moment& now);
+  void note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now);
   void note_run_time(const Call& call, Duration run_time);
 
   Host& host_;
@@ -177,6 +186,8 @@ class Calls {
   std::vector<Waiting> waiting_;  // oldest first
   Micros next_start_us_ = kNever;
   Quarantine quarantine_;
+  SlowFrames slow_frames_;
+  ProcessShortage shortage_;
   std::vector<Answered> answered_;
 };
 

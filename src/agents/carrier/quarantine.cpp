@@ -35,6 +35,10 @@ bool Quarantine::note_death(const attachment::Program& program, const Frames& fr
   return record.is_held;
 }
 
+void Quarantine::note_death_on_fallback(const attachment::Program& program, const Frames& frames) {
+  wards_[program].records[frames].came_on_fallback = true;
+}
+
 void Quarantine::note_answer(const attachment::Program& program, const Frames& frames) {
   const auto ward = wards_.find(program);
   if (ward == wards_.end()) return;
@@ -58,13 +62,16 @@ bool Quarantine::withholds(const attachment::Program& program, const Frames& fra
   Ward& ward = found->second;
   for (auto& [other, record] : ward.records) record.is_shared |= other.chain != frames.chain;
   const auto own = ward.records.find(frames);
-  if (own == ward.records.end() || !own->second.is_held || ward.processes == 0) return false;
+  if (own == ward.records.end() || ward.processes == 0) return false;
   Record& record = own->second;
+  // Nothing has replaced the processes that died, so nothing would replace the last one.
+  const bool needs_the_last =
+      (record.is_shared || record.came_on_fallback) && ward.processes == 1 && record.processes_before > 1;
+  if (!record.is_held && !(needs_the_last && record.came_on_fallback)) return false;
   record.active_us = now;
+  if (!record.is_held) return true;
   record.held_from_us = record.held_from_us.value_or(now);
   const Micros wait_us = std::max(hold_us(record.holds, record.is_shared), kFewestHeldFrames * period_us);
-  // Nothing has replaced the processes that died, so nothing would replace the last one.
-  const bool needs_the_last = record.is_shared && ward.processes == 1 && record.processes_before > 1;
   record.is_held = now < *record.held_from_us + wait_us || needs_the_last;
   return record.is_held;
 }

@@ -7,8 +7,14 @@
 
 #include "attachment/attachments.h"
 #include "model/spec.h"
+#include "model/timers.h"
 
 namespace hollowmere::carrier {
+
+// A chain that brings no further frame by then has stopped, or has left. A frame or two may be lost on the way.
+inline Micros latest_next_frame_us(Micros now, Micros period_us) {
+  return now + 3 * period_us + micros(timers::kFailingAfter);
+}
 
 // Keeps a chain's frames from a stage's program that has died on them twice, so that the program stays up for its other
 // chains. One death proves nothing, since a busy program has some frame in hand whenever it is killed.
@@ -28,6 +34,9 @@ class Quarantine {
   // `is_alone` if no other frame in hand can have been the cause. Returns whether these frames will now be withheld.
   bool note_death(const attachment::Program& program, const Frames& frames, bool is_alone, Micros called_us,
                   Micros now);
+  // The frames of that death came on a fallback, so they may just have killed another node's process too. They get the
+  // last process here only when a dead one has been replaced.
+  void note_death_on_fallback(const attachment::Program& program, const Frames& frames);
   // The program has lived through one of the frames.
   void note_answer(const attachment::Program& program, const Frames& frames);
   // Call this after `note_death`, if a death is the cause.
@@ -51,7 +60,8 @@ class Quarantine {
     bool is_held = false;
     std::optional<Micros> held_from_us;  // the first frame that found the program ready again
     bool is_shared = false;              // other chains call the program too
-    std::size_t processes_before = 0;    // the first death
+    bool came_on_fallback = false;
+    std::size_t processes_before = 0;  // the first death
   };
 
   struct Ward {

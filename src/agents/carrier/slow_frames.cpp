@@ -1,0 +1,65 @@
+#include "carrier/slow_frames.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+// A frame that is far overdue counts then, and again when it is answered. So one stall of the process is too few.
+constexpr std::int32_t kFewestOverruns = 3;
+constexpr Micros kFirstHold = kSecond;
+
+}  // namespace
+
+void SlowFrames::note_overrun(const attachment::Program& program, const Frames& frames, Micros called_us) {
+  ++records_[program].try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second.overruns;
+}
+
+void SlowFrames::note_in_time(const attachment::Program& program, const Frames& frames) {
+  if (const auto found = records_.find(program); found != records_.end()) found->second.erase(frames);
+}
+
+void SlowFrames::note_crowded_out(const attachment::Program& program, const Frames& frames) {
+  const auto found = records_.find(program);
+  if (found == records_.end() || found->second.contains(frames)) return;
+  for (auto& [slow, record] : found->second) record.has_harmed |= slow.chain != frames.chain;
+}
+
+bool SlowFrames::withholds(const attachment::Program& program, const Frames& frames, Micros period_us, Micros now) {
+  const auto found = records_.find(program);
+  if (found == records_.end()) return false;
+  const auto own = found->second.find(frames);
+  if (own == found->second.end()) {
+    for (auto& [slow, record] : found->second) {
+      if (slow.chain != frames.chain)
+        record.shared_until_us = std::max(record.shared_until_us, latest_next_frame_us(now, period_us));
+    }
+    return false;
+  }
+  Record& record = own->second;
+  record.active_us = now;
+  if (!record.has_harmed || now > record.shared_until_us || record.overruns < kFewestOverruns ||
+      now - record.since_us < micros(timers::kDoubtAfter)) {
+    record.hold_us = 0;
+    return false;
+  }
+  if (record.hold_us > 0 && now < record.next_try_us) return true;
+  // Each try costs the other chains some frames, so the tries become rarer.
+  const bool is_a_try = record.hold_us > 0;
+  record.hold_us =
+      std::max(std::clamp(2 * record.hold_us, kFirstHold, micros(timers::kFailuresCountFor)), 3 * period_us);
+  record.next_try_us = now + record.hold_us;
+  return !is_a_try;
+}
+
+void SlowFrames::sweep(Micros now) {
+  for (auto& [program, records] : records_) {
+    absl::erase_if(records,
+                   [&](const auto& one) { return now - one.second.active_us > micros(timers::kFailuresCountFor); });
+  }
+  absl::erase_if(records_, [](const auto& one) { return one.second.empty(); });
+}
+
+}  // namespace hollowmere::carrier
