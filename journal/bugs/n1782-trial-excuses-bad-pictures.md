@@ -12,4 +12,4 @@
 
 **Cost.** A mistyped recipe can still get its own unprotected chain revoked, if others use the last copy. And pictures that turn bad during a trial can still take an idle last copy that others are about to need.
 
-**Still open, as N1783.** The same tester found that copies on failed or drained nodes count among those that are left. With such a third copy, a recipe kills both usable ones. `ready_copies` and `last_copy_kept` would have to look at the nodes' health.
+The same tester found [N1783](n1783-unusable-copy-counts-as-left.md).

@@ -143,5 +143,28 @@ TEST_F(Deaths, TheLastCopyIsNotKeptForOtherSuspectsOrForChainsThatCannotGoThere)
   for (const char* id : {"c", "mate"}) EXPECT_THAT(barred(id), IsEmpty());
 }
 
+// N1783
+TEST_F(Deaths, ACopyThatTakesNoChainIsNotAmongThoseThatAreLeft) {
+  run_on(kEdgeB, "other");
+  die(kEdgeA, {"c"}, true);
+  for (const PartIndex part : {node_part(kEdgeC), link_part(link_to(kEdgeC))}) {
+    for (const Health health : {Health{.condition = Condition::failed}, Health{.mode = Mode::draining}}) {
+      tables.set_health(part, health);
+      rule();
+      EXPECT_THAT(barred("c"), ElementsAre(kEdgeB));
+      tables.set_health(part, {});
+      rule();
+      EXPECT_THAT(barred("c"), IsEmpty());
+    }
+  }
+}
+
+// N1783
+TEST_F(Deaths, NorIsOneOnWhichNoOtherChainMayRun) {
+  run_on(kEdgeB, "pinned");
+  die(kEdgeA, {"c"}, true);
+  EXPECT_THAT(barred("c"), ElementsAre(kEdgeB));
+}
+
 }  // namespace
 }  // namespace hollowmere::health

@@ -699,5 +699,29 @@ TEST_F(RepairTest, WithoutAgentsEveryProgramCountsAsReady) {
   EXPECT_EQ(state("a"), State::running);
 }
 
+// N1614
+TEST_F(Programs, OneRepairKeepsASuspectApartFromTheOtherChainsWhicheverComesFirst) {
+  for (const std::uint8_t priority : {1, 9}) {
+    const std::string program = fmt::format("find{}", priority);
+    const std::string odd = "odd" + program;
+    const std::array ids{odd, "a" + program, "b" + program};
+    attach(kEdgeA, program);
+    for (const std::string& id : ids) {
+      Spec spec = attached(id, program);
+      spec.stages[0].wcet_us = 1'000;
+      if (id == odd) spec.priority = priority;
+      run(spec);
+    }
+    for (const NodeIndex node : {kEdgeB, kEdgeC}) attach(node, program);
+    leader.apply({SetHealth{.suspects = {{key_of_name(program), chain_key(odd), {{chain_key(odd), kEdgeA}}}}}});
+    lose(kEdgeA, Condition::failed, program);
+    for (const std::string& id : ids) start(id);
+    for (const std::string& id : std::span(ids).subspan(1)) {
+      ASSERT_EQ(state(id), State::running);
+      EXPECT_NE(grants(id), grants(odd)) << id;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

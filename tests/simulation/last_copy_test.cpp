@@ -100,5 +100,54 @@ TEST_P(LastCopyOfOthers, OutlivesPicturesThatTurnDeadlyDuringATrial) {
   EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
 }
 
+// N1783
+TEST_P(LastCopy, IsKeptForTheOldSpecThoughADrainedNodeHasAnother) {
+  plant.start_model("m", edge_of(2));
+  ASSERT_FALSE(plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(2))}, Mode::draining}}}).refusal);
+  Spec spec = plant.line("c", "m");
+  plant.admit(spec);
+  spec.params = kDeadly;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(5 * kSecond);
+  EXPECT_EQ(copies(), 2);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+// N1130. Each copy has two processes, and nothing restarts them.
+TEST(LastProcess, OutlivesDeadlyPicturesThatComeThroughAFallback) {
+  Script plant;
+  Programs& programs = plant.agents.programs;
+  for (const NodeIndex cell : {0, 1}) plant.set_program("m", edge_of(cell), {2});
+  Spec other = plant.line("other", "m", 1);
+  other.stages[0].on = {edge_of(1)};
+  plant.admit(other);
+  Spec spec = plant.line("c", "m");
+  spec.protection = Protection::edge;
+  plant.admit(spec);
+  ASSERT_EQ(plant.status("c")->grants.front().grant->programs.front().node, edge_of(0));
+  programs.on_work = [&](const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done) {
+    if (program.role != Role::stage || turn.instance.chain != "c") return;
+    done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true};
+    plant.world.after(run_time_of("m") + 100,
+                      [&programs, program] { programs.set(program, {programs.state_of(program).processes - 1}); });
+  };
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
+}
+
+TEST_P(LastCopyOfOthers, IsGivenToAChainWhoseModelWasOnlyKilled) {
+  plant.admit(plant.line("other", "m", 1));
+  plant.admit(plant.line("c", "m"));
+  plant.agents.programs.on_work = [this](const attachment::Program& program, const attachment::Turn& turn,
+                                         attachment::Done& done) {
+    if (program.role != Role::stage || turn.instance.chain != "c" || copies() < 2) return;
+    done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true};
+    plant.world.after(run_time_of("m") + 100, [this, program] { plant.agents.programs.set(program, {}); });
+  };
+  plant.run(3 * kSecond);
+  ASSERT_EQ(copies(), 1);
+  expected_failure("U5", plant.status("c")->state == State::running);
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

@@ -178,7 +178,8 @@ bool is_only_its_trial(const Suspect& suspect, const Chain* chain) {
   return was_aborted || ledger::endangers_old_spec(suspect, *chain, chain->leading());
 }
 
-std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeIndex> copies, const Usage& usage) {
+std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeIndex> copies, const Usage& usage,
+                                     absl::FunctionRef<bool(NodeIndex)> is_usable) {
   const std::vector<Death>& deaths = suspect.deaths;
   const bool has_had_all_tries = deaths.size() >= kMostKilledCopies;
   const bool is_blamed =
@@ -187,11 +188,15 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
   for (const Death& death : deaths) {
     if (death.is_only_feared) std::erase(copies, death.node);
   }
-  const bool is_last = copies.size() == 1;
+  // Of several copies that are left, the other chains may be able to run on only one.
+  std::vector<NodeIndex> left = copies;
+  std::erase_if(left, [&](NodeIndex node) { return !is_usable(node); });
+  if (left.size() > 1) std::erase_if(left, [&](NodeIndex node) { return !usage.is_needed_on(suspect.program, node); });
   const auto of_others = usage.nodes_of(suspect, false);
   const auto own = usage.nodes_of(suspect, true);
   const auto is_open = [&](NodeIndex node) {
     const auto death = std::ranges::find(deaths, node, &Death::node);
+    const bool is_last = copies.size() == 1 || left == std::vector{node};
     if (has_had_all_tries && death == deaths.end()) return false;
     // The chains of a copy that it has killed are going to need the last one.
     if (is_blamed) return is_last ? of_others.empty() : !of_others.contains(node);
@@ -208,11 +213,21 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
 }  // namespace
 
 std::vector<Suspect> judge_deaths(const ledger::Tables& tables, const Evidence& evidence,
-                                  std::span<const AttachedProgram> verdicts, PlantTime now) {
+                                  std::span<const AttachedProgram> verdicts, PlantTime now,
+                                  std::span<const ledger::SetHealth::Verdict> parts) {
   Suspects suspects = gather(tables, evidence, now);
   if (suspects.empty() && tables.programs->suspects.empty()) return {};
   clear_batch_mates(suspects);
   const Usage usage(tables, suspects);
+  absl::flat_hash_map<PartIndex, Condition> news;
+  for (const ledger::SetHealth::Verdict& verdict : parts) news[verdict.part] = verdict.condition;
+  const auto is_usable = [&](NodeIndex node) {
+    return tables.plant->has_part(node_part(node)) && ledger::takes_repairs(*tables.plant, node, [&](PartIndex part) {
+             Health health = tables.health[part];
+             if (const auto found = news.find(part); found != news.end()) health.condition = found->second;
+             return health;
+           });
+  };
   std::vector<Suspect> judged;
   for (auto& [key, suspect] : suspects) {
     const Chain* chain = usage.chain_of(suspect);
@@ -221,7 +236,8 @@ std::vector<Suspect> judge_deaths(const ledger::Tables& tables, const Evidence& 
                     [&](const Death& death) { return now - plant_time(death.at_us) > timers::kFailuresCountFor; });
     }
     if (suspect.deaths.empty()) continue;
-    suspect.barred = copies_to_bar(suspect, ready_copies(*tables.programs, verdicts, suspect.program), usage);
+    suspect.barred =
+        copies_to_bar(suspect, ready_copies(*tables.programs, verdicts, suspect.program), usage, is_usable);
     const Suspect* known = tables.programs->suspect(suspect.program, suspect.chain);
     if (known == nullptr || *known != suspect) judged.push_back(suspect);
   }

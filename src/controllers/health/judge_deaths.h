@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "health/evidence.h"
+#include "ledger/command.h"
 #include "ledger/tables.h"
 #include "model/attached.h"
 
@@ -16,8 +17,10 @@ namespace hollowmere::health {
 // The frames are blamed if the program dies on a second node before it has answered any of them, or on a third. The
 // chain then gets no copy that others use, and after the third none that it has not killed already.
 //
-// Returns only what differs from the ledger. `verdicts` are those on programs that go into it at the same time.
+// Returns only what differs from the ledger. `verdicts` and `parts` are those on programs, and on nodes and links, that
+// go into it at the same time.
 std::vector<Suspect> judge_deaths(const ledger::Tables& tables, const Evidence& evidence,
-                                  std::span<const AttachedProgram> verdicts, PlantTime now);
+                                  std::span<const AttachedProgram> verdicts, PlantTime now,
+                                  std::span<const ledger::SetHealth::Verdict> parts = {});
 
 }  // namespace hollowmere::health

@@ -13,6 +13,15 @@ bool is_untested(const Holding& holding, std::size_t stage) {
 
 }  // namespace
 
+bool takes_repairs(const Plant& plant, NodeIndex node, absl::FunctionRef<Health(PartIndex)> health_of) {
+  const auto is_open = [&](PartIndex part) {
+    return health_of(part).takes_grants() || health_of(part).is_last_resort();
+  };
+  return is_open(node_part(node)) && std::ranges::any_of(plant.ports(node), [&](const Plant::Port& port) {
+           return is_open(link_part(port.link)) && is_open(node_part(port.to));
+         });
+}
+
 bool has_died_untried(const Suspect& suspect, const Version& version, const Holding& holding) {
   const bool is_new_spec = holding.is_candidate || (!holding.repairs && !version.has_run);
   if (!is_new_spec || holding.is_held) return false;

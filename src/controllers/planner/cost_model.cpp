@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "model/frames.h"
 #include "model/loans.h"
+#include "planner/suspects.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -37,6 +38,8 @@ constexpr float kLastChoice = 8;  // for mixing grants and reserve on one node
 constexpr float kScarcePrice = 5;
 // Of a start-up that a chain which is out of service would have to wait for.
 constexpr float kColdStart = 100;
+// Of sharing a program's processes with frames that may crash or hang them.
+constexpr float kBesideSuspect = 20;
 // Another zone is worth one link more each way, and a node that is somewhat dearer.
 constexpr float kZoneHops = 2.5F;
 constexpr float kZoneShare = 0.25F;
@@ -216,6 +219,8 @@ float CostModel::node_fee(NodeIndex node, float job_cost) const {
     return kUnusable;
   float fee = 0;
   if (!filter_.empty && stage_->must_be_loaded()) fee += load_cost(node);
+  if (!filter_.empty && spec_->attached && meets_suspect(bookings_, node, program_, chain_of(*spec_)))
+    fee += kBesideSuspect;
   if (!filter_.empty && filter_.away_from_zone && filter_.away_from_zone == plant_.zone_of(node))
     fee += kZoneHops * hop_cost_ + kZoneShare * job_cost;
   const Strike strike = strike_on(node_resource(node));

@@ -12,6 +12,7 @@
 #include "model/protection.h"
 #include "model/timers.h"
 #include "planner/grant_search.h"
+#include "planner/suspects.h"
 #include "repair/last_copy.h"
 #include "repair/protect_again.h"
 #include "repair/regrow.h"
@@ -69,7 +70,7 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
   }
-  if (std::optional<Refusal> why = last_copy_kept(*tables.programs, chain, need)) return std::move(*why);
+  if (std::optional<Refusal> why = last_copy_kept(tables, chain, need)) return std::move(*why);
   if (may_go_home(need)) {
     if (job_pool::Grants home = free_home(tables, planner, *need.version); !home.empty()) return home;
   }
@@ -346,6 +347,18 @@ bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, M
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
 bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Hints hints) {
+  // A draft has not seen those of other groups. One that meets a suspect is kept only if no other place is found.
+  const bool meets_suspect = std::ranges::any_of(task.grants, [&](const GrantPtr& grant) {
+    return planner::meets_suspect(trial.planner().search().bookings(), *grant);
+  });
+  if (meets_suspect) {
+    Task anew{task.chain, task.need, task.may_wait, task.is_loser};
+    if (place(tables, trial, anew, means, hints)) {
+      std::tie(task.need, task.grants, task.twin, task.replaces) =
+          std::tie(anew.need, anew.grants, anew.twin, anew.replaces);
+      return true;
+    }
+  }
   if (keep_draft(tables, trial, task, means)) return true;
   const std::size_t before = trial.mark();
   give_up_own(tables, trial, task, means == Means::last_resort);
