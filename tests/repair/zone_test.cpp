@@ -66,5 +66,52 @@ TEST_F(TwoRooms, WhileTheOtherRoomIsDarkAChainIsStillProtectedAgainstItsNode) {
   EXPECT_FALSE(ledger.find("room")->protection_missing);
 }
 
+class StandbyInTwoRooms : public TwoRooms {
+ protected:
+  StandbyInTwoRooms() {
+    leader.grooms = true;
+    Spec spec = chain_spec("c");
+    spec.standby = true;
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    planner.set_open(node_part(kEdgeB), false);
+    const Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
+    leader.apply({Decide{.steps = {put}, .plant_version = 1}});
+    start("c");
+  }
+
+  void live_for(Micros time) {
+    for (; time > 0; time -= 50 * kMillisecond) {
+      while (leader.plan()) leader.commit();
+      start("c");
+      leader.pass(50 * kMillisecond);
+    }
+  }
+  bool is_exposed_to(PartIndex part) { return std::ranges::count(ledger.find("c")->exposed, part) > 0; }
+};
+
+// N1626
+TEST_F(StandbyInTwoRooms, IsExposedToWhatBothGrantsPass) {
+  EXPECT_TRUE(is_exposed_to(node_part(kSwitch)));
+  EXPECT_FALSE(is_exposed_to(node_part(kEdgeA)));
+  judge_nodes({kEdgeC}, Condition::failed);
+  EXPECT_TRUE(is_exposed_to(node_part(kEdgeA)));
+  live_for(kSecond);
+  EXPECT_FALSE(is_exposed_to(node_part(kEdgeA)));
+  EXPECT_TRUE(is_exposed_to(ledger.plant().zone_part_of(kEdgeA)));
+  EXPECT_FALSE(ledger.find("c")->protection_missing);
+}
+
+// N1625
+TEST_F(StandbyInTwoRooms, GoesBackToTheOtherRoomWhenThatReturns) {
+  const auto is_in_the_west = [&] { return std::ranges::count(grants("c"), std::pair(kEdgeC, Phase::active)) > 0; };
+  judge_nodes({kEdgeC}, Condition::failed);
+  live_for(15 * kSecond);
+  ASSERT_FALSE(is_in_the_west());
+  judge_nodes({kEdgeC}, Condition::healthy);
+  live_for(5 * kSecond);
+  EXPECT_TRUE(is_in_the_west());
+  EXPECT_EQ(grants("c").size(), 2);
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

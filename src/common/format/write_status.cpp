@@ -223,7 +223,8 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant, Chan
     out += R"(,"fallbacks":)";
     write_holdings(out, chain, plant, Listed::fallbacks);
   }
-  if (is_protected && (chain.state == State::admitted || chain.state == State::running)) {
+  // Up to 0.5.0 nothing was worked out for a chain with only a standby, and an empty list would call it safe.
+  if ((is_protected || !chain.exposed.empty()) && (chain.state == State::admitted || chain.state == State::running)) {
     put_parts(out, R"(,"exposed":)", chain.exposed, plant);
     put(out, R"(,"gap_us":)", chain.gap_us);
   }

@@ -69,7 +69,7 @@ void Groomer::on_change(const ledger::StatusChange& change, Micros now) {
 void Groomer::on_applied(const ledger::Tables& tables, Micros now) {
   if (std::exchange(closed_parts_, tables.closed_parts) <= tables.closed_parts) return;
   healing_.rest_until = now + kWaitToRestore;
-  healing_.is_due |= is_worn_ || lacking_ > 0;
+  healing_.is_due |= is_worn_ || awaits_a_part_ || lacking_ > 0;
   if (lacking_ == 0) return;
   homecoming_ = {.is_due = true, .rest_until = now + kGatherFor};
   if (is_homecoming(now)) return;
@@ -119,7 +119,7 @@ void Groomer::plan(Duty& duty) {
   job.done = [this, &duty, found, merges, began = now_](const job_pool::Hold& is_current) {
     planning_ = nullptr;
     if (is_current) itinerary_ = std::move(found->itinerary);
-    if (!merges) is_worn_ = found->is_worn;
+    if (!merges) std::tie(is_worn_, awaits_a_part_) = std::tie(found->is_worn, found->awaits_a_part);
     // A plan that was cut short, or whose moves the ledger may turn down, leaves work for another.
     duty.is_due |= !is_current || !itinerary_.empty();
     if (merges || (is_current && itinerary_.empty() && &duty == &healing_))

@@ -48,7 +48,8 @@ class Groomer {
   Duty merging_;
   Micros homecoming_began_ = 0;
   Micros homecoming_until_ = 0;
-  bool is_worn_ = false;  // the last plan left a chain worse off than before its failure
+  bool is_worn_ = false;        // the last plan left a chain worse off than before its failure
+  bool awaits_a_part_ = false;  // it left a chain alone until a part is back
 
   job_pool::ProgressPtr planning_;
   Itinerary itinerary_;

@@ -21,6 +21,8 @@ constexpr std::size_t kMostMoves = 512;
 constexpr std::size_t kMostSearchesForRoom = 8;
 // A cycle of a gap counts as much as a detour by one more switch, there and back.
 constexpr std::int64_t kLinksPerCycle = 2;
+// A standby that shares one more zone with its twin is worse off than with any detour.
+constexpr std::int64_t kLinksPerZone = 1'000;
 
 class Search {
  public:
@@ -30,8 +32,11 @@ class Search {
   Healing run(Scope scope) {
     std::vector<Mover*> lacking;
     std::vector<Mover*> others;
+    bool is_part_awaited = false;
     for (const ChainPtr& chain : shuffle_.chains()) {
-      if (chain->state != State::revoked && (chain->home.empty() || awaits_a_part(*chain))) continue;
+      const bool waits = awaits_a_part(*chain);
+      is_part_awaited |= waits;
+      if (chain->state != State::revoked && (chain->home.empty() || waits)) continue;
       Mover& mover = shuffle_.mover_of(chain->id());
       if (mover.can_move) (mover.lacks ? lacking : others).push_back(&mover);
     }
@@ -52,7 +57,7 @@ class Search {
     }
     const bool is_worn =
         !lacking.empty() || std::ranges::any_of(others, [&](const Mover* mover) { return is_worse_off(*mover); });
-    return {{shuffle_.in_waves(), tables_.plant_version}, is_worn};
+    return {{shuffle_.in_waves(), tables_.plant_version}, is_worn, is_part_awaited};
   }
 
  private:
@@ -150,16 +155,21 @@ class Search {
                                [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_awaited); });
   }
 
-  [[nodiscard]] Micros gap_of(const Mover& mover, const Grants& place) const {
-    if (mover.chain->spec->protection == Protection::none || place.empty()) return 0;
+  [[nodiscard]] Exposure exposure_at(const Mover& mover, const Grants& place) const {
+    if (!asks_for_protection(*mover.chain->spec)) return {};
     std::vector<const Grant*> all;
     std::ranges::transform(ledger::lasting(place), std::back_inserter(all), &GrantPtr::get);
-    return exposure_of(*tables_.plant, *mover.chain->spec, all).gap_us;
+    return exposure_of(*tables_.plant, *mover.chain->spec, all);
+  }
+  [[nodiscard]] Micros gap_of(const Mover& mover, const Grants& place) const {
+    return exposure_at(mover, place).gap_us;
   }
 
-  // The links that carry its frames, and its gap.
+  // The links that carry its frames, its gap, and the zones that both it and its standby need.
   [[nodiscard]] std::int64_t cost_of(const Mover& mover, const Grants& place) const {
-    std::int64_t cost = kLinksPerCycle * ceil_div(gap_of(mover, place), longest_period_us(*mover.chain->spec));
+    const Exposure exposure = exposure_at(mover, place);
+    std::int64_t cost = kLinksPerCycle * ceil_div(exposure.gap_us, longest_period_us(*mover.chain->spec));
+    if (mover.chain->spec->standby) cost += kLinksPerZone * std::ranges::count_if(exposure.exposed, is_zone_part);
     for (const GrantPtr& grant : place)
       cost += grant->is_fallback() ? 0 : std::ranges::count_if(grant->hops, is_link_resource, &Hop::resource);
     return cost;

@@ -18,7 +18,8 @@ enum class Scope : std::uint8_t {
 
 struct Healing {
   Itinerary itinerary;
-  bool is_worn = false;  // some chain is worse off than before its failure, and more room might help it
+  bool is_worn = false;        // some chain is worse off than before its failure, and more room might help it
+  bool awaits_a_part = false;  // some chain has left a part that is not back yet
 };
 
 // Each errand gives a chain back what it lacks, or else shortens the sum of all paths and gaps. So healing comes to an

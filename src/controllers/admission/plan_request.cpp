@@ -435,7 +435,7 @@ std::vector<Result> preview(const Request& request) {
         planned.grants.back().generation = planned.generation;
       }
       for (const GrantPtr& grant : put->grants) planned.grants.push_back({.spec = put->spec, .grant = grant});
-      if (put->spec->protection != Protection::none) note_exposure(*request.plant, planned);
+      if (asks_for_protection(*put->spec)) note_exposure(*request.plant, planned);
       result.status = std::make_shared<const Chain>(std::move(planned));
     }
   }

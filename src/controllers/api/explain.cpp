@@ -265,7 +265,7 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
     entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });
-  if (spec.protection == Protection::none) return;
+  if (spec.protection == Protection::none && chain.exposed.empty()) return;
   out.objects("fallbacks", fallbacks,
               [&](Object& entry, const Holding& holding) { add_fallback(entry, around, chain, holding); });
   format::write_parts(out.key("exposed"), chain.exposed, plant);

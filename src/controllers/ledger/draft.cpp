@@ -83,7 +83,7 @@ void tell_of_committed(const Tables& tables, const Version& committed, Chain& ch
   chain.is_failing = committed.is_failing;
   // The status promises only what the grants of both keep.
   const Roster roster(tables, committed);
-  if (is_protected(chain) && roster.delivers())
+  if (asks_for_protection(*chain.spec) && roster.delivers())
     add_exposure(tables, committed, roster, committed.is_releasing(), chain);
   note_gap_of_draining(tables, committed, chain);
 }

@@ -67,7 +67,7 @@ void add_exposure(const Tables& tables, const Version& owner, const Roster& rost
   const std::span<const Ranked> grants = is_moving ? std::span(carrier, roster.grants.end()) : roster.kept_grants();
   if (!roster.works() || grants[0].fallback != nullptr) {
     // Whatever carries it now has nothing behind it.
-    version.protection_missing = true;
+    version.protection_missing |= is_protected(version);
     if (roster.works()) expose(parts_and_zones_on(*tables.plant, *grants[0].fallback->grant));
     return;
   }
@@ -78,7 +78,7 @@ void add_exposure(const Tables& tables, const Version& owner, const Roster& rost
   const Exposure exposure = exposure_of(tables, version, family_of(tables, owner, grants, counts));
   expose(exposure.exposed);
   version.gap_us = std::max(version.gap_us, exposure.gap_us);
-  version.protection_missing |= !exposure.missing.empty();
+  version.protection_missing |= is_protected(version) && !exposure.missing.empty();
 }
 
 void note_gap_of_draining(const Tables& tables, const Version& owner, Version& version) {

@@ -436,7 +436,8 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
       version.trouble.reset();
       explain_lost_sink(tables, roster, version);
     }
-    if (is_protected(version)) add_exposure(tables, version, roster, is_relied_on(version, roster), version);
+    if (asks_for_protection(*version.spec))
+      add_exposure(tables, version, roster, is_relied_on(version, roster), version);
     if (was_protected && version.protection_missing) version.former_grants = place_of(version);
     version.standby_missing = lacks_its_standby(version, roster);
     keep_grants(tables, version, roster, grants);
