@@ -103,6 +103,37 @@ class Planning(harness.TestCase):
         status, = (one for one in self.schedule(layout, [*filling, specs[0]]) if one["id"] == "c0")
         self.assertEqual([room_of(grant) for grant in status["grants"]], ["east", "east"])
 
+    def test_a_chain_is_protected_again_though_its_own_fallbacks_have_closed_the_ports(self):
+        """N1624"""
+        def node(name, zone, **fields):
+            return {"id": name, "zone": zone, "jitter": "host", **fields}
+        ring = {"sw-a": "shop", "sw-b": "shop", "sw-east": "east", "sw-west": "west"}
+        ends = [(node(name, ring[to], kind="edge", lanes=1, labels=[name.split("-")[0]]), to)
+                for name, to in (("io-1", "sw-a"), ("io-2", "sw-b"), ("gpu-1", "sw-east"), ("gpu-2", "sw-west"))]
+        ends += [(node(name, "shop", kind="device", host=hosts), to) for name, hosts, to in (
+            ("cam-1", ["io-1", "io-2"], "sw-a"), ("cam-2", ["io-1", "io-2"], "sw-a"),
+            ("plc-1", ["io-2"], "sw-b"), ("plc-2", ["io-2", "io-1"], "sw-b"))]
+        pairs = [*zip(ring, [*ring][1:] + ["sw-a"]), *((to, end["id"]) for end, to in ends)]
+        layout = {"cycle_us": 100_000, "slot_us": 500, "clock_error_us": 500,
+                  "jitter": {"host": {"table": [[12_000, 0]]}},
+                  "nodes": [{"id": name, "zone": zone, "kind": "switch", "passive": True, "buffer_bytes": 4_000_000,
+                             "port_buffer_bytes": 128_000} for name, zone in ring.items()] + [end for end, _ in ends],
+                  "links": [{"id": f"{a}:{b}", "a": a, "b": b, "mbps": 100, "delay_us": 20, "other_bytes": 3084}
+                            for a, b in pairs]}
+        detect = {"program": "detect", "wcet_us": 3000, "out_bytes": 300, "needs": ["gpu"]}
+        track = {**detect, "program": "track", "wcet_us": 2000, "state_bytes": 8}
+        events = [{"at_ms": 0, "op": "put", "chain": {
+            "id": name, "attached": True, "source": f"cam-{n}", "sink": f"plc-{n}", "bytes": 1000, "release_us": 0,
+            "deadline_us": 300_000, "stages": stages, "protection": level}}
+            for n, name, stages, level in ((1, "strip", [detect, track], "zone"), (2, "edge", [detect], "full"))]
+        events += [{"at_ms": 1000, "op": "fail", "how": "kill", "links": ["sw-west:sw-a"]},
+                   {"at_ms": 5000, "op": "restore", "links": ["sw-west:sw-a"]}]
+        ledger = self.write("ledger.json", "")
+        run_json("schedule", self.write("plant.json", layout),
+                 self.write("events", "".join(json.dumps(event) + "\n" for event in events)), "--ledger", ledger)
+        strip, = (one for one in json.loads(ledger.read_text())["chains"] if one["id"] == "strip")
+        self.assertEqual((strip.get("protection_missing"), strip["exposed"]["zones"]), (None, ["shop"]))
+
     def test_a_loop_three_switches_from_its_server_keeps_within_a_watchdog(self):
         loop = chain("loop", protection="edge", survival_us=30_000, deadline_us=10_000)
         status, = self.schedule(rooms(), [loop])

@@ -78,6 +78,15 @@ bool is_same_way(const Grant& one, const Grant& other) {
   return one.release_us == other.release_us && std::ranges::equal(one.hops, other.hops);
 }
 
+// A chain that moves as a whole leaves its fallbacks too. Across passive switches, those can close a port to it by the
+// short queue that they were promised there.
+void leave(Trial& trial, const Version& version, const GrantPtr& present) {
+  for (const Holding& own : version.grants) {
+    if (own.grant->is_fallback() && trial.planner().is_booked(*own.grant)) trial.release(own.grant);
+  }
+  trial.release(present);
+}
+
 // A grant that is free beside the present one, and leaves the room of `target` free too.
 Grants step_aside(planner::Planner& planner, const Version& version, const GrantPtr& present, const GrantPtr& target) {
   Trial trial(planner);
@@ -87,7 +96,7 @@ Grants step_aside(planner::Planner& planner, const Version& version, const Grant
                    {.release_us = present->release_us, .alone = true, .may_lack = present->without, .explain = false});
   const auto* aside = std::get_if<Grants>(&plan);
   if (aside == nullptr) return {};
-  trial.release(present);
+  leave(trial, version, present);
   const bool leaves_room = trial.book(aside->front());
   trial.undo_to(0);
   return leaves_room ? if_free(planner, *aside) : Grants();
@@ -103,7 +112,7 @@ Grants next_step(const ledger::Tables& tables, planner::Planner& planner, const 
   if (std::ranges::any_of(version.grants, is_leaving)) return {};
   const auto step_to = [&](auto find_target) {
     Trial without_present(planner);
-    without_present.release(present);
+    leave(without_present, version, present);
     Grants target = find_target();
     without_present.undo_to(0);
     if (target.empty() || lacks_more(version, target) ||
