@@ -129,6 +129,30 @@ TEST(Attention, NamesAChainWhoseHostHasLostTheControllersAndItsSpare) {
   EXPECT_EQ(named_if_spare_is(Condition::failed), std::vector<std::string>{"c"});
 }
 
+// N1627
+TEST(Attention, NamesASilentWayUnlessOneOfItsPartsIsAtFault) {
+  Layout layout = small_plant()->layout();
+  layout.nodes = {{.id = "host", .kind = NodeKind::edge, .lanes = 1},
+                  {.id = "plc", .kind = NodeKind::device},
+                  {.id = "sw", .kind = NodeKind::network_switch}};
+  layout.nodes[1].hosts = {0};
+  std::tie(layout.nodes[2].passive, layout.nodes[2].buffer_bytes) = std::pair(true, 1 << 22);
+  layout.links = {{"to-host", 0, 2, 1'000, 1, 125'000}, {"to-plc", 1, 2, 1'000, 1, 125'000}};
+  const auto named_if_cable_is = [&](Condition condition) {
+    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
+    tables.bad_ways = {{undirected(ways_between(*tables.plant, 0, 1).at(0)), 1, Condition::failed}};
+    tables.set_health(link_part(1), {condition});
+    const std::vector<Problem> problems =
+        find_problems({.view = std::make_shared<const ledger::Tables>(std::move(tables)),
+                       .cluster = std::make_shared<const controller::Cluster>()},
+                      {});
+    const auto silent = std::ranges::find(problems, "silent", &Problem::kind);
+    return silent == problems.end() ? std::vector<std::string>() : silent->names;
+  };
+  EXPECT_EQ(named_if_cable_is(Condition::healthy), std::vector<std::string>{"host to plc over to-plc"});
+  EXPECT_TRUE(named_if_cable_is(Condition::failed).empty());
+}
+
 TEST(Attention, NamesTheNodesOfAnAgentThatSaysItIsOverloaded) {
   const auto report = [](bool is_overloaded, NodeIndex node) {
     return std::make_shared<const protocol::Timings>(protocol::Timings{{}, is_overloaded, {{node}}});

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
+#include "repair/what_if.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -85,6 +86,16 @@ TEST_F(BadWays, ADoubtedLinkTakesNoGrantButStopsNoChain) {
   EXPECT_EQ(state("a"), State::running);
   EXPECT_EQ(ledger.find("a")->degraded, link_to(kEdgeA));
   EXPECT_FALSE(ledger.tables().takes_grant(*ledger.find("a")->grants.front().grant));
+}
+
+// N1627
+TEST_F(BadWays, AreClosedInAForecastToo) {
+  const Way first = way_from_camera("a");
+  judge_way(first, Condition::failed);
+  leader.mend();
+  start("a");
+  const Forecast forecast = what_if(ledger.tables(), {link_part(trunk_of(way_from_camera("a")))}, false);
+  EXPECT_EQ(std::ranges::count_if(forecast.lost, [](const auto& lost) { return lost.chain->id() == "a"; }), 1);
 }
 
 }  // namespace

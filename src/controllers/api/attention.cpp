@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <span>
@@ -177,6 +178,25 @@ void judge_parts(std::vector<Problem>& problems, const ledger::Tables& tables) {
   }
 }
 
+// A spare cable that is cut shows only as such a way. One that passes a part with a fault of its own is no news.
+void judge_ways(std::vector<Problem>& problems, const ledger::Tables& tables) {
+  Problem silent{"way", "silent", false, "that no keep-alive or ping gets through"};
+  Problem degraded{"way", "degraded", false, "degraded"};
+  const Plant& plant = *tables.plant;
+  const auto is_explained = [&](ResourceIndex link) {
+    return std::ranges::any_of(std::array{part_of(link), node_part(plant.from(link)), node_part(plant.to(link))},
+                               [&](PartIndex part) { return !is_well(tables.health[part].condition); });
+  };
+  for (const ledger::BadWay& bad : tables.bad_ways) {
+    const std::vector<ResourceIndex> links = links_of(plant, bad.way);
+    if (links.empty() || std::ranges::any_of(links, is_explained)) continue;
+    (is_silent(bad.condition) ? silent : degraded)
+        .add(fmt::format("{} to {} over {}", plant.nodes()[plant.from(links.front())].id,
+                         plant.nodes()[plant.to(links.back())].id, plant.part_id(link_part(bad.link))));
+  }
+  problems.insert(problems.end(), {silent, degraded});
+}
+
 void judge_timings(std::vector<Problem>& problems, const controller::Reply& reply, const Census& census) {
   Problem stages{"stage", "over_wcet", false, "slower than wcet_us and the node's profile allow"};
   Problem nodes{"node", "broken_profile", false, "with more jitter than declared"};
@@ -307,6 +327,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
     judge_hosts(problems, *reply.view);
     judge_changes(problems, *reply.view, census);
     judge_parts(problems, *reply.view);
+    judge_ways(problems, *reply.view);
     judge_programs(problems, *reply.view, census.of_note);
     judge_upgrade(problems, *reply.cluster, *reply.view);
     judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);

@@ -58,6 +58,7 @@ ledger::Tables scratch_copy(const ledger::Tables& tables, bool with_displaced) {
   copy.time_us = tables.time_us;
   copy.next_grant = tables.next_grant;
   copy.programs = tables.programs;
+  copy.bad_ways = tables.bad_ways;
   tables.chains.for_each([&](const ChainPtr& chain) {
     if (chain && (with_displaced || chain->state != State::displaced)) copy.chains.push_back(chain);
   });
