@@ -121,6 +121,45 @@ class OutsideChecker(Planned):
 
 
 class Queues(Planned):
+    def test_a_port_that_is_too_small_for_some_servers_bursts_leaves_the_chain_another_server(self):
+        """N1630"""
+        plant = funnel(cameras=1, port_buffer_bytes=10_000)
+        next(node for node in plant["nodes"] if node["id"] == "server")["labels"] = ["scarce"]
+        next(link for link in plant["links"] if "plc" in (link["a"], link["b"]))["mbps"] = 100
+        for name in (f"bursty{index}" for index in range(6)):
+            plant["nodes"].append({"id": name, "kind": "edge", "lanes": 1, "send_window_us": 5000})
+            plant["links"].append({"id": name + "-link", "a": name, "b": plant["nodes"][0]["id"], "mbps": 1000})
+        spec = camera(0, 128, deadline_us=40_000, stages=[{"wcet_us": 1000, "out_bytes": 24_000}])
+        self.assertEqual(self.plan(plant, [spec])["refusals"], [])
+
+    def test_a_devices_host_is_no_proof_that_a_standby_is_impossible(self):
+        """N1631"""
+        switches = {"s0": 32_000, "s1": 1_500_000, "s2": 32_000, "s3": 60_000}
+        links = [("s0", "s1", 1000, {}), ("s1", "s2", 10_000, {"jitter": "tab"}), ("s1", "s3", 10, {}),
+                 ("s1", "s3", 1000, {"jitter": "fw"}), ("s0", "s3", 10, {}), ("s2", "s3", 1000, {}),
+                 ("s3", "e0", 10_000, {"jitter": "fw"}), ("s0", "e1", 100, {"jitter": "tab"}),
+                 ("s3", "e1", 10, {"delay_us": 700, "reservable": 0.3, "other_bytes": 0}),
+                 ("s1", "e2", 33.3, {"delay_us": 50}), ("s2", "e2", 1000, {"reservable": 0.75}),
+                 ("d1", "s3", 100, {}), ("d5", "s2", 1000, {})]
+        plant = {"cycle_us": 20_000, "slot_us": 50, "mtu": 4000,
+                 "jitter": {"fw": {"table": [[10, 0]]}, "tab": {"table": [[50, 0.5], [400, 0.01], [500, 0]]}},
+                 "nodes": [*({"id": name, "kind": "switch", "passive": True, "buffer_bytes": size}
+                             for name, size in switches.items()),
+                           {"id": "e0", "kind": "edge", "lanes": 4},
+                           {"id": "e1", "kind": "edge", "lanes": 1, "jitter": "fw"},
+                           {"id": "e2", "kind": "edge", "lanes": 1, "labels": ["gpu"]},
+                           {"id": "d1", "kind": "device"}, {"id": "d5", "kind": "device", "host": ["e0"]}],
+                 "links": [{"id": f"l{index}", "a": a, "b": b, "mbps": mbps, **more}
+                           for index, (a, b, mbps, more) in enumerate(links)]}
+        spec = {"id": "x", "attached": True, "standby": True, "sources": [{"node": "d1", "bytes": 24_000}],
+                "sinks": [{"node": "d1"}, {"node": "d5", "deadline_us": 15_000}],
+                "stages": [{"wcet_us": [900], "out_bytes": 1500, "program": "b2"},
+                           {"wcet_us": [2000], "out_bytes": 512, "program": "b1", "wcet_us_on": {"gpu": 200}},
+                           {"wcet_us": [2000], "out_bytes": 0, "program": "b1"},
+                           {"wcet_us": 500, "out_bytes": 512, "program": "p"}]}
+        self.assertEqual(self.plan(plant, [{**spec, "deadline_us": 18_000}])["refusals"], [])
+        self.assertNotIn("impossible", self.plan(plant, [{**spec, "deadline_us": 20_000}])["refused_by_reason"])
+
     def test_paced_senders_lose_nothing_where_unpaced_ones_do(self):
         self.plan(funnel(port_buffer_bytes=64_000), [camera(index) for index in range(8)])
         packets = self.simulate()["packets"]

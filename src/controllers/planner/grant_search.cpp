@@ -17,6 +17,8 @@ constexpr std::array kSeatPasses{Pass{Aim::cheap, false, 4}, Pass{Aim::cheap, tr
 constexpr Slots kStepsOfHaste = 32;  // in a deadline
 // After so many of the quickest routes, one that is too slow ends the search.
 constexpr int kSlowTries = 2;
+// After so many of them that a port has held up, each further one leaves the nodes of the last.
+constexpr int kTriesOnTheSameNodes = 5;
 constexpr Pass kForAnOffer{Aim::quick, true, 1, true};
 constexpr int kLaddersPerRoute = 6;
 // The bound search is most likely to help where the router's routes are too slow. Otherwise it is only one more try.
@@ -156,6 +158,13 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
     if (outcome == Fit::too_slow && !result.grant && quick && !std::exchange(progress.bounded, true))
       try_quickest(spec, filter, kEffortForAQuickerRoute, result);
     if (result.grant || result.ruled_out || (outcome == Fit::too_slow && (!quick || tried >= kSlowTries))) return;
+    // The bursts in a port depend on their sender. A strike adds only to a node's own price, and so never outweighs
+    // that of a dear one.
+    if (quick && tried + 1 >= kTriesOnTheSameNodes && result.shortage && plant().is_paced(result.shortage->resource)) {
+      for (const Leg& leg : route_) {
+        if (!leg.is_link()) costs_.penalize(leg.resource);
+      }
+    }
   }
 }
 

@@ -112,7 +112,8 @@ bool is_survival_out_of_reach(GrantSearch& search, const Spec& spec) {
   if (!grant) return false;
   // The chain need not survive a node that it cannot do without. Every grant uses such a node.
   const auto is_unavoidable = [&](NodeIndex node) {
-    return uses(plant, *grant, node_part(node)) && !analysis::has_way_around(plant, spec, node_part(node));
+    return uses(plant, *grant, node_part(node)) &&
+           !analysis::has_way_around(plant, spec, node_part(node), search.stretches());
   };
   const std::vector<std::int32_t> back = agent_hops_from(plant, sinks_of(spec));
   const Cycles cycles(spec);
@@ -136,10 +137,13 @@ bool is_impossible(GrantSearch& search, const Spec& spec, std::optional<PartInde
   if (has_no_grant(search, plain) || (spec.standby && lacks_lanes(search, plain, 2))) return true;
   // Whether its first grant uses such a part or not, the chain needs a grant or a fallback that does not.
   const auto cannot_spare = [&](PartIndex part) {
+    // All of a chain's grants pass its devices' hosts, which proves nothing against their stages.
+    if (std::ranges::any_of(search.stretches(), [&](const Stretch& one) { return node_part(one.host) == part; }))
+      return false;
     const bool is_own = spec.standby && is_named_by(Protection::edge, plant, part);
     // A standby without stages can keep off all that has a way around. With stages, it may have to share some of that.
     const bool is_named = is_named_by(spec.protection, plant, part) || (spec.standby && spec.stages.empty());
-    if (!is_own && !(is_named && analysis::has_way_around(plant, spec, part))) return false;
+    if (!is_own && !(is_named && analysis::has_way_around(plant, spec, part, search.stretches()))) return false;
     const Marking banned(search.marks(), with_zones_as_nodes(plant, std::array{part}), kBanned);
     return has_no_grant(search, plain);
   };

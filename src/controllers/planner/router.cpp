@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/sorted.h"
+#include "model/passive.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -60,11 +61,27 @@ bool Router::find(const Spec& spec, bool thorough, Route& route, const Hints& hi
   if (thorough && ruled_out()) return false;
   // Only the cheapest way to each switch is kept, and that may have used up what a later layer cannot do without.
   for (std::size_t round = 0; !search(route); ++round) {
+    if (thorough) blame_long_windows();
     if (!thorough || clashes_.empty() || round > spec.stages.size()) return false;
     sort_and_drop_repeats(clashes_);
     for (const ResourceIndex resource : clashes_) costs_.penalize(resource);
   }
   return true;
+}
+
+// A shorter send window makes smaller bursts, so a port that is closed to one sender may be open to another.
+void Router::blame_long_windows() {
+  if (blocked_window_us_ == kNever) return;
+  const Plant& plant = topology_.plant();
+  std::vector<ResourceIndex> blamed;
+  bool has_shorter = false;
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+    if (!is_edge(node)) continue;
+    const bool is_shorter = send_window_us(plant, node) < blocked_window_us_;
+    has_shorter |= is_shorter;
+    if (!is_shorter) blamed.push_back(node_resource(node));
+  }
+  if (has_shorter) clashes_.insert(clashes_.end(), blamed.begin(), blamed.end());
 }
 
 // Nothing leads around a stretch, so a ban on its parts is only for the rest of the route.
@@ -102,6 +119,7 @@ bool Router::is_in_vain(int switches) {
 bool Router::search(Route& route) {
   const Spec& spec = *spec_;
   clashes_.clear();
+  blocked_window_us_ = kNever;
   offers_.clear();
   PathCost path;
   // A standby's branch may fork at a camera's host, though its jobs are banned from there.
@@ -516,7 +534,10 @@ float Router::full_cost(LabelIndex from, const Arc& arc) {
   const PortRoom::Underway way = underway_before(from, arc.resource);
   // Penalties and fees are far above any price, and stay.
   if (ports_.is_booked(way, arc.resource)) return cost < kLeastPenalty ? costs_.least_link_cost() : cost;
-  return cost + ports_.queue_cost(way, arc.resource, costs_.paced_bytes());
+  const float queue_cost = ports_.queue_cost(way, arc.resource, costs_.paced_bytes());
+  if (queue_cost == kUnusable && layer_ > 0)
+    blocked_window_us_ = std::min<Micros>(blocked_window_us_, send_window_us(topology_.plant(), way.draw.sender));
+  return cost + queue_cost;
 }
 
 float Router::slots_cost(LabelIndex from, const Arc& arc) {

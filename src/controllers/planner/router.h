@@ -106,6 +106,7 @@ class Router {
   [[nodiscard]] bool last_layer() const { return layer_ == spec_->stages.size(); }
   [[nodiscard]] bool is_edge(NodeIndex node) const { return topology_.plant().capacity(node_resource(node)) > 0; }
   bool search(Route& route);
+  void blame_long_windows();
   bool ruled_out();
   bool is_in_vain(int switches);
   float link_cost(LabelIndex from, const Arc& arc) {
@@ -152,6 +153,7 @@ class Router {
   std::vector<std::optional<PortRoom::Underway>> underway_;
   std::vector<SeatOffer> offers_;
   std::vector<ResourceIndex> clashes_;  // had room for the chain once, but not again
+  Micros blocked_window_us_ = kNever;   // the shortest send window of an edge node whose segment a port had no room for
 
   std::size_t layer_ = 0;
   std::int64_t bytes_ = 0;  // of this layer's message
