@@ -283,5 +283,21 @@ TEST(FormerHost, IsNamedAsUnconfirmedByARetireWhileItIsNotHeard) {
   EXPECT_THAT(plant.status("c")->unconfirmed, ::testing::IsEmpty());
 }
 
+// N1762. The fallback's results come later in the deadline than its twin's did.
+TEST(StintOfAFallback, LastsUntilItsLastResultHasCome) {
+  TwoHosts plant(true);
+  plant.spec.protection = Protection::edge;
+  plant.spec.stages[0].on = {edge_of(1), edge_of(2)};
+  plant.spec.stages[0].startup_us = 400'000;
+  plant.start();
+  const NodeIndex worker = plant.status("c")->grants.front().grant->programs.front().node;
+  ASSERT_NE(worker, plant.former);
+  plant.set_mode(plant.former, Mode::cordoned);
+  plant.set_program("m", worker, {});
+  plant.run(100 * kMillisecond);
+  EXPECT_EQ(plant.hears("c", 3 * kSecond, plc_of(0)), Script::Words{"m"});
+  EXPECT_NE(plant.plcs_host(), plant.former);
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

@@ -94,7 +94,8 @@ std::vector<Micros> turning_points(std::span<const Bearer> bearers, Micros open_
 Micros last_result_us(const Plant& plant, std::span<const Bearer> bearers, const Stint& stint, Micros until_us) {
   Micros last_us = until_us;
   for (const Bearer& one : bearers) {
-    const Grant& grant = *one.holding().grant;
+    // A fallback that carries the frames may bring them later than its twin would.
+    const Grant& grant = *(one.ranked.fallback != nullptr ? *one.ranked.fallback : one.holding()).grant;
     const Micros end_us = std::min(until_us, end_of_term(one.holding()));
     const Micros release_us = one.cycles().after(one.cycles().first_release(grant.release_us, end_us), -1);
     if (one.host != stint.host || !one.runs_at(release_us)) continue;
