@@ -89,23 +89,24 @@ TEST_F(Evidence, N1532AMissingSinkDoesNotExcuseANewCamera) {
   EXPECT_EQ(state(id), ChangeState::armed);
 }
 
+// N1682 is the reason of these refusals.
 TEST_F(Evidence, N1563NoPutMakesATimedSpecLoseTheState) {
   ask({with_state(put_of("a", "v1"), 8)}, kLater);
   Put larger = with_state(put_of("a", "v1"), 16);
-  EXPECT_EQ(refusal_of(request({larger})), Reason::impossible);
+  EXPECT_EQ(refusal_of(request({larger})), Reason::needs_interrupt);
   larger.interrupt = true;
   EXPECT_FALSE(ledger.apply(request({larger})).refusal);
 }
 
 TEST_F(Evidence, N1563ATimedSpecMustSuitTheStateOfASpecOnTrial) {
   ask({with_state(put_of("a", "v1"), 16)});
-  EXPECT_EQ(refusal_of(request({with_state(put_of("a", "v1"), 8)}, kLater)), Reason::impossible);
+  EXPECT_EQ(refusal_of(request({with_state(put_of("a", "v1"), 8)}, kLater)), Reason::needs_interrupt);
 }
 
 TEST_F(Evidence, N1714AStateIsNotGivenUpWithoutInterrupt) {
   ask({with_state(put_of("a", "v1"), 16)});
   obey(ledger, "a");
-  EXPECT_EQ(refusal_of(request({put_of("a", "v1")})), Reason::impossible);
+  EXPECT_EQ(refusal_of(request({put_of("a", "v1")})), Reason::needs_interrupt);
   EXPECT_FALSE(ledger.apply(request({put_of("a", "v2")})).refusal);
 }
 
@@ -119,7 +120,7 @@ TEST_F(Evidence, U26AStateIsGuardedFromTheFirstFrameOn) {
   ask({with_state(put_of("c", "v1"), 16)});
   switch_on_stopped_lines();
   ASSERT_EQ(chain("c")->state, State::admitted);
-  EXPECT_EQ(refusal_of(request({with_state(put_of("c", "v1"), 8)})), Reason::impossible);
+  EXPECT_EQ(refusal_of(request({with_state(put_of("c", "v1"), 8)})), Reason::needs_interrupt);
 }
 
 TEST_F(Evidence, N1740ASilentFormerHostIsAskedOnlyByTheRevisionThatRetires) {

@@ -14,33 +14,34 @@ namespace hollowmere {
 
 // The enumerators' names are the stable codes that clients see. Their order is stored, so add only at the end.
 enum class Reason : std::uint8_t {
-  impossible,      // 409: even on an empty plant
-  no_room,         // 409
-  path_unhealthy,  // 409: only failed, doubted or cordoned parts could carry it
-  search_gave_up,  // 409
-  key_reused,      // 409: the key was first used for another request
-  breaks_grants,   // 409: a change of the plant would break the chains named
-  bad_input,       // 400
-  unauthorized,    // 401
-  forbidden,       // 403: the token only reads
-  not_found,       // 404
-  history_gone,    // 410
-  stale_revision,  // 412
-  too_large,       // 413
-  busy,            // 429
-  no_quorum,       // 503: the outcome is unknown
-  timed_out,       // 503: the outcome is unknown
-  path_suspect,    // why a chain is displaced
-  path_failed,     // why a chain is displaced or revoked
-  already_timed,   // 409: the chain has a change that is set for another time
-  too_late,        // 409: a timed change cannot be prepared, or cancelled, in the time that is left
-  no_result,       // 409: the new spec gave no good result, so the chain has gone back to the old one
-  not_upgraded,    // 409: it needs a release that some controller or agent does not run yet
-  undone,          // 409: it was made, and taken back since another chain of its changeover failed its trial
-  change_open,     // 409: the chain is in an open change, which the request does not replace as a whole
-  cancelled,       // 409: why a change was aborted
-  superseded,      // 409: likewise, by a newer change or by a retire
-  out_of_step,     // 409: the change is in no state to be committed, or to be cancelled
+  impossible,       // 409: even on an empty plant
+  no_room,          // 409
+  path_unhealthy,   // 409: only failed, doubted or cordoned parts could carry it
+  search_gave_up,   // 409
+  key_reused,       // 409: the key was first used for another request
+  breaks_grants,    // 409: a change of the plant would break the chains named
+  bad_input,        // 400
+  unauthorized,     // 401
+  forbidden,        // 403: the token only reads
+  not_found,        // 404
+  history_gone,     // 410
+  stale_revision,   // 412
+  too_large,        // 413
+  busy,             // 429
+  no_quorum,        // 503: the outcome is unknown
+  timed_out,        // 503: the outcome is unknown
+  path_suspect,     // why a chain is displaced
+  path_failed,      // why a chain is displaced or revoked
+  already_timed,    // 409: the chain has a change that is set for another time
+  too_late,         // 409: a timed change cannot be prepared, or cancelled, in the time that is left
+  no_result,        // 409: the new spec gave no good result, so the chain has gone back to the old one
+  not_upgraded,     // 409: it needs a release that some controller or agent does not run yet
+  undone,           // 409: it was made, and taken back since another chain of its changeover failed its trial
+  change_open,      // 409: the chain is in an open change, which the request does not replace as a whole
+  cancelled,        // 409: why a change was aborted
+  superseded,       // 409: likewise, by a newer change or by a retire
+  out_of_step,      // 409: the change is in no state to be committed, or to be cancelled
+  needs_interrupt,  // 409: a state would begin anew, or frames be lost for it; only from feature version 5 on
 };
 
 std::string_view name_of(Reason reason);

@@ -85,7 +85,7 @@ void add_api(Exposition& out, const Tally& tally) {
        {Reason::impossible, Reason::no_room, Reason::path_unhealthy, Reason::search_gave_up, Reason::key_reused,
         Reason::not_found, Reason::stale_revision, Reason::busy, Reason::no_quorum, Reason::timed_out,
         Reason::already_timed, Reason::too_late, Reason::no_result, Reason::not_upgraded, Reason::undone,
-        Reason::change_open, Reason::cancelled, Reason::superseded}) {
+        Reason::change_open, Reason::cancelled, Reason::superseded, Reason::needs_interrupt}) {
     out.sample(
         tally.refused[static_cast<std::size_t>(reason)].load(),
         label("outcome", status_of(reason) == 503 ? "unknown" : "refused") + "," + label("reason", name_of(reason)));

@@ -44,8 +44,8 @@ std::optional<std::string> harm_of(const Plant& plant, const Version& old, const
   return std::nullopt;
 }
 
-RefusalPtr refusal_for(std::size_t stage, std::string_view why) {
-  return std::make_shared<const Refusal>(Refusal{.reason = Reason::impossible,
+RefusalPtr refusal_for(Reason reason, std::size_t stage, std::string_view why) {
+  return std::make_shared<const Refusal>(Refusal{.reason = reason,
                                                  .message = fmt::format("the state of stages[{}] {}", stage, why),
                                                  .field = fmt::format("stages[{}].state_bytes", stage)});
 }
@@ -109,15 +109,18 @@ bool gives_up_a_state(const Spec& old, const Spec& spec, std::size_t stage) {
 }
 
 // `when` is added to the reason.
-RefusalPtr harm_of_switch(const Plant& plant, const Version& old, const Spec& spec, std::string_view when = "") {
+RefusalPtr harm_of_switch(const Tables& tables, const Version& old, const Spec& spec, std::string_view when = "") {
+  // A refusal is stored, and an older controller cannot name the newer reason.
+  const Reason reason = tables.feature_version < kStateRecordsVersion ? Reason::impossible : Reason::needs_interrupt;
   if (!old.spec->attached || !spec.attached || old.over() || old.grants.empty()) return nullptr;
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
     if (gives_up_a_state(*old.spec, spec, stage))
       return refusal_for(
-          stage, fmt::format("would be given up{}, and no abort could bring it back; allow that with interrupt", when));
+          reason, stage,
+          fmt::format("would be given up{}, and no abort could bring it back; allow that with interrupt", when));
     if (spec.stages[stage].state_bytes == 0) continue;
-    if (const auto harm = harm_of(plant, old, spec, stage))
-      return refusal_for(stage, fmt::format("{}{}; allow that with interrupt", *harm, when));
+    if (const auto harm = harm_of(*tables.plant, old, spec, stage))
+      return refusal_for(reason, stage, fmt::format("{}{}; allow that with interrupt", *harm, when));
   }
   return nullptr;
 }
@@ -139,7 +142,8 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
   if (!chain || (chain->stateful_since_us == 0 && !has_state(*put->spec))) return nullptr;
   if (ledger.tables().feature_version < kStateRecordsVersion) {
     if (const std::optional<std::size_t> stage = stage_misled_by_position(*chain, *put->spec))
-      return refusal_for(*stage, "would be taken for another stage's by an older agent; finish the upgrade first");
+      return refusal_for(Reason::not_upgraded, *stage,
+                         "would be taken for another stage's by an older agent; finish the upgrade first");
   }
   if (chain->versions) {
     const std::optional<Candidate>& other = is_timed ? (*chain->versions)->immediate : (*chain->versions)->timed;
@@ -147,21 +151,22 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
         other && other->version ? stage_crossed_with(*chain, *other->version->spec, *put->spec) : std::nullopt;
     if (stage) {
       return refusal_for(
-          *stage, fmt::format("would be shared with another stage of the spec of change {}; end that change first",
-                              other->change));
+          Reason::change_open, *stage,
+          fmt::format("would be shared with another stage of the spec of change {}; end that change first",
+                      other->change));
     }
   }
   if (put->interrupt) return nullptr;
-  const Plant& plant = ledger.plant();
+  const Tables& tables = ledger.tables();
   const Version& old = chain->committed();
-  if (RefusalPtr harm = is_worth_keeping(old) ? harm_of_switch(plant, old, *put->spec) : nullptr) return harm;
+  if (RefusalPtr harm = is_worth_keeping(old) ? harm_of_switch(tables, old, *put->spec) : nullptr) return harm;
   if (is_timed) {
     const Candidate* open = chain->immediate();
-    return open != nullptr && open->version ? harm_of_switch(plant, *open->version, *put->spec) : nullptr;
+    return open != nullptr && open->version ? harm_of_switch(tables, *open->version, *put->spec) : nullptr;
   }
   const bool is_new = *put->spec != *old.spec && *put->spec != *chain->spec;
   if (!is_new || !chain->timed || !chain->next().spec) return nullptr;
-  return harm_of_switch(plant, version_after(*put, *chain), **chain->next().spec,
+  return harm_of_switch(tables, version_after(*put, *chain), **chain->next().spec,
                         fmt::format(", at the time of change {}", chain->next().change));
 }
 
