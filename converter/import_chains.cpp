@@ -209,7 +209,7 @@ class ChainImporter {
     for (Version* version : chain.all_versions()) {
       for (Holding& holding : std::exchange(version->grants, {})) {
         if (holding.phase == Phase::installing || (holding.phase == Phase::active && !version->has_run))
-          holding.checklist = ledger::checklist_for(chain.committed, *version, *holding.grant);
+          holding.checklist = ledger::checklist_for(tables_, chain.committed, *version, *holding.grant);
         version->grants.push_back(std::move(holding));
       }
     }

@@ -1,11 +1,13 @@
-# N1350: frames that are lost in an interlude are in no count
+# N1350: frames that were lost in an interlude were in no count
 
-**Open.** It is what is left of [N1013](n1013-uncounted-cycles-of-a-cancel.md).
+It was what was left of [N1013](n1013-uncounted-cycles-of-a-cancel.md).
 
-**How it shows.** A chain's edge node is dead, and a timed retire is cancelled 70 ms before its instant. The sink hears of each frame, but `delivery` lacks those before the way back.
+**How it showed.** A chain's edge node was dead, and a timed retire was cancelled 70 ms before its instant. The sink heard of each frame, but `delivery` lacked those before the way back.
 
-**Cause.** In an [interlude](../interludes.md) only frames that come are counted. The sink cannot tell a source that has paused from a dead path.
+**Cause.** In an [interlude](../interludes.md) only frames that come were counted. The sink could not tell a source that has paused from a dead path.
 
-**What would mend it.** The source says in its confirmation for which cycles it had turns, and the ledger passes that on to the sinks.
+**Fix.** A source that has gone on with the old spec says so, and the sinks count each cycle. That is a new field of the confirmation and of the status, from feature version 5 on.
 
-**Test.** `Coincidences.FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreToldAndCounted`, which is marked.
+**Test.** `Coincidences.FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreToldAndCounted`, which was an expected failure.
+
+**What is left.** If the source did switch, or a graph's sources are in several agents, only the frames that come are counted.

@@ -10,6 +10,7 @@
 
 **Test.** `Untried.N1530…`. It was seen to fail without the fix.
 
-**What went wrong on the way.** At first every untested source and sink was tried again. Three tests of the agents showed that a sink behind a stage that mostly skips, or a graph's broken camera, then held up every later change. So once a committed version has given a result, its unchanged sources and sinks are not tried again, nor its unchanged stages that have not failed. Those then leave `untested` with the next put, though they have not answered.
+**What went wrong on the way.** At first every untested source and sink was tried again. Three tests of the agents showed that a sink behind a stage that mostly skips, or a graph's broken camera, then held up every later change. So once a committed version has given a result, its unchanged sources and sinks are not tried again, nor its unchanged stages that have not failed. At first those left `untested` with the next put, though they had not answered.
+A checklist now keeps them as `excused`: the status names them until they answer, and no trial waits for them. `Skipping.N1530…` failed without that.
 
 **Cost.** A change of a chain that has never given a result stays in its trial until its programs answer, or an operator commits it.

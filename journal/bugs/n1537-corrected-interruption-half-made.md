@@ -12,4 +12,4 @@
 
 **What went wrong on the way.** The report proposed to commit the first change. That would commit untried programs with no word from an operator.
 
-**Cost.** The correction cannot be cancelled, even if it has no `interrupt`. Its answer says so. While it is preparing, an interrupted chain still runs the spec of the change that says `aborted`.
+**Cost.** The correction cannot be cancelled, even if it has no `interrupt`. Its answer says so. While it is preparing, an interrupted chain still runs the spec of the change that says `aborted`. That change therefore lists it in `left`, which a second test demands, and which failed before.

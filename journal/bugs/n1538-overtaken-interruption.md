@@ -9,3 +9,6 @@
 **Fix.** Each overtaken chain leaves such a change with the spec that has the frames, and is listed in `left`. The change is never aborted for that.
 
 **Test.** `Interruption.N1538…`. It was seen to fail without the fix. The simulation's checker follows the new rule, and no longer excuses such an abort.
+
+**A second mend.** The change then said `committed`, though its spec might never have had a frame. It now stays open until the timed change is decided. After an abort of that, its trial goes on. After a commit it says `aborted`, if nothing of it is left.
+Both tests of `Overtaken` failed without that.

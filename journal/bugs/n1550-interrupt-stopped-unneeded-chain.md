@@ -11,3 +11,5 @@
 **Test.** `Interruption.N1550…`. It was seen to fail without the fix.
 
 **Cost.** In such a change, each added chain waits for the slowest load.
+
+**A second mend.** After [N1744](n1744-timed-change-undid-a-retire.md), a chain with a timed change still stopped at once. It now leaves its timed change at once, and runs until the switch. The second `Interruption.N1550…` failed without that.

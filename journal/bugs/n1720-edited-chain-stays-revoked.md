@@ -1,5 +1,11 @@
-# N1720, open: an edited chain stays revoked after the commit
+# N1720: no put could bring back a chain that was revoked during an edit
 
-**Found by** an independent tester, which is a model. A short fault revoked it while the change was open. A put was answered with 200 and admitted nothing. It now gets `change_open`, but the chain still needs a put after the commit.
+**Found by.** An independent tester, which is a model.
 
-**Test.** Its script in `tests/known/finds/open.txt` is expected to fail.
+**How it showed.** A short fault revoked an edited chain while its changeover was open. A put got 200 and admitted nothing. After a first mend it got `change_open`, and the chain was out until the change ended and somebody put it again.
+
+**Cause.** Each put on a chain of an open change was either met already or a conflict.
+
+**Fix.** A put of the very spec that the change has given a revoked chain readmits it, and the chain stays in the change. That also serves a version that was revoked late in its trial.
+
+**Test.** `OldPlace.N1720…`. It was seen to fail without the fix.

@@ -6,6 +6,6 @@
 
 **Cause.** A version that had said `running` counted as having passed its ends, but a new chain says that on a stopped line too.
 
-**Fix.** Until the version has given a result, the checklists of its grants decide. Only once all of those are lost does `has_run` stand in, so a repair that has to free them first can still clear these two entries. Stages are not affected.
+**Fix.** Until the version has given a result, the checklists of its grants decide. A version remembers its unanswered ends for a repair that has to free all of those first. After a result they are carried along as in [N1530](n1530-put-passed-untried-model.md).
 
-**Test.** `Untried.N1742…`. It was seen to fail without the fix.
+**Test.** `Untried.N1742…` and `Skipping.N1742…`. Each was seen to fail without the fix.

@@ -6,8 +6,6 @@
 
 **Cause.** The fix of N1550 let such a chain run until the switch. Its timed change could fall due first, and took it out of the changeover.
 
-**Fix.** A chain that has a timed change is retired at once, as before. A timed put that is set after the retire is the later wish and still holds, so the simulation's checker no longer counts that chain as retired.
+**Fix.** Such a chain leaves its timed change at once. A timed put that is set after the retire is the later wish and still holds, so the simulation's checker no longer counts that chain as retired.
 
 **Test.** `Interruption.N1744…`. It was seen to fail without the fix.
-
-**Cost.** N1550's gap remains for a chain with a timed change.

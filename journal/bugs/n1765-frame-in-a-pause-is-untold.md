@@ -1,13 +1,13 @@
-# N1765: a frame that is lost just after a cancel is told to nobody
-
-**Open.** It is of N1350's kind.
+# N1765: a frame that was lost just after a cancel was told to nobody
 
 **Found by** the simulation in CI.
 
 **How it showed.** A change was cancelled 116 ms before its instant. A lossy link lost the camera's next frame, and the PLC heard neither a result nor a cause.
 
-**Cause,** from the trace and from reading. The cancel orders a pause, which the source leaves out if it hears in time. The sink's forecast expects no frame in that pause.
+**Cause.** The cancel orders a pause, which the source leaves out if it hears in time. The sink could not know that, and expected no frame of the old spec.
 
-**Why it stays.** The sink cannot tell whether the source has heard in time. To expect a frame anyway would tell a PLC `lost` for cycles that had none. The source's confirmation would have to reach the sink, which is a new message and has not been tried.
+**Fix.** The source says so in its confirmation, and the ledger marks the interlude as unbroken. The sinks then expect each of its cycles. This also mends [N1350](n1350-lost-in-an-interlude.md).
 
-**Test.** Seed 91 of the passive set is listed in `tests/simulation/open_seeds.cpp`.
+**Test.** `Coincidences.N1765…`. It failed with each of its eight seeds without the fix.
+
+**What is left.** The news takes a round through the log. A sink that has told a later frame by then cannot tell the lost one any more, but still counts it.

@@ -12,4 +12,7 @@ The seeded simulation has shown five causes. Each test was seen to fail without 
 
 The last cause was read from that seed's trace and shown by the two tests; the seed itself was not run with the fix. The planner still prefers a chain's own slots, so such a put can be refused though another place is free.
 
-**Still possible,** by reading and not by a seed: such a fallback carries at the moment of the abort, or a newcomer sits in a successor's batch. The chain then waits for free room. So the bug stays listed.
+A sixth cause came from reading: a newcomer took a seat in a successor's batch, and so kept that batch in the old slots. The old room now closes the batches of the successors' and the retired chains' programs on its nodes,
+for requests, repairs and drains alike. `KeptRoom.N622…` failed without that. The cost is that such a program gains no seats on that node until the change ends.
+
+**Still possible,** by reading and not by a seed: a newcomer's fallback that shares a successor's reserve is carrying frames at the moment of the abort. That takes a failure during the change. The fallback keeps its slots, and the old chain is repaired or revoked.

@@ -193,6 +193,29 @@ TEST_F(KeptRoom, NorDoesTheSuccessorIfItIsPutAgainWhileItDrains) {
   EXPECT_EQ(ledger.find("old")->state, State::running);
 }
 
+TEST_F(KeptRoom, N622NoNewcomerTakesASeatInTheSuccessorsBatch) {
+  const auto batched = [](const std::string& id) {
+    Spec spec = *simulated(id, 5'000, {kEdgeA}).spec;
+    spec.stages[0].program = "shared";
+    spec.stages[0].batch_us = {5'000, 5'000};
+    return Put{share(spec)};
+  };
+  run_attached("c");
+  ASSERT_TRUE(admits({{simulated("old", 9'000, {kEdgeA})}}));
+  begin_trial("c", {Retire{"old"}, batched("new")});
+  EXPECT_FALSE(admits({{batched("thief")}}));
+  EXPECT_TRUE(runs_after_a_cancel());
+}
+
+// A changeover that was converted from release 0.4.0 has no old room either.
+TEST_F(KeptRoom, N1542AChainWhoseOldRoomIsGoneIsRevokedAfterTheAbort) {
+  reuse_a_part_of_the_lane();
+  leader.apply({ledger::SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  EXPECT_FALSE(runs_after_a_cancel());
+  leader.mend();
+  EXPECT_EQ(ledger.find("old")->state, State::revoked);
+}
+
 TEST_F(KeptRoom, ADrainTakesNoneOfIt) {
   reuse_a_part_of_the_lane();
   ASSERT_TRUE(admits({{simulated("guest", 4'500, {kEdgeA, kEdgeC})}}));

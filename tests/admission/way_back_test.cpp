@@ -1,6 +1,7 @@
 // The spec that an abort brings back is treated like one that runs.
 
 #include "bench.h"
+#include "format/write.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -43,6 +44,43 @@ TEST(WayBack, N1741TheRunningSpecCanBePutAgainThoughItsCamerasSwitchIsDrained) {
   moved.source = other_camera;
   ASSERT_FALSE(bench.leader.apply({bench.plan({share(moved)}).decide}).refusal);
   EXPECT_EQ(bench.put(running), nullptr);
+}
+
+TEST(WayBack, N1681TheNewRoomOfARevokedChainPassesVerify) {
+  Bench bench;
+  const auto on = [](const std::string& id, NodeIndex edge) {
+    Spec spec = chain_spec(id, 1'000);
+    spec.stages[0].on = {edge};
+    spec.readmit = true;
+    return ledger::Put{share(spec)};
+  };
+  ASSERT_EQ(bench.put(on("a", kEdgeA)), nullptr);
+  ASSERT_EQ(bench.put(on("b", kEdgeB)), nullptr);
+  Request request{.decide = {.steps = {on("a", kEdgeC), on("b", kEdgeC)}, .changeover = true}};
+  read_ledger(bench.ledger, request);
+  planner::Planner planner = job_pool::planner_for(bench.ledger.tables());
+  job_pool::Progress progress;
+  plan_request(planner, request, progress);
+  bench.leader.apply({request.decide});
+  bench.leader.apply({ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}});
+  bench.leader.mend();
+  ASSERT_EQ(bench.ledger.find("a")->state, State::revoked);
+  std::string text;
+  format::write_ledger(text, 1, bench.ledger.tables().sorted_chains(), bench.ledger.plant());
+  EXPECT_THAT(analysis::audit(bench.ledger.plant(), format::parse_ledger(text, bench.ledger.plant())).faults,
+              ::testing::IsEmpty());
+}
+
+TEST(WayBack, W25AnEditThatWasPlannedInAFalseAlarmIsPlannedAgain) {
+  Bench bench;
+  Spec spec = chain_spec("c");
+  ASSERT_EQ(bench.put(spec), nullptr);
+  const PartIndex edge = node_part(edge_of(bench.ledger.find("c")->grants.front()));
+  bench.leader.apply({ledger::SetHealth{{{edge, Condition::suspect}}}});
+  ++spec.priority;
+  const Request planned = bench.plan({share(spec)});
+  bench.leader.apply({ledger::SetHealth{{{edge, Condition::healthy}}}});
+  EXPECT_TRUE(bench.leader.apply({planned.decide}).again);
 }
 
 }  // namespace

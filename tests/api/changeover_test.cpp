@@ -61,6 +61,27 @@ TEST_F(Changeover, N1545ATimedOneCannotRetireAndPutOneChain) {
   EXPECT_EQ(client.read_answer().status, 200);
 }
 
+TEST_F(Changeover, N1726TheRetryOfACancelIsAnsweredWhenItsChangeIsForgotten) {
+  client.request("DELETE", "/v1/changes/7", {}, "Idempotency-Key: k\r\n");
+  service.take_writes().at(0).done({.revision = 9, .repeated = true});
+  const Answer answer = client.read_answer();
+  ASSERT_EQ(answer.status, 200);
+  EXPECT_EQ(answer.json().at("state"), "aborted");
+}
+
+TEST_F(Changeover, N1688AChainsHistoryHasTheStatesOfAChangeOfSeveralChains) {
+  ledger::Tables tables = ledger::genesis(small_plant(), 1, true);
+  const Stamp stamp{.wall_us = 1};
+  tables.history.add({.kind = ledger::HistoryEntry::retired, .stamp = stamp, .name = "a", .change_id = 7}, 10);
+  for (const ChangeId id : {7, 8})
+    tables.history.add({.kind = ledger::HistoryEntry::change, .stamp = stamp, .change_id = id}, 10);
+  service.show(std::move(tables));
+  client.request("GET", "/v1/history?chain=a");
+  const std::string body = client.read_answer().body;
+  EXPECT_NE(body.find(R"("change_id":7)"), std::string::npos) << body;
+  EXPECT_EQ(body.find(R"("change_id":8)"), std::string::npos) << body;
+}
+
 // Its first change has been made at the revision that it names.
 class GuardedChangeover : public Changeover {
  protected:

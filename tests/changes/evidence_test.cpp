@@ -56,6 +56,42 @@ TEST_F(Untried, N1742ProgramsStayUntestedThroughADrain) {
   EXPECT_THAT(untested("c"), ElementsAre("cam", "v1", "plc"));
 }
 
+TEST_F(Untried, N1742ProgramsStayUntestedThroughARepairThatFreesAllGrants) {
+  judge(kEdgeB, Condition::failed);
+  std::vector<GrantId> lost;
+  for (const Holding& holding : chain("c")->grants) lost.push_back(holding.id);
+  repair("c", {.grants = put_of("c", "v1", kEdgeC).grants, .replaces = lost});
+  ASSERT_EQ(chain("c")->grants.size(), 1U);
+  EXPECT_THAT(untested("c"), ElementsAre("cam", "v1", "plc"));
+}
+
+// The model of "c" skips every frame, so the line gives results, and its PLC's program has never taken one.
+class Skipping : public Untried {
+ protected:
+  void SetUp() override {
+    Untried::SetUp();
+    for (const Check::Kind kind : {Check::source, Check::stage, Check::arrival}) find("c", kind, Finding::passed);
+    ASSERT_THAT(untested("c"), ElementsAre("plc"));
+  }
+};
+
+TEST_F(Skipping, N1530ASinkStaysUntestedThroughAPutThatDoesNotWaitForIt) {
+  const ChangeId id = ask({with_spec(put_of("c", "v1", kEdgeB), [](Spec& spec) { spec.deadline_us -= 1'000; })});
+  switch_on_stopped_lines();
+  EXPECT_EQ(state(id), ChangeState::committed);
+  EXPECT_THAT(untested("c"), ElementsAre("plc"));
+  find("c", Check::sink, Finding::passed);
+  EXPECT_THAT(untested("c"), ElementsAre());
+}
+
+TEST_F(Skipping, N1742ASinkStaysUntestedThroughADrain) {
+  ledger.apply({SetMode{{node_part(kEdgeB)}, Mode::draining}});
+  repair("c", {.grants = put_of("c", "v1", kEdgeC).grants});
+  obey(ledger, "c");
+  ASSERT_EQ(edge_of(chain("c")->grants.front()), kEdgeC);
+  EXPECT_THAT(untested("c"), ElementsAre("plc"));
+}
+
 TEST_F(Evidence, N1529AVersionThatHasGivenAResultIsKeptThroughATrial) {
   ask({put_of("c", "v1")});
   switch_on_stopped_lines();

@@ -25,6 +25,8 @@ class Changes : public ::testing::Test {
       ledger.apply({Started{id, holding.id, ledger.tables().time_us}});
   }
   void confirm(const std::string& id) { ledger.apply({Confirm{id, chain(id)->order, {camera_of(id)}}}); }
+  // Of an aborted spec whose camera has just confirmed that.
+  void await_last_results() { pass(200 * kMillisecond); }
   // The agents do their part, but the cameras send nothing.
   void switch_on_stopped_lines() {
     for (const char* id : {"a", "b", "c"}) chain(id) ? report(id) : void();

@@ -43,6 +43,7 @@ TEST_F(Changes, N1526APlaceThatIsLostAfterTheInstantFailsATimedTrial) {
   judge(kEdgeB, Condition::failed);
   find_no_place("a");
   for (const char* line : kLines) obey(ledger, line);
+  await_last_results();
   EXPECT_EQ(state(timed), ChangeState::aborted);
   for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v0");
 }
@@ -207,6 +208,9 @@ TEST_F(Interruption, N1744ItsRetireEndsATimedChangeThatWasSetBefore) {
   switch_on_stopped_lines();
   ask({in_its_own_room("v1"), Retire{"b"}, put_of("c", "v1")});
   ledger.advance(kLater.plant_us);
+  EXPECT_EQ(model_of(*chain("b")), "v3");
+  switch_on_stopped_lines();
+  confirm("b");
   EXPECT_EQ(chain("b")->state, State::retired);
 }
 
@@ -228,6 +232,8 @@ TEST_F(Interruption, N1538IsKeptWholeIfATimedChangeOvertakesIt) {
   ledger.advance(kLater.plant_us);
   ledger.apply({Cancel{.change = timed}});
   switch_on_stopped_lines();
+  EXPECT_EQ(state(id), ChangeState::trial);
+  for (const char* line : kLines) obey(ledger, line);
   EXPECT_EQ(state(id), ChangeState::committed);
   for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v1");
 }
@@ -271,6 +277,69 @@ TEST_F(Interruption, N1550AChainWhoseRoomIsNotNeededRunsUntilItsSuccessorIsReady
   obey(ledger, "c");
   EXPECT_EQ(chain("b")->state, State::retired);
   EXPECT_EQ(state(id), ChangeState::committed);
+}
+
+TEST_F(Interruption, N1550SoDoesOneThatHasATimedChange) {
+  const ChangeId timed = ask({put_of("b", "v2")}, kLater);
+  switch_on_stopped_lines();
+  ask({in_its_own_room("v1"), Retire{"b"}, put_of("c", "v1")});
+  obey(ledger, "b");
+  EXPECT_EQ(chain("b")->state, State::running);
+  EXPECT_EQ(state(timed), ChangeState::aborted);
+}
+
+TEST_F(Interruption, N1537IfItIsSupersededItNamesTheChainsThatKeepItsSpec) {
+  const ChangeId id = ask({in_its_own_room("v1"), put_of("b", "v1")});
+  switch_on_stopped_lines();
+  ask({put_of("a", "v2"), put_of("b", "v2")});
+  for (const char* line : kLines) confirm(line);
+  ASSERT_EQ(model_of(chain("a")->leading()), "v1");
+  EXPECT_THAT(ledger.find_change(id)->left, ElementsAre("a"));
+}
+
+// Its model has had no frame when the time of another change comes.
+class Overtaken : public Interruption {
+ protected:
+  void SetUp() override {
+    Interruption::SetUp();
+    timed = ask({put_of("a", "v2")}, kLater);
+    id = ask({in_its_own_room("v1")});
+    switch_on_stopped_lines();
+    ledger.advance(kLater.plant_us);
+  }
+
+  ChangeId timed = 0;
+  ChangeId id = 0;
+};
+
+TEST_F(Overtaken, N1538GoesOnWithItsTrialIfTheTimedChangeIsAborted) {
+  ledger.apply({Cancel{.change = timed}});
+  switch_on_stopped_lines();
+  EXPECT_EQ(state(id), ChangeState::trial);
+  obey(ledger, "a");
+  EXPECT_EQ(state(id), ChangeState::committed);
+  EXPECT_THAT(ledger.find_change(id)->left, ElementsAre());
+}
+
+TEST_F(Overtaken, N1538IsAbortedIfTheTimedChangeIsCommitted) {
+  obey(ledger, "a");
+  ASSERT_EQ(state(timed), ChangeState::committed);
+  EXPECT_EQ(state(id), ChangeState::aborted);
+}
+
+TEST_F(Changes, N1726LargeChangesDoNotPushTheRecentOnesOut) {
+  std::vector<Step> retires;
+  for (int index = 0; index < 500; ++index) {
+    const std::string id = "c" + std::to_string(index);
+    Put waits = with_spec(put_of("c", "v1"), [&](Spec& spec) { spec.id = id; });
+    std::tie(waits.may_wait, waits.refusal) = std::pair(true, make_refusal(Reason::no_room, "it is full"));
+    waits.grants.clear();
+    ledger.apply(request({waits}));
+    retires.emplace_back(Retire{id});
+  }
+  std::vector<ChangeId> ids;
+  for (int count = 0; count < 50; ++count) ledger.apply({Cancel{.change = ids.emplace_back(ask(retires, kLater))}});
+  EXPECT_NE(ledger.find_change(ids.front()), nullptr);
 }
 
 }  // namespace

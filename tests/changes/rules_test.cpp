@@ -79,8 +79,9 @@ TEST_F(Changes, NobodyGetsTheRoomOfAChainThatAChangeoverRetiresUntilTheCommit) {
   find("a", Check::stage, Finding::failed);
   EXPECT_EQ(state(id), ChangeState::aborting);
   for (const char* line : kLines) confirm(line);
-  EXPECT_EQ(state(id), ChangeState::aborted);
   EXPECT_EQ(chain("b")->state, State::running);
+  await_last_results();
+  EXPECT_EQ(state(id), ChangeState::aborted);
   EXPECT_EQ(chain("b")->failed_change.value()->why->reason, Reason::undone);
   EXPECT_THAT(chain("a")->failed_change.value()->why->message, HasSubstr("it is broken"));
 }
@@ -149,6 +150,7 @@ TEST_F(Changes, ACancelThatACameraHasNotHeardKeepsItsRoomAndSaysSo) {
   EXPECT_THAT(chain("a")->unconfirmed, ElementsAre(kCamera));
   EXPECT_TRUE(ledger.apply(request({put_of("b", "v1", kEdgeB)})).again);
   confirm("a");
+  await_last_results();
   EXPECT_EQ(state(id), ChangeState::aborted);
   pass(kSecond);
   EXPECT_EQ(chain("a")->grants.size(), 1U);
@@ -184,6 +186,7 @@ TEST_F(Changes, AtItsInstantATimedChangeAbortsTheImmediateOne) {
   switch_on_stopped_lines();
   ledger.advance(kLater.plant_us);
   for (const char* line : kLines) confirm(line);
+  await_last_results();
   EXPECT_EQ(state(other), ChangeState::aborted);
   EXPECT_EQ(state(timed), ChangeState::trial);
   EXPECT_EQ(model_of(chain("a")->leading()), "v1");
@@ -313,8 +316,9 @@ TEST_F(Changes, APutOfTheOldSpecTakesAChangeBackWithNoNewGrant) {
   switch_on_stopped_lines();
   ask({Put{put_of("a", "v0").spec}});
   confirm("a");
-  EXPECT_EQ(state(id), ChangeState::aborted);
   EXPECT_EQ(chain("a")->state, State::running);
+  await_last_results();
+  EXPECT_EQ(state(id), ChangeState::aborted);
 }
 
 TEST_F(Changes, TheRoomOfAnAttachedChainTakesAnInterruptionWhichHasNoWayBack) {

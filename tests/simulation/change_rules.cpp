@@ -130,6 +130,8 @@ void ChangeRules::accept(const std::string& id, Wish wish, OpenChange& change) {
     wish.asked_at = before->second.asked_at;
     earlier.wishes.erase(before);
   }
+  // Nothing takes this retire back, so it ends the chain's timed change at once.
+  if (change.told->interrupts && !wish.spec) retired_.insert(id);
   // An interrupted chain has no way back, so its new spec is the one that it keeps.
   if (const Candidate* own = status_of(id)->immediate();
       change.told->interrupts && own != nullptr && own->kind == Candidate::interruption)
@@ -177,16 +179,21 @@ void ChangeRules::drop_those_that_left(OpenChange& change, const ledger::Command
   for (const std::string& id : touched_) {
     const auto wish = change.wishes.find(id);
     if (wish == change.wishes.end() || is_in(*status_of(id), told.id)) continue;
-    const bool is_overtaken_alone = told.interrupts && !is_aborted(told) && has_timed_change_due(id, told.id);
+    // An abort takes all other chains back.
+    const bool may_have_left = !is_aborted(told) || std::ranges::count(told.left, id) > 0;
+    const bool is_overtaken_alone = told.interrupts && may_have_left && has_timed_change_due(id, told.id);
     if (!told.at && !wish->second.spec && !is_aborted(told) && (!is_overtaken_alone || told.id > revision_))
       retired_.insert(id);
     const bool is_retired = told.at && retired_.contains(id);
     const bool has_it_already = told.id > revision_ && is_same(wish->second.spec, accounts_[id].committed);
-    const bool has_lost_its_place = is_made && would_revoke(cause, id);
+    const bool has_lost_its_place = is_made && may_have_left && would_revoke(cause, id);
     const bool is_interrupted = told.interrupts && !wish->second.spec && told.id > revision_;
     const Candidate* was = accounts_[id].status ? accounts_[id].status->immediate() : nullptr;
     const bool had_the_frames = is_overtaken_alone && was != nullptr && was->version && was->has_switched;
-    if (has_lost_its_place || is_interrupted || had_the_frames) commit(id, wish->second.spec);
+    const bool is_revoked_before_switch = told.interrupts && was != nullptr && was->version && !was->has_switched &&
+                                          status_of(id)->state == State::revoked;
+    if ((has_lost_its_place && !is_revoked_before_switch) || is_interrupted || had_the_frames)
+      commit(id, wish->second.spec);
     if (is_retired || has_it_already || has_lost_its_place || is_interrupted || is_overtaken_alone)
       change.wishes.erase(wish);
   }

@@ -6,8 +6,7 @@
 namespace hollowmere::simulation {
 
 const OpenSeed* find_open_seed(std::string_view run) {
-  static const std::vector<OpenSeed> all{
-      {"N1765", "--seed 91 --controllers 5 --mix --passive", "a sink of c5 never heard of frame"}};
+  static const std::vector<OpenSeed> all;
   const auto found = std::ranges::find(all, run, &OpenSeed::run);
   return found != all.end() ? &*found : nullptr;
 }

@@ -65,19 +65,22 @@ void Record::apply(const replica::Entry& entry) {
   if (plant_began_at_ == 0 || plant_now() < logged.plant_us) plant_began_at_ = world_.now() - logged.plant_us;
   ledger_.advance(logged.plant_us, logged.wall_us);
   take_changes(nullptr, {});
+  std::size_t left = 0;
+  for (const controller::Batch& batch : logged.batches) left += batch.commands.size();
   for (const controller::Batch& batch : logged.batches) {
-    for (const ledger::Command& command : batch.commands) apply(command);
+    for (const ledger::Command& command : batch.commands) apply(command, --left > 0);
   }
 }
 
-void Record::apply(const ledger::Command& command) {
+// As the leader does, it leaves the upkeep of old rooms to the last of an entry's reports.
+void Record::apply(const ledger::Command& command, bool more_follow) {
   // The clients put their secret where a message would be.
   const bool is_authorized = !command.author || std::ranges::count(tables().access->tokens, (*command.author)->message,
                                                                    &ledger::Token::sha256) > 0;
   if (const auto* request = action_of<ledger::Decide>(&command); request != nullptr && world_.tracing())
     trace(*request);
   const Revision before = revision();
-  const ledger::Outcome outcome = ledger_.apply(command);
+  const ledger::Outcome outcome = ledger_.apply(command, more_follow);
   world_.require(is_authorized || outcome.refusal, "a revoked token has made a change");
   if (!is_authorized) mix_.note(Feature::token);
   if (outcome.again) world_.count("races lost in the log");

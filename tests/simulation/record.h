@@ -89,7 +89,7 @@ class Record {
   void take_changes(const ledger::Command* cause, const ledger::Outcome& outcome);
   void check_transition(const ledger::StatusChange& change, const ledger::Command* cause);
   void check_new_grants(const ledger::StatusChange& change, const ledger::Command* cause);
-  void apply(const ledger::Command& command);
+  void apply(const ledger::Command& command, bool more_follow);
   void note_features(const ledger::StatusChange& change, const ledger::Command* cause);
   void trace(const ledger::Decide& request) const;
   void trace(const Chain& chain) const;

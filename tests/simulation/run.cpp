@@ -255,7 +255,11 @@ class Run {
     for (const ledger::ChangePtr& change : record_.open_changes()) {
       const auto needs_attention = [&](const std::string& id) {
         const ChainPtr chain = record_.status_at(id, record_.revision());
-        return chain && chain->change_id() == change->id && cannot_be_tried(*chain);
+        // A failure that cannot abort its change leaves that to an operator, since nothing untried is committed.
+        const auto is_left_revoked = [&] {
+          return chain->state == State::revoked && change->reason && !change->aborts_on_failure(record_.plant_now());
+        };
+        return chain && chain->change_id() == change->id && (cannot_be_tried(*chain) || is_left_revoked());
       };
       if (std::ranges::any_of(change->chains, needs_attention)) continue;
       if (change->state > ChangeState::armed || !change->at ||

@@ -185,7 +185,8 @@ class Agent::Parts final : private dataplane::Listener {
         continue;
       }
       const Micros switched_us = grants.late_start_us(ask.chain, ask.generation);
-      session.send(protocol::Confirmed{std::move(ask.chain), ask.order, switched_us});
+      const Micros unbroken_until_us = grants.unbroken_until_us(ask.chain);
+      session.send(protocol::Confirmed{std::move(ask.chain), ask.order, switched_us, unbroken_until_us});
     }
     if (shut_out_.poll(now_.local, session.is_served())) configure();
     host_post_.poll(now_.local, session.is_served());
@@ -247,7 +248,8 @@ class Agent::Parts final : private dataplane::Listener {
   Session session{settings};
   carrier::MixedDataplane dataplane{settings.boot, settings.traffic, *this};
   GrantTable grants{dataplane, settings.traffic};
-  ChecklistFacts facts{grants};
+  DeviceWatch devices{settings, dataplane};
+  ChecklistFacts facts{grants, devices};
   PathProbe probe{grants, facts, dataplane, session};
   ProtectionSwitch protection{grants, dataplane};
   LinkNotices notices{grants, dataplane};
@@ -255,7 +257,6 @@ class Agent::Parts final : private dataplane::Listener {
   Hearsay hearsay{grants, dataplane};
   Ways ways;
   LinkMonitor monitor{settings, dataplane, ways};
-  DeviceWatch devices{settings, dataplane};
 
  private:
   void on_keep_alive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive,

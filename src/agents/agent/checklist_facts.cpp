@@ -16,6 +16,8 @@ using protocol::HoldingView;
 
 // An election can lose a report.
 constexpr Micros kRepeatEvery = 100 * kMillisecond;
+// What a source may take to get its camera back, once that answers pings again.
+constexpr Micros kToReconnect = 500 * kMillisecond;
 
 // The path has brought word of the frame, whatever a program has made of it.
 bool is_word_in_time(Fate fate) { return fate >= Fate::absent; }
@@ -45,7 +47,7 @@ std::string describe(const Spec& spec, const Observation& bad) {
 void ChecklistFacts::follow(const GrantTable::Entry& entry, const Moment& now) {
   const HoldingView& holding = entry.holding;
   if (!holding.spec->attached || holding.grant->is_fallback()) return;
-  const Checks untested = holding.checklist.untested;
+  const Checks untested = holding.checklist.unanswered();
   // An aborted spec releases a few more frames, which are as deadly as its first.
   if (const auto watch = watches_.find(holding.id); holding.phase == Phase::draining && watch != watches_.end() &&
                                                     std::ranges::any_of(watch->second.records, &Record::may_be_deadly))
@@ -59,7 +61,7 @@ void ChecklistFacts::follow(const GrantTable::Entry& entry, const Moment& now) {
     const std::optional<NodeIndex> node = protocol::node_of(check, *holding.spec, *holding.grant);
     if (node && grants_.has_node(protocol::host_of(check, *node, entry)) &&
         std::ranges::count(records, check, &Record::check) == 0)
-      records.push_back({check, *node});
+      records.push_back({check, *node, (holding.checklist.excused & bit_of(check)) != 0});
   }
 }
 
@@ -102,6 +104,7 @@ void ChecklistFacts::note_bad(Record& record, const Observation& seen, Micros no
     record.first_bad = seen;
     record.first_bad_local = now_local;
   }
+  if (record.bad_answers < kBadAnswersToFail) record.failed_local = now_local;
   record.bad_answers = std::min(record.bad_answers + 1, kBadAnswersToFail);
   record.last_bad_local = now_local;
 }
@@ -141,6 +144,17 @@ void ChecklistFacts::note_arrival(const GrantTable::Entry& entry, Watch& watch, 
   (is_word_in_time(seen.fate) ? record->silent_since_local : record->busy_local) = now_local;
 }
 
+// A source fails its turns while its host cannot reach the camera, which says nothing of the spec. This forgets such
+// answers, and is true while the pings have yet to tell.
+bool ChecklistFacts::may_blame_cable(const GrantTable::Entry& entry, Record& record) const {
+  if (record.check.kind != Check::source || record.bad_answers == 0) return false;
+  const auto stretch = std::ranges::find(entry.ways, record.node, &protocol::WayView::device);
+  const auto contact = stretch != entry.ways.end() ? devices_.contact_over(stretch->name) : std::nullopt;
+  if (!contact) return false;
+  if (record.first_bad_local <= contact->resumed_local + kToReconnect) record.bad_answers = 0;
+  return record.bad_answers >= kBadAnswersToFail && contact->answered_local < record.failed_local;
+}
+
 std::optional<std::string> ChecklistFacts::failure_of(const HoldingView& holding, const Watch& watch,
                                                       const Record& record, Micros now_local) {
   const Spec& spec = *holding.spec;
@@ -177,7 +191,7 @@ void ChecklistFacts::report(const HoldingView& holding, const Watch& watch, Reco
   };
   // A program that has failed before its first good answer has failed its trial, also if no controller has heard of it.
   const bool owes_a_failure = record.check.kind != Check::arrival && record.bad_answers >= kBadAnswersToFail &&
-                              (holding.checklist.failed & bit_of(record.check)) == 0;
+                              (holding.checklist.untested & ~holding.checklist.failed & bit_of(record.check)) != 0;
   if (record.has_passed && !owes_a_failure) return tell(Finding::passed);
   if (auto cause = failure_of(holding, watch, record, now_local)) tell(Finding::failed, std::move(*cause));
   if (is_idle(holding, watch, record, now_local)) tell(Finding::idle);
@@ -189,12 +203,15 @@ std::vector<protocol::Checked> ChecklistFacts::take_reports(bool is_tick, const 
   const bool was_stalled = now.local - std::exchange(polled_local_, now.local) > micros(timers::kMaxLag);
   absl::erase_if(watches_, [&](const auto& watch) { return grants_.find(watch.first) == nullptr; });
   for (auto& [id, watch] : watches_) {
-    const HoldingView& holding = grants_.find(id)->holding;
+    const GrantTable::Entry& entry = *grants_.find(id);
+    const HoldingView& holding = entry.holding;
     if (holding.phase == Phase::draining) continue;
     // Time says nothing of a grant on which its sources may not be sending.
     if (was_stalled || holding.awaits_report() || holding.is_unconfirmed || !ordered_term(holding).contains(now.plant))
       watch.sending_from_local = now.local;
-    for (Record& record : watch.records) report(holding, watch, record, now.local, reports);
+    for (Record& record : watch.records) {
+      if (!may_blame_cable(entry, record)) report(holding, watch, record, now.local, reports);
+    }
   }
   return reports;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/device_watch.h"
 #include "agent/grant_table.h"
 #include "carrier/orders.h"
 
@@ -16,7 +17,7 @@ class ChecklistFacts {
  public:
   using Moment = dataplane::Moment;
 
-  explicit ChecklistFacts(const GrantTable& grants) : grants_(grants) {}
+  ChecklistFacts(const GrantTable& grants, const DeviceWatch& devices) : grants_(grants), devices_(devices) {}
 
   // Call it whenever the grant is new or has changed.
   void follow(const GrantTable::Entry& entry, const Moment& now);
@@ -34,19 +35,23 @@ class ChecklistFacts {
   struct Record {
     Check check;
     NodeIndex node = 0;
+    bool is_excused = false;  // see Checklist::excused
     bool has_passed = false;
     bool is_unanswered = false;  // as in carrier::Observation
     int bad_answers = 0;
     carrier::Observation first_bad;
     Micros first_bad_local = 0;
     Micros last_bad_local = 0;
+    Micros failed_local = 0;              // when it had given enough bad answers to fail
     Micros busy_local = 0;                // it has had no real frame since
     Micros silent_since_local = -kNever;  // of an arrival: no word has come in time since
     bool is_served_elsewhere = false;     // the last real frame on another grant has arrived
     Micros repeat_local = -kNever;        // when `told` is to be told again
     Checklist told;
 
-    [[nodiscard]] bool may_be_deadly() const { return check.kind == Check::stage && is_unanswered && !has_passed; }
+    [[nodiscard]] bool may_be_deadly() const {
+      return check.kind == Check::stage && is_unanswered && !has_passed && !is_excused;
+    }
   };
 
   struct Watch {
@@ -58,6 +63,7 @@ class ChecklistFacts {
   void note_arrival(const GrantTable::Entry& entry, Watch& watch, const carrier::Observation& seen, Micros now_local);
   static void note_answer(const Spec& spec, Record& record, const carrier::Observation& seen, Micros now_local);
   static void note_bad(Record& record, const carrier::Observation& seen, Micros now_local);
+  [[nodiscard]] bool may_blame_cable(const GrantTable::Entry& entry, Record& record) const;
   // The cause, if the entry has failed.
   static std::optional<std::string> failure_of(const protocol::HoldingView& holding, const Watch& watch,
                                                const Record& record, Micros now_local);
@@ -66,6 +72,7 @@ class ChecklistFacts {
                      std::vector<protocol::Checked>& reports);
 
   const GrantTable& grants_;
+  const DeviceWatch& devices_;
   absl::btree_map<GrantId, Watch> watches_;
   bool has_news_ = false;
   Micros polled_local_ = -kNever;

@@ -89,6 +89,7 @@ void DeviceWatch::take(Stretch& stretch, const Echo& echo, Micros round_trip_us,
   if (echo.number <= stretch.answered || round_trip_us > kLongestRoundTrip) return;
   const std::int64_t lost = echo.number - std::exchange(stretch.answered, echo.number) - 1;
   stretch.answered_local = echo.sent_local;
+  if (lost > 0) stretch.resumed_local = echo.sent_local;
   stretch.sent_since_an_answer = 0;
   has_news_ |= std::exchange(stretch.silent_since_local, std::nullopt).has_value();
   const bool is_slow = round_trip_us > kSlowRoundTrip;
@@ -102,6 +103,12 @@ void DeviceWatch::take(Stretch& stretch, const Echo& echo, Micros round_trip_us,
   stretch.losses.insert(stretch.losses.end(), std::min(lost, kMostLossesInARow), echo.number);
   if (stretch.losses.size() < kLossesToDegrade && stretch.slow_in_a_row < kSlowToDegrade) return;
   has_news_ |= std::exchange(stretch.degraded_until_local, now.local + micros(timers::kHoldFor)) <= now.local;
+}
+
+std::optional<DeviceWatch::Contact> DeviceWatch::contact_over(protocol::LinkName stretch) const {
+  const auto found = stretches_.find(stretch);
+  if (found == stretches_.end() || !found->second.is_trusted) return std::nullopt;
+  return Contact{found->second.answered_local, found->second.resumed_local};
 }
 
 void DeviceWatch::report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const {

@@ -30,6 +30,14 @@ class DeviceWatch {
   void tick(const dataplane::Moment& now, std::vector<Ping>& out);
   void on_echo(const Echo& echo, const dataplane::Moment& now);
 
+  // What the pings say of a watched device, by the local times at which they left.
+  struct Contact {
+    Micros answered_local = -kNever;  // the latest one that has been answered
+    Micros resumed_local = -kNever;   // the latest that was answered after one that was not
+  };
+  // Nothing if the stretch is not watched, or its device has never answered steadily.
+  [[nodiscard]] std::optional<Contact> contact_over(protocol::LinkName stretch) const;
+
   // Adds a report for each stretch that is not known to work.
   void report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const;
   // For the operator's log: the stretches whose real devices have come to be watched since the last call.
@@ -49,6 +57,7 @@ class DeviceWatch {
     std::int64_t sent = 0;            // the number of the last ping
     std::int64_t answered = 0;        // that of the latest one that has been answered
     Micros answered_local = -kNever;  // and when that left
+    Micros resumed_local = -kNever;   // as in Contact
     std::int32_t sent_since_an_answer = 0;
     std::int32_t answers_in_a_row = 0;
     std::int32_t slow_in_a_row = 0;

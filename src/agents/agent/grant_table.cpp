@@ -303,6 +303,21 @@ Micros GrantTable::late_start_us(const std::string& chain, Revision generation) 
   return 0;
 }
 
+Micros GrantTable::unbroken_until_us(const std::string& chain) const {
+  const auto found = ordered_.find(chain);
+  if (found == ordered_.end()) return 0;
+  const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.host); };
+  for (const Entry* entry : found->second) {
+    const std::optional<Interlude>& interlude = entry->interlude;
+    if (interlude && interlude->generation == entry->holding.generation && !entry->holding.grant->is_fallback() &&
+        entry->holding.from_us == interlude->until_us && entry->may_release() && entry->pause_us == kNever &&
+        entry->term.from_us < interlude->from_us && entry->term.until_us >= interlude->until_us &&
+        std::ranges::all_of(entry->branches, is_here))
+      return interlude->until_us;
+  }
+  return 0;
+}
+
 bool GrantTable::has_held_grant_unknown_to_neighbours(const std::string& chain) const {
   const auto found = ordered_.find(chain);
   return found != ordered_.end() && std::ranges::any_of(found->second, [this](const Entry* entry) {

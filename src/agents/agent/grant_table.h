@@ -79,6 +79,8 @@ class GrantTable {
   [[nodiscard]] bool is_in_doubt(const std::string& chain) const { return doubts_.contains(chain); }
   // Where the sources here begin that generation of the chain, if that is later than they were told. Otherwise 0.
   [[nodiscard]] Micros late_start_us(const std::string& chain, Revision generation) const;
+  // As protocol::Confirmed has it.
+  [[nodiscard]] Micros unbroken_until_us(const std::string& chain) const;
   // Whether a source here has yet to get a turn for a version of the chain that was aborted.
   [[nodiscard]] bool has_aborted_turns(const std::string& chain, Micros now_us) const;
   // Of those whose source is in this agent.

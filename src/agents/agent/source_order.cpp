@@ -47,6 +47,11 @@ bool can_leave_out(const OrderedGrant& candidate, const OrderedGrant& old, Micro
          !candidate.changes_a_host && old.kept.contains(fixed_until(old, now_us));
 }
 
+// An aborted retire leaves a pause with no candidate, in case a source has stopped. If none has, there is no need.
+bool can_skip_pause(const OrderedGrant& old, Micros now_us) {
+  return old.holding->may_skip_pause && old.has_all_sources && old.kept.contains(fixed_until(old, now_us));
+}
+
 // Of a grant that has not begun. It may get a later start, and must release nothing until then.
 void call_off(OrderedGrant& grant) {
   grant.pause_us = std::min(grant.pause_us, grant.kept.from_us);
@@ -136,7 +141,8 @@ void follow_order_at(Micros now_us, std::span<OrderedGrant> grants) {
     } else if (term.until_us != grant.ordered.until_us) {
       const auto is_left_out = [&](const OrderedGrant& other) { return can_leave_out(other, grant, now_us); };
       if (term.from_us != grant.ordered.from_us)
-        grant.pause_us = std::ranges::any_of(grants, is_left_out) ? kNever : grant.kept.until_us;
+        grant.pause_us =
+            can_skip_pause(grant, now_us) || std::ranges::any_of(grants, is_left_out) ? kNever : grant.kept.until_us;
       move_end(grant, term, now_us);
     } else if (term.from_us != grant.ordered.from_us) {
       grant.pause_us = kNever;  // it has missed the whole change, and never stopped

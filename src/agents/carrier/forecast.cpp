@@ -44,6 +44,7 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
         other.ended_us = other.until_us = holding.from_us;
     }
   }
+  if (holding.has_skipped_pause && term.pause_until_us == holding.from_us) skip_pause(term);
   Micros until_us = holding.until_us != 0 ? holding.until_us : kNever;
   // It has been stopped before its instant, but its source may have had its first turn by then.
   if (holding.phase == Phase::draining && until_us == holding.from_us && holding.stop_us < until_us)
@@ -51,6 +52,16 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
   term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us, protocol::end_of_turns(holding)};
   term.follow_grants();
+}
+
+// The source has gone on with that term, so it has not begun the aborted one.
+void Forecast::skip_pause(Term& term) {
+  for (auto& [generation, other] : terms_) {
+    if (other.source == term.source && other.heard_us == -kNever && other.from_us > term.from_us &&
+        other.from_us < term.pause_until_us && other.until_us == term.pause_until_us)
+      other.ended_us = other.until_us = other.from_us;
+  }
+  term.pause_from_us = term.pause_until_us = 0;
 }
 
 void Forecast::remove(const protocol::HoldingView& holding, Micros now) {

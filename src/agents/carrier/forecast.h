@@ -109,6 +109,7 @@ class Forecast {
     void follow_grants();
   };
 
+  void skip_pause(Term& term);
   [[nodiscard]] Micros first_release(const Term& term, Micros from_us) const;
   static Frame frame_after(const Frame& last, Revision generation, const Term& term, Micros release_us);
 

@@ -84,6 +84,15 @@ void MixedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& 
   SimulatedDataplane::begin_duty(begin, now);
   if (!begin.attached) return;
   duties_[begin.duty.generation] = {begin.chain, begin.duty.from_us};
+  // The carrier goes on between two orders. Told of an end that an abort has long taken back, it would give up the
+  // frames that are on their way.
+  for (auto order = orders_.rbegin(); order != orders_.rend(); ++order) {
+    const auto* end = std::get_if<protocol::EndDuty>(&*order);
+    if (end == nullptr && !std::holds_alternative<protocol::BeginDuty>(*order)) break;
+    if (end == nullptr || end->generation != begin.duty.generation) continue;
+    orders_.erase(std::next(order).base());
+    break;
+  }
   orders_.emplace_back(begin);
 }
 

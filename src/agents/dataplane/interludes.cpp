@@ -11,7 +11,12 @@ namespace hollowmere::dataplane {
 void Sinks::note_interlude(const protocol::HoldingView& holding, const Interlude& interlude) {
   for (const Duty& terms : duties_of(duty_of(*holding.spec, holding.generation, interlude.from_us))) {
     const auto found = accounts_.find({holding.generation, terms.index.value_or(0)});
-    if (found == accounts_.end() || found->second.interlude_until_us >= interlude.until_us) continue;
+    if (found == accounts_.end()) continue;
+    if (holding.has_skipped_pause) {
+      found->second.unbroken_until_us = interlude.until_us;
+      found->second.unbroken_phase_us = holding.grant->release_us;
+    }
+    if (found->second.interlude_until_us >= interlude.until_us) continue;
     found->second.interlude_until_us = interlude.until_us;
     interludes_.emplace(interlude.until_us + Cycles(terms).length_us() + terms.deadline_us + micros(timers::kMaxLag),
                         OpenInterlude{holding.spec->id, terms, interlude.until_us});
@@ -36,6 +41,13 @@ absl::btree_map<Micros, protocol::Fate> Sinks::frames_in(const OpenInterlude& in
     auto& best = by_cycle[account.cycles.containing(release_us)];
     best = std::max(best, std::pair(fate, release_us));
   });
+  if (account.unbroken_until_us == interlude.until_us) {
+    for (Micros release_us = account.cycles.first_release(account.unbroken_phase_us, from_us);
+         release_us < interlude.until_us; release_us = account.cycles.after(release_us, 1)) {
+      if (!is_due(release_us))
+        by_cycle.try_emplace(account.cycles.containing(release_us), protocol::Fate::lost, release_us);
+    }
+  }
   // Of two cameras only one may have switched. The version with the better frame then counts the cycle.
   for (const Key& peer : account.peers) {
     const Account& other = accounts_.at(peer);

@@ -82,6 +82,8 @@ class Sinks {
     Micros until_us = kNever;             // its source may have passed to another spec then, which the ledger will tell
     Micros counted_until_us = -kNever;    // by logs that are closed, its own or a peer's, or by an interlude
     Micros interlude_until_us = -kNever;  // of the last that it has been told of
+    Micros unbroken_until_us = -kNever;   // of the last in which each of its cycles is due
+    Micros unbroken_phase_us = 0;
     // Its frames are sent in place of the other versions', and not beside them as in a simulated move that overlaps.
     bool takes_turns = false;
     bool is_in_doubt = false;   // a new epoch or table has not spoken of its last duty

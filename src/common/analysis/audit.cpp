@@ -30,7 +30,7 @@ const char* status_fault(const Chain& chain) {
   if (chain.state != State::revoked) return nullptr;
   // It may hold the room of its open changes, and room on which a source may still send.
   const auto is_in_use = [&](const Holding& holding) {
-    return holding.generation == chain.committed().generation && holding.phase != Phase::draining;
+    return holding.generation == chain.leading().generation && holding.phase != Phase::draining;
   };
   if (std::ranges::any_of(chain.grants, is_in_use)) return "still has a grant";
   return chain.trouble ? nullptr : "gives no reason";

@@ -205,6 +205,11 @@ Holding read_reserved(const Fields& fields, const Plant& plant, const Chain& cha
   return fields.find("covers") ? read_fallback(fields, plant, chain) : read_holding(fields, plant, chain);
 }
 
+// A chain that is revoked in an open change holds the room of that change's version, whose spec its status shows.
+void leave_to_its_change(Chain& chain) {
+  for (Holding& holding : chain.grants) holding.generation = chain.generation - 1;
+}
+
 // A grant with a rate is listed once for each instance.
 template <class Read>
 void read_holdings(const Field& list, const Plant& plant, Chain& chain, Read read) {
@@ -265,6 +270,7 @@ Chain read_status(const Field& field, const Plant& plant) {
   if (const auto grants = fields.find("grants")) read_holdings(*grants, plant, chain, read_holding);
   if (const auto fallbacks = fields.find("fallbacks")) read_holdings(*fallbacks, plant, chain, read_fallback);
   if (const auto reserved = fields.find("reserved")) read_holdings(*reserved, plant, chain, read_reserved);
+  if (fields.find("reserved") && fields.find("change_id")) leave_to_its_change(chain);
   if (const auto exposed = fields.find("exposed")) chain.exposed = read_parts(*exposed, plant);
   if (const auto gap = fields.find("gap_us")) chain.gap_us = gap->integer(0, INT64_MAX);
   chain.protection_missing = fields.flag("protection_missing");

@@ -201,7 +201,7 @@ void write_next(std::string& out, const Chain& chain, const Plant& plant) {
 void write_waits(std::string& out, const Chain& chain, const Plant& plant) {
   if (is_retiring(chain)) out += R"(,"retiring":true)";
   put_ids(out, R"(,"unconfirmed":)", unconfirmed_of(chain), plant.nodes());
-  if (untested_of(chain) != 0 && !chain.over()) put(out, R"(,"untested":)", untested_names(chain, plant));
+  if (unanswered_of(chain) != 0 && !chain.over()) put(out, R"(,"untested":)", untested_names(chain, plant));
   if (const std::string words = waits_for(chain, plant); !words.empty()) put(out, R"(,"waits_for":)", words);
 }
 

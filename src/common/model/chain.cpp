@@ -12,6 +12,17 @@ constexpr std::array<std::string_view, 5> kStateNames{"admitted", "running", "di
 constexpr std::array<std::string_view, 6> kChangeStateNames{"preparing", "armed",    "trial",
                                                             "committed", "aborting", "aborted"};
 
+Checks on_kept_grants(const Version& version, Checks Checklist::*entries) {
+  Checks all = 0;
+  for (const Holding& holding : version.grants) {
+    const Holding& best = version.grants.front();
+    const bool is_kept = &holding == &best || holding.twin == best.id || best.twin == holding.id;
+    if (is_kept && holding.generation == version.generation && holding.phase != Phase::draining)
+      all |= holding.checklist.*entries;
+  }
+  return all;
+}
+
 }  // namespace
 
 std::string_view name_of(Purpose purpose) {
@@ -87,19 +98,14 @@ std::vector<GrantPtr> grants_of(const Version& version) {
   return grants;
 }
 
-Checks untested_of(const Version& version) {
-  Checks untested = 0;
-  for (const Holding& holding : version.grants) {
-    const Holding& best = version.grants.front();
-    const bool is_kept = &holding == &best || holding.twin == best.id || best.twin == holding.id;
-    if (is_kept && holding.generation == version.generation && holding.phase != Phase::draining)
-      untested |= holding.checklist.untested;
-  }
-  return untested;
+Checks untested_of(const Version& version) { return on_kept_grants(version, &Checklist::untested); }
+
+Checks unanswered_of(const Version& version) {
+  return untested_of(version) | on_kept_grants(version, &Checklist::excused);
 }
 
 std::vector<std::string> untested_names(const Version& version, const Plant& plant) {
-  const Checks untested = untested_of(version);
+  const Checks untested = unanswered_of(version);
   const Checks programs = untested & ~all_checks(Check::arrival);
   std::vector<std::string> names;
   for (const Check check : entries_of(programs != 0 ? programs : untested)) {

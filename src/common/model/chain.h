@@ -169,9 +169,11 @@ struct Interlude {
   Micros from_us = 0;
   Micros until_us = 0;
   Revision generation = 0;  // to which the chain goes back
+  // Its sources have since confirmed that they go on with that version throughout, so each of its cycles is due.
+  bool is_unbroken = false;
   bool operator==(const Interlude&) const = default;
 
-  TAGS(from_us = 1, until_us = 2, generation = 3);
+  TAGS(from_us = 1, until_us = 2, generation = 3, is_unbroken = 4);
 };
 
 // A time of day that a client has named, and the plant time that it was turned into. Only the latter decides.
@@ -219,6 +221,8 @@ struct Version {
   bool source_missing = false;
   bool sink_missing = false;
   bool is_failing = false;  // it would be running, but its sinks hear only failures, so it is admitted
+  // Its sources and sinks that had yet to answer when it last had a grant. A repair's checklist goes on from there.
+  Checklist unanswered_ends;
 
   [[nodiscard]] const std::string& id() const { return spec->id; }
   // Its grants carry frames, whether or not its programs make results of them.
@@ -229,7 +233,7 @@ struct Version {
        displacement = 11, degraded = 12, unheard = 13, exposed = 14, gap_us = 15, protection_missing = 16,
        source_missing = 25, sink_missing = 26, former_grants = 40, home = 41, without = 60, from_us = 90, until_us = 91,
        is_held = 92, is_candidate = 93, has_frames = 94, has_run = 95, has_no_place = 96, awaited_agents = 97,
-       is_failing = 150);
+       is_failing = 150, unanswered_ends = 184);
 };
 
 // A change is named by the first revision that it made.
@@ -264,9 +268,12 @@ struct Candidate {
   bool has_switched = false;        // the frames have passed from the committed version
   bool is_ready = false;            // as far as this chain goes, the change can be armed
   bool is_proven = false;           // or committed
+  // Of a timed change: the interrupting change whose trial of the committed version it has cut short, or 0. That change
+  // stays open, and has the chain again if this one is aborted.
+  ChangeId overtaken = 0;
 
   TAGS(change = 1, kind = 2, state = 3, at = 4, is_alone = 5, version = 6, previous = 7, overlaps = 8, from_us = 9,
-       switched_us = 10, awaits_new_sources = 11, has_switched = 12, is_ready = 13, is_proven = 14);
+       switched_us = 10, awaits_new_sources = 11, has_switched = 12, is_ready = 13, is_proven = 14, overtaken = 15);
 };
 
 // All that a chain is and is about to be.
@@ -391,9 +398,11 @@ inline constexpr std::string_view kFailingMessage =
 using ChainPtr = std::shared_ptr<const Chain>;
 
 std::vector<GrantPtr> grants_of(const Version& version);
-// The entries that have had no good answer on the grants which the version keeps.
+// The entries that have had no good answer on the grants which the version keeps, and for which a trial waits.
 Checks untested_of(const Version& version);
-// The same by name, each once: the programs, or if all of those have answered, the sinks that have heard nothing.
+// The same with those for which it does not (Checklist::excused).
+Checks unanswered_of(const Version& version);
+// Those by name, each once: the programs, or if all of those have answered, the sinks that have heard nothing.
 std::vector<std::string> untested_names(const Version& version, const Plant& plant);
 // Its sources that have yet to confirm their order, and its versions' awaited agents. Ascending.
 std::vector<NodeIndex> unconfirmed_of(const Chain& chain);

@@ -35,7 +35,10 @@ std::vector<Check> entries_of(Checks checks) {
 bool Checklist::note(Check check, Finding finding) {
   const Checklist before = *this;
   const Checks bit = bit_of(check) & untested;
-  if (finding == Finding::passed) untested &= ~bit;
+  if (finding == Finding::passed) {
+    untested &= ~bit;
+    excused &= ~bit_of(check);
+  }
   has_result |= finding == Finding::passed && check.kind == Check::arrival && bit != 0;
   if (finding == Finding::failed) failed |= bit;
   if (finding == Finding::idle) idle |= bit;

@@ -51,14 +51,18 @@ struct Checklist {
   Checks idle = 0;          // of those, the ones for which no frame is coming
   Checks failed = 0;        // and the ones that have had only bad answers
   bool has_result = false;  // an arrival has passed
+  // These have had no good answer either, but are not in `untested`. They are unchanged on a line that gives results,
+  // and may hardly ever get a frame, so nothing waits for them and their failures do not count.
+  Checks excused = 0;
   bool operator==(const Checklist&) const = default;
 
   // False if that is nothing new. A pass is final, and a failure stands until one.
   bool note(Check check, Finding finding);
   // Waiting would tell nothing more.
   [[nodiscard]] bool is_settled() const { return untested == (idle | failed); }
+  [[nodiscard]] Checks unanswered() const { return untested | excused; }
 
-  TAGS(untested = 1, idle = 2, failed = 3, has_result = 4);
+  TAGS(untested = 1, idle = 2, failed = 3, has_result = 4, excused = 5);
 };
 
 // A stage's `program`, and otherwise the id of the device.

@@ -81,7 +81,9 @@ struct Confirmed {
   std::string chain;
   Revision order = 0;
   Micros switched_us = 0;  // where they begin the generation that was asked about, if that is later than ordered
-  TAGS(chain = 1, order = 2, switched_us = 3);
+  // The end of the chain's interlude, if they have left its pause out and gone on with the old version. Otherwise 0.
+  Micros unbroken_until_us = 0;
+  TAGS(chain = 1, order = 2, switched_us = 3, unbroken_until_us = 4);
 };
 
 // The answer to an AskVacate: no marked frame of a grant that was freed by that revision is on its way from here.
@@ -201,11 +203,14 @@ struct HoldingView {
   std::vector<StateClaim> state_claims;       // likewise
   std::vector<std::uint64_t> state_identities;  // by stage; empty if they go by position (model/state_names.h)
   std::vector<std::int32_t> state_limits;  // by stage, the most that a turn may keep; empty if that is as in the spec
+  // An abort has ordered a pause before `from_us`, and no other version can send in that, since it was of a retire.
+  bool may_skip_pause = false;
+  bool has_skipped_pause = false;  // Interlude::is_unbroken, for a grant of the version that has gone on
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, from_us = 9,
        until_us = 10, is_held = 11, is_candidate = 12, is_repair = 13, yields_turn = 14, is_reported = 15,
        is_unconfirmed = 16, checklist = 17, awaits_room = 30, twins_zones = 50, twins_passives = 51,
        stateful_since_us = 40, served_grant = 41, state_witnesses = 42, state_claims = 43, state_identities = 44,
-       state_limits = 45);
+       state_limits = 45, may_skip_pause = 84, has_skipped_pause = 85);
 
   // Its sources have yet to say Started.
   [[nodiscard]] bool awaits_report() const { return phase == Phase::installing && !is_reported; }

@@ -324,7 +324,9 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   request.closed.clear();
   absl::flat_hash_set<std::string_view> retired;
   for (ledger::Step& step : decide.steps) {
-    request.present.push_back(retired.contains(ledger::id_of(step)) ? nullptr : ledger.find(ledger::id_of(step)));
+    const std::string& id = ledger::id_of(step);
+    const bool is_put = std::holds_alternative<ledger::Put>(step);
+    request.present.push_back(retired.contains(id) ? nullptr : is_put ? ledger.find_live(id) : ledger.find(id));
     if (request.dry_run) {
       RefusalPtr mismatch = drained_host_of(ledger, step);
       if (!mismatch && request.present.back()) mismatch = harm_to_state(ledger, step, decide.at.has_value());
@@ -341,6 +343,8 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     }
     put->refusal.reset();
     put->seen_generation = request.present.back() ? request.present.back()->generation : 0;
+    put->saw_it_displaced = request.present.back() && request.present.back()->state == State::displaced &&
+                            tables.feature_version >= ledger::kChangesKeepEvidence;
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }

@@ -95,8 +95,9 @@ void Starts::expire() {
   std::erase_if(held_, [&](const auto& held) {
     const Answer& answer = held.second.answer;
     // A trial that has failed with no way back stays open, and nothing is gained by waiting for it.
-    const ledger::ChangePtr change =
-        answer.changes.empty() ? nullptr : context_.ledger().find_change(answer.changes[0]);
+    // Finding an ended change takes a search, which thousands of waiting puts must not each make.
+    const bool is_open = !answer.changes.empty() && context_.ledger().chains_left_in(answer.changes[0]) > 0;
+    const ledger::ChangePtr change = is_open ? context_.ledger().find_change(answer.changes[0]) : nullptr;
     const bool has_failed = change && change->state == ChangeState::trial && change->reason;
     if (!has_failed && context_.now() <= held.second.until) return false;
     context_.answer(held.first, has_failed ? answer : Answer{why_not_running(answer, context_.ledger().plant())});

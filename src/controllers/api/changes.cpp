@@ -20,6 +20,8 @@ using ledger::ChangePtr;
 
 constexpr std::size_t kDefaultLimit = 1'000;
 constexpr Micros kWaitForConfirmations = kSecond;
+// On top of that, once they have all come: an aborted spec's last frame may still have a period and a deadline to go.
+constexpr Micros kWaitForLastResults = 8 * kSecond;
 constexpr Micros kLookEvery = 20 * kMillisecond;
 
 void note_wait(Outstanding& outstanding, const Chain& chain, const ledger::Tables& tables) {
@@ -73,8 +75,12 @@ void add_list(Object& out, const std::vector<ChangePtr>& changes, const Outstand
   });
 }
 
-void answer_change(Call& call, const ledger::Tables& tables, ChangeId id, unsigned status = 200) {
-  const ChangePtr change = tables.find_change(id);
+// `ended` is the state to which a request has brought the change. A retry of that request may outlast the change's
+// record.
+void answer_change(Call& call, const ledger::Tables& tables, ChangeId id, std::optional<ChangeState> ended = {},
+                   unsigned status = 200) {
+  ChangePtr change = tables.find_change(id);
+  if (!change && ended) change = std::make_shared<const Change>(Change{.id = id, .state = *ended});
   if (!change)
     return call.refuse(Reason::not_found, fmt::format("there is no change {}, or no longer", id), tables.revision);
   const OutstandingByChange outstanding(tables, call.context.surveys.census(tables));
@@ -84,8 +90,8 @@ void answer_change(Call& call, const ledger::Tables& tables, ChangeId id, unsign
                              })});
 }
 
-void answer_present_change(Call& call, ChangeId id) {
-  call.with_ledger([id](Call& call, const ledger::View& view) { answer_change(call, *view, id); });
+void answer_present_change(Call& call, ChangeId id, std::optional<ChangeState> ended = {}) {
+  call.with_ledger([=](Call& call, const ledger::View& view) { answer_change(call, *view, id, ended); });
 }
 
 void look_for_aborts(Call& call, const std::vector<ChangeId>& changes, Micros until_us, const AfterAbort& then) {
@@ -94,7 +100,13 @@ void look_for_aborts(Call& call, const std::vector<ChangeId>& changes, Micros un
       const ChangePtr change = view->find_change(id);
       return change && change->is_open();
     });
-    if (!is_aborting || monotonic_now() >= until_us) return then(call, *view, is_aborting ? 202 : 200);
+    const auto is_confirmed = [&] {
+      const OutstandingByChange outstanding(*view, call.context.surveys.census(*view));
+      return std::ranges::all_of(changes, [&](ChangeId id) { return outstanding.of(id).unconfirmed.empty(); });
+    };
+    const Micros late_us = monotonic_now() - until_us;
+    if (!is_aborting || late_us >= kWaitForLastResults || (late_us >= 0 && !is_confirmed()))
+      return then(call, *view, is_aborting ? 202 : 200);
     call.executor->post_after(kLookEvery, [=, self = call.shared_from_this()] {
       self->run([&](Call& call) { look_for_aborts(call, changes, until_us, then); });
     });
@@ -216,7 +228,7 @@ void cancel_change(Call& call) {
   call.ask(unconditional_options(call).write(ledger::Cancel{.change = id}, describe),
            [id](Call& call, controller::Reply& /*reply*/) {
              await_aborts(call, {id}, [id](Call& call, const ledger::Tables& tables, unsigned status) {
-               answer_change(call, tables, id, status);
+               answer_change(call, tables, id, ChangeState::aborted, status);
              });
            });
 }
@@ -225,7 +237,7 @@ void commit_change(Call& call) {
   const ChangeId id = parse_number(call.id, "id");
   const auto describe = [&] { return fmt::format("commit change {}\n", id); };
   call.ask(unconditional_options(call).write(ledger::Commit{id}, describe),
-           [id](Call& call, controller::Reply& /*reply*/) { answer_present_change(call, id); });
+           [id](Call& call, controller::Reply& /*reply*/) { answer_present_change(call, id, ChangeState::committed); });
 }
 
 }  // namespace hollowmere::api

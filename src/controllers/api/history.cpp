@@ -1,5 +1,6 @@
 // GET /v1/history.
 
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <array>
 #include <variant>
@@ -38,13 +39,30 @@ struct Story {
   std::vector<Outage> outages;
 };
 
+// The changes of several chains that name this one, as far as the ledger remembers them. The chain's own entries in the
+// history tell of older ones.
+absl::flat_hash_set<ChangeId> changes_of(const ledger::Tables& tables, const std::string& chain) {
+  absl::flat_hash_set<ChangeId> ids;
+  tables.for_each_change([&](const ledger::ChangePtr& change) {
+    if (change->chains.size() > 1 && std::ranges::count(change->chains, chain) > 0) ids.insert(change->id);
+  });
+  return ids;
+}
+
 void find_entries(Story& story, const Wanted& wanted) {
+  absl::flat_hash_set<ChangeId> changes;
+  if (wanted.chain) changes = changes_of(*story.view, *wanted.chain);
+  const auto is_about_chain = [&](const HistoryEntry& entry) {
+    if (entry.subject() != wanted.chain) return entry.kind == HistoryEntry::change && changes.contains(entry.change_id);
+    changes.insert(entry.change_id);
+    return true;
+  };
   for (const History::Topic topic : {History::requests, History::refusals, History::verdicts, History::upkeep}) {
     if (wanted.chain && topic == History::upkeep) continue;
     const auto& entries = story.view->history.topics[topic];
     for (std::size_t position = entries.begin_position(); position < entries.end_position(); ++position) {
       const History::Label& label = entries.label(position);
-      if (wanted.covers(label.wall_us) && (!wanted.chain || entries.item(position).subject() == wanted.chain))
+      if (wanted.covers(label.wall_us) && (!wanted.chain || is_about_chain(entries.item(position))))
         story.found.push_back({label.number, topic, position});
     }
   }

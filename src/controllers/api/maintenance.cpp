@@ -63,7 +63,7 @@ void add_waits(Object& out, std::vector<ChainPtr> moving, const ledger::Tables& 
 // The chains that run outside any change, in a place where no real frame has tried them.
 void add_untested(Object& out, std::vector<ChainPtr> chains, const Plant& plant) {
   std::erase_if(chains, [](const ChainPtr& chain) {
-    return chain->state != State::running || chain->immediate() != nullptr || untested_of(*chain) == 0;
+    return chain->state != State::running || chain->immediate() != nullptr || unanswered_of(*chain) == 0;
   });
   std::ranges::sort(chains, {}, &Chain::id);
   out.objects("untested", chains, [&](Object& entry, const ChainPtr& chain) {

@@ -212,6 +212,13 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
     install.holding.twins_zones = zones_on(plant, *twin->grant);
     install.holding.twins_passives = passives_on(plant, *twin->grant);
   }
+  if (install.interlude && install.interlude->generation == holding.generation &&
+      install.interlude->until_us == holding.from_us) {
+    install.holding.may_skip_pause = std::ranges::none_of(chain.grants, [&](const Holding& other) {
+      return other.generation != holding.generation && interlude_of(chain, other);
+    });
+    install.holding.has_skipped_pause = install.interlude->is_unbroken;
+  }
   update_for(plant, chain, holding).apply_to(install.holding);
   return install;
 }

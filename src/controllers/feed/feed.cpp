@@ -346,7 +346,7 @@ bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
 void Feed::propose(const ledger::Ledger& ledger, const Session& session, protocol::Confirmed report) {
   const ChainPtr chain = ledger.find(report.chain);
   if (!chain || !is_instant(report.switched_us)) return;
-  ledger::Confirm confirm{std::move(report.chain), report.order, {}, report.switched_us};
+  ledger::Confirm confirm{std::move(report.chain), report.order, {}, report.switched_us, report.unbroken_until_us};
   std::ranges::set_intersection(chain->unconfirmed, session.hosted, std::back_inserter(confirm.sources));
   if (ledger::is_news(ledger.tables(), *chain, confirm)) log_.propose({std::move(confirm)}, {});
 }

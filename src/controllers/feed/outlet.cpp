@@ -203,7 +203,10 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
       return std::tie(one.spec, one.from_us, one.until_us, one.is_held, one.is_candidate, one.yields_turn,
                       one.awaits_room);
     };
-    if (terms(*was) != terms(holding) || has_news_of_states(*before, *was, after, holding)) install(holding);
+    const bool has_gone_on = before->interlude != after.interlude && after.interlude && after.interlude->is_unbroken &&
+                             after.interlude->generation == holding.generation;
+    if (terms(*was) != terms(holding) || has_gone_on || has_news_of_states(*before, *was, after, holding))
+      install(holding);
     protocol::Update news = update_for(*plant_, after, holding);
     if (news == update_for(*plant_, *before, *was)) continue;
     news.at_us = after.changed_us;

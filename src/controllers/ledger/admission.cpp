@@ -229,6 +229,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
     if (decide.plant_version != tables_.plant_version) return again;
     const ChainPtr& chain = wishes[index].chain;
     if (put->seen_generation != 0 && chain && chain->generation != put->seen_generation) return again;
+    if (put->saw_it_displaced && chain && !present_grants(*chain).empty()) return again;  // the alarm was false
     if (put->keeps.empty() ? put->grants.empty() : decide.at || wishes[index].is_paired || !can_keep(chain, *put))
       return again;
     if (decide.basis && chain && has_unseen_grant(*chain, decide.seen_below)) return again;
@@ -274,7 +275,7 @@ ChainPtr Ledger::begin_waiting(const Put& put, const ChainPtr& before) {
 }
 
 Outcome Ledger::run(const Decide& decide) {
-  const Wishes wishes = wishes_of(*this, decide);
+  const Wishes wishes = wishes_of(*this, decide, true);
   std::vector<bool> same;
   for (const Wish& wish : wishes) same.push_back(needs_no_plan(decide, wish));
   if (std::optional<Outcome> outcome = objection(decide, wishes, same)) {
@@ -307,6 +308,8 @@ Outcome Ledger::run(const Decide& decide) {
   }
   if (yields(grants)) return {.again = true, .waits = true};
   end_nominations_of(decide);
+  if (wishes.size() == 1 && wishes[0].readmits)
+    return {.statuses = {readmit(wishes[0].chain, grants)}, .changes = {wishes[0].candidate->change}};
   return make(decide, wishes, *in_the_way);
 }
 

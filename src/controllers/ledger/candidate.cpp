@@ -176,6 +176,20 @@ RefusalPtr why_aborted(const Change& change, const Version& committed) {
                                                   why.chains.front(), why.message));
 }
 
+// The aborted grant's term is an interlude in which the sources have gone on with the old spec.
+bool is_left_out(const ChainRecord& chain, const Holding& aborted) {
+  return chain.interlude && chain.interlude->is_unbroken && chain.interlude->from_us <= aborted.from_us;
+}
+
+// The committed version has the frames again, and goes on with the trial that a timed change has cut short.
+void resume_trial(const Tables& tables, Draft& chain, ChangeId id) {
+  const ChangePtr change = tables.find_change(id);
+  if (!change || change->state >= ChangeState::committed || chain.committed.state == State::retired) return;
+  chain.immediate = {
+      .change = id, .kind = Candidate::interruption, .state = change->state, .is_alone = change->chains.size() == 1};
+  chain.committed.is_candidate = true;
+}
+
 void abort(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate, const Change& change) {
   // A retire has no spec of its own, and its abort must not pass for a failure of the put before it.
   const Revision put = candidate->kind == Candidate::retire
@@ -185,7 +199,9 @@ void abort(const Tables& tables, Draft& chain, std::optional<Candidate>& candida
   const bool is_unseen = &candidate == &chain.timed && (*change.reason)->reason == Reason::cancelled;
   if (!is_unseen)
     chain.failed_change = std::make_shared<const FailedChange>(FailedChange{put, why_aborted(change, chain.committed)});
+  const ChangeId overtaken = candidate->overtaken;
   withdraw(tables, chain, candidate);
+  if (overtaken != 0) resume_trial(tables, chain, overtaken);
   chain.aborting.push_back(change.id);
 }
 
@@ -402,6 +418,19 @@ void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& plac
   committed.from_us = back_us;
   if (candidate.has_switched) committed.until_us = 0;
   committed.has_run = false;
+}
+
+Micros last_aborted_result_us(const ChainRecord& chain, const Version& committed) {
+  Micros last_us = 0;
+  for (const Holding& one : committed.grants) {
+    if (!one.is_candidate || one.phase != Phase::draining || !one.spec->attached || one.from_us == 0 ||
+        one.stopped_us == kNever || is_left_out(chain, one))
+      continue;
+    // A source that has heard late has gone on past the end of the term.
+    if (const Micros end_us = std::max(end_of_term(one), one.stopped_us); one.from_us < end_us)
+      last_us = std::max(last_us, end_us + latest_deadline_us(*one.spec));
+  }
+  return last_us;
 }
 
 void stop(const Tables& tables, Draft& chain) {

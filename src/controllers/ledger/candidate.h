@@ -51,6 +51,8 @@ RefusalPtr no_result(const std::string& id, std::string_view cause);
 void commit(const Tables& tables, Draft& chain);
 // The chain leaves that candidate's change, and goes on with its committed version.
 void withdraw(const Tables& tables, Draft& chain, std::optional<Candidate>& candidate);
+// When the last result of an aborted spec is due at a real sink, or 0. Its change is not `aborted` before then.
+Micros last_aborted_result_us(const ChainRecord& chain, const Version& committed);
 // Stops the chain now, and takes it out of its immediate change. It is then retired, but keeps its timed change.
 void stop(const Tables& tables, Draft& chain);
 // The chain has just been retired, which takes it out of its timed change, if any. Its status keeps the spec `shown`.

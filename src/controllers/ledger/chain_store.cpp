@@ -55,6 +55,11 @@ ChainPtr ChainStore::find(const Tables& tables, std::string_view id) const {
   return found == retired.end() ? nullptr : tables.retired.item(found->second);
 }
 
+ChainPtr ChainStore::find_live(const Tables& tables, std::string_view id) const {
+  const auto live = live_.find(Name(&tables, id));
+  return live == live_.end() ? nullptr : tables.chains[live->position];
+}
+
 // Flattened, since GCC drops a call to a container's prefetch that it has not inlined.
 [[gnu::flatten]] Wave::List<const Chain*> ChainStore::prefetch(const Tables& tables,
                                                                std::span<const std::string_view> ids) const {

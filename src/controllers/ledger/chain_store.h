@@ -19,6 +19,8 @@ class ChainStore {
   ChainStore(const Tables& tables, std::size_t remembered);
 
   [[nodiscard]] ChainPtr find(const Tables& tables, std::string_view id) const;
+  // Null for a retired chain that has drained, whose status takes long to unpack.
+  [[nodiscard]] ChainPtr find_live(const Tables& tables, std::string_view id) const;
   // Loads the live chains among these into the cache, and returns them.
   Wave::List<const Chain*> prefetch(const Tables& tables, std::span<const std::string_view> ids) const;
   // Replaces the status with the same id, if there is one.

@@ -5,6 +5,9 @@ namespace {
 
 // Of each kind of ended change, the newest are kept that together name so many chains.
 constexpr std::size_t kMostNamed = 20'000;
+// So many are kept even if they are large, up to a second limit of names.
+constexpr std::size_t kRecent = 1'000;
+constexpr std::size_t kMostNamedByRecent = 250'000;
 
 }  // namespace
 
@@ -73,7 +76,10 @@ void ChangeStore::remember(Tables& tables, const ChangePtr& change) {
   const std::size_t kind = is_notable(*change) ? 1 : 0;
   SharedVector<ChangePtr>& ended = tables.ended_changes[kind];
   ended.push_back(change);
-  for (named_[kind] += change->chains.size(); named_[kind] > kMostNamed && ended.size() > 1; ended.pop_front())
+  const auto most_named = [&] {
+    return tables.feature_version >= kChangesKeepEvidence && ended.size() <= kRecent ? kMostNamedByRecent : kMostNamed;
+  };
+  for (named_[kind] += change->chains.size(); named_[kind] > most_named() && ended.size() > 1; ended.pop_front())
     named_[kind] -= ended[ended.begin_position()]->chains.size();
 }
 
@@ -90,6 +96,7 @@ void ChangeStore::count(const Chain& chain, std::int64_t sign) {
   }
   if (!chain.versions) return;
   for (const auto* candidate : {&(*chain.versions)->immediate, &(*chain.versions)->timed}) {
+    if (Tally* overtaken = *candidate ? tally_of((*candidate)->overtaken) : nullptr) overtaken->unproven += sign;
     Tally* tally = *candidate ? tally_of((*candidate)->change) : nullptr;
     if (tally == nullptr) continue;
     tally->members += sign;

@@ -24,7 +24,7 @@ class ChangeStore {
   struct Tally {
     std::int64_t members = 0;  // that are still in it
     std::int64_t unready = 0;
-    std::int64_t unproven = 0;
+    std::int64_t unproven = 0;  // also those whose trial a timed change has cut short (Candidate::overtaken)
     std::int64_t aborting = 0;  // that have left it by its abort, and whose sources have yet to confirm that
   };
 

@@ -15,8 +15,11 @@ std::optional<Event> next_event(const Change& change, const ChangeStore::Tally& 
   if (change.state == ChangeState::aborting) {
     return tally.aborting == 0 ? std::optional(Event{Event::confirmed}) : std::nullopt;
   }
-  // The chains of one that is made in any case may have left it with their new specs.
-  const bool is_made = change.interrupts || (change.state == ChangeState::trial && change.at);
+  // The chains of one that is made in any case may have left it with their new specs. But nothing is left of an
+  // interruption whose chains have all gone before any gave a result.
+  const bool has_left_no_trace = change.knows_who_left && change.has_programs && change.first_result_us == 0 &&
+                                 change.done_at_once.empty() && tally.unproven == 0;
+  const bool is_made = change.interrupts ? !has_left_no_trace : change.state == ChangeState::trial && change.at;
   if (tally.members == 0 && !is_made)
     return Event{.kind = Event::cancel, .why = make_refusal(Reason::superseded, "all of its chains have left it")};
   if (change.due_us() <= now_us) return Event{Event::time};
@@ -60,9 +63,14 @@ ChangePtr Ledger::take_step(const Change& change, Event event) {
   if (!next) return nullptr;
   if (next->state != change.state) next->changed_wall_us = stamp_.wall_us;
   if (next->state >= ChangeState::committed && change.id != being_made_) {
-    next->left = chains_that_left(change, [&](const std::string& name) {
+    // No abort takes back what an interrupting change has put in place of the old specs, so those chains leave it.
+    const bool keeps_specs = change.interrupts && change.state < ChangeState::committed &&
+                             next->state == ChangeState::aborting && change.knows_who_left;
+    std::optional<Change> undone = keeps_specs ? std::optional(change) : std::nullopt;
+    if (undone) undone->done_at_once.clear();
+    next->left = chains_that_left(undone ? *undone : change, [&](const std::string& name) {
       const ChainPtr chain = find(name);
-      return chain && is_in(*chain, change.id);
+      return chain && is_in(*chain, change.id) && !(keeps_specs && chain->immediate()->kind == Candidate::interruption);
     });
   }
   if (next->state != change.state || next->reason != change.reason) chronicle().record_change(*next);
@@ -119,7 +127,11 @@ void Ledger::overtake(const ChainPtr& chain, ChangeId timed) {
   }
   // A change with no way back cannot be aborted. So only this chain leaves it, with the spec that has the frames.
   Draft draft(*chain);
-  own->version && own->has_switched ? commit(tables_, draft) : withdraw(tables_, draft, draft.immediate);
+  const bool has_taken_over = own->version && own->has_switched;
+  if ((has_taken_over || own->kind == Candidate::interruption) && !own->is_proven &&
+      tables_.feature_version >= kChangesKeepEvidence)
+    draft.timed->overtaken = own->change;
+  has_taken_over ? commit(tables_, draft) : withdraw(tables_, draft, draft.immediate);
   publish(chain, std::move(draft));
 }
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "ledger/change.h"
 #include "model/graph.h"
+#include "model/hosted.h"
 #include "model/walk.h"
 
 namespace hollowmere::ledger {
@@ -75,49 +77,88 @@ bool is_same_program(const Spec& old, Check was, const Spec& spec, Check check) 
          std::ranges::equal(frame_inputs_of(old, was.index), frame_inputs_of(spec, check.index), is_same_input);
 }
 
-// Whether the entry's program has given a good answer for the version, on that node if one is named.
-bool has_passed(const Version& version, Check check, std::optional<NodeIndex> node) {
-  const auto is_own = [&](const Holding& one) {
-    return one.generation == version.generation && !one.grant->is_fallback();
-  };
-  // On a line that gives results, a sink may rarely get one, and a graph does without a broken camera. Waiting for
-  // those again would hold up every later grant.
-  if (check.kind != Check::stage && !version.is_candidate && has_result(version)) return true;
-  // A source or a sink has its node by the spec. Once all grants are lost, only `has_run` tells of its answers.
-  const bool needs_node = check.kind == Check::stage && node;
-  if (std::ranges::none_of(version.grants, is_own)) return version.has_run && !needs_node;
-  return std::ranges::any_of(version.grants, [&](const Holding& one) {
-    return is_own(one) && (one.checklist.untested & bit_of(check)) == 0 &&
-           (!needs_node || node_of(check, *version.spec, *one.grant) == node);
-  });
+// How far a program has come on a version, least first.
+enum class Answer : std::uint8_t { none, excused, good };
+
+// A program's entry in the checklist of a grant.
+struct Entry {
+  Check check;
+  const Spec& spec;
+  const Grant& grant;
+};
+
+Answer answer_in(const Checklist& checklist, Check check) {
+  if ((checklist.untested & bit_of(check)) != 0) return Answer::none;
+  return (checklist.excused & bit_of(check)) != 0 ? Answer::excused : Answer::good;
 }
 
-// The committed version has the same program, and that has passed. With no node, any node will do.
-bool is_unchanged(const Version& committed, const Spec& spec, Check check, std::optional<NodeIndex> node) {
-  if (committed.over() || !committed.spec->attached) return false;
+bool is_own_grant(const Version& version, const Holding& holding) {
+  return holding.generation == version.generation && !holding.grant->is_fallback();
+}
+
+// Whether the two entries are of one copy of a program. A grant that does without it is taken to have any.
+bool have_same_place(const Plant& plant, const Entry& was, const Entry& is) {
+  if (is.check.kind == Check::stage) {
+    const std::optional<NodeIndex> node = node_of(is.check, is.spec, is.grant);
+    return !node || node_of(was.check, was.spec, was.grant) == node;
+  }
+  const NodeIndex device = *node_of(is.check, is.spec, {});
+  if (node_of(was.check, was.spec, {}) != device) return false;
+  const ProgramRole role = is.check.kind == Check::source ? ProgramRole::source : ProgramRole::sink;
+  const NodeIndex former = host_of_end(plant, was.grant, device, role);
+  const NodeIndex host = host_of_end(plant, is.grant, device, role);
+  return former == host || former == device || host == device;
+}
+
+// What the version knows of the program of its entry `was`, in the place that the other entry has.
+Answer answer_of(const Plant& plant, const Version& version, Check was, const Entry& is) {
+  const bool is_end = was.kind != Check::stage;
+  const auto is_own = [&](const Holding& one) { return is_own_grant(version, one); };
+  if (std::ranges::none_of(version.grants, is_own)) {
+    const bool is_known = version.has_run && have_same_place(plant, {was, *version.spec, {}}, is);
+    return is_known ? answer_in(version.unanswered_ends, was) : Answer::none;
+  }
+  // On a line that gives results, a sink may rarely get one, and a graph does without a broken camera. Waiting for
+  // those again would hold up every later grant.
+  const Answer least = is_end && !version.is_candidate && has_result(version) ? Answer::excused : Answer::none;
+  Answer best = Answer::none;
+  for (const Holding& one : version.grants) {
+    if (is_own(one) && have_same_place(plant, {was, *version.spec, *one.grant}, is))
+      best = std::max({best, least, answer_in(one.checklist, was)});
+  }
+  return best;
+}
+
+// The best answer that the same program has given in the same place for the committed version.
+Answer answer_before(const Plant& plant, const Version& committed, const Entry& is) {
+  Answer best = Answer::none;
+  if (committed.over() || !committed.spec->attached) return best;
   const Spec& old = *committed.spec;
-  return std::ranges::any_of(entries_of(programs_of(old)), [&](Check was) {
+  for (const Check was : entries_of(programs_of(old))) {
+    if (!is_same_program(old, was, is.spec, is.check)) continue;
     // An earlier stage may skip nearly every frame. A trial then waits for this one only if it is changed.
     const auto is_skipped = [&](const Holding& one) {
       return one.generation == committed.generation && one.checklist.has_result &&
-             (one.checklist.failed & bit_of(was)) == 0 && node_of(was, old, *one.grant) == node;
+             (one.checklist.failed & bit_of(was)) == 0 && have_same_place(plant, {was, old, *one.grant}, is);
     };
-    return is_same_program(old, was, spec, check) &&
-           (has_passed(committed, was, node) || std::ranges::any_of(committed.grants, is_skipped)) &&
-           (!node || was.kind == Check::stage || node_of(was, old, {}) == node);
-  });
+    best = std::max(best, answer_of(plant, committed, was, is));
+    if (std::ranges::any_of(committed.grants, is_skipped)) best = std::max(best, Answer::excused);
+  }
+  return best;
 }
 
 }  // namespace
 
-Checklist checklist_for(const Version& committed, const Version& version, const Grant& grant) {
+Checklist checklist_for(const Tables& tables, const Version& committed, const Version& version, const Grant& grant) {
   const Spec& spec = *version.spec;
-  if (!spec.attached || grant.is_fallback()) return {};
+  if (!spec.attached || grant.is_fallback() || tables.programs->assumed) return {};
   Checklist list;
   for (const Check check : entries_of(programs_of(spec))) {
-    const std::optional<NodeIndex> node = node_of(check, spec, check.kind == Check::stage ? grant : Grant());
-    if (!has_passed(version, check, node) && (&committed == &version || !is_unchanged(committed, spec, check, node)))
-      list.untested |= bit_of(check);
+    const Entry entry{check, spec, grant};
+    Answer answer = answer_of(*tables.plant, version, check, entry);
+    if (&committed != &version) answer = std::max(answer, answer_before(*tables.plant, committed, entry));
+    if (answer == Answer::none) list.untested |= bit_of(check);
+    if (answer == Answer::excused && tables.feature_version >= kChangesKeepEvidence) list.excused |= bit_of(check);
   }
   const Checks programs = list.untested;
   const Checks inherited = untested_of(version);
@@ -133,11 +174,27 @@ Checklist checklist_for(const Version& committed, const Version& version, const 
   return list;
 }
 
+void note_unanswered_ends(const Tables& tables, Version& version) {
+  const auto is_own = [&](const Holding& one) { return is_own_grant(version, one); };
+  if (!version.spec->attached || tables.feature_version < kChangesKeepEvidence ||
+      std::ranges::none_of(version.grants, is_own))
+    return;
+  Checks unanswered = all_checks(Check::source) | all_checks(Check::sink);
+  Checks untested = !version.is_candidate && has_result(version) ? 0 : unanswered;
+  for (const Holding& one : version.grants) {
+    if (!is_own(one)) continue;
+    unanswered &= one.checklist.unanswered();
+    untested &= one.checklist.untested;
+  }
+  version.unanswered_ends = {.untested = untested, .excused = unanswered & ~untested};
+}
+
 void renew_timed_checklists(const Tables& tables, Draft& chain) {
-  if (!chain.timed || !chain.timed->version || tables.programs->assumed) return;
+  if (!chain.timed || !chain.timed->version) return;
   Version& timed = *chain.timed->version;
   const Version untried{.spec = timed.spec, .generation = timed.generation};
-  for (Holding& holding : timed.grants) holding.checklist = checklist_for(chain.committed, untried, *holding.grant);
+  for (Holding& holding : timed.grants)
+    holding.checklist = checklist_for(tables, chain.committed, untried, *holding.grant);
 }
 
 bool has_result(const Version& version) {

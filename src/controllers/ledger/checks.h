@@ -8,7 +8,11 @@ namespace hollowmere::ledger {
 
 // What has to be tried on a grant that the version is about to get: each program that has not answered on that node for
 // this version, unless the same has answered for the committed version that this one is to replace.
-Checklist checklist_for(const Version& committed, const Version& version, const Grant& grant);
+// A hosted device's program runs on its host, so another host has another copy of it.
+Checklist checklist_for(const Tables& tables, const Version& committed, const Version& version, const Grant& grant);
+
+// Sets Version::unanswered_ends, unless the version has lost its grants.
+void note_unanswered_ends(const Tables& tables, Version& version);
 
 // Makes the checklists of the chain's timed version anew, since it is now to replace another committed one.
 void renew_timed_checklists(const Tables& tables, Draft& chain);

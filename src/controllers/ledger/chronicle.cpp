@@ -125,7 +125,7 @@ void Chronicle::record_revision(const Chain* before, Chain& after, Telling telli
       record({.kind = HistoryEntry::overtaken,
               .name = after.id(),
               .spec = after.over() ? std::nullopt : std::optional(after.spec)});
-    HistoryEntry entry{.kind = *request};
+    HistoryEntry entry{.kind = *request, .change_id = after.last_change};
     if (request == HistoryEntry::timed || request == HistoryEntry::cancelled) {
       const Timed& next = (request == HistoryEntry::timed ? after : *before).next();
       entry.due_us = next.at.wall_us;

@@ -35,9 +35,10 @@ struct Put {
   Revision seen_generation = 0;    // of the chain's status when it was planned
   // If it finds no place and its chain is not in force, the chain is left `revoked`, and so waits to be readmitted.
   bool may_wait = false;
+  bool saw_it_displaced = false;  // so the planner has not tried to keep the chain's grants
 
   TAGS(spec = 1, if_match = 2, interrupt = 3, grants = 4, refusal = 5, keeps = 6, if_spec = 7, seen_generation = 9,
-       may_wait = 10, is_successor = 111);
+       may_wait = 10, saw_it_displaced = 184, is_successor = 111);
 };
 
 struct Retire {
@@ -121,8 +122,9 @@ struct Confirm {
   std::string id;
   Revision order = 0;
   std::vector<NodeIndex> sources;
-  Micros switched_us = 0;  // where they begin the immediate candidate, if that is later than the ledger has named
-  TAGS(id = 1, order = 2, sources = 3, switched_us = 4);
+  Micros switched_us = 0;        // where they begin the immediate candidate, if that is later than the ledger has named
+  Micros unbroken_until_us = 0;  // the end of the chain's interlude, if they have not paused in it
+  TAGS(id = 1, order = 2, sources = 3, switched_us = 4, unbroken_until_us = 5);
 };
 
 // These senders mark no frame any more in the room that was freed by that revision (ledger/freed_room.h).

@@ -76,9 +76,8 @@ class Ledger::Decision {
   }
 
   // In a change that interrupts: it is a retire whose room is not needed, so its chain runs on until the switch.
-  // A chain with a timed change stops at once, or that could fall due first and undo the retire.
   [[nodiscard]] bool retires_later(const Wish& wish) const {
-    return wish.put == nullptr && takes_part(wish) && !wish.is_paired && !is_in_the_way(wish) && !wish.chain->timed &&
+    return wish.put == nullptr && takes_part(wish) && !wish.is_paired && !is_in_the_way(wish) &&
            is_worth_keeping(wish.chain->committed());
   }
 
@@ -205,6 +204,8 @@ class Ledger::Decision {
     if (!before || (wish.is_paired && decide_.at)) return wish.chain;
     Draft chain(*before);
     const bool is_carried_over = leave_superseded(wish, chain);
+    // Nothing takes this retire back, so no timed change may fall due first and undo it.
+    if (change_.interrupts && retires_later(wish) && chain.timed) withdraw(tables_, chain, chain.timed);
     if (is_carried_over && !is_in_the_way(wish)) return ledger_.publish(before, std::move(chain));
     const bool is_gone = chain.committed.state == State::retired && !chain.immediate && !chain.timed;
     const bool can_wait = is_open_ && (!change_.interrupts || retires_later(wish));

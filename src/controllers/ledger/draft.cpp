@@ -27,6 +27,14 @@ void name_first_instant(const Tables& tables, Version& version) {
   }
 }
 
+// An abort has given the committed version the frames and no place. Once no room is about to come back to it, it is
+// repaired or revoked like any other.
+void end_wait_for_old_room(Draft& chain) {
+  Version& committed = chain.committed;
+  if (committed.has_no_place && !chain.immediate && !chain.old_room)
+    committed.has_no_place = std::ranges::count(committed.grants, Flaw::unproven, &Holding::flaw) > 0;
+}
+
 void settle_duty(const Tables& tables, Draft& chain) {
   const Version* leading = chain.with_frames();
   if (leading == nullptr) return end_duty(chain, tables.time_us);
@@ -41,7 +49,7 @@ bool same_candidate(const std::optional<Candidate>& a, const std::optional<Candi
   if (!a || !b) return !a && !b;
   const auto look = [](const Candidate& one) {
     return std::tuple(one.change, one.kind, one.state, one.at ? one.at->plant_us : 0, one.from_us, one.switched_us,
-                      one.awaits_new_sources, one.has_switched, one.is_ready, one.is_proven);
+                      one.awaits_new_sources, one.has_switched, one.is_ready, one.is_proven, one.overtaken);
   };
   return look(*a) == look(*b) && (!a->version || same_version(*a->version, *b->version));
 }
@@ -145,7 +153,11 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
     }
     if (is_time_to_switch(tables, chain)) pass_frames(tables, chain);
   }
-  for (Version* version : chain.all_versions()) settle(tables, *version, has_confirmed(tables, chain, *version->spec));
+  end_wait_for_old_room(chain);
+  for (Version* version : chain.all_versions()) {
+    note_unanswered_ends(tables, *version);
+    settle(tables, *version, has_confirmed(tables, chain, *version->spec));
+  }
   name_first_instant(tables, chain.committed);
   if (Version* leading = chain.with_frames()) name_first_instant(tables, *leading);  // if it is readmitted on trial
   give_orders(tables, before, chain);
@@ -157,13 +169,15 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   note_state_limits(tables, chain);
   if (chain.immediate) note_progress(tables, chain, *chain.immediate);
   if (chain.timed) note_progress(tables, chain, *chain.timed);
-  if (!chain.aborting.empty() && has_confirmed(tables, chain)) chain.aborting.clear();
+  if (!chain.aborting.empty() && has_confirmed(tables, chain) &&
+      last_aborted_result_us(chain, chain.committed) <= tables.time_us)
+    chain.aborting.clear();
 }
 
 bool same_status(const Chain& before, const Draft& after) {
   const auto look = [](const ChainRecord& one) {
     return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room, one.stints,
-                    one.state_claims);
+                    one.state_claims, one.interlude);
   };
   if (look(before) != look(after) || !same_version(before.committed(), after.committed)) return false;
   if (!before.versions) return !after.immediate && !after.timed;

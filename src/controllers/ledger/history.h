@@ -66,7 +66,7 @@ struct HistoryEntry {
   Ailment ailment = Ailment::none;
   bool on_fallback = false;  // `went_to` is a fallback's
   Purpose purpose = Purpose::none;
-  ChangeId change_id = 0;
+  ChangeId change_id = 0;  // in the entry of a put or a retire: the last change that has named its chain
   ChangeState change_state = ChangeState::preparing;
 
   [[nodiscard]] const std::string& subject() const { return spec ? (*spec)->id : name; }

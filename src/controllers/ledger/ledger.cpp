@@ -23,6 +23,8 @@ namespace {
 Micros first_expiry(const Chain& chain) {
   Micros first = kNever;
   for (const Holding& holding : chain.grants) first = std::min(first, expiry_of(holding));
+  if (!chain.aborting.empty() && chain.unconfirmed.empty())
+    first = std::min(first, last_aborted_result_us(chain, chain.committed()));
   return first;
 }
 
@@ -305,8 +307,7 @@ bool Ledger::book_instead(const std::vector<GrantPtr>& grants, const std::vector
 // The grants are booked already. They are twins of `twin`, or else all but the first are twins of the first.
 void Ledger::add_grants(const Draft& chain, Version& version, const std::vector<GrantPtr>& grants, GrantId twin) {
   for (const GrantPtr& grant : grants) {
-    const Checklist checklist =
-        tables_.programs->assumed ? Checklist() : checklist_for(chain.committed, version, *grant);
+    const Checklist checklist = checklist_for(tables_, chain.committed, version, *grant);
     version.grants.push_back({.id = tables_.next_grant,
                               .generation = version.generation,
                               .spec = version.spec,

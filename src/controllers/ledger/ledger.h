@@ -74,6 +74,8 @@ class Ledger {
   [[nodiscard]] Tables frozen_tables();
   // Null if the id is unknown or forgotten.
   [[nodiscard]] ChainPtr find(std::string_view id) const { return store_.find(tables_, id); }
+  // The same, but also null for a retired chain that holds nothing. That is much quicker for those.
+  [[nodiscard]] ChainPtr find_live(std::string_view id) const { return store_.find_live(tables_, id); }
   // The chains with a grant on any of these parts, or a duty at one, oldest revision first.
   [[nodiscard]] std::vector<ChainPtr> chains_on(const std::vector<PartIndex>& parts) const;
   // The chains whose sources have yet to confirm their order, oldest revision first.

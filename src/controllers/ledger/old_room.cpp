@@ -127,15 +127,36 @@ Loans loans_of(const Occupancy& occupancy, std::span<const GrantPtr> successors)
   return loans;
 }
 
+void add_marks(OldRoom& room, std::vector<ProgramUse> marks) {
+  room.rest.push_back(std::make_shared<const Grant>(Grant{.period_us = room.grants.front()->period_us,
+                                                          .hops = {{node_resource(marks.front().node), {{0, 1, 0}}}},
+                                                          .chain = next_key(room),
+                                                          .programs = std::move(marks)}));
+}
+
+// Adds the marks of the programs for which the grant has a seat in a batch, each once for a node.
+void note_batches(const Grant& grant, Loans& batches) {
+  for (const Seat& seat : grant.seats) {
+    const ProgramUse mark{index_of_resource(grant.hops[seat.hop].resource), mark_of_lent_batches(seat.program)};
+    if (std::ranges::count(batches[mark.node], mark) == 0) batches[mark.node].push_back(mark);
+  }
+}
+
+// Moves the marks for the nodes on which the room has a job into its rest.
+void mark_batches(Loans& batches, OldRoom& room) {
+  for (const GrantPtr& grant : room.grants) {
+    for (const Hop& hop : grant->hops) {
+      if (!is_link_resource(hop.resource) && batches.contains(index_of_resource(hop.resource)))
+        add_marks(room, batches.extract(index_of_resource(hop.resource)).mapped());
+    }
+  }
+}
+
 // Moves the marks for the nodes on which the room has memory into its rest.
 void mark_loans(Loans& loans, OldRoom& room) {
   for (const GrantPtr& grant : room.grants) {
     for (const ProgramUse& use : grant->programs) {
-      if (use.memory_mb == 0 || !loans.contains(use.node)) continue;
-      room.rest.push_back(std::make_shared<const Grant>(Grant{.period_us = grant->period_us,
-                                                              .hops = {{node_resource(use.node), {{0, 1, 0}}}},
-                                                              .chain = next_key(room),
-                                                              .programs = loans.extract(use.node).mapped()}));
+      if (use.memory_mb > 0 && loans.contains(use.node)) add_marks(room, loans.extract(use.node).mapped());
     }
   }
 }
@@ -212,8 +233,14 @@ void work_out_rests(Occupancy& occupancy, const Plant& plant, std::span<OldRoom>
   // The abort is played through, one chain at a time.
   for (const GrantPtr& grant : successors) occupancy.release(*grant);
   Loans loans = loans_of(occupancy, successors);
+  Loans batches;
+  for (const GrantPtr& grant : successors) note_batches(*grant, batches);
+  for (const OldRoom& room : rooms) {
+    for (const GrantPtr& grant : room.grants) note_batches(*grant, batches);
+  }
   for (OldRoom& room : rooms) {
     mark_loans(loans, room);
+    mark_batches(batches, room);
     for (const GrantPtr& grant : room.grants) occupancy.book(grant);
     for_each_resource_with_slots(
         room, [&](ResourceIndex resource) { keep_slots(held.at(resource), occupancy, plant, resource, room); });

@@ -1,5 +1,6 @@
 // How the ledger checks and applies a round of repairs. Who gets scarce room has been decided by the leader.
 
+#include <fmt/core.h>
 #include <algorithm>
 
 #include "ledger/candidate.h"
@@ -31,10 +32,22 @@ bool can_keep_spared_sinks(const Tables& tables, const Need& need, const Repair:
   return need.kind != Need::branch || (item.remnant && is_what_is_left(*need.version, {*item.remnant}));
 }
 
-// Its new spec waits for nothing but its own stages, so it is displaced until that runs.
-bool awaits_its_successor(const Draft& chain) {
+// Its new spec waits for nothing but its own stages, or takes over within the two seconds. So the chain is displaced
+// until that runs.
+bool awaits_its_successor(const Versions& chain) {
   const std::optional<Candidate>& own = chain.immediate;
-  return own && own->is_alone && own->version && own->version->state != State::displaced && !is_idle(*own->version);
+  if (!own || !own->version || own->version->state == State::displaced || is_idle(*own->version)) return false;
+  const std::optional<Displacement>& failure = chain.committed.displacement;
+  return own->is_alone ||
+         (own->from_us != 0 && failure && own->from_us <= failure->began_us() + micros(timers::kLastRepair));
+}
+
+// A revoked chain stays so until a put, unless it has asked to be readmitted. So a change that would switch it on again
+// later cannot be made as it stands.
+bool cannot_switch_if_revoked(const Versions& chain) {
+  const std::optional<Candidate>& own = chain.immediate;
+  return own && own->version && chain.committed.has_frames && !chain.committed.over() && !own->version->spec->readmit &&
+         !awaits_its_successor(chain);
 }
 
 // Whether a new spec that has found no place takes its chain out of a change that is made all the same. That holds for
@@ -122,7 +135,9 @@ Outcome Ledger::run(const Repair& repair) {
   std::vector<const Repair::Item*> rest;
   for (const Repair::Item& item : repair.items) {
     const ChainPtr before = item.revocation ? find(item.id) : nullptr;
-    if (const Version* version = planned_version(before, item); version == nullptr || version == &before->committed()) {
+    const Version* version = planned_version(before, item);
+    if (version == nullptr ||
+        (version == &before->committed() && !(before->versions && cannot_switch_if_revoked(**before->versions)))) {
       rest.push_back(&item);
       continue;
     }
@@ -176,11 +191,20 @@ void Ledger::revoke(const ChainPtr& before, const Repair::Item& item, bool is_cu
   if (change && !leaves &&
       drive(change->id, {.kind = Event::failure, .why = no_result(item.id, (*item.revocation)->message)}))
     return;
+  const bool cannot_switch = &version == &chain.committed && cannot_switch_if_revoked(chain);
+  if (cannot_switch) {
+    // If there is time after the abort, it has one more try, in the room of the new specs too.
+    const std::string why =
+        fmt::format("chain {} has lost its place before the switch: {}", item.id, (*item.revocation)->message);
+    if (drive(own->change, {.kind = Event::failure, .why = make_refusal(Reason::path_failed, why)}))
+      return revoke(find(item.id), item, false);
+  }
   if (leaves && own->version) {
     commit(tables_, chain);  // it has one more try, in the room of its old spec
   } else if (version.over() || (version.has_frames && !awaits_its_successor(chain))) {
     undergo(version, LifeEvent::revoke, *item.revocation);
     if (leaves) commit(tables_, chain);
+    if (cannot_switch) withdraw(tables_, chain, chain.immediate);
   } else {
     version.has_no_place = true;
   }

@@ -77,6 +77,14 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
   }
 }
 
+bool readmits(const Decide& decide, const Wish& wish) {
+  if (decide.at || wish.put == nullptr || wish.candidate == nullptr || wish.supersedes) return false;
+  const Candidate& own = *wish.candidate;
+  const Version& leading = wish.chain->leading();
+  return own.kind != Candidate::retire && (!own.version || own.has_switched) && leading.state == State::revoked &&
+         *leading.spec == *wish.put->spec;
+}
+
 bool gets_new_grants(const Decide& decide, const Wish& wish) {
   return wish.put != nullptr && wish.put->keeps.empty() && !needs_no_plan(decide, wish);
 }
@@ -89,16 +97,18 @@ bool Wish::is_carried_over() const {
 
 bool Wish::begins_a_life() const { return is_paired || is_gone(chain); }
 
-Wishes wishes_of(const Ledger& ledger, const Decide& decide) {
+Wishes wishes_of(const Ledger& ledger, const Decide& decide, bool with_retired) {
   Wishes wishes;
   wishes.reserve(decide.steps.size());
   for (const Step& step : decide.steps) {
-    Wish& wish = wishes.emplace_back(Wish{std::get_if<Put>(&step), ledger.find(id_of(step))});
+    ChainPtr chain = with_retired ? ledger.find(id_of(step)) : ledger.find_live(id_of(step));
+    Wish& wish = wishes.emplace_back(Wish{std::get_if<Put>(&step), std::move(chain)});
     wish.candidate = candidate_for(decide, wish.chain);
   }
   if (decide.changeover) mark_pairs(decide, wishes);
   for (Wish& wish : wishes) wish.is_met = is_met(decide, wish);
   if (std::ranges::any_of(wishes, &Wish::candidate)) mark_superseded(ledger, decide, wishes);
+  if (wishes.size() == 1) wishes[0].readmits = readmits(decide, wishes[0]);
   return wishes;
 }
 
@@ -145,7 +155,8 @@ const Wish* first_conflict(const Decide& decide, const Wishes& wishes) {
   // A put that the open change has made already could still fail with it, and leave this request half made.
   const bool must_keep_retires = can_fail_later(decide, wishes);
   const auto* found = std::ranges::find_if(wishes, [&](const Wish& wish) {
-    return wish.candidate != nullptr && !wish.supersedes && (wish.put != nullptr || must_keep_retires);
+    return wish.candidate != nullptr && !wish.supersedes && !wish.readmits &&
+           (wish.put != nullptr || must_keep_retires);
   });
   return found != wishes.end() ? found : nullptr;
 }
@@ -158,7 +169,7 @@ std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bo
   // A retire ends its chain's timed change only once it cannot be taken back.
   const bool is_final = decide.changeover && !can_fail_later(decide, wishes);
   for (const Wish& wish : wishes) {
-    if (!wish.chain || (wish.is_met && !wish.supersedes) ||
+    if (!wish.chain || wish.readmits || (wish.is_met && !wish.supersedes) ||
         (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
       continue;
     const bool is_interrupted = interrupts && (wish.put != nullptr ? wish.put->interrupt : may_interrupt_any);

@@ -22,6 +22,7 @@ struct Wish {
   bool keeps_timed = false;  // it is the retire of such a pair, whose put only interrupts the chain
   bool is_met = false;       // the chain is as it asks, or its open change is about to make it so
   bool supersedes = false;   // the request replaces that open change as a whole
+  bool readmits = false;     // it only asks again for the spec which that change has given a chain that is revoked now
 
   // It passes from the open change to the request's own, with no switch back.
   [[nodiscard]] bool is_carried_over() const;
@@ -33,7 +34,9 @@ struct Wish {
 
 using Wishes = absl::InlinedVector<Wish, 1>;
 
-Wishes wishes_of(const Ledger& ledger, const Decide& decide);
+// A retired chain that holds nothing means the same to a request as a new id, and is taken for one. Only to make the
+// request is its status needed, which is slow to find.
+Wishes wishes_of(const Ledger& ledger, const Decide& decide, bool with_retired = false);
 
 // A put of a spec that its chain has a version for needs no new grants.
 bool needs_no_plan(const Decide& decide, const Wish& wish);

@@ -8,6 +8,7 @@
 #include "analysis/rate_advice.h"
 #include "analysis/service.h"
 #include "base/containment.h"
+#include "planner/camera_phase.h"
 #include "planner/diagnosis.h"
 #include "planner/graph_search.h"
 #include "planner/impossibility.h"
@@ -394,6 +395,11 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     search().set_offers_seats(false);
     plan = impl_->plan(spec, options);
     search().set_offers_seats(true);
+  }
+  if (spec.attached && search().plant().has_segments()) {
+    const auto& booked = search().bookings().booked_for(chain_key(spec.id));
+    plan = in_time_for_cameras(search().plant(), spec, options, std::vector(booked.begin(), booked.end()),
+                               std::move(plan), [&](const Spec& in_phase) { return this->plan(in_phase, options); });
   }
   const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
   if (grants != nullptr && is_whole(options)) {

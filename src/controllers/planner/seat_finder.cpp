@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "model/loans.h"
+
 namespace hollowmere::planner {
 namespace {
 
@@ -167,6 +169,7 @@ SeatOffer SeatFinder::best_seat_on(NodeIndex node, float to_beat) {
   SeatOffer best;
   const Batches* batches = bookings_.occupancy().batches(node);
   if (batches == nullptr || batches->of(program_).empty() || costs_.barred(node_part(node))) return best;
+  if (bookings_.programs().find(node, mark_of_lent_batches(program_))) return best;
   read_limits(node);
   // A batch that repeats within the period is weighed once.
   absl::InlinedVector<std::pair<std::int32_t, std::int32_t>, 8> seen;

@@ -160,7 +160,11 @@ bool awaits_drains(const Need& need, Micros now_us, Micros next_drained_us) {
   const Version& version = *need.version;
   if (!need.is_last_chance() || !version.has_frames) return false;
   Micros since_us = version.from_us;
-  const auto is_older = [&](const Holding& holding) { return holding.generation != version.generation; };
+  // A spec that was aborted before its instant has carried nothing, and must not put off the end of the two seconds.
+  const auto is_older = [&](const Holding& holding) {
+    return holding.generation != version.generation &&
+           (!holding.is_candidate || !version.displacement || holding.from_us <= version.displacement->began_us());
+  };
   const bool has_own = std::ranges::any_of(version.grants, is_older);
   if (version.displacement) {
     const Micros began_us = version.displacement->began_us();

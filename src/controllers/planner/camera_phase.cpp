@@ -1,0 +1,78 @@
+#include "planner/camera_phase.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "model/segment.h"
+
+namespace hollowmere::planner {
+namespace {
+
+constexpr std::int32_t kPhasesToTry = 4;
+
+// By how much the first picture on `next` is wanted too soon after the last one on `old`.
+Micros overlap_us(const Plant& plant, const Grant& old, const Grant& next) {
+  if (!old.attached || old.is_fallback() || old.period_us != next.period_us || old.rate != next.rate ||
+      old.release_us <= next.release_us)
+    return 0;
+  const Micros slot_us = plant.timing().slot_us;
+  Micros most_us = 0;
+  for (const Segment& last : segments_of(old.hops)) {
+    if (!plant.is_hosted(last.sender(plant))) continue;
+    const Micros rested =
+        last.run().first + last.run().count + ceil_div(last.hops.front().frame_bytes, last.run().amount);
+    for (const Segment& first : segments_of(next.hops)) {
+      if (first.sender(plant) == last.sender(plant))
+        most_us = std::max(most_us, (rested - first.run().first) * slot_us - next.period_us);
+    }
+  }
+  return most_us;
+}
+
+}  // namespace
+
+Plan in_time_for_cameras(const Plant& plant, const Spec& spec, const PlanOptions& options,
+                         std::span<const GrantPtr> own, Plan plan, absl::FunctionRef<Plan(const Spec&)> plan_in_phase) {
+  if (!spec.attached || !plant.has_segments() || options.is_out || options.twin || !options.protects.empty() ||
+      (spec.release_us && !options.is_new_spec) || std::holds_alternative<Refusal>(plan))
+    return plan;
+  const auto most_overlap_us = [&](const Plan& found) {
+    const Grant& next = *std::get<0>(found).front();
+    Micros most_us = 0;
+    for (const GrantPtr& old : own) {
+      // The chain has that phase already.
+      if (old->release_us == next.release_us && old->period_us == next.period_us) return Micros{0};
+      most_us = std::max(most_us, overlap_us(plant, *old, next));
+    }
+    return most_us;
+  };
+  const Micros too_soon_us = most_overlap_us(plan);
+  if (too_soon_us == 0) return plan;
+  const std::int32_t slot_us = plant.timing().slot_us;
+  const std::int32_t latest_us = std::ranges::max(own, {}, &Grant::release_us)->release_us;
+  const auto least_us =
+      static_cast<std::int32_t>(std::min<Micros>(std::get<0>(plan).front()->release_us + too_soon_us, latest_us));
+  if (spec.release_us) {
+    return Refusal{.reason = Reason::no_room,
+                   .message = fmt::format("its camera would still be sending the last picture of the present phase; "
+                                          "move the phase in steps, at first to no less than {} us",
+                                          least_us),
+                   .field = "release_us"};
+  }
+  std::vector<std::int32_t> phases{latest_us, least_us};
+  for (std::int32_t step = 1; step <= kPhasesToTry; ++step)
+    phases.push_back(least_us + (spec.period_us - slot_us - least_us) / slot_us * step / kPhasesToTry * slot_us);
+  Spec in_phase = spec;
+  for (const std::int32_t phase_us : phases) {
+    if (phase_us >= spec.period_us) continue;
+    in_phase.release_us = phase_us;
+    plan = plan_in_phase(in_phase);
+    if (!std::holds_alternative<Refusal>(plan) && most_overlap_us(plan) == 0) return plan;
+  }
+  return Refusal{.reason = Reason::no_room,
+                 .message =
+                     "it has a place only at an earlier phase, at which its camera would still be sending the "
+                     "last picture of the present one"};
+}
+
+}  // namespace hollowmere::planner

@@ -1,0 +1,134 @@
+// What cameras, models and PLCs see of a change that is cancelled near its instant, or meets a fault there.
+
+#include "simulation/coincidences.h"
+#include "simulation/two_hosts.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using attachment::Cause;
+
+// Each cycle from the first frame to the last has a turn, and each turn has one word at the sink.
+void expect_unbroken(Script& plant, const std::string& id) {
+  const Programs::Log& log = plant.agents.programs.log_of(id);
+  const std::vector<Programs::Frame> sent = log.sent;
+  plant.run(kSecond);
+  for (std::size_t next = 1; next < sent.size(); ++next) {
+    EXPECT_EQ(sent[next].instance_us - sent[next - 1].instance_us, sent[next].period_us);
+    EXPECT_EQ(std::ranges::count(log.heard, sent[next].instance_us, &Programs::Frame::instance_us), 1);
+  }
+}
+
+void run_until_before(Script& plant, const Instant& at, Micros lead_us) {
+  plant.run(at.plant_us - plant.record.plant_now() - lead_us);
+}
+
+TEST_P(Coincidences, N1590ARetireThatIsCancelledBeforeItsLastTurnCostsNoPeriod) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}}, at).refusal);
+  run_until_before(plant, at, 95 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  plant.run(kSecond);
+  expect_unbroken(plant, "press");
+  EXPECT_EQ(missed("press"), 0U);
+}
+
+// The sink expects the cancelled spec's rarer frames, unless it hears that the camera has gone on with the old one.
+TEST_P(Coincidences, N1765FramesThatAreLostInAPauseWhichTheCameraLeavesOutAreTold) {
+  for (const char* model : {"old", "new"}) plant.start_model(model, edge_of(1));
+  Spec spec = plant.line("press", "old");
+  spec.period_us /= 2;
+  plant.admit(spec);
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "new"))}, at).refusal);
+  run_until_before(plant, at, 95 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  run_until_before(plant, at, 20 * kMillisecond);
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(1));
+  plant.run(100 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(kSecond);
+  expect_unbroken(plant, "press");
+  const Programs::Log& log = plant.agents.programs.log_of("press");
+  EXPECT_EQ(missed("press"), log.heard.size() - std::ranges::count(log.heard, Cause::none, &Programs::Frame::cause));
+}
+
+TEST_P(Coincidences, U9NoResultOfACancelledModelComesOnceItsChangeSaysAborted) {
+  plant.start_model("old", edge_of(0));
+  plant.start_model("new", edge_of(1));
+  for (const NodeIndex cell : {0, 2}) plant.admit(plant.line(cell == 0 ? "press" : "idle", "old", cell));
+  plant.stop_line(camera_of(2));
+  const ChangeId id =
+      plant.changeover({plant.step(plant.line("press", "new")), plant.step(plant.line("idle", "new", 2))})
+          .changes.at(0);
+  plant.run(kSecond + shift());
+  ASSERT_EQ(plant.hears("press", 100 * kMillisecond), Words{"new"});
+  ASSERT_FALSE(plant.cancel(id).refusal);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(id) == ChangeState::aborted; }));
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+}
+
+// The cancel is decided in time, but the disks take until after the instant to save it.
+TEST_P(Coincidences, U18ACancelThatIsSavedAfterItsInstantLosesNoCycle) {
+  plant.start_model("old", edge_of(0));
+  Spec spec = plant.line("press", "old");
+  plant.admit(spec);
+  spec.source = camera_of(1);
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
+  run_until_before(plant, at, 200 * kMillisecond);
+  set_sync_time(300 * kMillisecond + shift());
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  set_sync_time(kMillisecond);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+  EXPECT_EQ(missed("press"), 0U);
+}
+
+// A source that cannot reach its camera fails its turns.
+class RecipeAtItsTime : public ::testing::Test, protected TwoHosts {
+ protected:
+  RecipeAtItsTime() : TwoHosts(false) {}
+
+  ChangeState state_after_failed_turns(bool is_cable_out) {
+    start();
+    spec.params = R"({"recipe":2})";
+    const Instant at = instant_in(2 * kSecond);
+    const ChangeId id = changeover({step(spec)}, at).changes.at(0);
+    run_until_before(*this, at, 40 * kMillisecond);
+    if (is_cable_out) cut_cable(camera_of(0));
+    set_program("c", camera_of(0), {1, Mood::failing});
+    breakdowns.heal();
+    set_program("c", camera_of(0), {1, Mood::well});
+    run(2 * kSecond);
+    return state_of(id);
+  }
+};
+
+TEST_F(RecipeAtItsTime, N1533IsNotBlamedForTheTurnsOfACameraThatItsHostCannotReach) {
+  EXPECT_EQ(state_after_failed_turns(true), ChangeState::committed);
+}
+
+TEST_F(RecipeAtItsTime, N1533IsBlamedWhileTheCameraAnswersPings) {
+  EXPECT_EQ(state_after_failed_turns(false), ChangeState::aborted);
+}
+
+TEST(NewHost, W12ItsProgramsAreUntestedUntilTheyAnswer) {
+  TwoHosts plant(true);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.start();
+  plant.stop_line(camera_of(0));
+  plant.set_mode(plant.former, Mode::draining);
+  plant.run(4 * kSecond);
+  ASSERT_EQ(plant.plcs_host(), plant.spare());
+  EXPECT_THAT(untested_names(*plant.status("c"), *plant.plant),
+              ::testing::Contains(plant.plant->nodes()[plc_of(0)].id));
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  EXPECT_THAT(untested_names(*plant.status("c"), *plant.plant), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
