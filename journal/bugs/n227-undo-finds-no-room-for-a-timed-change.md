@@ -11,3 +11,5 @@
 **Cost.** Such an undo may move other chains, with no lost cycle, and lists them.
 
 **What is left.** It is still two decisions, so if somebody else has taken that room, the rest may stay undone. The command lists what stands.
+`tests/known/test_open_commands.py` shows that, and is expected to fail. Sending the timed part first would not help, since it often needs the room that the other part frees at its commit.
+A fix needs the ledger to keep that room for a later request.

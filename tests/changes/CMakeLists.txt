@@ -1,5 +1,5 @@
 add_executable(change_rules_test EXCLUDE_FROM_ALL rules_test.cpp outcomes_test.cpp evidence_test.cpp
-                                                  revocations_test.cpp)
+                                                  revocations_test.cpp conditions_test.cpp)
 target_include_directories(change_rules_test PRIVATE ..)
 target_link_libraries(change_rules_test PRIVATE hm_ledger GTest::gmock GTest::gtest_main)
 add_dependencies(tests change_rules_test)

@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include "base/error.h"
 #include "cli/changeover.h"
 #include "cli/files.h"
@@ -6,7 +8,6 @@
 #include "cli/terminal.h"
 #include "cli/timed.h"
 #include "cli/undo_file.h"
-#include "controller/request.h"
 #include "format/document.h"
 
 namespace hollowmere::cli {
@@ -29,12 +30,23 @@ client::Changes load_files(const Arguments& arguments, const Plant& plant) {
   if (!changes.at.empty() && instant_of(changes.at) != instant_of(at))
     throw InputError(fmt::format("--at differs from the file's own time, which is {}", local_time_text(changes.at)));
   changes.at = at;
+  // An undo lets the chains that it brings back take the room of their successors, which only matters if they need it.
+  for (client::Change& change : changes.list) change.interrupt &= !change.is_saved || change.if_match != 0;
   return changes;
 }
 
 bool interrupts(const client::Changes& changes) {
   return std::ranges::any_of(changes.list,
                              [](const client::Change& change) { return change.spec && change.interrupt; });
+}
+
+// Other than by a retire and then a put, which is all that one change can take.
+bool names_an_id_again(const client::Changes& changes) {
+  absl::flat_hash_map<std::string_view, const client::Change*> last;
+  return std::ranges::any_of(changes.list, [&](const client::Change& change) {
+    const client::Change* before = std::exchange(last[change.id], &change);
+    return before != nullptr && (before->spec || !change.spec);
+  });
 }
 
 client::Changes asked_for(const Arguments& arguments, const Plant& plant) {
@@ -82,7 +94,7 @@ std::optional<int> make(const Arguments& arguments, Changeover& changeover, Chan
   } catch (const client::ApiError& error) {
     if (!changeover.has_been_answered()) throw;
     changeover.print(arguments.json());
-    complain(harmless(fmt::format("it got only as far as listed: {}. Run it again to finish", error.what())));
+    complain(harmless(fmt::format("it got only as far as listed: {}. Run it again to finish", message_of(error))));
     return error.outcome_unknown() ? kOutcomeUnknown : kFailed;
   }
   changeover.print(arguments.json());
@@ -93,7 +105,7 @@ std::optional<int> make(const Arguments& arguments, Changeover& changeover, Chan
 // The changes have been made, so a failure here is no bad input.
 bool finish_undo(const Arguments& arguments, UndoFile& file, const Changeover& changeover) try {
   const client::Changes undo = changeover.undo(file.unfinished());
-  if (!file.finish(undo, changeover.changes_some())) return true;
+  if (!file.finish(undo, changeover.changes_some(), changeover.needs_another_run())) return true;
   remark(fmt::format("`hollowmere apply -f {}` puts things back{}{}.", arguments.text("--undo"),
                      undo.atomic ? "" : ", one by one",
                      changeover.is_timed() ? " after the switch, and `hollowmere cancel` before it" : ""));
@@ -113,6 +125,7 @@ int apply(const Arguments& arguments) {
   UndoFile undo(arguments.text("--undo"), identity_of(arguments, changes, *plant), plant);
   Changeover changeover(client, plant, changes_of(arguments, client, *plant, std::move(changes)));
   changeover.require_fresh();
+  if (changeover.corrects(undo.other())) undo.take_over_other();
   if (arguments.has("--undo")) undo.begin(changeover.undo(undo.unfinished()));
   try {
     if (const std::optional<int> code = make(arguments, changeover, patience)) return *code;
@@ -138,7 +151,7 @@ int plan(const Arguments& arguments) {
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = changes_of(arguments, client, *plant, asked_for(arguments, *plant));
   const std::string saved = arguments.text("--save");
-  const bool can_be_atomic = changes.list.size() <= controller::kMaxAtomicSteps;
+  const bool can_be_atomic = fit_one_call(changes, *plant) && !names_an_id_again(changes);
   changes.atomic = changes.atomic || (!saved.empty() && can_be_atomic);
   Changeover changeover(client, plant, std::move(changes));
   changeover.require_fresh();
@@ -161,10 +174,11 @@ int retire(const Arguments& arguments) {
   if (!arguments.has("CHAIN") && !arguments.has("--file") && !selects)
     throw InputError("name the chains, their file with -f, or their labels with -l");
   if (arguments.has("CHAIN") && selects) throw InputError("-l picks the chains, so it cannot go with ids");
-  const Changeover::Patience patience{arguments.duration("--timeout")};
+  const Micros timeout_us = arguments.duration("--timeout");
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = load_files(arguments, *plant);
+  for (const std::string& id : std::set(changes.left_out.begin(), changes.left_out.end())) changes.list.push_back({id});
   select_changes(arguments, client, *plant, false, changes);
   // A put's condition is about the spec that it was to replace.
   for (client::Change& change : changes.list)
@@ -181,9 +195,11 @@ int retire(const Arguments& arguments) {
       !unknown.empty() && !arguments.has("--ignore-not-found")) {
     throw InputError(fmt::format("no such chain: {}. Nothing was retired", harmless(some_of(unknown))));
   }
-  if (const std::optional<int> code = make(arguments, changeover, patience)) return *code;
+  // A source that has not confirmed the instant may go on sending after it.
+  if (const std::optional<int> code = make(arguments, changeover, {timeout_us, changeover.is_timed()})) return *code;
   if (changeover.count(Effect::refused) > 0) return kRefused;
-  return changeover.unconfirmed().awaited.empty() ? kOk : kFailed;
+  return changeover.unconfirmed().awaited.empty() && !(changeover.is_timed() && changeover.is_unfinished()) ? kOk
+                                                                                                            : kFailed;
 }
 
 const Option kFile{

@@ -15,13 +15,18 @@ using client::integer_of;
 using client::list_of;
 using client::text_of;
 
+// `wanted` may be given only to the second.
+bool is_within(absl::Time wanted, absl::Time at) {
+  return at == wanted || absl::FromUnixSeconds(absl::ToUnixSeconds(at)) == wanted;
+}
+
 // Times are shown to the second, so that is enough where it tells them apart.
 json::value set_for(const std::string& wanted, const json::array& changeovers, const std::string& known) {
   json::array near;
   for (const json::value& one : changeovers) {
     const absl::Time at = instant_of(text_of(one, "at"));
     if (at == instant_of(wanted)) return one;
-    if (absl::FromUnixSeconds(absl::ToUnixSeconds(at)) == instant_of(wanted)) near.push_back(one);
+    if (is_within(instant_of(wanted), at)) near.push_back(one);
   }
   if (near.size() == 1) return near.front();
   if (near.empty())
@@ -101,14 +106,19 @@ json::array unconfirmed_in(client::Client& client, json::array& changes) {
 bool was_superseded(const json::value& change) { return text_of(change, "reason") == "superseded"; }
 
 // An earlier cancel or a correction has taken these off the list of timed changeovers, but their sources may still
-// switch.
-json::array timed_changes_aborting(client::Client& client) {
-  json::array aborting;
-  const json::value open = client::get(client, "/v1/changes?limit=0");
-  for (const json::value& change : list_of(open, "changes")) {
-    if (text_of(change, "state") == "aborting" && field_of(change, "at").is_string()) aborting.push_back(change);
+// switch. Given a time, it also finds those that are cancelled for good.
+json::array ended_earlier(const Arguments& arguments, client::Client& client) {
+  if (arguments.has("--id")) return {};
+  const bool has_time = arguments.has("TIME");
+  const absl::Time wanted = has_time ? instant_of(wall_time_of(arguments.text("TIME"))) : absl::Time();
+  json::array ended;
+  const json::value list = client::get(client, has_time ? "/v1/changes" : "/v1/changes?limit=0");
+  for (const json::value& change : list_of(list, "changes")) {
+    if (!field_of(change, "at").is_string() || (has_time && !is_within(wanted, instant_of(text_of(change, "at")))))
+      continue;
+    if (text_of(change, "state") == "aborting" || text_of(change, "reason") == "cancelled") ended.push_back(change);
   }
-  return aborting;
+  return ended;
 }
 
 void print_outcome(const json::value& change) {
@@ -126,10 +136,19 @@ int cancel(const Arguments& arguments) {
   const Micros end_us = monotonic_now() + arguments.duration("--timeout");
   client::Client client(settings_of(arguments));
   json::array cancelled;
-  json::array changes =
-      arguments.has("--all") && !arguments.has("TIME") ? timed_changes_aborting(client) : json::array();
+  json::array changes = ended_earlier(arguments, client);
+  const json::value set = client::get(client, "/v1/changeovers");
+  const auto is_meant = [&](const json::value& changeover) {
+    return !arguments.has("TIME") ||
+           is_within(instant_of(wall_time_of(arguments.text("TIME"))), instant_of(text_of(changeover, "at")));
+  };
+  const bool is_repeated = !changes.empty() && std::ranges::none_of(list_of(set, "changeovers"), is_meant);
   const std::vector<Request> requests =
-      requests_for(arguments, list_of(client::get(client, "/v1/changeovers"), "changeovers"));
+      is_repeated ? std::vector<Request>() : requests_for(arguments, list_of(set, "changeovers"));
+  if (!is_repeated) {
+    const auto is_over = [](const json::value& change) { return text_of(change, "state") != "aborting"; };
+    changes.erase(std::remove_if(changes.begin(), changes.end(), is_over), changes.end());
+  }
   int code = kOk;
   Unconfirmed sources;
   try {

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "base/error.h"
+#include "cli/gap.h"
 #include "cli/remote.h"
 #include "cli/selection.h"
 #include "cli/statuses.h"
@@ -11,6 +12,7 @@
 #include "cli/timed.h"
 #include "cli/wording.h"
 #include "controller/request.h"
+#include "format/limits.h"
 #include "format/text.h"
 
 namespace hollowmere::cli {
@@ -26,8 +28,6 @@ using Effect = Changeover::Effect;
 constexpr std::size_t kMostChanges = 100'000;
 constexpr std::size_t kMostBytes = 32 << 20;
 constexpr std::size_t kMostAdvised = 8;
-
-bool is_revoked(const json::value& result) { return text_of(result, "state") == "revoked"; }
 
 bool lacks_advice(const json::value& result) { return lacked_room(result) && field_of(result, "chains").is_null(); }
 
@@ -60,6 +60,16 @@ bool has_no_old_grant_left(const json::value& before, const json::value& result)
 
 client::ApiError stale_error(const std::string& message, const json::array& chains) {
   return client::ApiError({412, json_text({{"reason", "stale_revision"}, {"message", message}, {"chains", chains}})});
+}
+
+bool fit_one_call(const client::Changes& changes, const Plant& plant) {
+  constexpr std::size_t kBytesOfCondition = 40;  // beside its id
+  if (changes.list.size() > controller::kMaxAtomicSteps) return false;
+  std::size_t bytes = 0;
+  for (const client::Change& change : changes.list)
+    bytes +=
+        client::write_changeover({{{change.id, change.spec}}}, plant).size() + change.id.size() + kBytesOfCondition;
+  return bytes <= format::kMaxDocumentBytes;
 }
 
 Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes changes)
@@ -99,6 +109,7 @@ Changeover::Changeover(client::Client& client, PlantPtr plant, client::Changes c
                      item.before, &item);
   }
   for (const auto& [id, item] : latest) item->last = true;
+  read_committed();
 }
 
 void Changeover::require_fresh() {
@@ -121,6 +132,7 @@ void Changeover::require_fresh() {
     if ((item.change.if_match.value_or(now) == now || as_good_as_new) &&
         (!item.change.if_spec || has(item.change.if_spec))) {
       has_more_to_do = true;
+      if (harms_a_timed_change(item)) stale.emplace_back(item.change.id);
     } else if (is_early) {
       throw stale_error(fmt::format("the timed change of chain {} has not been made yet. Nothing was applied; "
                                     "`hollowmere cancel` takes it back",
@@ -176,6 +188,7 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
     client::Change change = item->change;
     if (item->is_later) changes.at = change.next->at;
     change.next.reset();
+    change.if_next.reset();
     change.pruned = change.is_apart = false;
     change.interrupt &= !item->is_later;
     change.may_wait &= !atomic;
@@ -184,7 +197,46 @@ client::Changes Changeover::changes_for(std::span<Item* const> items, bool atomi
   return changes;
 }
 
-void Changeover::send(std::span<Item* const> items, bool atomic) {
+// Where one call could not carry them, a revision takes the place of each expected spec, and then the grants stay
+// behind.
+client::Response Changeover::call(client::Changes changes, std::span<Item* const> items, Extras extras) {
+  std::ranges::move(extras.changes, std::back_inserter(changes.list));
+  const auto post = [&](const std::string& body) {
+    return client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers", body});
+  };
+  const auto as_it_is = [&] { return client::write_changeover(changes, *plant_); };
+  if (!changes.atomic || !takes_conditions_) return post(as_it_is());
+  client::Changes guarded = changes;
+  guarded.if_chains = std::move(extras.if_chains);
+  const bool is_large = as_it_is().size() > kMostBytes;
+  for (std::size_t place = assumed_.size(); const Item* item : items) {
+    client::Change& change = guarded.list[place++];
+    if (item->is_later || item->earlier != nullptr || !change.if_spec) continue;
+    const bool may_harm_a_timed_change = change.is_saved && (is_timed() || !change.spec);
+    if (!is_large && !may_harm_a_timed_change) continue;
+    client::Change read;
+    pin(read, item->before, *plant_);
+    if (!are_same(read.if_spec, change.if_spec)) continue;
+    guarded.if_chains.push_back({.id = change.id, .unchanged_since = integer_of(item->before, "revision")});
+    if (is_large) change.if_spec = nullptr;
+  }
+  const std::string body = client::write_changeover(guarded, *plant_);
+  client::Response response = body.size() > format::kMaxDocumentBytes ? client::Response{413} : post(body);
+  if (response.status == 413) {
+    for (client::Change& change : guarded.list) change.grants.clear();
+    response = post(client::write_changeover(guarded, *plant_));
+  }
+  if (response.status == 200 || guarded.if_chains.empty()) return response;
+  const json::value refusal = client::ApiError(response).body();
+  if (text_of(refusal, "reason") != "not_upgraded" && !(response.status == 400 && is_unmet_condition(refusal)))
+    return response;
+  takes_conditions_ = false;
+  // The prune has to look at its successors itself.
+  if (is_pruning_) return {412, json_text({{"reason", "stale_revision"}, {"message", ""}, {"field", "if_chains"}})};
+  return post(as_it_is());
+}
+
+void Changeover::send(std::span<Item* const> items, bool atomic, Extras extras) {
   client::Changes changes = changes_for(items, atomic);
   // The assumed retires have drained, which a dry run allows for attached chains only if some put may interrupt.
   const auto has_drained = [&](const Item& item) {
@@ -194,9 +246,8 @@ void Changeover::send(std::span<Item* const> items, bool atomic) {
   if (!assumed_.empty() && first_put != changes.list.end() && std::ranges::any_of(items_, has_drained))
     first_put->interrupt = true;
   changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
-  const json::value body =
-      client::body_of(client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers",
-                                    client::write_changeover(changes, *plant_)}));
+  const bool is_timed_call = !changes.at.empty();
+  const json::value body = client::body_of(call(std::move(changes), items, std::move(extras)));
   const json::array& results = client::list_of(body, "results");
   // These could get their room only at the cost of a change that would have been made by then.
   for (std::size_t place = 0; place < assumed_.size(); ++place) {
@@ -208,17 +259,50 @@ void Changeover::send(std::span<Item* const> items, bool atomic) {
   std::size_t place = assumed_.size();
   for (Item* item : items) {
     const json::value& result = results.at(place++);
-    const bool is_interrupted = client::flag_of(result, "interrupted");
-    if (dry_run_ && is_interrupted && !item->change.interrupt) continue;
-    item->result = result;
+    if (dry_run_ && client::flag_of(result, "interrupted") && !item->change.interrupt) continue;
     item->is_in_whole = atomic;
-    item->made = dry_run_ ? 0 : integer_of(result, "change_id");
-    // The status of a chain that needs no change still names its timed one.
-    if (changes.at.empty() && field_of(field_of(result, "next"), "change_id") == field_of(result, "change_id"))
-      item->made = 0;
-    item->interrupts =
-        is_interrupted || (!dry_run_ && item->change.interrupt && has_no_old_grant_left(item->before, result));
+    take_result(*item, result, is_timed_call);
   }
+}
+
+// What the item does to its chain is settled here, since later statuses may be written for another plant.
+void Changeover::take_result(Item& item, const json::value& result, bool is_timed_call) {
+  item.result = result;
+  item.look = looks_;
+  item.made = dry_run_ ? 0 : integer_of(result, "change_id");
+  // The status of a chain that needs no change still names its timed one.
+  if (!is_timed_call && item.made != 0) item.made = immediate_change_of(result);
+  item.interrupts = client::flag_of(result, "interrupted") ||
+                    (!dry_run_ && item.change.interrupt && has_no_old_grant_left(item.before, result));
+  item.is_same = is_as_asked(item);
+  client::Change now;
+  if (is_timed() && !field_of(item.before, "next").is_null()) {
+    if (is_in_force(item.before)) pin(now, item.committed.is_null() ? item.before : item.committed, *plant_);
+    const bool is_as_now = item.change.spec ? are_same(item.change.spec, now.if_spec) : waits_for_its_time(item.before);
+    item.is_cancelled = is_as_now && (dry_run_ ? !item.change.spec || field_of(result, "spec") != spec_in(item.before)
+                                               : field_of(result, "next").is_null());
+  }
+  const bool follows_retire = item.earlier != nullptr && effect_of(*item.earlier) == Effect::retired;
+  const bool has_gap = !is_timed_call && item.change.spec && (item.interrupts || follows_retire) && !is_refused(item) &&
+                       text_of(item.before, "state") == "running";
+  item.gap_us = has_gap ? expected_gap(item.before, result, *plant_) : 0;
+}
+
+bool Changeover::is_as_asked(const Item& item) const {
+  const json::value& before = status_before(item);
+  if (item.change.spec) {
+    const bool has_that_spec = spec_in(item.result) == spec_in(before);
+    if (is_timed() && waits_for_its_time(before)) return has_that_spec;
+    const std::int64_t revision = integer_of(item.result, "revision");  // 0 for one that is only planned
+    return item.was_live && !before.is_null() &&
+           (has_that_spec || (revision != 0 && revision == integer_of(before, "revision")));
+  }
+  if (is_timed()) return text_of(field_of(before, "next"), "change") == "retire";
+  // A retire holds whatever becomes of the open change that has it already, unless it comes with the rest of that.
+  const ChangeId open = is_retired_or_retiring(before) && item.is_in_whole ? immediate_change_of(before) : 0;
+  return open != 0 && std::ranges::any_of(items_, [&](const Item& other) {
+           return other.change.spec && !other.is_later && immediate_change_of(other.before) == open;
+         });
 }
 
 void Changeover::apply(Patience patience) {
@@ -226,7 +310,9 @@ void Changeover::apply(Patience patience) {
   std::vector<Item*> items = to_send();
   const std::vector<Item*> apart = take_apart(items);
   const bool prunes_later = !atomic_ || can_prune_later(items);
-  if (prunes_later && std::erase_if(items, [](const Item* item) { return item->change.pruned; }) > 0) mark_successors();
+  const auto is_pruned = [](const Item* item) { return item->change.pruned; };
+  if (std::ranges::any_of(items, is_pruned)) mark_successors();
+  if (prunes_later) std::erase_if(items, is_pruned);
   atomic_ ? send_whole(std::move(items)) : send_in_parts(items);
   end_us_ = monotonic_now() + patience.timeout_us;
   send_in_parts(apart);
@@ -234,6 +320,7 @@ void Changeover::apply(Patience patience) {
   if (has_times_to_set()) set_times();
   if (prunes_later) prune();
   patience.waits ? settle() : await_trials();
+  if (patience.waits || looks_ > 0) note_aborted_changes();
   take_back_failures();
   await_sources();
   if (!atomic_) add_advice();
@@ -241,11 +328,6 @@ void Changeover::apply(Patience patience) {
 
 bool Changeover::has_attached_specs() const {
   return std::ranges::any_of(items_, [](const Item& item) { return item.change.spec && item.change.spec->attached; });
-}
-
-// No file says which chain succeeds which, so the ledger remembers for a later run that these may.
-void Changeover::mark_successors() {
-  for (Item& item : items_) item.change.is_successor = item.change.spec && item.change.spec->attached;
 }
 
 bool Changeover::is_broken() const {
@@ -277,7 +359,7 @@ void Changeover::set_times() {
 
 void Changeover::send_whole(std::vector<Item*> items) {
   try {
-    send(items, true);
+    send(items, true, conditions_of_whole(items));
   } catch (const client::ApiError& error) {
     if (!lacks_advice(error.body())) throw;
     json::object refusal = error.body();
@@ -286,23 +368,6 @@ void Changeover::send_whole(std::vector<Item*> items) {
     throw client::ApiError({error.status(), json::serialize(refusal)});
   }
   whole_ = std::move(items);
-}
-
-// A pruned chain comes back if its change is aborted. But its successor may be outside that change: an earlier run may
-// have put it, or it is one of a saved list's timed changes, which are set by calls of their own. The prune then waits,
-// unless the puts need its room.
-bool Changeover::can_prune_later(std::span<Item* const> items) {
-  std::vector<Item*> others;
-  std::ranges::copy_if(items, std::back_inserter(others), [](const Item* item) { return !item->change.pruned; });
-  const auto has_begun = [](const Item* item) {
-    return item->change.spec && is_attached(item->before) && is_in_force(item->before) && is_untried(item->before);
-  };
-  const auto is_pruned_already = [](const Item* item) {
-    return item->change.pruned && (!item->was_live || client::flag_of(item->before, "retiring"));
-  };
-  const bool has_other_successor =
-      has_times_to_set() || (std::ranges::any_of(others, has_begun) && std::ranges::none_of(items, is_pruned_already));
-  return !is_timed() && has_other_successor && others.size() < items.size() && advised(others, true).empty();
 }
 
 // The answer to a change does not wait for advice, while that to a dry run does.
@@ -341,50 +406,6 @@ void Changeover::retry_in_freed_room() {
   }
 }
 
-// A put that is refused, or fails its trial, may be the successor of a pruned chain. So pruning comes last, and the
-// puts that need its room go with it, all or nothing.
-void Changeover::prune() {
-  std::vector<Item*> items = to_send();
-  std::erase_if(items, [](const Item* item) { return !item->change.pruned; });
-  if (items.empty()) return;
-  const auto has_been_revoked = [](const Item& item) {
-    return item.last && item.change.spec && is_revoked(item.result);
-  };
-  mention_missing_ends();
-  is_pruning_ = true;
-  await_trials();
-  const bool is_untried = !on_trial().empty() || std::ranges::any_of(items_, has_been_revoked);
-  is_pruning_ = false;
-  if (is_untried) {
-    for (Item* item : items) item->kept = true;
-    return;
-  }
-  if (count(Effect::refused) == 0 && !atomic_) return send_in_parts(items);
-  const std::vector<Item*> waiting = select(lacked_room);
-  items.insert(items.end(), waiting.begin(), waiting.end());
-  if (waiting.size() < count(Effect::refused) || items.size() > controller::kMaxAtomicSteps) return keep_if_refused();
-  if (dry_run_) return rehearse_whole(items);
-  const std::vector<Item> tried = items_;
-  try {
-    send(items, true);
-  } catch (const client::ApiError& error) {
-    if (error.status() != 409 && error.status() != 412) throw;
-    std::ranges::copy(tried, items_.begin());
-    for (Item* item : items) {
-      if (!item->change.pruned) continue;
-      item->kept = item->change.id != text_of(error.body(), "id");
-      if (!item->kept) item->result = error.body();
-    }
-    if (!atomic_) return;
-  }
-  whole_.insert(whole_.end(), items.begin(), items.end());
-}
-
-void Changeover::keep_if_refused() {
-  if (count(Effect::refused) == 0) return;
-  for (Item& item : items_) item.kept = item.change.pruned;
-}
-
 void Changeover::send_in_parts(std::span<Item* const> items) {
   for (std::size_t done = 0, count = 0; done < items.size(); done += count) {
     count = std::min(kMostChanges, items.size() - done);
@@ -417,7 +438,9 @@ std::string Changeover::pinned() const {
     std::ranges::move(changes_for(std::array{&item}, atomic_).list, std::back_inserter(changes.list));
     changes.list.back().next = item.change.next;
     changes.list.back().is_apart = item.change.is_apart;
-    changes.list.back().pruned = item.change.pruned && (!atomic_ || has_times_to_set());
+    changes.list.back().pruned = item.change.pruned;
+    if (item.earlier == nullptr && !item.is_later && (is_timed() || !item.change.spec))
+      changes.list.back().if_next = expected_next(item.before, *plant_);
   }
   return client::write_changeover(changes, *plant_);
 }
@@ -450,13 +473,10 @@ Effect Changeover::effect_of(const Item& item) const {
     return item.change.spec || item.was_live || item.is_later ? Effect::undecided : Effect::absent;
   if (is_refused(item)) return Effect::refused;
   if (item.is_later) return item.stands ? Effect::unchanged : Effect::timed;
+  if (item.is_cancelled) return Effect::cancelled;
+  if (item.is_same) return Effect::unchanged;
   if (!item.change.spec) return Effect::retired;
-  const json::value& before = status_before(item);
-  if (is_timed() && waits_for_its_time(before) && spec_in(item.result) == spec_in(before)) return Effect::unchanged;
-  if (!item.was_live || before.is_null()) return Effect::added;
-  const bool same =
-      integer_of(item.result, "revision") == integer_of(before, "revision") || spec_in(item.result) == spec_in(before);
-  return same ? Effect::unchanged : Effect::moved;
+  return item.was_live && !status_before(item).is_null() ? Effect::moved : Effect::added;
 }
 
 std::size_t Changeover::count(Effect effect) const {
@@ -464,7 +484,9 @@ std::size_t Changeover::count(Effect effect) const {
 }
 
 bool Changeover::changes_some() const {
-  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) + count(Effect::timed) > 0 ||
+  return count(Effect::added) + count(Effect::moved) + count(Effect::retired) + count(Effect::cancelled) +
+                 count(Effect::timed) >
+             0 ||
          std::ranges::any_of(items_, is_superseded, &Item::result);
 }
 

@@ -2,6 +2,7 @@
 
 // What `apply`, `plan` and `retire` share: a list of changes, and what became of each.
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 #include <boost/json/value.hpp>
 #include <map>
@@ -18,6 +19,9 @@ std::string differences(const boost::json::value& before, const boost::json::val
 
 // Like the controller's own answer to a condition that does not hold.
 client::ApiError stale_error(const std::string& message, const boost::json::array& chains);
+
+// Whether one call can carry them all or nothing, if need be without their grants and conditions.
+bool fit_one_call(const client::Changes& changes, const Plant& plant);
 
 class Changeover {
  public:
@@ -47,6 +51,10 @@ class Changeover {
   // A changeover that takes back every change that has not been refused, unless a spec has changed again. So it does
   // with those that an unfinished run has made, of which it is given the undo.
   [[nodiscard]] client::Changes undo(const client::Changes& unfinished) const;
+  // Whether it names a chain whose present spec that unfinished run has put, and which is still on trial.
+  [[nodiscard]] bool corrects(const client::Changes& unfinished) const;
+  // A later run has more of it to make, or may correct it when the controllers no longer have the old specs.
+  [[nodiscard]] bool needs_another_run() const;
   [[nodiscard]] bool is_timed() const { return !at_.empty(); }
   [[nodiscard]] bool has_attached_specs() const;
 
@@ -55,6 +63,7 @@ class Changeover {
     added,
     moved,
     retired,
+    cancelled,  // a timed changeover asks for what the chain is now, which ends its timed change
     unchanged,
     absent,
     refused,
@@ -78,22 +87,53 @@ class Changeover {
  private:
   struct Item {
     client::Change change;
-    boost::json::value before;  // null if there was no such chain
-    bool was_live = false;      // when this change's turn comes
-    bool last = false;          // no later change names its chain
-    Item* earlier = nullptr;    // the last change before it that names its chain
-    boost::json::value result;  // null if it was not sent
-    ChangeId made = 0;          // the ledger's change that it belongs to
-    bool interrupts = false;    // its chain has had to give up its old room
-    bool is_in_whole = false;   // it was sent all or nothing with others
-    bool kept = false;          // it is not pruned, since a put was refused
-    bool undone = false;        // it was made, and taken back with the rest of its atomic changeover
-    bool is_later = false;      // it sets the timed change in `change.next`, after all that is made now
-    bool stands = false;        // the chain has that timed change already
+    boost::json::value before;     // null if there was no such chain
+    bool was_live = false;         // when this change's turn comes
+    bool last = false;             // no later change names its chain
+    Item* earlier = nullptr;       // the last change before it that names its chain
+    boost::json::value result;     // null if it was not sent
+    ChangeId made = 0;             // the ledger's change that it belongs to
+    bool interrupts = false;       // its chain has had to give up its old room
+    bool is_in_whole = false;      // it was sent all or nothing with others
+    bool kept = false;             // it is not pruned, since a put was refused
+    bool undone = false;           // it was made, and taken back with the rest of its atomic changeover
+    bool is_later = false;         // it sets the timed change in `change.next`, after all that is made now
+    bool stands = false;           // the chain has that timed change already
+    boost::json::value committed;  // `before` as it would be without its immediate change; null if it is in none
+    bool is_same = false;          // the chain was as it asks, or an open change was about to make it so
+    bool is_cancelled = false;     // see Effect::cancelled
+    bool was_open = false;         // its change has been seen open
+    std::string overtaken;         // the chain's state now, if somebody has changed it again since this change was made
+    std::size_t look = 0;          // at which `result` was read
+    Micros gap_us = 0;             // see gap_of()
   };
 
   using Test = bool (*)(const boost::json::value& result);
 
+  // What goes along with the items of one call.
+  struct Extras {
+    std::vector<client::Change> changes;  // whose results are of no interest
+    std::vector<client::Condition> if_chains;
+  };
+  using Routes = absl::flat_hash_set<std::pair<std::string, std::string>>;  // first sources and first sinks
+
+  void read_committed();
+  [[nodiscard]] bool harms_a_timed_change(const Item& item) const;
+  [[nodiscard]] Extras rest_of_their_change(std::span<const Item* const> items) const;
+  [[nodiscard]] Routes pruned_routes() const;
+  [[nodiscard]] bool may_be_successor(const Item& item, const Routes& pruned) const;
+  [[nodiscard]] Extras conditions_of_whole(std::span<Item* const> items) const;
+  [[nodiscard]] Extras conditions_of_prune() const;
+  [[nodiscard]] bool await_successors();
+  void send_prune(std::vector<Item*> items);
+  [[nodiscard]] client::Response call(client::Changes changes, std::span<Item* const> items, Extras extras);
+  void take_result(Item& item, const boost::json::value& result, bool is_timed_call);
+  [[nodiscard]] bool is_as_asked(const Item& item) const;
+  [[nodiscard]] bool has_own_spec(const Item& item, const boost::json::value& status) const;
+  // Null if the controllers have forgotten it.
+  [[nodiscard]] boost::json::value record_of(ChangeId change) const;
+  void read_again(absl::FunctionRef<bool(const Item&)> is_wanted);
+  void rehearse_in_order(std::span<Item* const> items);
   void add_later_item(const client::Change& change, const boost::json::value& status, Item* now);
   void require_times_ahead() const;
   void send_whole(std::vector<Item*> items);
@@ -114,7 +154,7 @@ class Changeover {
   [[nodiscard]] bool has_failed_for_good(const Item& item) const;
   [[nodiscard]] std::string why_waiting(std::span<Item* const> items) const;
   void read_open_changes();
-  void note_if_called_off();
+  void note_aborted_changes();
   void await_sources();
   void take_back_failures();
   void take_back(std::span<Item* const> items);
@@ -125,7 +165,7 @@ class Changeover {
   void follow(std::span<Item* const> items);
   void send_in_parts(std::span<Item* const> items);
   [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic) const;
-  void send(std::span<Item* const> items, bool atomic);
+  void send(std::span<Item* const> items, bool atomic, Extras extras = {});
   void retry_in_freed_room();
   // What `plan` does in place of that, and of a prune that goes with puts.
   void rehearse_retries();
@@ -167,6 +207,8 @@ class Changeover {
   bool has_been_answered_ = false;
   bool has_mentioned_ends_ = false;
   bool is_pruning_ = false;
+  bool takes_conditions_ = true;  // until a cluster that has yet to be upgraded says otherwise
+  std::size_t looks_ = 0;         // how often it has read statuses since it began to send
   Patience patience_;
   Micros end_us_ = 0;
   Revision revision_ = 0;

@@ -14,13 +14,20 @@ namespace hollowmere::cli {
 
 namespace json = boost::json;
 using client::field_of;
+using client::list_of;
 using client::text_of;
+
+namespace {
+
+std::string text_in(const json::value& id) { return std::string(id.as_string()); }
+
+}  // namespace
 
 void Changeover::add_later_item(const client::Change& change, const json::value& status, Item* now) {
   const std::optional<client::Next> present = client::next_of(status, *plant_);
   const bool is_retired_first = now != nullptr && !now->change.spec;
   const bool stands = present && !is_retired_first && instant_of(present->at) == instant_of(change.next->at) &&
-                      (present->spec && change.spec ? *present->spec == *change.spec : present->spec == change.spec);
+                      are_same(present->spec, change.spec);
   if (stands && now != nullptr) return now->change.next.reset();
   items_.push_back({.change = change,
                     .before = status,
@@ -34,10 +41,80 @@ bool Changeover::has_times_to_set() const {
   return std::ranges::any_of(items_, [](const Item& item) { return item.is_later && !item.stands; });
 }
 
+bool Changeover::harms_a_timed_change(const Item& item) const {
+  if (!item.change.is_saved || item.is_later || item.earlier != nullptr || (!is_timed() && item.change.spec))
+    return false;
+  const std::optional<client::Next> present = client::next_of(item.before, *plant_);
+  const auto is = [&](const std::string& at, const SpecPtr& spec) {
+    return instant_of(present->at) == instant_of(at) && are_same(present->spec, spec);
+  };
+  const std::optional<client::Next>& expected = item.change.if_next;
+  return present && !(expected && is(expected->at, expected->spec)) && !(is_timed() && is(at_, item.change.spec));
+}
+
+// The items, which are for one time, were parts of timed changes. Set by themselves, a retire would stand though its
+// successor failed. So what is left of those changes goes along, and is replaced whole. Throws if that is gone.
+Changeover::Extras Changeover::rest_of_their_change(std::span<const Item* const> items) const {
+  const std::string& at = items.front()->change.next->at;
+  std::set<ChangeId> changes;
+  absl::flat_hash_set<std::string> own;
+  for (const Item* item : items) {
+    own.insert(item->change.id);
+    if (item->change.next->change != 0) changes.insert(item->change.next->change);
+  }
+  const auto is_for_then = [&](const json::value& one) {
+    return field_of(one, "at").is_string() && instant_of(text_of(one, "at")) == instant_of(at);
+  };
+  const auto names_one_of = [](const json::value& one, const absl::flat_hash_set<std::string>& ids) {
+    return std::ranges::any_of(list_of(one, "chains"),
+                               [&](const json::value& id) { return ids.contains(text_in(id)); });
+  };
+  absl::flat_hash_set<std::string> others;
+  for (const ChangeId change : changes) {
+    const json::value record = record_of(change);
+    if (!is_for_then(record) || !names_one_of(record, own)) continue;  // the file is from another cluster
+    absl::flat_hash_set<std::string> members;
+    for (const json::value& id : list_of(record, "chains")) members.insert(text_in(id));
+    for (const json::value& id : list_of(record, "left")) members.erase(text_in(id));
+    std::ranges::copy_if(members, std::inserter(others, others.end()),
+                         [&](const std::string& id) { return !own.contains(id); });
+  }
+  if (others.empty()) return {};
+  // A correction may have taken them into a newer change.
+  std::vector<std::string> ids;
+  bool is_there = false;
+  const json::value set = client::get(client_, "/v1/changeovers");
+  for (const json::value& changeover : list_of(set, "changeovers")) {
+    for (const json::value& part : list_of(changeover, "parts")) {
+      if (!is_for_then(changeover) || !names_one_of(part, others)) continue;
+      is_there = true;
+      for (const json::value& id : list_of(part, "chains")) {
+        if (!own.contains(text_in(id))) ids.push_back(text_in(id));
+      }
+    }
+  }
+  if (!is_there) {
+    throw stale_error(fmt::format("the file is stale: it sets a change of chain {} for {}, and the rest of that "
+                                  "changeover has been cancelled. Take out that `next`, or save the list again",
+                                  items.front()->change.id, local_time_text(at)),
+                      json::array{items.front()->change.id});
+  }
+  Extras rest;
+  for (const json::value& status : client::fetch_statuses(client_, ids)) {
+    const std::optional<client::Next> next = client::next_of(status, *plant_);
+    if (!next) continue;
+    rest.changes.push_back({text_of(status, "id"), next->spec});
+    rest.if_chains.push_back({.id = text_of(status, "id"), .unchanged_since = client::integer_of(status, "revision")});
+  }
+  return rest;
+}
+
 void Changeover::require_times_ahead() const {
+  std::map<absl::Time, std::vector<const Item*>> by_time;
   for (const Item& item : items_) {
     if (!item.is_later || item.stands) continue;
     const std::string& at = item.change.next->at;
+    by_time[instant_of(at)].push_back(&item);
     const json::value& present = field_of(item.before, "next");
     const bool is_retired_first = item.earlier != nullptr && !item.earlier->change.spec;
     // A saved plan or an undo was made for a chain with none.
@@ -51,6 +128,7 @@ void Changeover::require_times_ahead() const {
                                   has_another ? "which has another timed change now" : "which has passed"),
                       json::array{item.change.id});
   }
+  for (const auto& [time, items] : by_time) static_cast<void>(rest_of_their_change(items));
 }
 
 void Changeover::send_later_items() {
@@ -67,7 +145,7 @@ void Changeover::send_later_items() {
   }
   for (const auto& [time, items] : by_time) {
     try {
-      send(items, true);
+      send(items, true, rest_of_their_change(std::vector<const Item*>(items.begin(), items.end())));
     } catch (const client::ApiError& error) {
       if (error.status() != 409 && error.status() != 412) throw;
       for (Item* item : items) item->result = error.body();

@@ -1,6 +1,7 @@
 // `plan` takes the steps of `apply`, each as a dry run. A dry run sees none of the earlier ones, so what those have
 // admitted goes along with it: in an atomic changeover, which counts the room that they free.
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
 
 #include "cli/changeover.h"
@@ -9,6 +10,9 @@
 
 namespace hollowmere::cli {
 namespace {
+
+namespace json = boost::json;
+using client::field_of;
 
 // Each takes a dry run of its own.
 constexpr std::size_t kMostLateInterruptions = 64;
@@ -27,12 +31,38 @@ void Changeover::plan() {
   std::vector<Item*> items = to_send();
   const std::vector<Item*> apart = take_apart(items);
   if (!atomic_) std::erase_if(items, [](const Item* item) { return item->change.pruned; });
-  send(items, atomic_);
+  atomic_ ? send(items, true, is_timed() ? conditions_of_whole(items) : Extras()) : rehearse_in_order(items);
   send_in_parts(apart);
   if (!atomic_) rehearse_retries();
   send_later_items();
   if (!atomic_) prune();
   keep_if_refused();
+}
+
+// A dry run names an id once, or retires and then puts it. The other changes of an id each take a later one, where only
+// a put needs the controllers.
+void Changeover::rehearse_in_order(std::span<Item* const> items) {
+  std::vector<Item*> left(items.begin(), items.end());
+  while (!left.empty()) {
+    std::vector<Item*> round;
+    std::vector<Item*> later;
+    absl::flat_hash_map<std::string_view, const Item*> last;
+    for (Item* item : left) {
+      const Item* previous = std::exchange(last[item->change.id], item);
+      const bool follows_retire = previous != nullptr && !previous->change.spec && previous->earlier == nullptr;
+      if (previous != nullptr && !(follows_retire && item->change.spec)) {
+        later.push_back(item);
+      } else if (item->change.spec || item->earlier == nullptr) {
+        round.push_back(item);
+      } else if (const json::value& status = status_before(*item); !status.is_null()) {
+        item->result = {{"id", item->change.id}, {"state", "retired"}, {"spec", field_of(status, "spec")}};
+      } else {
+        item->was_live = false;
+      }
+    }
+    send_in_parts(round);
+    left = std::move(later);
+  }
 }
 
 bool Changeover::assume_planned(std::size_t more) {

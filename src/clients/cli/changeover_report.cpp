@@ -25,9 +25,10 @@ struct Words {
   const char* done;
   const char* planned;
 };
-constexpr std::array<Words, 10> kWords{{{"added", "add"},
+constexpr std::array<Words, 11> kWords{{{"added", "add"},
                                         {"moved", "move"},
                                         {"retired", "retire"},
+                                        {"cancelled", "cancel"},
                                         {"unchanged", "unchanged"},
                                         {"absent", "absent"},
                                         {"refused", "refused"},
@@ -97,14 +98,7 @@ std::string differences(const json::value& before, const json::value& after) {
   return some_of(json::array(changed.begin(), changed.end()));
 }
 
-Micros Changeover::gap_of(const Item& item) const {
-  const bool follows_retire = item.earlier != nullptr && effect_of(*item.earlier) == Effect::retired;
-  if (is_timed() || !item.change.spec || !(item.interrupts || follows_retire) || is_refused(item) || item.undone ||
-      item.is_later || text_of(item.before, "state") != "running") {
-    return 0;
-  }
-  return expected_gap(item.before, item.result, *plant_);
-}
+Micros Changeover::gap_of(const Item& item) const { return is_refused(item) || item.undone ? 0 : item.gap_us; }
 
 std::int64_t Changeover::late_results_of(const Item& item) const {
   if (effect_of(item) != Effect::moved || item.interrupts || text_of(item.before, "state") != "running") return 0;
@@ -118,8 +112,8 @@ std::string Changeover::summary() const {
   std::vector<std::string> counts;
   for (std::size_t i = 0; i < kWords.size(); ++i) {
     const auto effect = static_cast<Effect>(i);
-    const bool is_ahead = dry_run_ || is_timed();
-    const char* to = is_ahead && effect <= Effect::retired ? "to " : "";
+    const bool is_ahead = dry_run_ || (is_timed() && effect != Effect::cancelled);
+    const char* to = is_ahead && effect <= Effect::cancelled ? "to " : "";
     if (count(effect) > 0) counts.push_back(fmt::format("{} {}{}", count(effect), to, word_for(effect, is_ahead)));
   }
   return counts.empty() ? "no changes" : fmt::format("{}", fmt::join(counts, ", "));
@@ -132,14 +126,16 @@ void Changeover::print_table() const {
     const Effect effect = effect_of(item);
     const bool stays = effect == Effect::refused || effect == Effect::kept || effect == Effect::undecided;
     const json::value& shown = dry_run_ || stays ? item.before : item.result;
-    const std::string state = text_of(shown, "state");
+    const std::string state = item.overtaken.empty() ? text_of(shown, "state") : item.overtaken;
     const bool of_note = effect == Effect::refused || (!dry_run_ && item.change.spec && state == "revoked");
     if ((items_.size() > kMostRows && !of_note) || ++rows > kMostRows) continue;
-    const std::string detail = effect == Effect::moved
+    const std::string detail = !item.overtaken.empty() ? "somebody has changed it again since"
+                               : effect == Effect::moved
                                    ? differences(field_of(status_before(item), "spec"), spec_in(item.result))
                                : item.is_later ? "at " + local_time_text(item.change.next->at)
                                                : text_of(item.result, "advice");
-    table.add({item.change.id, word_for(effect, dry_run_ || is_timed()), state.empty() ? "-" : state,
+    table.add({item.change.id, word_for(effect, dry_run_ || (is_timed() && effect != Effect::cancelled)),
+               state.empty() ? "-" : state,
                edge_nodes_of(stays ? item.before : item.result, is_timed() && !dry_run_ && effect <= Effect::moved),
                of_note ? text_of(item.result, "reason") : detail});
   }
@@ -219,6 +215,7 @@ void Changeover::print(bool as_json) const {
       const json::value& status = item.kept ? item.before : item.result;
       json::object& result = results.emplace_back(status.is_null() ? json::object() : status).as_object();
       result["id"] = item.change.id;
+      if (!item.overtaken.empty()) result["state"] = item.overtaken;
       result["change"] = word_for(effect_of(item), false);
       if (const Micros gap = gap_of(item); gap > 0) result["expected_gap_us"] = gap;
       if (const std::int64_t late = late_results_of(item); late > 0) result["most_late_results"] = late;
@@ -239,13 +236,17 @@ void Changeover::print(bool as_json) const {
   // Without waiting, a put is done once it is admitted. A retire is not while its chain may run on.
   const auto is_left = [&](const Item& item) { return (patience_.waits || !item.change.spec) && is_unfinished(item); };
   const bool is_over = unconfirmed_.empty() && std::ranges::none_of(items_, is_left);
+  const bool only_cancels = count(Effect::cancelled) > 0 && std::ranges::all_of(items_, [](const Item& item) {
+                              return field_of(item.result, "next").is_null();
+                            });
   const char* outcome = !is_timed()                                     ? (is_over ? "Done" : "Recorded")
+                        : only_cancels                                  ? "Nothing is set"
                         : changes_some() || count(Effect::refused) == 0 ? "Set"
                                                                         : "Not set";
   dry_run_ ? say("Plan{}: {}. Nothing is reserved.", when, summary()) : say("{}{}: {}.", outcome, when, summary());
   print_open_changes();
   if (count(Effect::kept) > 0)
-    remark("Nothing is pruned while a spec is refused, revoked or on trial, since it may be the successor.");
+    remark("Nothing is pruned while a spec is refused, revoked, replaced or on trial, since it may be the successor.");
   if (count(Effect::undone) > 0) remark("These changes are all or nothing, so those that were made have been undone.");
   print_gaps();
   print_late_results();

@@ -8,12 +8,9 @@
 #include "cli/selection.h"
 #include "cli/statuses.h"
 #include "cli/terminal.h"
-#include "controller/request.h"
 
 namespace hollowmere::cli {
 namespace {
-
-bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? *a == *b : a == b; }
 
 // A chain that was waiting to be readmitted may well have no place yet, and must not keep the others from going back.
 client::Change back_to_waiting(const std::string& id, const boost::json::value& before, const Plant& plant) {
@@ -21,6 +18,34 @@ client::Change back_to_waiting(const std::string& id, const boost::json::value& 
   if (client::text_of(before, "state") == "revoked") pin(present, before, plant);
   if (!present.if_spec || !present.if_spec->readmit) return {id};
   return {.id = id, .spec = present.if_spec, .is_apart = true, .may_wait = true};
+}
+
+// Whether the chain is as the change, which is from an undo, expects to find it.
+bool finds_its_chain(const client::Change& back, const boost::json::value& status, const Plant& plant) {
+  client::Change present;
+  pin(present, status, plant);
+  return back.if_spec ? are_same(back.if_spec, present.if_spec)
+                      : present.if_match == 0 || is_retired_or_retiring(status);
+}
+
+// Its chain is to have `spec` by then, or to be retired if that is null.
+void expect(client::Change& back, const SpecPtr& spec) {
+  back.if_spec = spec;
+  back.if_match = spec ? std::nullopt : std::optional<Revision>(0);
+  back.interrupt = spec && back.spec;
+}
+
+// An attached chain that is retired gives up its room only to a put that may interrupt, and only if that needs it.
+void let_interrupt_the_retired(client::Changes& changes) {
+  const auto retires = [](const client::Change& back) { return !back.spec && back.if_spec && back.if_spec->attached; };
+  if (!changes.atomic || std::ranges::none_of(changes.list, retires)) return;
+  for (client::Change& back : changes.list) back.interrupt |= back.spec && !back.is_apart;
+}
+
+absl::flat_hash_map<std::string_view, const client::Change*> index_of(const client::Changes& changes) {
+  absl::flat_hash_map<std::string_view, const client::Change*> found;
+  for (const client::Change& change : changes.list) found.emplace(change.id, &change);
+  return found;
 }
 
 // A change that has been made already is then no change, and not stale.
@@ -41,6 +66,21 @@ void allow_made(client::Client& client, const Plant& plant, client::Changes& cha
 
 }  // namespace
 
+// A status shows the newest spec, which in an open change may never have run.
+void Changeover::read_committed() try {
+  std::vector<Item*> items;
+  std::vector<std::string> ids;
+  for (Item& item : items_) {
+    if (item.is_later || immediate_change_of(item.before) == 0) continue;
+    items.push_back(&item);
+    ids.push_back(item.change.id);
+  }
+  std::vector<boost::json::value> statuses = client::fetch_statuses(client_, ids, "?committed=true");
+  for (std::size_t index = 0; index < items.size(); ++index) items[index]->committed = std::move(statuses[index]);
+} catch (const client::ApiError& error) {
+  if (error.status() != 400) throw;  // from a controller before 0.6.0
+}
+
 // The old grants go along, so that on a full plant each chain finds the very slots that it had.
 std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
   if (item.is_later) {
@@ -54,15 +94,15 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
   while (done != nullptr && is_refused(*done) && has_no_effect(*done)) done = done->earlier;
   if (done == nullptr || has_no_effect(*done)) return std::nullopt;
   const SpecPtr& spec = done->change.spec;
-  client::Change back = is_in_force(item.before) ? client::change_to(item.before, *plant_)
-                                                 : back_to_waiting(item.change.id, item.before, *plant_);
+  const boost::json::value& old = item.committed.is_null() || is_timed() ? item.before : item.committed;
+  client::Change back =
+      is_in_force(old) ? client::change_to(old, *plant_) : back_to_waiting(item.change.id, old, *plant_);
   // A retire ends a timed change, and up to release 0.5.0 so does a put of that very spec.
   back.next = is_timed() ? std::nullopt : client::next_of(item.before, *plant_);
   if (back.next && spec && back.spec && !are_same(spec, back.next->spec)) back.next.reset();
   if (are_same(spec, back.spec) && !back.next) return std::nullopt;
-  back.if_spec = spec;
-  if (!spec) back.if_match = 0;
-  back.interrupt = spec && back.spec;
+  expect(back, spec);
+  if (!back.spec) back.if_next = is_timed() ? client::Next{at_, spec} : expected_next(item.before, *plant_);
   return back;
 } catch (const InputError& error) {
   throw InputError(fmt::format("chain {} could not be put back: {}", item.change.id, error.what()));
@@ -70,19 +110,44 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
 
 client::Changes Changeover::undo(const client::Changes& unfinished) const {
   client::Changes changes{.cycle_us = plant_->timing().cycle_us};
+  const auto earlier = index_of(unfinished);
   absl::flat_hash_set<std::string_view> known;
   for (const Item& item : items_) {
     std::optional<client::Change> back = undo_of(item);
     if (back || (!item.is_later && has_no_effect(item))) known.insert(item.change.id);
+    // The unfinished run has made that change, so only its undo knows what ran before.
+    if (const auto made = earlier.find(item.change.id); made != earlier.end() && item.last && item.earlier == nullptr &&
+                                                        finds_its_chain(*made->second, item.before, *plant_)) {
+      known.insert(item.change.id);
+      back = *made->second;
+      if (!has_no_effect(item)) expect(*back, item.change.spec);
+      if (are_same(back->spec, back->if_spec) && !back->next) back.reset();
+    }
     if (back) changes.list.push_back(std::move(*back));
   }
   for (const client::Change& back : unfinished.list) {
     if (!known.contains(back.id)) changes.list.push_back(back);
   }
-  changes.atomic = changes.list.size() <= controller::kMaxAtomicSteps;
+  changes.atomic = fit_one_call(changes, *plant_);
+  let_interrupt_the_retired(changes);
   // A chain whose present grant serves its old spec keeps that grant, which may be where a timed change had its room.
   changes.make_room = std::ranges::any_of(changes.list, [](const auto& back) { return back.next && back.next->spec; });
   return changes;
+}
+
+bool Changeover::corrects(const client::Changes& unfinished) const {
+  const auto earlier = index_of(unfinished);
+  return std::ranges::any_of(items_, [&](const Item& item) {
+    const auto made = earlier.find(item.change.id);
+    return made != earlier.end() && made->second->if_spec && finds_its_chain(*made->second, item.before, *plant_) &&
+           (client::flag_of(item.before, "successor") || immediate_change_of(item.before) != 0);
+  });
+}
+
+bool Changeover::needs_another_run() const {
+  return count(Effect::kept) > 0 || (!atomic_ && count(Effect::refused) > 0) ||
+         std::ranges::any_of(items_,
+                             [&](const Item& item) { return client::flag_of(open_change_of(item), "interrupts"); });
 }
 
 // The controllers abort a change that fails. They cannot if it has taken its chains' old room, nor if the changeover

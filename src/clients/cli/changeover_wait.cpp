@@ -18,10 +18,6 @@ using client::text_of;
 // A healthy source confirms within milliseconds, so even a command whose time is up waits so long.
 constexpr Micros kLeastWaitForSources = kSecond;
 
-bool lacks_an_end(const json::value& result) {
-  return (flag_of(result, "source_missing") || flag_of(result, "sink_missing")) && !flag_of(result, "retiring");
-}
-
 bool is_getting_ready(const json::value& result) {
   const json::value& next = field_of(result, "next");
   return next.is_null() ? is_starting(result) : !flag_of(next, "ready");
@@ -29,12 +25,10 @@ bool is_getting_ready(const json::value& result) {
 
 ChangeId change_of(const json::value& status) { return client::integer_of(status, "change_id"); }
 
-// Its first source and its first sink.
-std::pair<std::string, std::string> route_of(const json::value& status) {
-  const auto first = [&](const char* kind) {
-    return std::string(ends_of(field_of(status, "spec"), kind).at(0).as_string());
-  };
-  return {first("source"), first("sink")};
+json::object without_period(const json::value& spec) {
+  json::object rest = spec.as_object();
+  rest.erase("period_us");
+  return rest;
 }
 
 }  // namespace
@@ -54,14 +48,14 @@ bool Changeover::has_failed_for_good(const Item& item) const {
 // A chain of an atomic changeover can run, and still go back with the others.
 bool Changeover::is_unfinished(const Item& item) const {
   if (!item.last || item.undone || is_refused(item)) return false;
-  if (is_timed()) return is_getting_ready(item.result);
+  if (is_timed()) return !item.is_cancelled && is_getting_ready(item.result);
   return (item.change.spec && is_starting(item.result)) || (item.is_in_whole && !open_change_of(item).is_null());
 }
 
 std::size_t Changeover::not_running() const {
   return std::ranges::count_if(items_, [&](const Item& item) {
     const bool waits_again = item.change.may_wait && text_of(item.result, "state") == "revoked";
-    return item.last && item.change.spec && !waits_again && !item.undone && !is_refused(item) &&
+    return item.last && item.change.spec && !waits_again && !item.undone && !item.is_cancelled && !is_refused(item) &&
            (is_timed() ? is_getting_ready(item.result) : text_of(item.result, "state") != "running");
   });
 }
@@ -74,28 +68,20 @@ bool Changeover::is_unfinished() const {
 // putting back what was interrupted.
 std::vector<Changeover::Item*> Changeover::on_trial() {
   if (dry_run_ || is_timed()) return {};
-  // An earlier run may have admitted a successor, so being unchanged is not enough. One that it has not marked is known
-  // by its ends.
-  absl::flat_hash_set<std::pair<std::string, std::string>> pruned_routes;
-  for (const Item& item : items_) {
-    if (item.change.pruned && is_attached(item.before) && is_in_force(item.before))
-      pruned_routes.insert(route_of(item.before));
+  const Routes pruned = pruned_routes();
+  const bool has_times = has_times_to_set();
+  std::vector<Item*> items;
+  for (Item& item : items_) {
+    if (!item.overtaken.empty() || !may_be_successor(item, pruned)) continue;
+    const json::value& change = open_change_of(item);
+    const bool has_programs = is_attached(item.result) || is_attached(item.before);
+    const bool may_go_back = is_starting(item.result) && holds_an_old_grant(item.result);
+    const bool has_no_way_back = flag_of(change, "interrupts") && !lacks_an_end(item.result);
+    const bool is_awaited =
+        patience_.waits ? has_programs || may_go_back : has_programs && (has_no_way_back || (has_times && may_go_back));
+    if (is_pruning_ ? is_untried(item.result) || !change.is_null() : is_starting(item.result) && is_awaited)
+      items.push_back(&item);
   }
-  const auto is_bystander = [&](const json::value& status) {
-    return !is_attached(status) || ((lacks_an_end(status) || !is_starting(status)) && !flag_of(status, "successor") &&
-                                    !pruned_routes.contains(route_of(status)));
-  };
-  const bool has_sequel = is_pruning_ || has_times_to_set();
-  std::vector<Item*> items = select(is_pruning_ ? is_untried : is_starting);
-  std::erase_if(items, [&](const Item* item) {
-    const bool has_programs = is_attached(item->result) || is_attached(item->before);
-    const bool may_go_back = is_starting(item->result) && holds_an_old_grant(item->result);
-    const bool was_waiting_before = effect_of(*item) == Effect::unchanged && !may_go_back && is_bystander(item->result);
-    const bool has_no_way_back = flag_of(open_change_of(*item), "interrupts") && !lacks_an_end(item->result);
-    const bool is_awaited = is_pruning_ || has_no_way_back || (has_sequel && may_go_back);
-    return !item->change.spec || was_waiting_before ||
-           !(patience_.waits ? has_programs || may_go_back : has_programs && is_awaited);
-  });
   return items;
 }
 
@@ -112,26 +98,52 @@ void Changeover::read_open_changes() {
   const json::value list = client::get(client_, "/v1/changes?limit=0");
   for (const json::value& change : list_of(list, "changes"))
     open_changes_.emplace(client::integer_of(change, "id"), change);
+  for (Item& item : items_) item.was_open |= open_changes_.contains(item.made);
+}
+
+json::value Changeover::record_of(ChangeId change) const {
+  const client::Response response = client_.call({.target = client::change_path(change)});
+  return response.status == 404 ? json::value() : client::body_of(response);
+}
+
+// A status leaves its period out if that is the plant's cycle, which may have changed since the put.
+bool Changeover::has_own_spec(const Item& item, const json::value& status) const {
+  const json::value& spec = spec_in(status);
+  const json::value& own = spec_in(item.result);
+  if (spec == own) return true;
+  if (!spec.is_object() || !own.is_object() ||
+      field_of(spec, "period_us").is_null() == field_of(own, "period_us").is_null() ||
+      without_period(spec) != without_period(own))
+    return false;
+  const std::int64_t period_us = client::integer_of(spec, "period_us");
+  return item.change.spec->period_us == (period_us != 0 ? period_us : client::fetch_plant(client_)->timing().cycle_us);
 }
 
 // The result stays that of the spec which this changeover sent.
 void Changeover::follow(Item& item, const json::value& status) const {
-  const bool is_retired = text_of(status, "state") == "retired" || flag_of(status, "retiring");
+  const bool is_retired = is_retired_or_retiring(status);
   const json::value& failure = field_of(status, "failed_change");
-  const bool is_own = item.change.spec ? spec_in(status) == spec_in(item.result) && !is_retired
-                                       : is_retired || failure.is_null() || is_timed();
-  const bool was_kept =
-      text_of(item.result, "state") == "running" && !(item.is_in_whole && change_of(item.result) == item.made);
-  if (is_own) {
+  item.look = looks_;
+  if (item.change.spec ? !is_retired && has_own_spec(item, status) : is_retired || is_timed()) {
     item.result = status;
-  } else if (text_of(failure, "reason") == "undone" && !is_timed()) {
+    return item.overtaken.clear();
+  }
+  const json::value record = item.was_open && !is_timed() ? record_of(item.made) : json::value();
+  const bool is_committed = text_of(record, "state") == "committed" && !has_left(record, item.change.id);
+  const bool has_run = !item.change.spec || text_of(item.result, "state") == "running";
+  const bool may_go_back = item.is_in_whole && (!item.change.spec || change_of(item.result) == item.made);
+  const bool has_failed = !failure.is_null() && !is_timed() && !is_committed && (!has_run || may_go_back);
+  if (has_failed && text_of(failure, "reason") == "undone") {
     item.result = status;
     for (Item* each = &item; each != nullptr; each = each->earlier) each->undone = true;
-  } else if (was_kept && !is_timed()) {
-    item.result.at("grants") = json::array();
-    item.result.as_object().erase("untested");
-  } else if (!failure.is_null() && !is_timed()) {
+  } else if (has_failed) {
     item.result = failure;
+  } else if (!is_timed() && (is_committed || (has_run && !(item.change.spec && has_left(record, item.change.id))))) {
+    item.overtaken = text_of(status, "state");
+    json::object& result = item.result.as_object();
+    result["state"] = item.change.spec ? "running" : "retired";
+    result["grants"] = json::array();
+    for (const char* field : {"untested", "retiring", "unconfirmed", "waits_for"}) result.erase(field);
   } else {
     item.result = {{"reason", "superseded"},
                    {"message", "somebody else changed the chain while this spec was starting"}};
@@ -140,13 +152,24 @@ void Changeover::follow(Item& item, const json::value& status) const {
 
 // The changes are read first, so the statuses show how each that is no longer open has ended.
 void Changeover::follow(std::span<Item* const> items) {
+  ++looks_;
   read_open_changes();
   std::vector<std::string> ids(items.size());
   std::ranges::transform(items, ids.begin(), [](const Item* item) { return item->change.id; });
   const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
   for (std::size_t i = 0; i < items.size(); ++i) {
-    if (!statuses[i].is_null() && items[i]->last && !is_refused(*items[i])) follow(*items[i], statuses[i]);
+    if (!statuses[i].is_null() && items[i]->last && !items[i]->result.is_null() && !items[i]->undone &&
+        !is_refused(*items[i]))
+      follow(*items[i], statuses[i]);
   }
+}
+
+void Changeover::read_again(absl::FunctionRef<bool(const Item&)> is_wanted) {
+  std::vector<Item*> items;
+  for (Item& item : items_) {
+    if (item.last && !field_of(item.result, "state").is_null() && is_wanted(item)) items.push_back(&item);
+  }
+  if (!items.empty()) follow(items);
 }
 
 std::string Changeover::why_waiting(std::span<Item* const> items) const {
@@ -195,10 +218,7 @@ void Changeover::settle() {
     }
     return items;
   };
-  if (is_timed()) {
-    await_none(unfinished, "get ready");
-    return note_if_called_off();
-  }
+  if (is_timed()) return void(await_none(unfinished, "get ready"));
   // Those that run already are read again only once, when the others have decided their change.
   const std::vector<Item*> open = unfinished();
   const auto starting = [&] {
@@ -209,20 +229,32 @@ void Changeover::settle() {
   await_none(starting, "run");
   if (std::ranges::any_of(open, &Item::is_in_whole)) follow(whole_);
   await_none(unfinished, "finish their change");
+  // One that ran early may have been revoked or replaced while the command waited for the others.
+  read_again([&](const Item& item) { return item.change.spec && !item.is_same && item.look < looks_; });
+  await_none(starting, "run");
 }
 
-// A status tells nothing of a timed change that was aborted before its instant.
-void Changeover::note_if_called_off() {
-  const auto made = std::ranges::find_if(
-      whole_, [&](const Item* item) { return item->made != 0 && effect_of(*item) != Effect::unchanged; });
-  if (made == whole_.end()) return;
-  const client::Response response = client_.call({.target = client::change_path((*made)->made)});
-  if (response.status == 404) return;
-  const json::value change = client::body_of(response);
-  if (!text_of(change, "state").starts_with("abort")) return;
-  for (Item* item : whole_) {
-    if (effect_of(*item) != Effect::unchanged)
+// A status tells nothing of a timed change that was aborted before its instant, nor of a change that another has taken
+// the place of with some of the same specs.
+void Changeover::note_aborted_changes() {
+  std::map<ChangeId, std::vector<Item*>> members;
+  for (Item& item : items_) {
+    const ChangeId before = is_timed() ? change_of(field_of(item.before, "next")) : change_of(item.before);
+    if (item.is_in_whole && item.made != 0 && !item.is_later && !item.is_cancelled &&
+        (!item.is_same || before == item.made))
+      members[item.made].push_back(&item);
+  }
+  for (const auto& [id, items] : members) {
+    const json::value change = record_of(id);
+    if (!text_of(change, "state").starts_with("abort")) continue;
+    if (!is_timed()) follow(items);
+    for (Item* item : items) {
+      if (item->undone || (!is_timed() && is_refused(*item)) ||
+          (!item->change.spec && has_left(change, item->change.id)))
+        continue;
+      item->overtaken.clear();
       item->result = {{"reason", field_of(change, "reason")}, {"message", field_of(change, "message")}};
+    }
   }
 }
 
@@ -230,8 +262,8 @@ void Changeover::note_if_called_off() {
 void Changeover::await_sources() {
   std::vector<std::string> ids;
   for (const Item& item : items_) {
-    const bool is_retired = !item.change.spec && !is_timed() && !has_no_effect(item);
-    const bool was_taken_back = item.made != 0 && (item.undone || is_refused(item));
+    const bool is_retired = !item.change.spec && (!is_timed() || patience_.waits) && !has_no_effect(item);
+    const bool was_taken_back = item.made != 0 && (item.undone || item.is_cancelled || is_refused(item));
     const json::value& status = item.result.is_null() ? item.before : item.result;
     if (item.last && (was_taken_back || (is_retired && !list_of(status, "unconfirmed").empty())))
       ids.push_back(item.change.id);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "format/read.h"
 
 namespace hollowmere::cli {
@@ -27,7 +28,7 @@ Micros time_on_the_way(const Grant& grant, const Plant& plant) {
 }  // namespace
 
 // The frames that are on their way are dropped. The nodes then load side by side, and the source waits for its phase.
-Micros expected_gap(const boost::json::value& before, const boost::json::value& after, const Plant& plant) {
+Micros expected_gap(const boost::json::value& before, const boost::json::value& after, const Plant& plant) try {
   const Chain old = format::read_status(before, plant);
   const Chain next = format::read_status(after, plant);
   const Spec& spec = *next.spec;
@@ -42,11 +43,13 @@ Micros expected_gap(const boost::json::value& before, const boost::json::value& 
   const Cycles cycles(spec);
   const Micros gap_us = time_on_the_way(*old.grants.at(0).grant, plant) + kInstall + loading + cycles.length_us();
   return cycles.first_release(0, gap_us);
+} catch (const InputError&) {
+  return 0;  // a status names a part that the plant has got since it was read
 }
 
 // The new spec may release at the very instant at which the old one's last cycle ends.
 std::int64_t most_late_results(const boost::json::value& before, const boost::json::value& new_spec,
-                               const Plant& plant) {
+                               const Plant& plant) try {
   const Chain old = format::read_status(before, plant);
   const Spec spec = format::read_spec(new_spec, plant);
   Micros wait_us = 0;
@@ -62,6 +65,8 @@ std::int64_t most_late_results(const boost::json::value& before, const boost::js
     }
   }
   return ceil_div(wait_us, Cycles(spec).length_us());
+} catch (const InputError&) {
+  return 0;  // likewise
 }
 
 }  // namespace hollowmere::cli

@@ -112,7 +112,7 @@ int main(int argc, char** argv) {
     return hollowmere::cli::run(argc, argv);
   } catch (const hollowmere::InputError& error) {
     hollowmere::cli::complain(error.what());
-    return hollowmere::cli::kBadInput;
+    return hollowmere::cli::has_changed_something() ? hollowmere::cli::kFailed : hollowmere::cli::kBadInput;
   } catch (const hollowmere::client::Interrupted&) {
     return 128 + SIGINT;
   } catch (const std::exception& error) {

@@ -1,6 +1,7 @@
 #include "cli/remote.h"
 
 #include <absl/strings/str_split.h>
+#include <atomic>
 
 #include "base/error.h"
 #include "cli/terminal.h"
@@ -49,15 +50,21 @@ void read_credentials(const Arguments& arguments, Target& target) {
   if (arguments.has("--ca-file")) settings.ca_file = arguments.text("--ca-file");
 }
 
-// The API's own advice, to retry with the same key, has been followed by now.
+std::atomic<bool> has_changed = false;
+
+}  // namespace
+
+bool has_changed_something() { return has_changed; }
+
+// The API's own advice, to ask again or to retry with the same key, has been followed by now.
 std::string message_of(const client::ApiError& error) {
   const std::string reason = text_of(error.body(), "reason");
   if (reason == "no_quorum")
     return "no majority of the controllers answers; `hollowmere status` shows which, to the token in `read-token`";
-  return reason == "unreachable" ? fmt::format("no controller can be reached: {}", error.what()) : error.what();
+  if (reason == "unreachable") return fmt::format("no controller can be reached: {}", error.what());
+  const std::string message = error.what();
+  return has_changed ? message.substr(0, message.find("; nothing was changed")) : message;
 }
-
-}  // namespace
 
 std::vector<Option> with_connection(std::vector<Option> options) {
   options.insert(
@@ -88,6 +95,7 @@ Target target_of(const Arguments& arguments) {
   target.settings.patience_us = arguments.duration("--request-timeout");
   target.settings.wait_for_controllers = false;
   if (arguments.takes("--message")) target.settings.message = arguments.text("--message");
+  target.settings.on_changed = [] { has_changed = true; };
   target.settings.on_delay = [](const client::Response& failure) {
     remark(fmt::format("Still trying: {}", message_of(client::ApiError(failure))));
   };
@@ -98,12 +106,19 @@ Target target_of(const Arguments& arguments) {
 }
 
 int report_error(const client::ApiError& error, bool as_json) {
-  if (as_json) print_json(error.body());
+  constexpr const char* kStands = "What the command had changed by then stands, and goes on without it.";
+  boost::json::object body = error.body();
+  if (has_changed) body["message"] = fmt::format("{}. {}", message_of(error), kStands);
+  if (as_json) print_json(body);
   const bool of_a_step = error.body().contains("change");
   const std::string step = of_a_step ? text_of(error.body(), "id") + ": " : "";
   complain(harmless(fmt::format("{}{} ({})", step, message_of(error), text_of(error.body(), "reason"))));
   for (const std::string& line : refusal_details(error.body())) remark("  " + line);
-  if (of_a_step) remark("The changeover is all or nothing, so nothing was changed.");
+  if (has_changed) {
+    remark(kStands);
+  } else if (of_a_step) {
+    remark("The changeover is all or nothing, so nothing was changed.");
+  }
   if (error.status() == 401) remark("The cluster does not know this token. It may be revoked, or another cluster's.");
   if (text_of(error.body(), "reason") == "breaks_grants")
     remark(
@@ -113,6 +128,7 @@ int report_error(const client::ApiError& error, bool as_json) {
     return kOutcomeUnknown;
   }
   if (error.status() == 409 || error.status() == 412) return kRefused;
+  if (has_changed) return kFailed;
   return error.status() == 400 || error.status() == 404 || error.status() == 413 ? kBadInput : kFailed;
 }
 

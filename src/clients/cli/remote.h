@@ -25,6 +25,12 @@ struct Target {
 Target target_of(const Arguments& arguments);
 inline client::Settings settings_of(const Arguments& arguments) { return target_of(arguments).settings; }
 
+// Whether the controllers have accepted a change from this process. A failure after that is no bad input, and does
+// not mean that nothing was changed.
+bool has_changed_something();
+
+// In words for a person.
+std::string message_of(const client::ApiError& error);
 // Prints the error, and returns the exit code for it.
 int report_error(const client::ApiError& error, bool as_json);
 

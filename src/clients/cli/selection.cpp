@@ -1,10 +1,12 @@
 #include "cli/selection.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <iterator>
 
 #include "base/error.h"
+#include "cli/statuses.h"
 #include "cli/terminal.h"
 #include "format/read.h"
 
@@ -45,6 +47,44 @@ void claim_ids(client::Client& client, const std::vector<std::string>& ids, bool
   for (client::Change& change : changes.list) {
     if (unused.erase(change.id) > 0 && !change.if_match && !change.if_spec) change.if_match = 0;
   }
+}
+
+// Files say what is to run now. A chain that only waits for its time may be what the rest of its changeover relies on,
+// so it is pruned only if nothing of that changeover is left to come.
+void spare_timed_successors(client::Client& client, const Plant& plant, const client::Changes& changes,
+                            std::vector<client::Change>& pruned) {
+  absl::flat_hash_map<std::string, const json::value*> timed;
+  for (const json::value& status : changes.statuses) {
+    if (!field_of(status, "next").is_null()) timed.emplace(text_of(status, "id"), &status);
+  }
+  const auto waits = [&](const std::string& id) { return timed.contains(id) && waits_for_its_time(*timed.at(id)); };
+  if (!changes.at.empty() || std::ranges::none_of(pruned, waits, &client::Change::id)) return;
+  absl::flat_hash_set<std::string> settled;
+  for (const client::Change& change : pruned) settled.insert(change.id);
+  for (const client::Change& change : changes.list) {
+    if (!timed.contains(change.id) || change.next) continue;
+    if (!change.spec || are_same(change.spec, client::next_of(*timed.at(change.id), plant)->spec))
+      settled.insert(change.id);
+  }
+  absl::flat_hash_set<std::string> needed;
+  const json::value set = client::get(client, "/v1/changeovers");
+  for (const json::value& changeover : client::list_of(set, "changeovers")) {
+    for (const json::value& part : client::list_of(changeover, "parts")) {
+      std::vector<std::string> ids;
+      for (const json::value& id : client::list_of(part, "chains")) ids.emplace_back(id.as_string());
+      if (!std::ranges::all_of(ids, [&](const std::string& id) { return settled.contains(id); }))
+        needed.insert(ids.begin(), ids.end());
+    }
+  }
+  json::array spared;
+  std::erase_if(pruned, [&](const client::Change& change) {
+    const bool is_spared = waits(change.id) && needed.contains(change.id);
+    if (is_spared) spared.emplace_back(change.id);
+    return is_spared;
+  });
+  if (spared.empty()) return;
+  remark(harmless(fmt::format("Left alone {} of a timed changeover: {}. `hollowmere cancel` takes all of that back.",
+                              counted(spared.size(), "waiting chain"), some_of(spared))));
 }
 
 }  // namespace
@@ -95,6 +135,7 @@ void select_changes(const Arguments& arguments, client::Client& client, const Pl
     picked.insert(id);
     if (prune && !named.contains(id)) pin(kept.emplace_back(client::Change{.id = id, .pruned = true}), status, plant);
   }
+  spare_timed_successors(client, plant, changes, kept);
   std::vector<std::string> newcomers;
   for (const client::Change& change : changes.list) {
     if (is_picked(change) && picked.insert(change.id).second) newcomers.push_back(change.id);
@@ -105,6 +146,12 @@ void select_changes(const Arguments& arguments, client::Client& client, const Pl
   if (skipped > 0) remark(fmt::format("Left out {} that -l does not pick.", counted(skipped, "change")));
   std::ranges::move(changes.list, std::back_inserter(kept));
   changes.list = std::move(kept);
+}
+
+std::optional<client::Next> expected_next(const json::value& status, const Plant& plant) {
+  std::optional<client::Next> next = client::next_of(status, plant);
+  if (next) next->grants.clear();
+  return next;
 }
 
 void pin(client::Change& change, const json::value& status, const Plant& plant) {

@@ -25,4 +25,7 @@ void select_changes(const Arguments& arguments, client::Client& client, const Pl
 // Makes the change stale as soon as its chain has another spec than in this status, which is null for no chain.
 void pin(client::Change& change, const boost::json::value& status, const Plant& plant);
 
+// The chain's timed change, for Change::if_next.
+std::optional<client::Next> expected_next(const boost::json::value& status, const Plant& plant);
+
 }  // namespace hollowmere::cli

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "client/calls.h"
 #include "format/document.h"
+#include "format/mistakes.h"
 
 namespace hollowmere::cli {
 
@@ -32,43 +33,67 @@ UndoFile::UndoFile(std::string path, std::string_view changeover, PlantPtr plant
   format::naming(draft_path_, [&] {
     // Its texts are whole files, so the limits of our own parser do not fit it. One that is no JSON reads as null.
     json::error_code malformed;
-    const json::value draft = json::parse(format::read_text(draft_path_), malformed);
+    std::string text = format::read_bytes(draft_path_);
+    const json::value draft = json::parse(text, malformed);
     if (!field_of(draft, "changeover").is_string())
       throw InputError("may be the undo of a changeover that was cut short. Move it away, or name another file");
-    if (text_of(draft, "changeover") != fingerprint_) return;
+    if (text_of(draft, "changeover") != fingerprint_) {
+      other_draft_ = std::move(text);
+      // It may be from long ago, and no longer fit the plant.
+      if (!format::Mistakes().attempt(
+              [&] { client::parse_changes(text_of(draft, "undo"), "undo.json", *plant_, other_); }))
+        other_ = {};
+      return;
+    }
     client::parse_changes(text_of(draft, "undo"), "undo.json", *plant_, unfinished_);
     replaced_ = field_of(draft, "replaced").is_string() ? std::optional(text_of(draft, "replaced")) : std::nullopt;
     has_begun_ = true;
   });
 }
 
-void UndoFile::save(const client::Changes& undo) { format::save_text(path_, client::write_changeover(undo, *plant_)); }
+void UndoFile::save_draft(const std::string& undo) {
+  const json::object draft{
+      {"changeover", fingerprint_}, {"undo", undo}, {"replaced", replaced_ ? json::value(*replaced_) : nullptr}};
+  format::save_text(draft_path_, json::serialize(draft));
+}
 
 void UndoFile::begin(const client::Changes& undo) {
-  if (path_.empty() || is_stream_ || undo.list.empty()) return;
-  const json::object draft{{"changeover", fingerprint_},
-                           {"undo", client::write_changeover(undo, *plant_)},
-                           {"replaced", replaced_ ? json::value(*replaced_) : nullptr}};
-  format::save_text(draft_path_, json::serialize(draft));
+  if (path_.empty() || undo.list.empty()) return;
+  const std::string text = client::write_changeover(undo, *plant_);
+  if (text.size() > format::kMaxFileBytes) {
+    throw TooLarge(
+        fmt::format("--undo: the file would pass the {} MiB that `apply` reads; apply these changes in parts",
+                    format::kMaxFileBytes >> 20));
+  }
+  if (is_stream_) return;
+  save_draft(text);
   has_begun_ = true;
-  save(undo);
+  format::save_text(path_, text);
 }
 
 void UndoFile::abandon() {
-  if (unfinished_.list.empty()) finish({}, false);
+  if (unfinished_.list.empty()) finish({}, false, false);
 }
 
-bool UndoFile::finish(const client::Changes& undo, bool has_changed) {
+bool UndoFile::finish(const client::Changes& undo, bool has_changed, bool needs_another_run) {
   if (path_.empty()) return false;
   const bool is_needed = !undo.list.empty() && (has_changed || !unfinished_.list.empty());
+  const std::string text = is_needed ? client::write_changeover(undo, *plant_) : "";
   if (is_needed) {
-    save(undo);
+    format::save_text(path_, text);
   } else if (has_begun_ && replaced_) {
     format::save_text(path_, *replaced_);
   } else if (has_begun_) {
     fs::remove(path_);
   }
-  if (has_begun_) fs::remove(draft_path_);
+  if (!has_begun_) return is_needed;
+  if (is_needed && needs_another_run) {
+    save_draft(text);
+  } else if (!is_needed && other_draft_) {
+    format::save_text(draft_path_, *other_draft_);
+  } else {
+    fs::remove(draft_path_);
+  }
   return is_needed;
 }
 

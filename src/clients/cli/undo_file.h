@@ -1,8 +1,8 @@
 #pragma once
 
 // The file of `apply --undo`. It is written before anything is sent, so whenever the command stops, the file puts this
-// changeover back or is refused as stale. Until the command ends, FILE.draft says which changeover that is, and keeps
-// the file that it has replaced.
+// changeover back or is refused as stale. Until the changeover is finished, FILE.draft says which one that is, and
+// keeps the file that it has replaced.
 
 #include <optional>
 #include <string>
@@ -18,14 +18,18 @@ class UndoFile {
 
   // What an unfinished run of the same changeover would have put back. It has made some of those changes.
   [[nodiscard]] const client::Changes& unfinished() const { return unfinished_; }
+  // The same for an unfinished run of another changeover.
+  [[nodiscard]] const client::Changes& other() const { return other_; }
+  // This changeover corrects that one, so its undo goes back to before both.
+  void take_over_other() { unfinished_ = other_; }
   void begin(const client::Changes& undo);
   // For a run that has changed nothing.
   void abandon();
   // Returns whether the file now puts this changeover back.
-  bool finish(const client::Changes& undo, bool has_changed);
+  bool finish(const client::Changes& undo, bool has_changed, bool needs_another_run);
 
  private:
-  void save(const client::Changes& undo);
+  void save_draft(const std::string& undo);
 
   std::string path_;
   std::string draft_path_;
@@ -35,6 +39,8 @@ class UndoFile {
   bool has_begun_ = false;
   std::optional<std::string> replaced_;
   client::Changes unfinished_;
+  client::Changes other_;
+  std::optional<std::string> other_draft_;
 };
 
 }  // namespace hollowmere::cli

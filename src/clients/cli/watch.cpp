@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <set>
 
 #include "base/error.h"
 #include "cli/remote.h"
@@ -40,15 +41,23 @@ class Watcher {
         picked_.insert(text_of(status, "id"));
       if (!arguments.has("--after")) after = picked_at;
     }
+    for (const json::value& status : client::fetch_statuses(client, std::vector(ids_.begin(), ids_.end()))) {
+      if (!status.is_null() && text_of(status, "state") != "retired") live_.insert(text_of(status, "id"));
+    }
+    std::ranges::copy_if(picked_, std::inserter(live_, live_.end()),
+                         [&](const std::string& id) { return is_wanted(id); });
     if (arguments.has("--list")) after = list();
-    const auto on_gap = [this] {
+    bool has_missed = false;
+    const auto on_gap = [&] {
       remark("The controllers do not have the revisions that come next, so here is every chain as it is now.");
+      has_missed = true;
       return list();
     };
     if (picked_at > after && !pick_as_of(client, after)) after = on_gap();
-    const auto on_trouble = [](const std::string& trouble) {
-      remark(trouble.empty() ? "Resumed, with nothing missed."
-                             : fmt::format("Lost the stream ({}); resuming.", trouble));
+    const auto on_trouble = [&](const std::string& trouble) {
+      if (trouble.empty()) return remark(has_missed ? "Resumed." : "Resumed, with nothing missed.");
+      has_missed = false;
+      remark(fmt::format("Lost the stream ({}); resuming.", trouble));
     };
     // The watch's own quick reading can be a bit off in a long decimal.
     const auto on_status = [this](const json::value&, std::string_view line) { show(format::parse_reply(line)); };
@@ -60,8 +69,28 @@ class Watcher {
   Revision list() {
     client::Client client(settings_);
     const json::value ledger = client::get(client, "/v1/ledger");
-    for (const json::value& status : client::list_of(ledger, "chains")) show(status);
-    return client::integer_of(ledger, "revision");
+    const Revision revision = client::integer_of(ledger, "revision");
+    std::set<std::string> missing(live_.begin(), live_.end());
+    for (const json::value& status : client::list_of(ledger, "chains")) {
+      missing.erase(text_of(status, "id"));
+      show(status);
+    }
+    show_ends(client, {missing.begin(), missing.end()}, revision);
+    return revision;
+  }
+
+  // The ledger lists no chain that has been retired, nor one that a restore has taken away.
+  void show_ends(client::Client& client, const std::vector<std::string>& ids, Revision revision) {
+    const std::vector<json::value> statuses = client::fetch_statuses(client, ids);
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      const json::value& status = statuses[index];
+      if (status.is_null()) {
+        if (!selector_ || picked_.erase(ids[index]) > 0)
+          print({{"id", ids[index]}, {"state", "gone"}, {"revision", revision}});
+      } else if (static_cast<Revision>(client::integer_of(status, "revision")) <= revision) {
+        show(status);  // a later one comes in the stream
+      }
+    }
   }
 
   // Takes the selection back to that revision. False if the history has forgotten requests since then.
@@ -104,7 +133,16 @@ class Watcher {
   }
 
   void show(const json::value& status) {
-    if (left_ == 0 || (!ids_.empty() && !ids_.contains(text_of(status, "id"))) || !is_picked(status)) return;
+    if (is_wanted(text_of(status, "id")) && is_picked(status)) print(status);
+  }
+
+  [[nodiscard]] bool is_wanted(const std::string& id) const { return ids_.empty() || ids_.contains(id); }
+
+  void print(const json::value& status) {
+    const std::string state = text_of(status, "state");
+    state == "retired" || state == "gone" ? void(live_.erase(text_of(status, "id")))
+                                          : void(live_.insert(text_of(status, "id")));
+    if (left_ == 0) return;
     --left_;
     if (as_json_) return print_json(status);
     std::string detail = note_with_time(status);
@@ -123,6 +161,7 @@ class Watcher {
   absl::flat_hash_set<std::string> ids_;
   std::optional<format::Selector> selector_;
   absl::flat_hash_set<std::string> picked_;
+  absl::flat_hash_set<std::string> live_;  // of those that it shows, the ones that were not retired when it last heard
   bool as_json_;
   std::int64_t left_;
 };

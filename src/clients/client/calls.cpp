@@ -140,14 +140,14 @@ Request changeover_for(std::span<const Event> events, const Plant& plant) {
   return {"POST", "/v1/changeovers", write_changeover({std::move(changes)}, plant)};
 }
 
-std::vector<json::value> fetch_statuses(Client& client, std::span<const std::string> ids) {
+std::vector<json::value> fetch_statuses(Client& client, std::span<const std::string> ids, const std::string& query) {
   constexpr std::size_t kAtOnce = 64;
   std::vector<json::value> statuses(ids.size());
   std::size_t open = 0;
   std::optional<Response> failure;
   for (std::size_t i = 0; i < ids.size() && !failure; ++i) {
     ++open;
-    client.send({.target = chain_path(ids[i])}, [&, i](const Response& response) {
+    client.send({.target = chain_path(ids[i]) + query}, [&, i](const Response& response) {
       --open;
       if (response.status == 200) statuses[i] = body_of(response);
       if (response.status != 200 && response.status != 404) failure = response;

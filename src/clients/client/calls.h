@@ -44,7 +44,8 @@ PlantPtr fetch_plant_with_removed(Client& client);
 boost::json::value get_plant_with_removed(Client& client);
 std::vector<Delivery> deliveries_in(const Response& response);
 // Null for an id that is unknown.
-std::vector<boost::json::value> fetch_statuses(Client& client, std::span<const std::string> ids);
+std::vector<boost::json::value> fetch_statuses(Client& client, std::span<const std::string> ids,
+                                               const std::string& query = {});
 
 // A field of an object; empty, zero or false if it is absent or null.
 std::string text_of(const boost::json::value& object, std::string_view field);

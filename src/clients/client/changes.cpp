@@ -59,8 +59,8 @@ boost::json::value upcoming_of(const Fields& status) {
   return lists;
 }
 
-std::optional<Next> read_next(const Fields& owner, const Plant& plant, std::string_view id) {
-  const auto field = owner.find("next");
+std::optional<Next> read_next(const Fields& owner, const Plant& plant, std::string_view id, const char* key = "next") {
+  const auto field = owner.find(key);
   if (!field) return std::nullopt;
   const Fields fields(*field,
                       {"change", "change_id", "at", "at_us", "ready", "hindrance", "spec", "grants", "fallbacks"});
@@ -68,6 +68,7 @@ std::optional<Next> read_next(const Fields& owner, const Plant& plant, std::stri
   Next next{.at = std::string(fields.get("at").text()), .adds = kind == 0};
   if (absl::Time time; !absl::ParseTime(absl::RFC3339_full, next.at, &time, nullptr))
     fields.get("at").must_be("a time such as 2031-05-04T06:00:00Z");
+  if (const auto change = fields.find("change_id")) next.change = change->integer<ChangeId>(0, INT64_MAX);
   if (kind != 2) next.spec = std::make_shared<const Spec>(format::read_spec(fields.get("spec"), plant, id));
   if (const auto spec = fields.find("spec"); spec && kind == 2) spec->fail("cannot go with a retire");
   if (!next.spec) return next;
@@ -94,8 +95,8 @@ Change put_of(const Fields& status, const Plant& plant) {
 Change read_operation(const Field& field, const Plant& plant) {
   const bool puts = Fields(field).get("op").one_of({"put", "retire"}) == 0;
   const Fields fields = puts ? Fields(field, {"op", "chain", "if_match", "if_spec", "interrupt", "grants", "fallbacks",
-                                              "at_ms", "next", "apart", "may_wait"})
-                             : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms", "next", "pruned"});
+                                              "at_ms", "next", "if_next", "apart", "may_wait"})
+                             : Fields(field, {"op", "id", "if_match", "if_spec", "at_ms", "next", "if_next", "pruned"});
   if (const auto at = fields.find("at_ms"); at && at->number(0, 1e12) > 0)
     at->fail("is for `replay`, which keeps time");
   Change change{.interrupt = fields.flag("interrupt"),
@@ -112,6 +113,7 @@ Change read_operation(const Field& field, const Plant& plant) {
   if (const auto spec = fields.find("if_spec"))
     change.if_spec = std::make_shared<const Spec>(format::read_spec(*spec, plant, change.id));
   set_next(change, fields, plant);
+  change.if_next = read_next(fields, plant, change.id, "if_next");
   return change;
 }
 
@@ -203,6 +205,13 @@ void set_cycle(Changes& changes, const Field& field) {
   changes.cycle_us = us;
 }
 
+void note_their_changeover(const Fields& changeover, std::span<Change> list) {
+  for (Change& change : list) {
+    change.is_timed = changeover.find("at").has_value();
+    change.is_saved = changeover.find("cycle_us").has_value();
+  }
+}
+
 void read_any(const Field& field, const Plant& plant, Changes& changes) {
   const auto read_item = [&](const Field& item) { read_any(item, plant, changes); };
   if (field.value().is_array()) return read_each(field, read_item);
@@ -219,9 +228,10 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     }
     changes.make_room = changes.make_room || changeover.flag("make_room");
     changes.atomic = changes.atomic || changeover.flag("atomic");
-    read_each(changeover.get("changes"), [&](const Field& item) {
-      changes.list.emplace_back(read_operation(item, plant)).is_timed = changeover.find("at").has_value();
-    });
+    const std::size_t first = changes.list.size();
+    read_each(changeover.get("changes"),
+              [&](const Field& item) { changes.list.push_back(read_operation(item, plant)); });
+    note_their_changeover(changeover, std::span(changes.list).subspan(first));
   } else if (members.find("chains") && !members.find("spec")) {
     const Fields list(field, {"chains", "revision", "total", "next", "cycle_us", "removed_edge_nodes"});
     if (const auto page = list.find("next"); page && !page->value().is_null())
@@ -230,7 +240,11 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
   } else if (members.find("op")) {
     changes.list.push_back(read_operation(field, plant));
   } else if (members.find("spec")) {
-    if (std::optional<Change> change = declared_by(field, plant)) changes.list.push_back(std::move(*change));
+    if (std::optional<Change> change = declared_by(field, plant)) {
+      changes.list.push_back(std::move(*change));
+    } else if (members.get("state").text() != "retired") {
+      changes.left_out.emplace_back(Fields(members.get("spec")).get("id").name());
+    }
   } else {
     set_spec(changes.list.emplace_back(Change{.is_declared = true}), field, plant);
   }
@@ -291,7 +305,30 @@ std::vector<std::string> files_under(const std::string& directory) try {
 
 bool needs_the_cycle(const Change& change) {
   const auto needs = [](const SpecPtr& spec) { return spec && !spec->rate && !spec->written.has(Written::period); };
-  return needs(change.spec) || needs(change.if_spec) || (change.next && needs(change.next->spec));
+  return needs(change.spec) || needs(change.if_spec) || (change.next && needs(change.next->spec)) ||
+         (change.if_next && needs(change.if_next->spec));
+}
+
+// As write_changeover() begins a file that is kept.
+bool is_our_own_file(std::string_view text) {
+  const std::string_view first = text.substr(0, text.find('\n'));
+  return first.starts_with(R"({"atomic":)") && first.find(R"("cycle_us":)") != std::string_view::npos &&
+         first.ends_with(R"("changes":[)");
+}
+
+// An undo file or a saved plan has two specs and the grants for each chain, which may be too much for one tree.
+void parse_our_own_file(std::string_view text, const Plant& plant, Changes& changes, format::Mistakes& mistakes) {
+  const boost::json::value unread;  // stands for the root in the paths of errors
+  const Field root(unread);
+  const Field list(unread, root, "changes");
+  const std::size_t first = changes.list.size();
+  std::size_t index = 0;
+  const boost::json::value rest = format::parse_json_items(text, "changes", [&](const boost::json::value& item) {
+    mistakes.attempt([&] { changes.list.push_back(read_operation(Field(item, list, index++), plant)); });
+  });
+  const Field changeover(rest);
+  read_any(changeover, plant, changes);
+  note_their_changeover(Fields(changeover), std::span(changes.list).subspan(first));
 }
 
 void parse_text(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
@@ -299,7 +336,9 @@ void parse_text(std::string_view text, std::string_view path, const Plant& plant
   if (!format::Lines(text).next()) throw InputError("is empty; a file with no chains is written as []");
   format::Mistakes mistakes;
   const auto read = [&](const boost::json::value& value) { read_any(Field(value), plant, changes); };
-  if (is_json_lines(text, path)) {
+  if (is_our_own_file(text)) {
+    parse_our_own_file(text, plant, changes, mistakes);
+  } else if (is_json_lines(text, path)) {
     for (format::Lines lines(text); const auto line = lines.next();) {
       mistakes.attempt([&] {
         const boost::json::value value = format::parse_json(*line, {}, lines.number());
@@ -344,6 +383,21 @@ void keep_to(const Plant& plant, SpecPtr& spec) {
   spec = std::make_shared<const Spec>(std::move(own));
 }
 
+void write_next(std::string& text, const Next& next, const Plant& plant) {
+  text += fmt::format(R"({{"change":"{}","at":)", next.adds ? "add" : next.spec ? "move" : "retire");
+  format::write_string(text, next.at);
+  if (next.change != 0) text += fmt::format(R"(,"change_id":{})", next.change);
+  if (next.spec) format::write_spec(text += R"(,"spec":)", *next.spec, plant);
+  text += next.grants + '}';
+}
+
+void write_condition(std::string& text, const Condition& condition) {
+  format::write_string(text += R"({"id":)", condition.id);
+  if (!condition.is.empty()) text += fmt::format(R"(,"is":"{}")", condition.is);
+  if (condition.unchanged_since) text += fmt::format(R"(,"unchanged_since":{})", *condition.unchanged_since);
+  text += '}';
+}
+
 }  // namespace
 
 // A file that names the nodes which its cluster had removed is read as that cluster would read it.
@@ -367,6 +421,7 @@ void parse_changes(std::string_view text, std::string_view path, const Plant& pl
     keep_to(plant, change.spec);
     keep_to(plant, change.if_spec);
     if (change.next) keep_to(plant, change.next->spec);
+    if (change.if_next) keep_to(plant, change.if_next->spec);
   }
 }
 
@@ -425,6 +480,11 @@ std::string write_changeover(const Changes& changes, const Plant& plant) {
     format::write_string(text += R"("at":)", changes.at);
     text += ',';
   }
+  if (!changes.if_chains.empty()) {
+    format::write_list(text += R"("if_chains":)", changes.if_chains,
+                       [&](const Condition& condition) { write_condition(text, condition); });
+    text += ',';
+  }
   format::write_list(text += R"("changes":)", changes.list, [&](const Change& change) {
     if (change.spec) {
       text += "\n{\"op\":\"put\",\"chain\":";
@@ -441,12 +501,8 @@ std::string write_changeover(const Changes& changes, const Plant& plant) {
     }
     if (change.if_match) text += fmt::format(R"(,"if_match":{})", *change.if_match);
     if (change.if_spec) format::write_spec(text += R"(,"if_spec":)", *change.if_spec, plant);
-    if (const auto& next = change.next) {
-      text += fmt::format(R"(,"next":{{"change":"{}","at":)", next->adds ? "add" : next->spec ? "move" : "retire");
-      format::write_string(text, next->at);
-      if (next->spec) format::write_spec(text += R"(,"spec":)", *next->spec, plant);
-      text += next->grants + '}';
-    }
+    if (change.next) write_next(text += R"(,"next":)", *change.next, plant);
+    if (change.if_next) write_next(text += R"(,"if_next":)", *change.if_next, plant);
     text += '}';
   });
   return text + "}\n";

@@ -18,7 +18,15 @@ struct Next {
   std::string at;  // in RFC 3339
   SpecPtr spec;    // null retires it
   bool adds = false;
-  std::string grants;  // as Change::grants
+  std::string grants;   // as Change::grants
+  ChangeId change = 0;  // that it was a part of where the file was made
+};
+
+// An item of a changeover's `if_chains`.
+struct Condition {
+  std::string id;
+  std::string_view is;  // "in_force", "tried" or empty
+  std::optional<Revision> unchanged_since;
 };
 
 struct Change {
@@ -35,6 +43,9 @@ struct Change {
   bool is_apart = false;      // in an atomic changeover: it comes after the others, which stand if it is refused
   bool may_wait = false;      // as in the API: without a place, its chain waits to be readmitted
   bool is_timed = false;      // its own file has named the time
+  // It is from a saved plan or an undo file, and so may end or replace no other timed change than `if_next`.
+  bool is_saved = false;
+  std::optional<Next> if_next;
 
   // Nothing is put before its time.
   [[nodiscard]] bool waits() const { return spec && next && next->adds; }
@@ -48,6 +59,9 @@ struct Changes {
   boost::json::array statuses;                  // of some of their chains, if those have just been read
   std::int32_t cycle_us = 0;                    // for a file that is kept: the period of the specs that name none
   std::vector<std::string> removed_edge_nodes;  // likewise: those that its specs may still allow
+  std::vector<std::string>
+      left_out;  // a list names them, but they cannot be put: they are retiring, or lack their nodes
+  std::vector<Condition> if_chains;
 };
 
 // Adds the changes of a file, or of standard input for "-", in JSON, JSON lines or YAML. It holds a spec, a status or a
@@ -68,7 +82,8 @@ Change change_to(const boost::json::value& status, const Plant& plant);
 // Throws InputError likewise.
 std::optional<Next> next_of(const boost::json::value& status, const Plant& plant);
 
-// With a line for each change. If none has a `next`, or is pruned or apart, it is a body for POST /v1/changeovers.
+// With a line for each change. If none has a `next` or an `if_next`, or is apart, it is a body for POST
+// /v1/changeovers.
 std::string write_changeover(const Changes& changes, const Plant& plant);
 
 }  // namespace hollowmere::client

@@ -52,7 +52,8 @@ struct Client::Call {
   bool changes = false;
   Micros tolerance = kFirstTolerance;
   std::size_t failures = 0;
-  std::size_t steps_done = 0;  // by the last report
+  std::size_t steps_done = 0;      // by the last report
+  std::size_t looks_at_moves = 0;  // likewise
   Response failure{0, "", false};
   ConnectionPtr connection;
   std::list<CallPtr>::iterator place;
@@ -195,10 +196,14 @@ void Client::attempt(Peer& peer, const CallPtr& call) {
 }
 
 void Client::take_progress(Call& call, std::string_view progress) const {
-  const std::pair<std::string, std::string> counts = absl::StrSplit(std::string(progress), '/');
+  const std::vector<std::string> counts = absl::StrSplit(std::string(progress), '/');
   std::size_t done = 0;
   std::size_t total = 0;
-  if (!absl::SimpleAtoi(counts.first, &done) || !absl::SimpleAtoi(counts.second, &total) || total == 0) return;
+  if (counts.size() < 3 || !absl::SimpleAtoi(counts[0], &done) || !absl::SimpleAtoi(counts[1], &total)) return;
+  // The controller bounds its wait for the chains that make room.
+  if (std::size_t looks = 0; absl::SimpleAtoi(counts[2], &looks) && std::exchange(call.looks_at_moves, looks) != looks)
+    return void(call.give_up_at = monotonic_now() + settings_.patience_us);
+  if (total == 0) return;
   if (std::exchange(call.steps_done, done) != done) call.give_up_at = monotonic_now() + settings_.patience_us;
   if (settings_.on_progress) settings_.on_progress(done, total);
 }
@@ -284,6 +289,7 @@ void Client::retry(const CallPtr& call, Response failure) {
 void Client::finish(const CallPtr& call, Response response) {
   --open_calls_;
   response.change = call->changes;
+  if (call->changes && response.status / 100 == 2 && settings_.on_changed) settings_.on_changed();
   call->done(std::move(response));
 }
 

@@ -22,6 +22,7 @@ struct Settings {
   bool wait_for_controllers = true;   // otherwise a request fails at once if every endpoint turns its connection down
   std::function<void(const Response&)> on_delay;  // told once, when a request has kept failing for two seconds
   std::function<void(std::size_t done, std::size_t total)> on_progress;  // told every second of a long request
+  std::function<void()> on_changed;                                      // told of each change that is accepted
   std::string message;                                                   // goes with every change
 
   [[nodiscard]] Settings only(std::size_t endpoint) const;

@@ -149,7 +149,7 @@ class BeastConnection final : public Connection, public std::enable_shared_from_
       return read();
     }
     if (message.result() == http::status::processing) {
-      if (on_progress_) on_progress_(std::string(message["Progress"]));
+      if (on_progress_) on_progress_(std::string(message["Progress"]) + '/' + std::string(message["Moving"]));
       expect_response();
       return read();
     }

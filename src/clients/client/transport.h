@@ -32,7 +32,7 @@ struct Response {
 class Connection {
  public:
   using OnPart = std::function<void(std::string& body)>;
-  // The header "Progress" of a "102 Processing", such as "120/3000".
+  // The headers "Progress" and "Moving" of a "102 Processing", such as "120/3000/0".
   using OnProgress = std::function<void(std::string_view progress)>;
 
   virtual ~Connection() = default;

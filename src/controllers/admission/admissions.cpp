@@ -5,6 +5,7 @@
 #include "admission/conditions.h"
 #include "admission/make_room.h"
 #include "base/codec.h"
+#include "ledger/conditions.h"
 #include "ledger/internal_error.h"
 #include "model/timers.h"
 
@@ -41,6 +42,12 @@ std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(deci
 
 Queue::Kind kind_of(const Write& write, std::size_t puts) {
   return write.bulk ? Queue::bulk : puts > 0 ? Queue::with_puts : Queue::without_puts;
+}
+
+bool has_chain_conditions(const Pending& pending) {
+  const Decide* decide =
+      pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
+  return decide != nullptr && !decide->if_chains.empty();
 }
 
 // Its own moves have taken the ledger past the revision that it named.
@@ -116,6 +123,8 @@ void Admissions::start(Iterator entry) {
       write.whole_claim && context_.ledger().tables().feature_version >= kFirstWithWholeClaims)
     write.former_claim = std::exchange(write.command.claim, std::exchange(write.whole_claim, std::nullopt));
   if (pending.write.objection) return refuse(entry, pending.write.objection);
+  if (has_chain_conditions(pending) && context_.ledger().tables().feature_version < ledger::kFirstWithChainConditions)
+    return refuse(entry, make_refusal(Reason::not_upgraded, "if_chains: needs the upgrade to be finished"));
   if (waits_for_moves(pending) || waits_for_change(pending)) return defer(entry);
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
@@ -167,7 +176,10 @@ bool Admissions::waits_for_moves(Pending& pending) {
   for (; !pending.moving.empty(); pending.moving.pop_back()) {
     pending.since = context_.now();
     const ChainPtr chain = ledger.find(pending.moving.back());
-    if (chain && ledger::is_changing(*chain) && context_.now() < pending.moving_until) return true;
+    if (!chain || !ledger::is_changing(*chain) || context_.now() >= pending.moving_until) continue;
+    // A model may load for longer than a client waits with no sign of progress.
+    if (pending.write.progress) ++pending.write.progress->looks_at_moves;
+    return true;
   }
   return false;
 }
@@ -455,7 +467,7 @@ void Admissions::tend() {
 void Admissions::watch_long_job(Iterator entry) {
   const Pending& pending = entry->second;
   const job_pool::ProgressPtr& shown = pending.write.progress;
-  if (!shown) return;
+  if (!shown || pending.write.bulk) return;  // the steps of a changeover are counted by their call
   shown->total = pending.request->present.size();
   shown->done = pending.job->done.load();
   if (shown->abandoned) finish(entry, {make_refusal(Reason::busy, "the request was given up before it was planned")});

@@ -9,6 +9,7 @@
 #include "admission/edit.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
+#include "ledger/conditions.h"
 #include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
 #include "ledger/state_rules.h"
@@ -186,7 +187,10 @@ void read_conflicts(const ledger::Ledger& ledger, Request& request) {
     if (conflict && !request.mismatches[first + conflict->refused_step])
       request.mismatches[first + conflict->refused_step] = *conflict->refusal;
   };
-  if (decide.changeover) return note(0, ledger.conflict_of(decide));
+  if (decide.changeover) {
+    note(0, ledger.conflict_of(decide));
+    return note(0, ledger::unmet_condition(ledger, decide));
+  }
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     if (request.present[index] && request.present[index]->versions)
       note(index, ledger.conflict_of({{decide.steps[index]}}));

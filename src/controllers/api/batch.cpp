@@ -111,6 +111,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
     }
     auto write = own.write(std::move(decide), [&] { return describe(steps_[step], plant_.get()); });
     write.bulk = true;
+    write.progress = call_->progress;
     return write;
   }
 

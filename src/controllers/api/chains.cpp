@@ -37,9 +37,22 @@ void decide_put(const WriteOptions& options, Call& call, const PlantPtr& plant) 
   });
 }
 
+// The chain as it would be without its open changes.
+void answer_committed(Call& call, controller::Reply& reply) {
+  if (!reply.refusal && reply.results.at(0).status) {
+    ChainPtr& status = reply.results[0].status;
+    Chain chain{status->committed(), {.revision = status->revision}};
+    if (const Candidate* open = status->immediate(); open != nullptr && open->previous) chain.spec = *open->previous;
+    status = std::make_shared<const Chain>(std::move(chain));
+  }
+  answer_status(call, reply);
+}
+
 }  // namespace
 
-void get_chain(Call& call) { call.ask(controller::ReadChain{chain_id(call)}, answer_status); }
+void get_chain(Call& call) {
+  call.ask(controller::ReadChain{chain_id(call)}, call.target.flag("committed") ? answer_committed : answer_status);
+}
 
 void put_chain(Call& call) {
   if (!call.context.service.takes_put()) {

@@ -27,6 +27,7 @@ struct Changeover {
   bool make_room = false;
   std::vector<ledger::Step> steps;
   std::optional<Instant> at;
+  std::vector<ledger::ChainCondition> if_chains;
 };
 
 std::optional<Revision> read_if_match(const Fields& change) {
@@ -41,7 +42,8 @@ std::optional<SpecPtr> read_if_spec(const Fields& change, const Plant& plant, st
 
 ledger::Step read_step(const Field& field, const Plant& plant) {
   if (Fields(field).get("op").one_of({"put", "retire"}) == 1) {
-    const Fields retire(field, {"op", "id", "if_match", "if_spec"});
+    const Fields retire(field, {"op", "id", "if_match", "if_spec", "pruned"});
+    static_cast<void>(retire.flag("pruned"));  // a saved plan's mark for `apply`
     const std::string_view id = retire.get("id").name();
     return ledger::Retire{std::string(id), read_if_match(retire), read_if_spec(retire, plant, id)};
   }
@@ -56,6 +58,16 @@ ledger::Step read_step(const Field& field, const Plant& plant) {
   step.if_spec = read_if_spec(put, plant, step.spec->id);
   step.suggested.value = format::read_grants(put, plant, step.spec);
   return step;
+}
+
+ledger::ChainCondition read_condition(const Field& field) {
+  const Fields fields(field, {"id", "is", "unchanged_since"});
+  ledger::ChainCondition condition{std::string(fields.get("id").name())};
+  if (const auto need = fields.find("is"))
+    condition.need =
+        need->one_of({"in_force", "tried"}) == 0 ? ledger::ChainCondition::in_force : ledger::ChainCondition::tried;
+  if (const auto since = fields.find("unchanged_since")) condition.since = since->integer<Revision>(0, INT64_MAX);
+  return condition;
 }
 
 // Steps that are decided as one may name an id once, or retire it and then put it.
@@ -95,7 +107,7 @@ RefusalPtr timed_interruption_in(const Changeover& changeover) {
 }
 
 Changeover read_changeover(const boost::json::value& value, const Plant& plant, bool dry_run) {
-  const Fields body(Field(value), {"changes", "atomic", "make_room", "at", "cycle_us"});
+  const Fields body(Field(value), {"changes", "atomic", "make_room", "at", "cycle_us", "if_chains"});
   if (const auto cycle = body.find("cycle_us");
       cycle && cycle->integer<std::int32_t>(1, INT32_MAX) != plant.timing().cycle_us)
     cycle->fail("is no longer the plant's, so a spec without period_us would get another period");
@@ -113,6 +125,11 @@ Changeover read_changeover(const boost::json::value& value, const Plant& plant, 
     if (put != nullptr && put->may_wait && changeover.atomic)
       Fields(change).get("may_wait").fail("cannot go in an atomic changeover");
   }
+  if (const auto conditions = body.find("if_chains")) {
+    if (!changeover.atomic || changes.empty()) conditions->fail("needs an atomic changeover that has changes");
+    for (const Field condition : conditions->items(kMaxChanges))
+      changeover.if_chains.push_back(read_condition(condition));
+  }
   if (changeover.atomic || dry_run) check_ids(changeover.steps, changes, changeover.at.has_value());
   return changeover;
 }
@@ -121,6 +138,7 @@ std::string describe(const Changeover& changeover, const WriteOptions& options, 
   std::string text = (changeover.atomic ? "atomic\n" : "each\n") + api::describe(options.if_match) + "changes\n";
   if (changeover.at) text += fmt::format("at {}\n", changeover.at->wall_us);
   for (const ledger::Step& step : changeover.steps) text += api::describe(step, &plant);
+  for (const ledger::ChainCondition& condition : changeover.if_chains) text += "if chain " + encode(condition);
   return text;
 }
 
@@ -204,7 +222,8 @@ void decide_whole(Call& call, const WriteOptions& options, Changeover changeover
   auto write = options.write(ledger::Decide{.steps = changeover.steps,
                                             .changeover = changeover.atomic,
                                             .if_ledger = options.if_match,
-                                            .at = changeover.at},
+                                            .at = changeover.at,
+                                            .if_chains = changeover.if_chains},
                              [&] { return describe(changeover, options, plant); });
   if (RefusalPtr why = timed_interruption_in(changeover)) write.objection = std::move(why);
   decide(call, std::move(write), [options, steps = std::move(changeover.steps)](Call& call, auto& reply) {

@@ -245,8 +245,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       wants_reports_ = true;
     }
     if (!wants_reports_) return report_later();
-    head_ = fmt::format("HTTP/1.1 102 Processing\r\nProgress: {}/{}\r\n\r\n", progress_->done.load(),
-                        progress_->total.load());
+    head_ = fmt::format("HTTP/1.1 102 Processing\r\nProgress: {}/{}\r\nMoving: {}\r\n\r\n", progress_->done.load(),
+                        progress_->total.load(), progress_->looks_at_moves.load());
     reporting_ = true;
     write({asio::buffer(head_)}, [this] {
       reporting_ = false;

@@ -133,10 +133,11 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
       return true;
     }
     ledger::Decide decide{.plant_version = view_->plant_version, .moves = std::move(*moves)};
-    call.ask(controller::Write{{std::move(decide)}}, [self = shared_from_this()](Call& call, auto& reply) {
-      self->moved_.insert(reply.moved.begin(), reply.moved.end());
-      self->attempt(call);
-    });
+    call.ask(controller::Write{.command = {std::move(decide)}, .progress = call.progress},
+             [self = shared_from_this()](Call& call, auto& reply) {
+               self->moved_.insert(reply.moved.begin(), reply.moved.end());
+               self->attempt(call);
+             });
     return true;
   }
 

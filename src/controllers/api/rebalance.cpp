@@ -33,7 +33,9 @@ void go_on(Call& call, const WriteOptions& options, int round, std::vector<std::
     if (call.progress->abandoned) return answer(call, view->revision, moved);
     WriteOptions own = options;
     if (own.key && round > 0) *own.key += fmt::format("\nround {}", round);
-    call.ask(own.write(std::move(decide), [] { return std::string("rebalance\n"); }), [=](Call& call, auto& reply) {
+    controller::Write write = own.write(std::move(decide), [] { return std::string("rebalance\n"); });
+    write.progress = call.progress;
+    call.ask(std::move(write), [=](Call& call, auto& reply) {
       if (reply.moved.empty()) return answer(call, reply.revision, moved);
       reply.moved.insert(reply.moved.begin(), moved.begin(), moved.end());
       go_on(call, options, round + 1, std::move(reply.moved));

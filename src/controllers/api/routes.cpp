@@ -33,7 +33,7 @@ std::span<const Route> routes() {
   static const std::vector<Route> kRoutes = with_messages({
       {"PUT",    "/v1/chains/{id}",         put_chain,        full,   light, {"wait", "dry_run", "interrupt", "make_room"}, kSmall},
       {"DELETE", "/v1/chains/{id}",         delete_chain,     full,   light, {"dry_run"}},
-      {"GET",    "/v1/chains/{id}",         get_chain,        read,   light},
+      {"GET",    "/v1/chains/{id}",         get_chain,        read,   light, {"committed"}},
       {"GET",    "/v1/chains",              list_chains,      read,   heavy,
        {"state", "node", "link", "zone", "source", "sink", "prefix", "contains", "labels", "problem", "limit", "page"}},
       {"POST",   "/v1/changeovers",         post_changeover,  full,   light, {"wait", "dry_run", "make_room"}, kLarge, true},
@@ -58,7 +58,7 @@ std::span<const Route> routes() {
       {"POST",   "/v1/what-if/capacity",    post_capacity,    read,   search, {}, kLarge, true},
       {"POST",   "/v1/what-if/plant",       post_other_plant, read,   search, {}, kLarge, true},
       {"GET",    "/v1/plant",               get_plant,        read,   heavy, {"removed"}},
-      {"PUT",    "/v1/plant",               put_plant,        full,   huge,  {"dry_run", "make_room", "interrupt"}, kLarge},
+      {"PUT",    "/v1/plant",               put_plant,        full,   huge,  {"dry_run", "make_room", "interrupt"}, kLarge, true},
       {"GET",    "/v1/backup",              get_backup,       full,   huge},
       {"GET",    "/v1/nodes/{id}",          get_node,         read,   heavy, {"id"}},
       {"GET",    "/v1/links/{id}",          get_link,         read,   heavy, {"id"}},

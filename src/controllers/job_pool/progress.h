@@ -10,7 +10,8 @@ namespace hollowmere::job_pool {
 struct Progress {
   std::atomic<std::size_t> done = 0;
   std::atomic<std::size_t> total = 0;
-  std::atomic<bool> abandoned = false;  // nobody wants the result, so the job should return at its next chance
+  std::atomic<std::size_t> looks_at_moves = 0;  // rises while its request waits for other chains to move
+  std::atomic<bool> abandoned = false;          // nobody wants the result, so the job should return at its next chance
 };
 using ProgressPtr = std::shared_ptr<Progress>;
 

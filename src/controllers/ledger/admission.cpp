@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "ledger/candidate.h"
+#include "ledger/conditions.h"
 #include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
 #include "ledger/ledger.h"
@@ -216,6 +217,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
       return Outcome{.refusal = refusal, .refused_step = index};
   }
   if (first_conflict(decide, wishes) != nullptr) return conflict_of(decide);
+  if (std::optional<Outcome> unmet = unmet_condition(*this, decide)) return unmet;
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
     if (put == nullptr || same[index] || !put->refusal) continue;

@@ -63,6 +63,20 @@ struct Move {
   TAGS(id = 1, revision = 2, grants = 3, wave = 4, purpose = 5, is_upcoming = 6);
 };
 
+// What a request needs of a chain that it may not name in a step, such as the successor of one that it prunes.
+struct ChainCondition {
+  enum Need : std::uint8_t {
+    nothing,
+    in_force,  // it is not over, and no open change is retiring it
+    tried,     // it also runs, outside any open change, and none of its programs is untested
+  };
+
+  std::string id;
+  Need need = nothing;
+  std::optional<Revision> since;  // no change has named it or given it another spec after this revision
+  TAGS(id = 1, need = 2, since = 3);
+};
+
 // A client's request: one step, or an atomic changeover. All of it takes effect, or none.
 // An id is named at most once, or by a retire and then a put.
 struct Decide {
@@ -76,7 +90,9 @@ struct Decide {
   // Without steps, each is made if it still can be, and the outcome has the status of each one that was.
   std::vector<Move> moves;
   std::optional<Instant> at;  // the steps are reserved now, and take effect then
-  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18);
+  std::vector<ChainCondition> if_chains;
+  TAGS(steps = 1, changeover = 2, if_ledger = 3, plant_version = 4, basis = 5, moves = 6, seen_below = 7, at = 18,
+       if_chains = 40);
 };
 
 // Null if the planner has refused none of its puts.

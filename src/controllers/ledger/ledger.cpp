@@ -364,7 +364,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   for (const Version* version : draft.all_versions()) CHECK(is_consistent(*version));
 
   Chain after = status_of(tables_, std::move(draft));
-  after.is_successor &= (after.state != State::running || untested_of(after) != 0) && !after.over();
+  after.is_successor &= (after.state != State::running || untested_of(after) != 0) && after.state != State::retired;
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const Holding& holding : before ? before->grants : std::span<const Holding>()) {
     if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;

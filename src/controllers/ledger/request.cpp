@@ -138,16 +138,16 @@ bool has_not_begun(const Chain& chain, const Holding& holding) {
 
 bool can_fail_later(const Decide& decide, const Wishes& wishes) {
   bool retires = false;
-  bool adds_programs = false;
+  bool adds_what_may_fail = false;
   for (const Wish& wish : wishes) {
     if (wish.is_carried_over()) return true;
     const bool is_in_force = wish.chain && !wish.chain->committed().over();
     retires |= wish.put == nullptr && !wish.is_met && is_in_force;
     if (!gets_new_grants(decide, wish)) continue;
     if (is_in_force && !wish.is_paired && is_worth_keeping(wish.chain->committed())) return true;
-    adds_programs |= wish.put->spec->attached;
+    adds_what_may_fail |= wish.put->spec->attached || wish.put->is_successor;
   }
-  return decide.at || (retires && adds_programs);
+  return decide.at || (retires && adds_what_may_fail);
 }
 
 const Wish* first_conflict(const Decide& decide, const Wishes& wishes) {

@@ -1,0 +1,11 @@
+# N1664: a prune did not wait for a simulated successor to run
+
+**Found by** an independent tester, which is a model. Its node failed while it loaded, and the line had no chain.
+
+**Cause.** Both the command and the ledger counted only attached chains as successors.
+
+**Fix.** The command marks and awaits every chain that it adds. A changeover that retires and has a marked put stays open until that runs, so it can be aborted.
+
+**Test.** `test_n1664_*` in `tests/e2e/test_pruning.py` failed before the fix.
+
+**Cost.** With something to prune, `--no-wait` waits for new simulated chains to load. Changeovers without the mark are committed at once as before.

@@ -1,0 +1,13 @@
+# N1671: the undo of a correction had the mistaken spec
+
+**Found by** an independent tester, which is a model. The spec that had run was in no file.
+
+**Cause.** The undo took the status's `spec`, which in an open change is the candidate.
+
+**Fix.** It asks for `?committed=true`. Where the ledger no longer has the old spec, as for an untried successor or an open interruption, it takes over the draft of the run that it corrects.
+
+**Test.** `test_n1671_*` in `tests/e2e/test_undo_files.py` failed before the fix.
+
+**Not chosen.** A field in the status would have doubled the spec in every event of a move.
+
+**What is left.** A correction of an interrupting change that was made without this `--undo` file can only go back to that change.

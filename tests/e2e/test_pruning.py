@@ -1,0 +1,97 @@
+"""Pruning never leaves a line without a chain."""
+import time
+
+import lines
+from harness import wait_for
+from lines import PRUNE, attached, simulated
+from test_timed import in_seconds
+
+
+class SimulatedSuccessors(lines.Commands):
+    def test_n1659_todays_files_leave_tomorrows_changeover_whole(self):
+        self.apply(simulated("old"))
+        self.apply(simulated("new"), *PRUNE, "--at", in_seconds(3600))
+        self.assertIn("new", self.apply(simulated("old"), *PRUNE).stderr)
+        self.cluster.cli("plan", "-f", self.file(simulated("old")), *PRUNE)
+        self.assertEqual(self.timed_parts(), [["new", "old"]])
+        self.apply(simulated("third"), *PRUNE)
+        self.assertEqual((self.timed_parts(), self.states("old", "new")), ([], ["retired"] * 2))
+
+    def test_n1664_the_old_chain_outlasts_a_successor_that_never_runs(self):
+        self.apply(simulated("old", ["edge-1"]))
+        for node, options in ("edge-2", ["--no-wait"]), ("edge-3", ["--atomic"]):
+            command = self.begin("apply", "-f", self.file(simulated(node, [node], 50_000_000)), *PRUNE, *options)
+            self.await_state(node, "admitted")
+            self.cluster.silence(node)
+            self.assertIn(self.outcome(command)[0], (3, 5))
+            self.await_state("old", "running")
+            self.cluster.cli("retire", node)
+
+    def test_n1664_a_second_run_waits_for_it_too(self):
+        self.apply(simulated("old"))
+        for options in [], ["--no-wait"], ["--atomic"]:
+            self.apply(simulated("new", None, 50_000_000), *PRUNE, "--timeout", "1s", *options, expect=5)
+            self.assertEqual(self.states("old"), ["running"])
+
+    def test_the_conditions_need_an_atomic_changeover_and_belong_to_its_key(self):
+        self.apply(simulated("old"))
+        body = {"changes": [{"op": "retire", "id": "old"}], "if_chains": [{"id": "new", "is": "in_force"}]}
+        self.assertEqual(self.cluster.call("POST", "/v1/changeovers", body, expect=400)["field"], "if_chains")
+        replies = [self.cluster.request("POST", "/v1/changeovers", {**body, "atomic": True, **more},
+                                        headers={"Idempotency-Key": "one"}) for more in ({}, {"if_chains": []})]
+        self.assertEqual([reply.body["reason"] for reply in replies], ["stale_revision", "key_reused"])
+        self.assertEqual(self.states("old"), ["running"])
+
+
+class AttachedSuccessors(lines.Line):
+    def begin_prune(self, *specs):
+        command = self.begin("apply", "-f", self.file(specs), *PRUNE, "--timeout", "50s")
+        for spec in specs:
+            self.await_state(spec["id"], "running")
+        time.sleep(1)  # for the command to see that too
+        return command
+
+    def test_n1660_nothing_is_pruned_for_one_that_is_retired_meanwhile(self):
+        command = self.begin_prune(self.new)
+        self.cluster.cli("retire", "new")
+        code, said = self.outcome(command)
+        self.assertEqual(self.states("old"), ["running"])
+        self.assertNotEqual(code, 0)
+        self.assertNotEqual(said["new"][1], "running")
+
+    def test_n1660_nor_for_one_that_is_edited(self):
+        command = self.begin_prune(self.new)
+        self.apply({**self.new, "priority": 7})
+        self.assertNotEqual(self.outcome(command)[0], 0)
+        self.assertEqual(self.states("old"), ["running"])
+
+    def test_n1661_nor_for_one_that_is_revoked_while_another_is_awaited(self):
+        command = self.begin_prune(self.new, simulated("early", ["edge-3"]))
+        self.cluster.silence("edge-3")
+        self.await_state("early", "revoked")
+        self.mood("cam-2", "")
+        code, said = self.outcome(command)
+        self.assertEqual((code, said["early"], said["old"]), (5, ("added", "revoked"), ("kept", "running")))
+
+    def test_n1662_nor_by_a_saved_plan_or_at_a_time(self):
+        files = ("-f", self.file(self.new), *PRUNE)
+        self.cluster.cli("apply", *files, "--timeout", "1s", expect=5)
+        self.cluster.cli("plan", *files, "--save", self.back, expect=1)
+        self.cluster.cli("apply", "-f", self.back, "--timeout", "1s", expect=5)
+        for command in "plan", "apply":
+            done = self.cluster.cli(command, *files, "--at", "+1h", expect=3)
+            self.assertIn("no real frame", done.stdout + done.stderr)
+        self.assertEqual((self.states("old"), self.timed_parts()), (["running"], []))
+        self.mood("cam-2", "")
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual(self.states("old"), ["retired"])
+
+    def test_n1663_nor_for_one_that_has_been_readmitted(self):
+        files = ("-f", self.file(attached("new", "other", "cam-2", readmit=True)), *PRUNE, "--timeout", "1s")
+        self.cluster.cli("apply", *files, expect=5)
+        self.tell_agent("silence", "edge-2")
+        self.await_state("new", "revoked")
+        self.tell_agent("restore", "edge-2")
+        wait_for(lambda: self.states("new") == ["running"], "its return")
+        self.cluster.cli("apply", *files, expect=5)
+        self.assertEqual(self.states("old"), ["running"])

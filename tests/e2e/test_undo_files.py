@@ -1,0 +1,101 @@
+"""An undo file puts back what ran, and neither it nor a saved plan harms a timed change."""
+import json
+
+import harness
+import lines
+from harness import wait_for
+from lines import PRUNE, attached, simulated
+from test_timed import in_seconds
+
+
+class OnALine(lines.Line):
+    def put_back(self):
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual(self.status("old")["spec"]["stages"][0]["program"], "v1")
+        self.assertEqual(self.states("old"), ["running"])
+        self.assertIn(self.states("new"), (["retired"], [None]))
+
+    def run_twice(self, *options):
+        command = ("apply", "-f", self.file(self.new), *PRUNE, "--undo", self.back, *options)
+        self.cluster.cli(*command, "--timeout", "2s", expect=5)
+        self.cluster.cli(*command, "--timeout", "1s", expect=5)
+        self.mood("cam-2", "")
+        self.cluster.cli(*command)
+        self.assertEqual(self.states("old"), ["retired"])
+        self.put_back()
+
+    def test_n1668_a_second_run_keeps_all_of_the_first(self):
+        self.run_twice()
+
+    def test_n1668_so_does_one_of_an_atomic_changeover(self):
+        self.new["stages"][0]["startup_us"] = 6_000_000
+        self.run_twice("--atomic")
+
+    def test_n1669_an_interrupting_swap_is_undone(self):
+        self.mood("cam-2", "")
+
+        def large(spec):
+            return {**spec, "stages": [{**spec["stages"][0], "memory_mb": 6000}]}
+        self.apply(large(attached("old", "v1")))
+        self.apply(large(self.new), *PRUNE, "--atomic", "--interrupt", "--undo", self.back)
+        self.put_back()
+
+    def test_n1671_the_undo_of_a_correction_has_the_spec_that_ran(self):
+        self.stop_old_line()
+        self.apply(attached("old", "v2"), "--no-wait")
+        self.apply(attached("old", "v3"), "--undo", self.back, "--no-wait")
+        self.mood("cam-1", "")
+        wait_for(lambda: "change_id" not in self.status("old"), "the commit")
+        self.put_back()
+
+    def test_n1671_also_if_the_mistake_was_a_successor(self):
+        self.apply(self.new, *PRUNE, "--undo", self.back, "--timeout", "1s", expect=5)
+        self.apply(attached("new", "v3", "cam-2"), *PRUNE, "--undo", self.back, "--timeout", "1s", expect=5)
+        self.mood("cam-2", "")
+        self.apply(attached("new", "v3", "cam-2"), *PRUNE, "--undo", self.back)
+        self.put_back()
+
+
+class TimedChanges(lines.Commands):
+    def retire_old_by_mistake(self):
+        self.apply(simulated("old"))
+        self.apply(simulated("new"), *PRUNE, "--at", in_seconds(3600))
+        self.apply({"op": "retire", "id": "old"}, "--undo", self.back)
+
+    def test_n1670_an_undo_returns_a_chain_to_its_timed_changeover(self):
+        self.retire_old_by_mistake()
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual(self.timed_parts(), [["new", "old"]])
+
+    def test_n1670_it_sets_no_retire_whose_successor_has_been_cancelled(self):
+        self.retire_old_by_mistake()
+        self.cluster.cli("cancel")
+        self.assertIn("stale", self.cluster.cli("apply", "-f", self.back, expect=3).stderr)
+        self.assertEqual(self.timed_parts(), [])
+
+    def test_n1673_a_colleagues_timed_spec_makes_both_stale(self):
+        at, plan = ("--at", in_seconds(3600)), self.folder / "plan.json"
+        self.apply(simulated("weld"), "--undo", self.back)
+        self.cluster.cli("plan", "-f", self.file(simulated("weld", bytes=100)), *at, "--save", plan, expect=1)
+        self.apply(simulated("weld", bytes=200), *at)
+        for file in self.back, plan:
+            self.assertIn("stale", self.cluster.cli("apply", "-f", file, expect=3).stderr)
+        self.assertEqual(self.status("weld")["next"]["spec"]["bytes"], 200)
+        self.cluster.cli("plan", "-f", self.file(simulated("weld", bytes=100)), *at, "--save", plan, expect=1)
+        self.cluster.cli("apply", "-f", plan)
+        self.assertEqual(self.status("weld")["next"]["spec"]["bytes"], 100)
+
+
+class LargeFiles(harness.TestCase):
+    def test_n1672_an_undo_of_more_than_one_document_is_still_one_change(self):
+        layout = harness.plant(cycle_us=1_000_000, slot_us=500)
+        cluster = self.start(layout, controllers=1, agents=1, traffic=0)
+        back = self.folder / "back.json"
+        for letter in "ab":
+            specs = [harness.chain(f"c{n}", stages=[], bytes=1, deadline_us=3_000_000, params={"table": letter * 4000})
+                     for n in range(8200)]
+            cluster.cli("apply", "-f", self.write("chains.json", specs), "--no-wait", "--undo", back)
+        self.assertGreater(back.stat().st_size, 64 << 20)
+        done = json.loads(cluster.cli("apply", "-f", back, "--no-wait", "-o", "json").stdout)
+        self.assertTrue(done["atomic"])
+        self.assertEqual({one["spec"]["params"]["table"][0] for one in done["results"]}, {"a"})
