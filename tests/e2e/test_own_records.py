@@ -77,6 +77,12 @@ class Unconfirmed(lines.Commands):
         done = self.cluster.cli("retire", "weld", "--at", "+2h", "--timeout", "1s", expect=5)
         self.assertIn("cam-1", done.stderr)
 
+    def test_n1710_but_not_for_one_that_has_failed(self):
+        self.apply(simulated("weld"))
+        self.cluster.kill(self.cluster.agent("cell"))
+        self.await_state("weld", "revoked")
+        self.cluster.cli("retire", "weld", "--at", "+1h")
+
     def test_n1860_a_second_cancel_of_a_time_tells_of_the_first(self):
         at = in_seconds(3600)
         self.apply(simulated("new"), "--at", at)
@@ -87,6 +93,14 @@ class Unconfirmed(lines.Commands):
         self.tell_agent("restore", "cell")
         for _ in range(2):
             self.assertIn("Cancelled", self.cluster.cli("cancel", at, "--timeout", "1m").stdout)
+
+    def test_n1860_not_if_another_of_that_time_has_been_made_since(self):
+        at = in_seconds(20 if harness.SANITIZED else 6)
+        self.apply(simulated("new"), "--at", at)
+        self.cluster.cli("cancel", at)
+        self.apply(simulated("new"), "--at", at)
+        self.await_state("new", "running")
+        self.cluster.cli("cancel", at, expect=2)
 
 
 class Files(lines.Commands):

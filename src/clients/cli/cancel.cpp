@@ -106,19 +106,31 @@ json::array unconfirmed_in(client::Client& client, json::array& changes) {
 bool was_superseded(const json::value& change) { return text_of(change, "reason") == "superseded"; }
 
 // An earlier cancel or a correction has taken these off the list of timed changeovers, but their sources may still
-// switch. Given a time, it also finds those that are cancelled for good.
-json::array ended_earlier(const Arguments& arguments, client::Client& client) {
-  if (arguments.has("--id")) return {};
+// switch.
+json::array timed_changes_aborting(client::Client& client) {
+  json::array aborting;
+  const json::value open = client::get(client, "/v1/changes?limit=0");
+  for (const json::value& change : list_of(open, "changes")) {
+    if (text_of(change, "state") == "aborting" && field_of(change, "at").is_string()) aborting.push_back(change);
+  }
+  return aborting;
+}
+
+// What the same command has cancelled when it was run before. Nothing if another change of that time is set or made.
+json::array cancelled_before(const Arguments& arguments, client::Client& client, const json::array& changeovers) {
   const bool has_time = arguments.has("TIME");
+  if (arguments.has("--id") || (!has_time && (arguments.has("--all") || !changeovers.empty()))) return {};
   const absl::Time wanted = has_time ? instant_of(wall_time_of(arguments.text("TIME"))) : absl::Time();
-  json::array ended;
-  const json::value list = client::get(client, has_time ? "/v1/changes" : "/v1/changes?limit=0");
-  for (const json::value& change : list_of(list, "changes")) {
+  json::array cancelled;
+  const json::array known =
+      has_time ? list_of(client::get(client, "/v1/changes"), "changes") : timed_changes_aborting(client);
+  for (const json::value& change : known) {
     if (!field_of(change, "at").is_string() || (has_time && !is_within(wanted, instant_of(text_of(change, "at")))))
       continue;
-    if (text_of(change, "state") == "aborting" || text_of(change, "reason") == "cancelled") ended.push_back(change);
+    if (!text_of(change, "state").starts_with("abort")) return {};
+    if (text_of(change, "reason") == "cancelled") cancelled.push_back(change);
   }
-  return ended;
+  return cancelled;
 }
 
 void print_outcome(const json::value& change) {
@@ -136,19 +148,10 @@ int cancel(const Arguments& arguments) {
   const Micros end_us = monotonic_now() + arguments.duration("--timeout");
   client::Client client(settings_of(arguments));
   json::array cancelled;
-  json::array changes = ended_earlier(arguments, client);
-  const json::value set = client::get(client, "/v1/changeovers");
-  const auto is_meant = [&](const json::value& changeover) {
-    return !arguments.has("TIME") ||
-           is_within(instant_of(wall_time_of(arguments.text("TIME"))), instant_of(text_of(changeover, "at")));
-  };
-  const bool is_repeated = !changes.empty() && std::ranges::none_of(list_of(set, "changeovers"), is_meant);
-  const std::vector<Request> requests =
-      is_repeated ? std::vector<Request>() : requests_for(arguments, list_of(set, "changeovers"));
-  if (!is_repeated) {
-    const auto is_over = [](const json::value& change) { return text_of(change, "state") != "aborting"; };
-    changes.erase(std::remove_if(changes.begin(), changes.end(), is_over), changes.end());
-  }
+  const json::array changeovers = list_of(client::get(client, "/v1/changeovers"), "changeovers");
+  json::array changes = cancelled_before(arguments, client, changeovers);
+  const std::vector<Request> requests = changes.empty() ? requests_for(arguments, changeovers) : std::vector<Request>();
+  if (arguments.has("--all") && !arguments.has("TIME")) changes = timed_changes_aborting(client);
   int code = kOk;
   Unconfirmed sources;
   try {
