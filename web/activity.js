@@ -25,10 +25,11 @@ function gapOf({ state, gap_us: gap, measured, switched, sink, sinks, out_us: ou
   return switched ? "not measured" : "kept its path";
 }
 
-function wentTo({ state, went_to: nodes, carried_by: carrier, via, error, without }, inFull) {
+function wentTo({ state, went_to: nodes, carried_by: carrier, via, error, without, still_out: stillOut }, inFull) {
   if (without) return [html("span", { class: "badge reduced" }, "without"), " ", nodesOf(without)];
   if (state !== "running") {
-    return [badge(state), error && (inFull ? note(`${error.reason}: ${error.message}`) : [" ", html("small", { title: error.message }, error.reason)])];
+    return [badge(state), error && (inFull ? note(`${error.reason}: ${error.message}`) : [" ", html("small", { title: error.message }, error.reason)]),
+      stillOut === false && html("small", {}, " Since admitted again, or retired.")];
   }
   return [nodesOf(nodes), carrier && [" ", html("small", {}, !via ? `on its ${carrier}` : inFull ? [`by way of its ${carrier} on `, nodesOf(via)] : `via ${carrier}`)]];
 }
@@ -39,9 +40,11 @@ const drawOutages = (outages) => table(["Chain", "Was on", "Went to", "Gap"],
 const previewOutages = (outages) =>
   table(["Chain", "Went to", "Gap"], outages.map((one) => [one.id, link("chain", one.id), wentTo(one), gapOf(one)]));
 
+const drawCulprit = (part) => (part.program ? html("span", {}, html("bdi", {}, part.program), " on ", partLink(part)) : partLink(part));
+
 function drawCause({ parts, part_count: partCount }, most) {
   const named = parts.slice(0, most);
-  return [named.map(partLink), partCount > named.length && `and ${plural(partCount - named.length, "more part")}`];
+  return [named.map(drawCulprit), partCount > named.length && `and ${plural(partCount - named.length, "more part")}`];
 }
 
 const drawOutcomes = (failover) => Object.entries(OUTCOMES)
@@ -53,7 +56,7 @@ const drawFailover = (failover, withChains) => html("div", { class: "failover", 
   html("div", { class: "chips" }, drawOutcomes(failover)),
   withChains && previewOutages(failover.longest),
   note(link("failover", String(failover.began_us), `Table of ${plural(failover.chains, "chain")}`),
-    failover.longest_gap_us > 0 && ` · longest gap${failover.revoked > 0 ? " of the others" : ""} ${gapText(failover.longest_gap_us, failover.measured)}`));
+    failover.longest_gap_us > 0 && ` · longest gap${failover.revoked + failover.reduced > 0 ? " of the others" : ""} ${gapText(failover.longest_gap_us, failover.measured)}`));
 
 export const failoverView = {
   async load(began) {
@@ -102,7 +105,7 @@ const drawEvent = ({ id, state, revision, when, message, changed }) =>
 const isBeingRead = (list) =>
   list.matches(":has(:focus-visible)") || (matchMedia("(hover: hover)").matches && list.matches(":hover"));
 
-export function showActivity({ failovers, events, refusals, refusal_count: refused, plant_us: plantUs }) {
+export function showActivity({ failovers, events, refusals, refusal_count: refused, revision, plant_us: plantUs }) {
   if (!events) return;
   const shown = failovers.slice(0, limitOf("failovers", SHOWN_FAILOVERS)).map(dated);
   show(byId("failovers"), [shown, failovers.length], () => [
@@ -122,5 +125,6 @@ export function showActivity({ failovers, events, refusals, refusal_count: refus
   byId("held").hidden = !held;
   if (held) return;
   const recent = events.slice(0, SHOWN_DECISIONS).map((event) => ({ ...event, when: since(event.at_us, plantUs) }));
-  show(list, recent, () => (recent.length > 0 ? recent.map(drawEvent) : note("None yet.")));
+  const none = revision > 0 ? "None since this controller started. The command history has the earlier ones." : "None yet.";
+  show(list, [recent, none], () => (recent.length > 0 ? recent.map(drawEvent) : note(none)));
 }

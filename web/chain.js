@@ -14,7 +14,8 @@ const partsOf = ({ zones = [], nodes, links }) =>
   listed([...zones.map((name) => link("zone", name, `zone ${name}`)), ...nodes.map(nodeLink), ...links.map((id) => link("link", id))]);
 const warning = (...children) => html("p", { class: "bad" }, children);
 
-const timingsOf = (grant) => (grant.graph ?? grant.hops).flatMap((hop) =>
+// A grant that has yet to carry a frame has only the samples of others.
+const timingsOf = (grant) => (grant.upcoming ? [] : grant.graph ?? grant.hops).flatMap((hop) =>
   [["run time", hop.run_time], ["jitter", hop.jitter]].filter(([, timing]) => timing).map(([kind, timing]) => ({ hop, kind, timing })));
 
 const breachesOf = (grant) => timingsOf(grant).filter(({ timing }) => timing.broken);
@@ -55,6 +56,7 @@ const drawSink = (chain, grant) => (sink) => [
 const drawGrant = (chain, grant, title, state) => [
   html("h3", {}, title, state, html("small", {}, "the latest frame that is still on time")),
   grant.without && note("This one is without ", listed(grant.without.map(nodeLink)), "."),
+  grant.hosts && note("Hosts: ", listed(grant.hosts.map(({ device, host }) => [nodeLink(host), " for ", nodeLink(device)])), "."),
   grant.graph ? [drawGraph(grant), grant.sinks.map(drawSink(chain, grant))] : drawPath(chain, grant, grant.release_us),
   (grant.graph ?? grant.hops).filter((hop) => hop.batch).map(drawBatch),
   drawTimings(grant),
@@ -93,8 +95,9 @@ const ageOf = (ages) => html("div", { class: ages.is_too_old ? "broken" : "" }, 
   `: ${duration(ages.median_us)}, at most ${duration(ages.longest_us)}`,
   ages.too_old > 0 && `; ${count(ages.too_old)} of ${count(ages.samples)} older than the deadline`);
 
-// A selector takes a sign as part of a label only after a backslash.
-const escaped = (text) => text.replace(/[^\p{L}\p{N}_.:/-]/gu, "\\$&");
+// A selector takes these signs as part of a label only after a backslash, and keeps a backslash before any other.
+const STRAY = /[\\"'`;|&*?~^<>$[\]{}\u00a0\u00ab\u00b4\u00bb\ufeff\u2000-\u206f\u2200-\u22ff\u3000-\u3002\uff00-\uff65]/gu;
+const escaped = (text) => text.replace(STRAY, "\\$&");
 const drawLabel = ([name, value]) => link("search", `${escaped(name)}=${escaped(value)}`, `${name}=${value}`);
 
 const nextOf = ({ change, at, ready, hindrance }) => [
@@ -116,6 +119,7 @@ function drawProblem(chain, { kind, message }) {
   return warning(`No program is attached as its ${end} on ${nodes.length > 1 ? "one or more of " : ""}`, listed(nodes.map(nodeLink)), ".");
 }
 
+const distinct = (elements) => [...new Map(elements.map((element) => [element.textContent, element])).values()];
 const isRunning = ({ state }) => state === "running";
 const hasSecondPath = ({ grants, fallbacks = [] }) => fallbacks.length > 0 || grants.some(({ role }) => role !== "first");
 
@@ -127,7 +131,7 @@ export const chainView = {
     chain.waits_for && note(`It waits for ${chain.waits_for}.`),
     chain.failed_change && warning("Its last change was taken back: ", chain.failed_change.message),
     chain.problems.map((problem) => drawProblem(chain, problem)),
-    chain.grants.flatMap(breachesOf).map(drawBreach),
+    distinct(chain.grants.flatMap(breachesOf).map(drawBreach)),
     facts([
       ["From and to", [listed(chain.sources.map(nodeLink)), " → ", listed(chain.sinks.map(nodeLink))]],
       chain.programs.length > 0 && ["Programs", listed(chain.programs.map((name) => html("bdi", {}, name)))],
@@ -137,12 +141,14 @@ export const chainView = {
       ["Misses, measured", measuredOf(chain)],
       chain.ages && ["Age since the exposure", chain.ages.map(ageOf)],
       chain.labels && ["Labels", listed(Object.entries(chain.labels).map(drawLabel))],
+      chain.change_id && ["In change", String(chain.change_id)],
       chain.next && ["Next", nextOf(chain.next)],
       chain.applied && ["Applied", appliedOf(chain.applied)],
       ...(chain.exposed && isRunning(chain)
         ? [["Exposed to", partsOf(chain.exposed)], hasSecondPath(chain) && ["Longest gap otherwise", duration(chain.gap_us)]] : []),
     ].filter(Boolean)),
-    chain.grants.map((grant) => drawGrant(chain, grant, [ROLES[grant.role], grant.upcoming && " for the next change"], stateOf(grant))),
+    chain.grants.map((grant) => drawGrant(chain, grant,
+      [ROLES[grant.role], grant.upcoming && " for the next change", grant.other_spec && " of the other spec"], stateOf(grant))),
     chain.fallbacks?.map((fallback) => drawGrant(chain, fallback, html("span", {}, "Fallback for ", partsOf(fallback.covers)), stateOf(fallback))),
     chain.grants.length === 0 && note("It holds no grant."),
   ],

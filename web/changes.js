@@ -43,7 +43,8 @@ const drawChange = (change) => html("div", { class: "change", "data-key": change
   drawScope(change),
   change.changeover && drawProspect(change.changeover),
   drawOutcome(change),
-  change.waiting && note(`${change.waiting}.`));
+  change.waiting ? note(`${change.waiting}.`) : change.unconfirmed.length > 0 &&
+    html("p", { class: "bad" }, "Not confirmed by ", listed(change.unconfirmed.map((id) => link("node", id))), "."));
 
 export function showChanges({ changes, changes_count: total, ended_changes: ended, changeovers, now }) {
   const open = changes.filter(({ at, made }) => at || Date.parse(now) - Date.parse(made.at) > SHOWN_AFTER_MS)

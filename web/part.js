@@ -1,7 +1,7 @@
 // One node or link: its slots, and the chains that use it.
 
 import { get } from "./api.js";
-import { chartWidth, heading, html, key, link, note, some, svg, table } from "./dom.js";
+import { chartWidth, heading, html, key, link, listed, note, some, svg, table } from "./dom.js";
 import { healthBadges } from "./status.js";
 import { count, duration, percent, plural, ticks } from "./words.js";
 
@@ -52,6 +52,8 @@ const KINDS = { edge: "Edge node", switch: "Switch", device: "Device", link: "Li
 const draw = (part) => [
   heading(KINDS[part.kind], part.id, healthBadges(part), part.zone ? link("zone", part.zone, `zone ${part.zone}`) : null),
   part.description && html("p", { class: "description" }, part.description),
+  part.passive && note("It is passive: it runs no agent, and forwards packets as they come."),
+  part.hosts && note("It runs no agent. Its programs run on one of its hosts: ", listed(part.hosts.map((id) => link("node", id))), "."),
   part.resources.map((resource) => drawResource(resource, part.slot_us)),
   part.resources.length === 0 && note("It has no slots of its own: its links do."),
   part.programs?.length > 0 && table(["Attached program", "As", "Processes"], part.programs.map(({ role, name, processes, ailment }) =>

@@ -24,9 +24,13 @@ function verdictOn({ attention: [worst, ...others] }) {
   return [levelOf(worst), worst.message + (others.length > 0 ? `, and ${plural(others.length, "more problem")}` : "")];
 }
 
+// Parts with these problems are still in service, so that list lacks them.
+const IN_SERVICE = ["broken_profile", "not_upgraded", "second_agent", "overloaded"];
+
 function drawProblem(problem) {
-  const { subject, kind, message } = problem;
-  const href = { chain: address("problem", kind), node: address("parts", "all"), link: address("parts", "all") }[subject];
+  const { subject, kind, message, names } = problem;
+  const parts = IN_SERVICE.includes(kind) ? address(subject, names[0]) : address("parts", "all");
+  const href = { chain: address("problem", kind), node: parts, link: parts }[subject];
   return html("li", { class: levelOf(problem), "data-key": `${subject} ${kind}` }, href ? html("a", { href }, message) : message);
 }
 
@@ -48,7 +52,8 @@ export function showSilence(ageMs, refusal) {
 
 const drawFigure = ([name, value, level, href]) =>
   html(href ? "a" : "div", { class: `card figure ${value > 0 ? (level ?? "") : ""}`, ...(href && { href }) },
-    html("b", { class: value >= 1e7 ? "long" : "" }, count(value)), name);
+    html("b", { class: value >= 1e7 ? "long" : "" },
+      count(value).split(/(?<=,)/).map((group) => [group, html("wbr")])), name);
 
 export function showStatus(cluster) {
   showVerdict(verdictOn(cluster));

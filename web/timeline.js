@@ -1,14 +1,17 @@
 // One path of a grant: where its deadline goes, and the chances that each hop has.
 
-import { address, chartWidth, html, key, link, shorten, svg, table } from "./dom.js";
+import { address, chartWidth, html, key, link, listed, shorten, svg, table } from "./dom.js";
 import { count, duration, plural, ticks } from "./words.js";
 
 const ROW = 22;
 const CHANCES_WIDTH = 80;
 
-const serviceOf = (hop) => ("link" in hop ? "send" : "compute");
-const nameOf = (hop) => ("link" in hop ? `${hop.from} → ${hop.to}` : `${hop.name ?? hop.program ?? "compute"} on ${hop.node}`);
-const partOf = (hop) => ("link" in hop ? ["link", hop.link] : ["node", hop.node]);
+// A hop is a link, a segment across passive switches, or a stage on a node.
+const isStage = (hop) => "node" in hop;
+const linksOf = (hop) => (hop.queues ?? [hop]).map((one) => one.link);
+const serviceOf = (hop) => (isStage(hop) ? "compute" : "send");
+const nameOf = (hop) => (isStage(hop) ? `${hop.name ?? hop.program ?? "compute"} on ${hop.node}` : `${hop.from} → ${hop.to}`);
+const partOf = (hop) => (isStage(hop) ? ["node", hop.node] : ["link", linksOf(hop)[0]]);
 export const hopLink = (hop) => link(...partOf(hop), nameOf(hop));
 
 // Each row's stretches, one after another from the release: [kind, from, length].
@@ -36,7 +39,7 @@ function drawTimeline(chain, path, releaseUs) {
   const drawHop = (hop) => [
     label(nameOf(hop), ...partOf(hop)),
     hop.runs.map(([first, slots, amount]) => bar("chance", first * chain.slot_us - releaseUs, slots * chain.slot_us,
-      `Reserved: ${plural(amount, "link" in hop ? "byte" : "lane")} in each of ${plural(slots, "slot")}`)),
+      `Reserved: ${plural(amount, isStage(hop) ? "lane" : "byte")} in each of ${plural(slots, "slot")}`)),
     svg("text", { class: "end faint", x: width, y: 15 }, plural(hop.chances, "chance")),
   ];
   const rows = stretchesOf(path);
@@ -59,7 +62,8 @@ function drawTimeline(chain, path, releaseUs) {
 
 function drawTimes(path) {
   const row = (hop, index) =>
-    [index, hopLink(hop), ...[hop.wait_us, hop.service_us, hop.delay_us, hop.jitter_us].map(duration), count(hop.chances)];
+    [index, [hopLink(hop), hop.queues && [" over ", listed(linksOf(hop).map((id) => link("link", id)))]],
+      ...[hop.wait_us, hop.service_us, hop.delay_us, hop.jitter_us].map(duration), count(hop.chances)];
   return html("details", {}, html("summary", {}, "Each hop's times"),
     table(["Hop", "Wait", "Send or compute", "Delay", "Jitter", "Chances"], path.hops.map(row)));
 }

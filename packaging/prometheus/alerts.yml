@@ -1,5 +1,6 @@
 # Alert rules for Prometheus. They expect one job for each cluster, with a name that begins with "hollowmere".
-# Each waits for longer than a normal repair or election takes.
+# Each waits for longer than a normal repair or election takes. Prometheus times each set of labels apart, so an alert
+# that waits has no `kind`, which can change while the trouble lasts. `hollowmere status` has it.
 groups:
   - name: hollowmere
     rules:
@@ -41,10 +42,10 @@ groups:
         annotations: {summary: "Chain {{ $labels.name }} is revoked"}
       # Raise this if a program takes longer to load.
       - alert: HollowmereChainStopped
-        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard|host_may_be_silent|without_source|without_sink|without_results|without_some_ends|failing_frames"}
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="chain", kind=~"displaced|unheard|host_may_be_silent|without_source|without_sink|without_results|without_some_ends|failing_frames"})
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Chain {{ $labels.name }} is {{ $labels.kind }}"}
+        annotations: {summary: "Chain {{ $labels.name }} gives no results"}
       # The gap of one repair counts against a chain for 5 minutes.
       - alert: HollowmereChainBelowPromise
         expr: job:hollowmere_attention_for:max{subject="chain", kind="below_promise"}
@@ -52,15 +53,15 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Chain {{ $labels.name }} keeps missing more than 0.1% of its cycles"}
       - alert: HollowmereChainAtRisk
-        expr: job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|short_of_processes|on_degraded_links|cutting_frames|unconfirmed|no_way_back|timed_change_at_risk|timed_change_without_program"}
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|short_of_processes|on_degraded_links|cutting_frames|unconfirmed|no_way_back|timed_change_at_risk|timed_change_without_program"})
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Chain {{ $labels.name }} has less than it asked for: {{ $labels.kind }}"}
+        annotations: {summary: "Chain {{ $labels.name }} has less than it asked for"}
       - alert: HollowmereProgramUnhealthy
-        expr: job:hollowmere_attention_for:max{subject="program"}
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="program"})
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "A program is {{ $labels.kind }}: {{ $labels.name }}"}
+        annotations: {summary: "A program is not healthy: {{ $labels.name }}"}
       - alert: HollowmereWorseThanDeclared
         expr: job:hollowmere_attention_for:max{kind=~"broken_profile|over_wcet|too_old"}
         labels: {severity: warning}
@@ -76,12 +77,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Change {{ $labels.name }} has failed its trial, and its new specs still have the frames"}
       - alert: HollowmereChangeWaiting
-        expr: job:hollowmere_attention_for:max{subject="change", kind=~"untested|not_ready"}
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="change", kind=~"untested|not_ready"})
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Change {{ $labels.name }} cannot go on: {{ $labels.kind }}"}
+        annotations: {summary: "Change {{ $labels.name }} cannot go on"}
       - alert: HollowmereChangeoverOffTime
-        expr: job:hollowmere_attention_for:max{subject="changeover"}
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="changeover"})
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The changeover for {{ $labels.name }} would miss its time: cancel it and apply it again"}

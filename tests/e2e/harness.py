@@ -122,7 +122,7 @@ class Cluster:
                  traffic: float = 1.0, tls: bool = False, metered: bool = False):
         self.folder = Path(folder)
         self.dir = self.folder / "cluster"
-        self.plant_file = self.folder / "plant.json"
+        self.plant_file = self.folder / ("plant.json" if isinstance(layout, dict) else f"plant{layout.suffix}")
         self.folder.mkdir(parents=True, exist_ok=True)
         self.plant_file.write_bytes(json.dumps(layout).encode() if isinstance(layout, dict) else layout.read_bytes())
         self._options = ["--controllers", controllers, "--traffic", traffic, *(["--agents", agents] if agents else [])]

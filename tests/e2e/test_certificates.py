@@ -109,6 +109,44 @@ class Certificates(Machines):
         is_untouched = self.call(0, "GET", "/v1/chains/a")["revision"] == running["revision"]
         self.assertTrue(is_untouched or stalls.may_have_raised_alarms(), since)
 
+    def test_n1656_a_certificate_is_still_named_once_it_locks_its_agent_out(self):
+        self.found()
+        own, short = self.certs / "agent-all/cert.pem", self.folder / "short.pem"
+        (self.folder / "index").touch()
+        settings = self.write("ca.cnf", f"[ca]\ndefault_ca=own\n[own]\ndatabase={self.folder}/index\nrand_serial=yes\n"
+                                        f"new_certs_dir={self.folder}\ndefault_md=sha256\ncopy_extensions=copy\n"
+                                        "policy=names\n[names]\ncommonName=supplied\n")
+        request = subprocess.run(["openssl", "x509", "-x509toreq", "-copy_extensions", "copyall", "-ext",
+                                  "subjectAltName,extendedKeyUsage", "-in", own, "-key", own.with_name("key.pem")],
+                                 check=True, capture_output=True).stdout
+        end = time.time() + 10
+        subprocess.run(["openssl", "ca", "-batch", "-notext", "-config", settings, "-in", "/dev/stdin", "-out", short,
+                        "-cert", self.certs / "authority/ca.pem", "-keyfile", self.certs / "authority/ca-key.pem",
+                        "-enddate", time.strftime("%y%m%d%H%M%SZ", time.gmtime(end))],
+                       input=request, check=True, capture_output=True)
+        own.write_text(short.read_text())
+        self.logged("all", "credentials_reloaded")
+        self.stop()
+        time.sleep(max(0, end + 1 - time.time()))
+        self.boot(0, 1, 2)
+
+        def says():
+            return self.cli("status", expect=None).stdout
+        wait_for(lambda: "1 certificate expired (agent-cell)" in says(), "the cause")
+        run("certs", "--dir", self.certs, "--renew")
+        wait_for(lambda: "certificate" not in says(), "the renewal")
+
+    def test_n1522_a_new_plant_on_one_controller_says_what_the_others_need(self):
+        self.found()
+        self.stop()
+        said = run("init", "--data-dir", self.data(0), "--plant", self.plant, "--replace").stdout
+        self.assertIn("Stop the others and empty their directories", said)
+        for index in (1, 2):
+            shutil.rmtree(self.data(index))
+            self.data(index).mkdir()
+        self.boot(0, 1, 2)
+        self.assertEqual(self.held(2), [])
+
     def test_files_that_are_no_good_are_not_taken(self):
         self.found()
         own = self.certs / "controller-0"

@@ -77,11 +77,12 @@ class AlertTest(harness.TestCase):
     STEP_S = 10
 
     def check(self, problems, firing, leaderless_s=0):
-        """`problems` gives how many seconds each lasts, and `firing` all the alerts of the next quarter of an hour."""
+        """`problems` gives each one's seconds or samples, and `firing` all the alerts of the next quarter hour."""
         def series(name, labels, values):
             return {"series": f'{name}{{job="hollowmere",instance="a",{labels}}}', "values": values}
         inputs = [series("hollowmere_attention_for", f'subject="{subject}",kind="{kind}",name="x"',
-                         f"1x{seconds // self.STEP_S} stale") for (subject, kind), seconds in problems.items()]
+                         lasts.strip() if isinstance(lasts, str) else f"1x{lasts // self.STEP_S} stale")
+                  for (subject, kind), lasts in problems.items()]
         inputs.append(series("hollowmere_has_leader", "", f"1 0x{leaderless_s // self.STEP_S} 1x100"))
         inputs.append(series("up", "", "1x100"))
         query = {"expr": 'group by (alertname) (max_over_time(ALERTS{alertstate="firing"}[1h]))', "eval_time": "15m",
@@ -96,6 +97,14 @@ class AlertTest(harness.TestCase):
                   ("chain", "on_draining_parts"): 120, ("controller", "unreachable"): 60}
         self.check({**repair, ("node", "failed"): 60}, [], leaderless_s=10)
         self.check({**repair, ("node", "failed"): 900}, ["PartUnhealthy"])
+
+    def test_n1683_a_lasting_problem_raises_its_alert_though_its_kind_keeps_changing(self):
+        for subject, kinds, alert in [("chain", ("without_source", "without_results"), "ChainStopped"),
+                                      ("chain", ("without_protection", "short_of_processes"), "ChainAtRisk"),
+                                      ("program", ("failing", "stuck"), "ProgramUnhealthy"),
+                                      ("change", ("untested", "not_ready"), "ChangeWaiting")]:
+            with self.subTest(alert):
+                self.check({(subject, kinds[0]): "1 1 stale _ " * 20, (subject, kinds[1]): "stale _ 1 1 " * 20}, [alert])
 
     def test_an_unfinished_upgrade_and_a_rejected_agent_call_no_node_unhealthy(self):
         self.check({("node", "not_upgraded"): 900, ("node", "second_agent"): 900}, [])

@@ -61,6 +61,11 @@ class Graphs(test_page_truth.Page):
         self.assertRegex(self.row("pinned"), r"^pinned\|edge-1\|without plc-1\|≈ [\d.]+ s so far$")
         self.assertIn("runs on without plc-1", cluster.cli("history", "pinned").stdout)
 
+        cluster.put({**fork("pinned", on=["edge-1"]), "labels": {"mail": "a+b@c#d"}})
+        (failover,) = cluster.get("/v1/activity")["failovers"]
+        self.assertTrue(next(one["still_out"] for one in failover["longest"] if one["id"] == "pinned"), "N1815")
+        self.assertIn("longest gap of the others", browser.text("#failovers"))
+
         browser.resize(400, 800)
         self.assertEqual(browser.run("return detail.scrollWidth - detail.clientWidth"), 0)
         self.assertTrue(browser.run("return problems.offsetTop < plant.offsetTop"))

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "format/samples.h"
+#include "format/sheet.h"
 
 namespace hollowmere::format {
 namespace {
@@ -68,6 +69,32 @@ TEST_F(Sheets, TakeNoEverydayHeadingForAFieldOfPassiveSwitches) {
   const Layout layout = load(
       "id,kind,lanes,Hostname,Port,Installed,Cost,Sender\nsw,switch,,a,b,c,d,e\nedge,edge,2\n007,device\n", kLinks);
   EXPECT_EQ(layout.nodes.at(0).description, "Hostname: a; Port: b; Installed: c; Cost: d; Sender: e");
+}
+
+TEST_F(Sheets, N1684TakeNoFigureOfPassiveSwitchesForADescription) {
+  for (const auto& [heading, field] :
+       std::initializer_list<std::pair<std::string, std::string>>{{"Send window", "send_window_us"},
+                                                                  {"Port queue", "port_buffer_bytes"},
+                                                                  {"Port queue (bytes)", ""},
+                                                                  {"Shared memory, bytes", "buffer_bytes"},
+                                                                  {"Host server", "host"},
+                                                                  {"Hosted on", "host"}}) {
+    EXPECT_THAT(mistakes("id,kind,memory_mb,\"" + heading + "\"\nsw,switch\n", kLinks),
+                ElementsAre(HasSubstr("looks like " + field)));
+  }
+  for (const std::string heading : {"Other bytes (max)", "Other traffic (bytes)", "Max other traffic"})
+    EXPECT_THAT(mistakes(kNodes, "id,a,b,mbps," + heading + "\n"), ElementsAre(HasSubstr("looks like other_bytes")));
+  EXPECT_THAT(load("id,kind,lanes,Host name,Other\nsw,switch,,a,b\nedge,edge,2\n007,device\n", kLinks).nodes,
+              SizeIs(3));
+}
+
+TEST_F(Sheets, N1658KeepNoDescriptionThatIsTooLong) {
+  const Scratch scratch;
+  save_text(scratch / "long.csv", "id,Note " + std::string(50'000, 'x') + "\na,y\n");
+  Mistakes found;
+  const Sheet sheet = load_sheet(scratch / "long.csv", std::array<Column, 1>{{{"id"}}}, 1, found);
+  EXPECT_FALSE(sheet.rows.at(0).as_object().contains("description"));
+  EXPECT_THAT(complaint([&] { found.raise(); }), HasSubstr("line 2: description: is longer than 1024 bytes"));
 }
 
 TEST_F(Sheets, TakeAMarkInsideACellForNoQuote) {

@@ -43,6 +43,23 @@ TEST(DelayFile, AColumnThatHidesTheLongestSamplesIsRefused) {
   EXPECT_EQ(bins_of("max_temp,p1_latency_us\n70,900\n"), bins_of("900"));
 }
 
+TEST(DelayFile, N1685AStatisticIsKnownHoweverItsWordsAreJoined) {
+  for (const std::string heading : {"P99Latency_us", "p99latency", "latency_99pct", "minrtt_us", "minlatency", "rttmin",
+                                    "tp99", "q99", "latencyp999", "delay_p_99", "rtt99thpercentile", "stddelay"}) {
+    EXPECT_THAT(complaint([&] { bins_of(heading + "\n2\n12\n"); }), HasSubstr("hides the longest")) << heading;
+  }
+  for (const std::string heading : {"port12_latency_us", "admin_rtt_us", "hop10delay", "minmaxlatency"})
+    EXPECT_EQ(bins_of(heading + "\n900\n"), bins_of("900")) << heading;
+}
+
+TEST(DelayFile, N1685AColumnOfUnitsMustAgreeWithHowItIsRead) {
+  const char* milliseconds = "seq,latency,unit\n1,3,ms\n";
+  EXPECT_THAT(complaint([&] { bins_of(milliseconds); }), HasSubstr("--unit"));
+  EXPECT_EQ(bins_of(milliseconds, {.unit = "ms"}), bins_of("latency_ms\n3\n"));
+  EXPECT_THAT(complaint([] { bins_of("latency,Units\n3,µs\n4,ms\n"); }), HasSubstr("line 3"));
+  EXPECT_EQ(bins_of("latency,unit\n3,press-1\n"), bins_of("3"));
+}
+
 TEST(DelayFile, ARuledLineMayCloseTheSamplesButNotStandForOne) {
   for (const std::string rule : {"------------------------------\n", "=====,=====\r\n\r\n"})
     EXPECT_EQ(bins_of((rule + "packet, rtt(usec)\n0, 7\n1, 12\n").append(rule)), bins_of("7\n12\n")) << rule;

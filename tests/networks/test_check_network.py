@@ -126,6 +126,20 @@ class CheckNetwork(BedTest):
         bed.shell("sw-1", "tc qdisc change dev r1 root handle 1: tbf rate 10mbit burst 3084 limit 62500")
         self.assert_faults(self.flood(bed, "r1"), ("speed", {"sw-1", "r1"}))
 
+    def test_n1696_a_port_that_passes_less_than_can_be_booked_is_named(self):
+        bed = self.build(three_servers())
+        bed.shell("sw-1", "tc qdisc change dev r1 root handle 1: tbf rate 78mbit burst 3084 limit 62500")
+        self.assert_faults(self.flood(bed, "r1"), ("speed", {"sw-1", "r1"}))
+
+    def test_n1657_a_stray_agent_does_not_end_the_check(self):
+        bed = self.build(three_servers())
+        office, certs = bed.management_address("office"), self.folder / "certs"
+        harness.run("certs", "--dir", certs, "--controllers", office, "--plant", bed.plant)
+        bed.start("edge-3", harness.BINARY, "agent", "--controllers", f"{office}:7405", "--nodes", "edge-3",
+                  "--credentials", certs / "agent-edge-3", cwd=self.folder, stderr=subprocess.DEVNULL)
+        self.assertRegex(self.run_check(bed, "--wait", "4s", joining=["edge-1"], expect=5).stderr,
+                         "not joined: edge-2, edge-3")
+
     def test_a_way_that_arrives_by_the_wrong_links_shows_in_a_flood(self):
         bed = self.build(three_servers())
         entry, = (entry for entry in bed.ports["sw-1", "r3"]["entries"] if entry["node"] == "edge-2")

@@ -1,6 +1,7 @@
 """What `export --switches` writes, and what Linux does when it is set up with that."""
 import contextlib
 import itertools
+import json
 import shutil
 import socket
 
@@ -117,6 +118,33 @@ class SetUpNetworks(BedTest):
             sender.bind(("eth1", 0))
             sender.send(bytes.fromhex("ffffffffffff020000000099" "8100a064" "080045b8").ljust(100, b"\0"))
         harness.wait_for(lambda: bed.queues()["sw-2", "to-edge-2"]["packets"] == 1, "the packet in the reserved queue")
+
+    def test_n1698_a_file_copy_is_charged_for_each_of_its_frames(self):
+        bed = self.build(ring(3, [(edge(n), n) for n in (1, 2, 3)], mbps=2500))
+        for address in (self.ordinary_address(bed, "edge-2"), bed.address("edge-2")):
+            def charged():
+                return json.loads(bed.shell("edge-1", "tc -statistics -json qdisc show dev eth1 root"))[0]["bytes"]
+            before = charged()
+            with bed.inside("edge-2"):
+                server = self.enterContext(socket.create_server((address, 0)))
+            with bed.inside("edge-1"), socket.create_connection(server.getsockname()) as near, server.accept()[0] as far:
+                for _ in range(100):
+                    near.sendall(bytes(20 * 1448))
+                    far.recv(20 * 1448, socket.MSG_WAITALL)
+            self.assertGreaterEqual(charged() - before, 100 * 20 * 1538, address)
+
+    def test_n1700_a_container_behind_its_hosts_address_is_marked_and_a_forwarded_stranger_is_not(self):
+        bed = self.build(three_servers())
+        own, camera = bed.address("edge-1"), bed.address("cam-1")
+        for machine in ("box", "stranger"):
+            bed.add_machine(machine)
+            bed.shell(machine, f"ip route add default via {bed.management_address('edge-1')}")
+        bed.shell("edge-1", f"""echo 1 >/proc/sys/net/ipv4/ip_forward
+            nft add table ip boxes; nft add chain ip boxes out '{{ type nat hook postrouting priority 100; }}'
+            nft add rule ip boxes out ip saddr {bed.management_address("box")} snat to {own}""")
+        bed.shell("cam-1", f"ip route add default via {own}")
+        self.assertEqual([self.send(bed, machine, "", "cam-1", camera) for machine in ("box", "stranger", "edge-1")],
+                         [MARK, 0, MARK])
 
     def test_n1702_a_script_needs_only_iproute2_nft_and_grep(self):
         bed = self.build(three_servers(), pin="routes")

@@ -61,7 +61,14 @@ int init(const Arguments& arguments) {
   const server::Seeded seeded =
       arguments.has("--plant") ? server::found_cluster(directory, runnable_plant(arguments.text("--plant")), replace)
                                : server::restore_cluster(directory, load_backup(arguments.text("--backup")), replace);
-  return report(arguments, seeded, "Now start every controller. Run init on no other: they copy from this one.");
+  // Only a restore makes the others give up their ledger: a new plant on one of them must not wipe a running cluster.
+  const bool others_hold_data = replace && arguments.has("--plant");
+  return report(arguments, seeded,
+                others_hold_data
+                    ? "This is a new cluster, which no controller joins while it has the old one's data. Stop the "
+                      "others and empty their directories, then start every controller. To mend one controller of the "
+                      "old cluster, empty this directory instead."
+                    : "Now start every controller. Run init on no other: they copy from this one.");
 }
 
 int recover(const Arguments& arguments) {

@@ -77,7 +77,11 @@ std::string note_on_change(const boost::json::value& change) {
   if (field_of(change, "at").is_string()) notes.push_back("set for " + local_time_text(text_of(change, "at")));
   if (field_of(change, "reason").is_string())
     notes.push_back(fmt::format("{}: {}", text_of(change, "reason"), text_of(change, "message")));
-  if (field_of(change, "waiting").is_string()) notes.push_back(text_of(change, "waiting"));
+  if (field_of(change, "waiting").is_string()) {
+    notes.push_back(text_of(change, "waiting"));
+  } else if (const auto& sources = client::list_of(change, "unconfirmed"); !sources.empty()) {
+    notes.push_back("not confirmed by " + some_of(sources, 3));
+  }
   return fmt::format("{}", fmt::join(notes, "; "));
 }
 

@@ -344,6 +344,8 @@ void parse_text(std::string_view text, std::string_view path, const Plant& plant
         const boost::json::value value = format::parse_json(*line, {}, lines.number());
         lines.blame([&] { read(value); });
       });
+      if (changes.list.size() > format::kMaxEvents)
+        throw TooLarge(fmt::format("there are more than {} changes", format::kMaxEvents));
     }
   } else if (text.starts_with(R"({"revision":)")) {
     // A site's ledger is too large for one tree.

@@ -15,6 +15,8 @@ namespace {
 constexpr double kFlowShare = 0.1;
 constexpr std::size_t kMostFlows = 18;
 constexpr std::size_t kFewestFlows = 14;
+// How far a round may misread a port's speed.
+constexpr double kSpeedError = 0.04;
 
 double mbps_of(const Plant& plant, ResourceIndex link) { return plant.links()[index_of_resource(link)].mbps; }
 
@@ -179,8 +181,17 @@ class PortCheck {
     const Total total(hosts_.play(sendings, kCalmStart + duration));
     if (Verdict verdict = judge_speed(total); verdict.kind != Verdict::sound) return verdict;
 
+    // Senders can only fall behind their pace, so the port was busy for at least this long, and is no faster.
+    const double busy_us = total.sent * frame_bits() / flood_mbps() + total.queued_us;
+    const double mbps = std::min(total.heard * frame_bits() / busy_us, speed());
+    const double bookable = plant_.links()[index_of_resource(port_)].reservable * speed();
+    if (mbps < (1 - kSpeedError) * bookable) {
+      return {Verdict::faulty,
+              finding("speed", fmt::format("seems to pass {:.0f} Mbit/s, and {:.0f} can be booked", mbps, bookable))};
+    }
+
     // The packet that waited took room too, and so did the one that was leaving.
-    const auto held = static_cast<std::int64_t>((total.queued_us * speed() + 2 * frame_bits()) / 8);
+    const auto held = static_cast<std::int64_t>((total.queued_us * mbps + 2 * frame_bits()) / 8);
     reading_.queue_bytes = held;
     if (held >= declared - declared / 10) return {};
     const std::string sizes = fmt::format("about {} of the {} bytes that the plant declares", held, declared);

@@ -21,6 +21,7 @@ constexpr std::string_view kNextHop = "169.254.0.1";
 constexpr int kReservedPriority = 9;
 constexpr int kKeepAlivePriority = 8;
 constexpr int kFirstRoutingTable = 7400;
+constexpr std::string_view kNoTrains = "gso_max_segs 1 gro_max_size 0";
 
 // Names go into the script unquoted, so this also keeps a plant's file from running commands.
 bool is_interface_name(std::string_view name) {
@@ -86,6 +87,8 @@ class Script {
     add("# Reserved packets go first, then keep-alives, then ARP, then the rest. The limit on the rate keeps packets");
     add("# waiting here, and not in the card, which knows no priority. Sizes count 42 bytes of framing.");
     add("queues() {{");
+    add("  # That limit would count one set of headers for a whole train of packets, so none is made or merged.");
+    add(R"(  ip link set dev "$1" {})", kNoTrains);
     add(R"(  tc qdisc replace dev "$1" root handle 1: stab overhead 28 tbf rate "$2kbit" burst "$3" limit "$5")");
     add(R"(  tc qdisc show dev "$1" | grep -q 'htb 2:' || tc qdisc add dev "$1" parent 1:1 handle 2: htb default 3)");
     add("  rank=0");
@@ -120,7 +123,7 @@ class Script {
     add("delete table {} hollowmere", family);
     add("table {} hollowmere {{", family);
     add("  chain marks {{");
-    add("    type filter hook {} priority -150", hook);
+    add("    type filter hook {}", hook);
     for (const std::string& rule : rules) add("    {}", rule);
     add("  }}");
     add("}}");
@@ -165,7 +168,7 @@ class Script {
     }
     rules.push_back(fmt::format("ip dscp {{ {}, {} }} ip dscp set 0", packets_.dscp, keep_alive_dscp(packets_)));
     add("# Trust the marks of switches and agents, mark for hosted devices, and clear the marks on all other ports.");
-    add_rules(method_.pinning == Pinning::routes ? "ip" : "bridge", "prerouting", rules);
+    add_rules(method_.pinning == Pinning::routes ? "ip" : "bridge", "prerouting priority -150", rules);
   }
 
   [[nodiscard]] std::vector<std::string> pinned_macs() const {
@@ -220,10 +223,13 @@ class Script {
 
   void write_host() {
     define_queues();
+    std::vector<std::uint32_t> own;
+    for (const PortSetup& card : setup_.ports)
+      std::ranges::transform(card.addresses, std::back_inserter(own), &TreeAddress::ip);
     std::vector<std::string> rules;
     for (const PortSetup& card : setup_.ports) {
       if (card.marked_destinations.empty()) continue;
-      rules.push_back(fmt::format("ip daddr {} ip protocol != icmp ip dscp set {}",
+      rules.push_back(fmt::format("ip saddr {} ip daddr {} ip protocol != icmp ip dscp set {}", nft_set(own, ip_text),
                                   nft_set(card.marked_destinations, ip_text), packets_.dscp));
     }
     if (method_.pinning == Pinning::vlans) {  // a VLAN's interface takes the PCP from a packet's priority
@@ -232,7 +238,8 @@ class Script {
     }
     add("");
     add("# The agent marks its own packets. This marks what programs send to the devices that this node hosts.");
-    add_rules("ip", "output", rules);
+    add("# It comes after the translation of addresses, so it covers containers behind this node's own.");
+    add_rules("ip", "postrouting priority 150", rules);
     if (std::ranges::any_of(setup_.ports, [](const PortSetup& card) { return !card.marked_destinations.empty(); })) {
       add("# The agent pings those devices, and runs without privileges.");
       add("echo 0 65534 >/proc/sys/net/ipv4/ping_group_range || true");
@@ -255,7 +262,7 @@ class Script {
     add("ip link show dev {0} >/dev/null 2>&1 || ip link add name {0} link {1} address {2} up type {3}", name,
         port.name, own.mac,
         method_.pinning == Pinning::vlans ? fmt::format("vlan id {}", method_.vlan_of(own.tree)) : "macvlan");
-    add("ip link set dev {} mtu {} up", name, packets_.mtu);
+    add("ip link set dev {} mtu {} {} up", name, packets_.mtu, kNoTrains);
     if (method_.pinning == Pinning::vlans) {
       add("ip link set dev {} type vlan egress-qos-map {}:{} {}:{}", name, kReservedPriority, packets_.pcp,
           kKeepAlivePriority, keep_alive_pcp(packets_));

@@ -141,13 +141,17 @@ class RemoteHosts : public Hosts {
   }
 
  private:
-  void admit(Line& line, std::span<const NodeIndex> wanted) {
+  void admit(Line& line, std::span<const NodeIndex> wanted) try {
     const auto greeting = line.take<Answer>();
     for (const NodeIndex node : wanted) {
       const std::string& id = plant_.nodes()[node].id;
       if (std::ranges::count(greeting.nodes, id) > 0 && line.connection->identity().speaks_for(id))
         line_of_[node] = &line;
     }
+  } catch (const DecodeError& error) {  // such as an agent that was pointed at this port
+    line.frames.clear();
+    line.why_closed = error.what();
+    line.connection->close();
   }
 
   std::vector<Answer> tell_all(const Order& order) {

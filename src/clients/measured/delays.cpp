@@ -17,9 +17,27 @@ namespace {
 
 using Words = std::initializer_list<std::string_view>;
 
+// Headings often join their words, as in "minrtt" or "p99latency".
+std::vector<std::string> words_in(const std::string& heading) {
+  std::string spaced;
+  for (const std::string& word : format::words_of(heading)) {
+    for (const char letter : word + ' ') {
+      if (!spaced.empty() && absl::ascii_isdigit(letter) != absl::ascii_isdigit(spaced.back())) spaced += ' ';
+      spaced += letter;
+    }
+  }
+  return format::words_of(absl::StrReplaceAll(
+      spaced, {{"latency", " latency "}, {"delay", " delay "}, {"jitter", " jitter "}, {"rtt", " rtt "}}));
+}
+
 bool mentions(const std::string& heading, Words wanted) {
   const std::vector<std::string> words = format::words_of(heading);
   return std::ranges::find_first_of(words, wanted) != words.end();
+}
+
+bool mentions_at_all(const std::string& heading, Words wanted) {
+  const std::vector<std::string> words = words_in(heading);
+  return mentions(heading, wanted) || std::ranges::find_first_of(words, wanted) != words.end();
 }
 
 // The one column whose heading passes the test.
@@ -43,30 +61,31 @@ bool is_delay_heading(const std::string& heading) {
 }
 
 bool is_maximum_heading(const std::string& heading) {
-  return mentions(heading, {"max", "maximum", "worst", "peak", "longest"});
+  return mentions_at_all(heading, {"max", "maximum", "worst", "peak", "longest"});
 }
 
 // Whether each number under this heading stands for many samples, and can be less than the longest of them.
 bool is_statistic_heading(const std::string& heading) {
-  const auto is_statistic = [](std::string_view word) {
-    const auto is_number = [](std::string_view text) {
-      return text.size() >= 2 && std::ranges::all_of(text, absl::ascii_isdigit);
-    };
+  const auto is_one_of = [](std::string_view word, Words listed) { return std::ranges::count(listed, word) > 0; };
+  const std::vector<std::string> words = words_in(heading);
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    const std::string_view word = words[index];
     const auto begins_or_ends = [word](std::string_view part) {
       return word.starts_with(part) || word.ends_with(part);
     };
-    return (word.starts_with('p') && is_number(word.substr(1))) ||
-           (word.ends_with("th") && is_number(word.substr(0, word.size() - 2))) ||
-           std::ranges::any_of(Words{"avg", "average", "mean", "median", "percentile", "quantile"}, begins_or_ends);
-  };
-  return std::ranges::any_of(format::words_of(heading), is_statistic) ||
-         mentions(heading, {"ave", "med", "typical", "smoothed", "srtt", "ewma", "percent", "pct", "std", "stdev",
-                            "stddev", "mdev", "deviation", "rms"});
+    if (std::ranges::any_of(Words{"avg", "average", "mean", "median", "percentile", "quantile"}, begins_or_ends))
+      return true;
+    if (word.size() < 2 || !absl::ascii_isdigit(word.front())) continue;
+    if (index > 0 && is_one_of(words[index - 1], {"p", "q", "tp"})) return true;
+    if (index + 1 < words.size() && is_one_of(words[index + 1], {"th", "p", "pc", "ile", "tile"})) return true;
+  }
+  return mentions_at_all(heading, {"ave", "med", "typical", "smoothed", "srtt", "ewma", "percent", "perc", "pct",
+                                   "pctl", "std", "stdev", "stddev", "mdev", "deviation", "rms"});
 }
 
 // A bound that is made from means or minima is no bound on a single frame. In a histogram, a minimum is a bin's edge.
 void refuse_statistics(const std::string& heading, bool is_histogram) {
-  const bool is_minimum = mentions(heading, {"min", "minimum", "best", "shortest", "fastest"});
+  const bool is_minimum = mentions_at_all(heading, {"min", "minimum", "best", "shortest", "fastest"});
   if (!is_statistic_heading(heading) && (is_histogram || !is_minimum || is_maximum_heading(heading))) return;
   throw InputError(fmt::format(
       "the column {} sums up several samples in each row, and hides the longest; give single samples, or name a "
@@ -159,6 +178,19 @@ std::string unit_of(const Table& table, std::size_t column, const DelayHints& hi
   return "us";
 }
 
+// Some loggers give each row's unit in a column of its own.
+void refuse_other_units(const Table& table, const std::string& unit) {
+  const auto column = only_column(table, [](const auto& heading) { return mentions(heading, {"unit", "units"}); });
+  if (!column) return;
+  table.for_each_row([&](const Table::Row& row) {
+    const std::vector<std::string> words = format::words_of(*column < row.size() ? row[*column] : "");
+    const auto named = words.size() == 1 ? format::microseconds_in(words.front()) : std::nullopt;
+    if (!named || named == format::microseconds_in(unit)) return;
+    throw InputError(fmt::format("its unit is {}, and not {}; give all rows one unit, and name that with --unit",
+                                 format::quote(row[*column]), unit));
+  });
+}
+
 // Tools that keep a histogram count what fell outside it on a line of its own, which would pass for a remark or a
 // title.
 void refuse_unlisted_samples(std::string_view text) {
@@ -199,6 +231,7 @@ Delays parse_table(std::string_view text, const DelayHints& hints) {
   if (counts) table.check_points(*counts);
   table.check_for_summary(counts.value_or(delays));
   const std::string unit = unit_of(table, delays, hints);
+  refuse_other_units(table, unit);
   const double unit_us = format::microseconds_in(unit).value();
   const std::string place =
       fmt::format("in column {}, in {}, from line {}", delays + 1, unit, table.lines_before_rows() + 1);

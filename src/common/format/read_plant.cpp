@@ -121,21 +121,22 @@ std::string description_of(const Fields& fields) {
   return std::string(description->text());
 }
 
-constexpr std::array<Column, 15> kNodeColumns{{{"id", Column::text, true},
-                                               {"kind", Column::word, true},
-                                               {"zone"},
-                                               {"lanes", Column::number},
-                                               {"labels", Column::list, false, "tags capabilities"},
-                                               {"jitter", Column::text, false, "pdv profile"},
-                                               {"memory_mb", Column::number, false, "mem ram vram mb mib gb gib"},
-                                               {"passive", Column::flag},
-                                               {"buffer_bytes", Column::number, false, "", true},
-                                               {"port_buffer_bytes", Column::number, false, "buffer buffers", true},
-                                               {"stall", Column::text, false, "stall stalls", true},
-                                               {"send_window_us", Column::number, false, "", true},
-                                               {"host", Column::list, false, "", true},
-                                               {"carry_mbps", Column::number, false, "carry", true},
-                                               {"description"}}};
+constexpr std::array<Column, 15> kNodeColumns{
+    {{"id", Column::text, true},
+     {"kind", Column::word, true},
+     {"zone"},
+     {"lanes", Column::number},
+     {"labels", Column::list, false, "tags capabilities"},
+     {"jitter", Column::text, false, "pdv profile"},
+     {"memory_mb", Column::number, false, "mem ram vram mb mib gb gib"},
+     {"passive", Column::flag},
+     {"buffer_bytes", Column::number, false, "bytes", true},
+     {"port_buffer_bytes", Column::number, false, "buffer buffers queue queues", true},
+     {"stall", Column::text, false, "stall stalls", true},
+     {"send_window_us", Column::number, false, "", true, "window windows"},
+     {"host", Column::list, false, "hosted hosts", true, "server servers node nodes edge"},
+     {"carry_mbps", Column::number, false, "carry", true},
+     {"description"}}};
 constexpr std::array<Column, 13> kLinkColumns{
     {{"id", Column::text, true},
      {"a", Column::text, true},
@@ -144,7 +145,7 @@ constexpr std::array<Column, 13> kLinkColumns{
      {"delay_us", Column::number, false, "latency lag propagation ns us ms"},
      {"jitter", Column::text, false, "pdv profile"},
      {"reservable", Column::number, false, "reserve reserved bookable usable share percent"},
-     {"other_bytes", Column::number, false, "", true},
+     {"other_bytes", Column::number, false, "bytes", true, "traffic frame frames packet packets"},
      {"address", Column::text, false, "", true},
      {"mac", Column::text, false, "", true},
      {"a_port", Column::text, false, "", true},

@@ -11,6 +11,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "format/limits.h"
 #include "format/sheet_ports.h"
 #include "format/table.h"
 #include "format/text.h"
@@ -49,8 +50,11 @@ bool may_mean(std::string_view heading, const Column& column) {
   const Words words = words_of(heading);
   if (has_one_of(words, column.other_words)) return true;
   const std::string name = as_field_name(heading);
-  if (column.has_common_stem) return name.starts_with(column.name.front()) && is_near(name, column.name);
   const std::string_view stem = column.name.substr(0, column.name.find('_'));
+  if (column.has_common_stem) {
+    return (name.starts_with(column.name.front()) && is_near(name, column.name)) ||
+           (has_one_of(words, stem) && has_one_of(words, column.words_with_stem));
+  }
   const auto is_like = [&](const std::string& word) {
     return (word[0] == stem[0] && is_near(word, stem)) || word.find(stem) != std::string::npos;
   };
@@ -154,6 +158,7 @@ json::object object_of(const Table& table, const Table::Row& row, const std::vec
                        Mistakes& mistakes) {
   json::object object;
   std::vector<std::string> notes;
+  std::size_t note_bytes = 0;
   for (std::size_t index = 0; index < row.size(); ++index) {
     if (row[index].empty()) continue;
     if (index >= matched.size()) {
@@ -161,8 +166,13 @@ json::object object_of(const Table& table, const Table::Row& row, const std::vec
       break;
     }
     if (matched[index] == nullptr) {
+      if (note_bytes > kMaxDescriptionBytes) continue;
       const std::string heading = text_in(table.heading(index));
       notes.push_back(heading + (heading.empty() ? "" : ": ") + text_in(row[index]));
+      // Each row gets a copy of the heading, so a small sheet could otherwise fill the memory.
+      if ((note_bytes += notes.back().size()) <= kMaxDescriptionBytes) continue;
+      mistakes.add(InputError(fmt::format("description: is longer than {} bytes", kMaxDescriptionBytes)));
+      notes.clear();
     } else if (matched[index]->name == "description") {
       notes.insert(notes.begin(), text_in(row[index]));
     } else {

@@ -26,6 +26,7 @@ struct Column {
   bool required = false;
   std::string_view other_words;  // with spaces between them: what else a heading may call it
   bool has_common_stem = false;  // its first word, such as "port", also turns up in headings that mean something else
+  std::string_view words_with_stem;  // beside one of these, such a first word does mean this column
 };
 
 struct Sheet {

@@ -15,6 +15,7 @@
 #include <cstring>
 #include <fstream>
 #include <list>
+#include <map>
 #include <mutex>
 #include <set>
 #include <span>
@@ -23,6 +24,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "base/time.h"
 #include "net/certificates.h"
 
 namespace hollowmere::net {
@@ -48,9 +50,41 @@ Files read_files(const fs::path& directory) {
           read_whole(directory / kKeyFile)};
 }
 
+// Certificates of the cluster's own authorities that were turned away lately, for their dates alone.
+class LockedOut {
+ public:
+  // OpenSSL checks the signatures before the dates, and stops at the first fault.
+  void note_if_expired(X509_STORE_CTX* check) {
+    if (X509_STORE_CTX_get_error(check) != X509_V_ERR_CERT_HAS_EXPIRED || X509_STORE_CTX_get_error_depth(check) != 0)
+      return;
+    const Certificate shown = describe(*X509_STORE_CTX_get_current_cert(check));
+    const std::lock_guard lock(mutex_);
+    by_name_[shown.name] = {shown, monotonic_now()};
+  }
+
+  void forget(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    by_name_.erase(name);
+  }
+
+  // Their holders dial again every few seconds for as long as they run.
+  std::vector<Certificate> recent() {
+    const std::lock_guard lock(mutex_);
+    std::vector<Certificate> all;
+    for (const auto& [name, last] : by_name_) {
+      if (monotonic_now() - last.second < 60 * kSecond) all.push_back(last.first);
+    }
+    return all;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::pair<Certificate, Micros>> by_name_;
+};
+
 // One set of files, ready for use.
 struct Loaded {
-  Loaded(const fs::path& directory, Files read) : files(std::move(read)) {
+  Loaded(const fs::path& directory, Files read, const std::shared_ptr<LockedOut>& locked_out) : files(std::move(read)) {
     const auto load = [&](const char* name, auto use) {
       try {
         use();
@@ -71,6 +105,10 @@ struct Loaded {
     }
     SSL_CTX_set_min_proto_version(api.native_handle(), TLS1_2_VERSION);
     cluster.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+    cluster.set_verify_callback([locked_out](bool is_sound, ssl::verify_context& check) {
+      if (!is_sound) locked_out->note_if_expired(check.native_handle());
+      return is_sound;
+    });
     SSL_CTX* native = cluster.native_handle();
     SSL_CTX_set_max_cert_list(native, kLargestCertificate);
     SSL_CTX_set_num_tickets(native, 0);
@@ -125,6 +163,7 @@ struct Credentials::Shared {
   std::shared_ptr<Loaded> loaded;
   std::set<std::string> revoked;
   std::list<Certificate> far_ends;
+  const std::shared_ptr<LockedOut> locked_out = std::make_shared<LockedOut>();
 };
 
 bool Identity::speaks_for(std::string_view node) const { return every_node || std::ranges::binary_search(nodes, node); }
@@ -133,7 +172,7 @@ Credentials::Credentials(const fs::path& directory)
     : directory_(directory), secret_(read_secret(directory / kSecretFile)), shared_(std::make_shared<Shared>()) {
   // Half a set is a mistake in copying, and must not quietly turn TLS off.
   if (fs::exists(directory / kCertificateFile) || fs::exists(directory / kKeyFile))
-    shared_->loaded = std::make_shared<Loaded>(directory, read_files(directory));
+    shared_->loaded = std::make_shared<Loaded>(directory, read_files(directory), shared_->locked_out);
   identity_ = std::make_shared<const Identity>(shared_->loaded ? shared_->loaded->identity
                                                                : Identity{.controller = true, .every_node = true});
 }
@@ -159,7 +198,7 @@ bool Credentials::reload() const {
   if (!present) return false;
   Files files = read_files(directory_);
   if (files == present->files) return false;
-  const auto loaded = std::make_shared<Loaded>(directory_, std::move(files));
+  const auto loaded = std::make_shared<Loaded>(directory_, std::move(files), shared_->locked_out);
   const std::string name = (directory_ / kCertificateFile).string();
   if (const char* why = distrust_of(loaded->cluster))
     throw InputError(fmt::format("{} does not vouch for {}: {}", kAuthorityFile, name, why));
@@ -200,6 +239,7 @@ std::vector<std::string> Credentials::revoked() const {
 std::uint64_t Credentials::version() const { return shared_->version; }
 
 std::shared_ptr<void> Credentials::note_use(Certificate certificate) const {
+  shared_->locked_out->forget(certificate.name);
   const std::lock_guard lock(shared_->mutex);
   const auto place = shared_->far_ends.insert(shared_->far_ends.end(), std::move(certificate));
   return {&*place, [shared = shared_, place](void*) {
@@ -213,6 +253,10 @@ std::vector<Certificate> Credentials::in_use() const {
   if (!shared_->loaded) return {};
   std::vector<Certificate> all = shared_->loaded->certificates;
   all.insert(all.end(), shared_->far_ends.begin(), shared_->far_ends.end());
+  for (Certificate& expired : shared_->locked_out->recent()) {
+    const bool is_replaced = std::ranges::count(all, expired.name, &Certificate::name) > 0;
+    if (!is_replaced && !shared_->revoked.contains(expired.key_sha256)) all.push_back(std::move(expired));
+  }
   lock.unlock();
   const auto fields = [](const Certificate& one) { return std::tie(one.name, one.not_after_us, one.key_sha256); };
   std::ranges::sort(all, {}, fields);

@@ -77,7 +77,7 @@ class Credentials {
 
   // The far end of a connection uses it until the result is destroyed.
   [[nodiscard]] std::shared_ptr<void> note_use(Certificate certificate) const;
-  // This process's, its authorities' and those of the far ends, sorted by name.
+  // This process's, its authorities' and those of the far ends, also if they are locked out as expired. By name.
   [[nodiscard]] std::vector<Certificate> in_use() const;
 
  private:

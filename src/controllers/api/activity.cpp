@@ -10,6 +10,7 @@
 #include "api/changes.h"
 #include "api/cluster.h"
 #include "api/routes.h"
+#include "api/survey.h"
 #include "api/timed.h"
 #include "format/write.h"
 
@@ -46,16 +47,18 @@ void add_when(Object& out, const Stamp& stamp, const Instant& now) {
 }
 
 void add_causes(Object& out, const Failover& failover, const Plant& plant) {
-  std::set<PartIndex> causes;
+  using Cause = std::pair<PartIndex, std::string_view>;  // with a program, if only that failed there
+  std::set<Cause> causes;
   for (const Outage* outage : failover) {
-    if (outage->cause && can_name(plant, *outage->cause)) causes.insert(*outage->cause);
+    if (outage->cause && can_name(plant, *outage->cause)) causes.emplace(*outage->cause, outage->program);
   }
-  std::vector<PartIndex> parts(causes.begin(), causes.end());
+  std::vector<Cause> parts(causes.begin(), causes.end());
   // A node explains the links around it.
-  std::ranges::stable_partition(parts, std::not_fn(is_link_part));
+  std::ranges::stable_partition(parts, std::not_fn(is_link_part), &Cause::first);
   parts.resize(std::min(parts.size(), kShownParts));
-  out.add("part_count", causes.size()).objects("parts", parts, [&](Object& entry, PartIndex part) {
-    entry.add(is_link_part(part) ? "link" : "node", plant.part_id(part));
+  out.add("part_count", causes.size()).objects("parts", parts, [&](Object& entry, const Cause& cause) {
+    entry.add(is_link_part(cause.first) ? "link" : "node", plant.part_id(cause.first));
+    if (!cause.second.empty()) entry.add("program", cause.second);
   });
 }
 
@@ -81,8 +84,10 @@ void add_failover(Object& out, Failover failover, const Plant& plant, std::size_
             }));
   }
   out.add("reduced", std::ranges::count_if(failover, [](const Outage* outage) { return !outage->without.empty(); }));
-  const Outage& longest = *std::ranges::max(failover, {}, &Outage::gap_us);
-  out.add("longest_gap_us", longest.gap_us).add("measured", longest.measured);
+  // A graph that lacks an end is still in its gap.
+  const auto ended_gap = [](const Outage* outage) { return outage->without.empty() ? outage->gap_us : std::nullopt; };
+  const Outage& longest = *std::ranges::max(failover, {}, ended_gap);
+  out.add("longest_gap_us", ended_gap(&longest)).add("measured", longest.measured);
   add_causes(out, failover, plant);
   const auto shown = std::span(failover).first(std::min(limit, failover.size()));
   std::ranges::partial_sort(failover, failover.begin() + std::ssize(shown), std::greater(), [](const Outage* outage) {
@@ -139,7 +144,7 @@ void get_activity(Call& call) {
       format::write_time(out.key("now"), now.wall_us);
       call.context.activity.with_refusals(*reply.view,
                                           [&](const Refusals& all) { add_refusals(out, all, limit, now); });
-      add_ended_changes(out, *reply.view, kShownEndedChanges);
+      add_ended_changes(out, *reply.view, call.context.surveys.census(*reply.view), kShownEndedChanges);
       add_events(out, call.context.service, reply.view->revision);
       call.context.activity.with_outages(*reply.view, [&](const Outages& outages) {
         std::vector<Failover> failovers = last_failovers(outages);

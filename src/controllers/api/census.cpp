@@ -9,7 +9,9 @@ namespace hollowmere::api {
 
 void Censuses::Books::count(const Chain& chain, int sign) {
   counts.by_state[static_cast<std::size_t>(chain.state)] += sign;
-  if (chain.spec->protection != Protection::none && !chain.over() && !chain.protection_missing)
+  // A chain lacks no protection where the plant has no way around, but has none either.
+  const bool has_second_path = std::ranges::any_of(chain.grants, [](const Holding& one) { return one.twin != 0; });
+  if (chain.spec->protection != Protection::none && !chain.over() && !chain.protection_missing && has_second_path)
     counts.protected_chains += sign;
 }
 

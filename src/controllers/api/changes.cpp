@@ -175,15 +175,17 @@ void add_open_changes(Object& out, const ledger::Tables& tables, const Census& c
   add_list(out, changes, OutstandingByChange(tables, census), most);
 }
 
-void add_ended_changes(Object& out, const ledger::Tables& tables, std::size_t most) {
+void add_ended_changes(Object& out, const ledger::Tables& tables, const Census& census, std::size_t most) {
   const SharedVector<ChangePtr>& notable = tables.ended_changes[1];
   std::vector<ChangePtr> changes;
   for (auto at = notable.end_position(); at > notable.begin_position() && changes.size() < most; --at) {
     const ChangePtr& change = notable[at - 1];
     if (change->changed_wall_us != change->made.wall_us) changes.push_back(change);
   }
-  out.objects("ended_changes", changes,
-              [](Object& entry, const ChangePtr& change) { add_change(entry, *change, {}, Problem::kMostNames); });
+  const OutstandingByChange outstanding(tables, census);
+  out.objects("ended_changes", changes, [&](Object& entry, const ChangePtr& change) {
+    add_change(entry, *change, outstanding.of(change->id), Problem::kMostNames);
+  });
 }
 
 void add_changes(Object& out, const Context& context, const ledger::Tables& tables, const std::vector<ChangeId>& ids) {

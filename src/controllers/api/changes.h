@@ -47,7 +47,7 @@ std::vector<ledger::ChangePtr> open_changes(const ledger::Tables& tables);
 // The member "changes", with the oldest so many of the open ones. Each names at most as many chains.
 void add_open_changes(Object& out, const ledger::Tables& tables, const Census& census, std::size_t most);
 // "ended_changes": the last that were timed, tried real programs or were aborted, newest first.
-void add_ended_changes(Object& out, const ledger::Tables& tables, std::size_t most);
+void add_ended_changes(Object& out, const ledger::Tables& tables, const Census& census, std::size_t most);
 
 // After a cancel: goes on once those changes are `aborted`, or after the moment that a healthy plant needs for that.
 // `then` is given the HTTP status that tells the two apart.

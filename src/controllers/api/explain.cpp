@@ -1,6 +1,7 @@
 // GET /v1/chains/{id}/explain.
 
 #include <algorithm>
+#include <set>
 
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
@@ -139,6 +140,20 @@ void add_graph(Object& out, const Surroundings& around, const Holding& holding) 
   });
 }
 
+void add_hosts(Object& out, const Plant& plant, const Grant& grant) {
+  std::set<std::pair<NodeIndex, NodeIndex>> hosts;
+  for (const Segment& segment : segments_of(grant.hops)) {
+    const NodeIndex from = segment.sender(plant);
+    const NodeIndex to = segment.receiver(plant);
+    if (plant.is_hosted(from)) hosts.emplace(from, to);
+    if (plant.is_hosted(to)) hosts.emplace(to, from);
+  }
+  if (hosts.empty()) return;
+  out.objects("hosts", hosts, [&](Object& entry, const auto& pair) {
+    entry.add("device", plant.nodes()[pair.first].id).add("host", plant.nodes()[pair.second].id);
+  });
+}
+
 // A graph shows the first sink that it serves as its own.
 void add_grant(Object& out, const Surroundings& around, const Chain& chain, const Holding& holding) {
   const Plant& plant = around.plant;
@@ -146,6 +161,7 @@ void add_grant(Object& out, const Surroundings& around, const Chain& chain, cons
   const std::vector<analysis::Breakdown> sinks = analysis::explain(plant, *holding.spec, grant);
   out.add("phase", name_of(holding.phase)).add("release_us", grant.release_us);
   if (ledger::rank(around.tables, chain, holding).own_grade >= ledger::Grade::suspect) out.add("cut_off", true);
+  add_hosts(out, plant, grant);
   if (!sinks.empty()) add_path(out, around, holding, sinks.front());
   if (!has_graph_form(*holding.spec)) return;
   add_nodes(out, "without", plant, grant.without);

@@ -10,6 +10,7 @@
 #include "api/routes.h"
 #include "api/survey.h"
 #include "model/load.h"
+#include "model/queues.h"
 
 namespace hollowmere::api {
 namespace {
@@ -33,23 +34,30 @@ std::vector<ResourceIndex> resources_of(const Plant& plant, PartIndex part) {
 
 using Rows = std::map<ResourceIndex, std::vector<std::int64_t>>;
 
-Rows rows_of(const Plant& plant, PartIndex part, std::span<const Grant* const> grants) {
+Rows rows_of(const Plant& plant, PartIndex part, const std::vector<ChainPtr>& chains, bool with_fallbacks) {
   Rows rows;
   for (const ResourceIndex resource : resources_of(plant, part)) rows[resource].resize(plant.timing().slots());
+  std::vector<const Grant*> grants;
+  std::map<ResourceIndex, std::int64_t> rates;  // which segments book at all times
+  for (const ChainPtr& chain : chains) {
+    const std::size_t first = grants.size();
+    for (const Holding& holding : chain->grants) {
+      if (with_fallbacks || !holding.grant->is_fallback()) grants.push_back(holding.grant.get());
+    }
+    for (const PortDraw& draw : port_draws_of(plant, std::span(grants).subspan(first))) rates[draw.port] += draw.rate;
+  }
   for_each_load(plant, grants, [&](ResourceIndex resource, std::span<const std::int64_t> slots) {
     if (rows.contains(resource)) rows[resource].assign(slots.begin(), slots.end());
   });
+  for (auto& [resource, slots] : rows) {
+    if (rates.contains(resource)) std::ranges::fill(slots, rates[resource]);
+  }
   return rows;
 }
 
 void add_slots(Object& out, const Plant& plant, PartIndex part, const std::vector<ChainPtr>& chains) {
-  std::vector<const Grant*> grants;
-  for (const ChainPtr& chain : chains) {
-    for (const Holding& holding : chain->grants) grants.push_back(holding.grant.get());
-  }
-  const Rows rows = rows_of(plant, part, grants);
-  const Rows granted =
-      std::erase_if(grants, std::mem_fn(&Grant::is_fallback)) > 0 ? rows_of(plant, part, grants) : rows;
+  const Rows rows = rows_of(plant, part, chains, true);
+  const Rows granted = rows_of(plant, part, chains, false);
   out.objects("resources", rows, [&](Object& entry, const auto& row) {
     const std::int32_t capacity = plant.capacity(row.first);
     std::vector<std::int64_t> reserve;
@@ -68,6 +76,13 @@ void add_description(Object& out, const Plant& plant, PartIndex part) {
   if (!text.empty()) out.add("description", text);
 }
 
+void add_node(Object& out, const Plant& plant, const Node& node) {
+  out.add("zone", node.zone);
+  if (node.passive) out.add("passive", true);
+  if (node.hosts.empty()) return;
+  out.list("hosts", node.hosts, [&](NodeIndex host) -> const std::string& { return plant.nodes()[host].id; });
+}
+
 void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartIndex> part, std::string_view kind) {
   if (!part) {
     return call.refuse(Reason::not_found, fmt::format("the plant has no {} {}", kind, format::quote(call.id)),
@@ -79,7 +94,7 @@ void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartInd
     out.add("revision", tables.revision).add("id", call.id).add("kind", kind_of(plant, *part));
     add_part(out, tables, *part);
     add_description(out, plant, *part);
-    if (!is_link_part(*part)) out.add("zone", plant.nodes()[index_of_part(*part)].zone);
+    if (!is_link_part(*part)) add_node(out, plant, plant.nodes()[index_of_part(*part)]);
     out.add("slot_us", plant.timing().slot_us);
     add_slots(out, plant, *part, chains);
     out.list("chains", chains, std::mem_fn(&Chain::id));

@@ -109,7 +109,22 @@ void Outages::catch_up(const ledger::Tables& tables) {
   if (tables.epoch < epoch_) return;
   if (tables.epoch > epoch_) *this = {};
   epoch_ = tables.epoch;
-  if (tables.history.count <= taken_) return;
+  if (tables.history.count > taken_) take_entries(tables);
+  if (tables.history.count == taken_) end_by_edits(tables);
+}
+
+// No entry tells whether an edit has given a graph its ends back, so its status must.
+void Outages::end_by_edits(const ledger::Tables& tables) {
+  if (std::ranges::none_of(still_out_, [](const auto& one) { return one.second->is_edited; })) return;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    const auto found = chain && chain->without.empty() ? still_out_.find(chain->id()) : still_out_.end();
+    if (found == still_out_.end() || !found->second->is_edited) return;
+    found->second->back_us = chain->changed_us;
+    still_out_.erase(found);
+  });
+}
+
+void Outages::take_entries(const ledger::Tables& tables) {
   const std::uint64_t oldest = Cursor(tables.history, ledger::History::outages, 0).number();
   for (; !outages_.empty() && outages_.front().number < oldest; outages_.pop_front()) {
     for (auto* index : {&last_of_, &still_out_}) {
@@ -159,8 +174,16 @@ void Outages::take_verdict(const HistoryEntry& verdict, const Plant& plant) {
 }
 
 void Outages::take_request(const HistoryEntry& request) {
-  if (request.kind == HistoryEntry::timed || request.kind == HistoryEntry::cancelled) return;
-  if (const auto ended = still_out_.extract(request.subject())) ended.mapped()->back_us = request.plant_us;
+  if (request.kind == HistoryEntry::timed || request.kind == HistoryEntry::cancelled ||
+      request.kind == HistoryEntry::change)
+    return;
+  const auto found = still_out_.find(request.subject());
+  if (found == still_out_.end()) return;
+  Outage& outage = *found->second;
+  outage.is_edited = request.kind == HistoryEntry::changed && !outage.without.empty();
+  if (outage.is_edited) return;
+  outage.back_us = request.plant_us;
+  still_out_.erase(found);
 }
 
 // A graph's outage lasts until it has its ends back. True if the entry says no more than how that goes on.

@@ -31,6 +31,7 @@ struct Outage {
   std::vector<NodeIndex> went_to;
   std::vector<NodeIndex> without;             // of a graph that runs on: the sources and sinks that it has not got back
   std::vector<NodeIndex> was_without;         // those that it lacked for a while, and has got back
+  bool is_edited = false;                     // it has got another spec while it lacked them
   bool on_fallback = false;                   // a fallback carried it at first
   std::optional<std::vector<NodeIndex>> via;  // the fallback's nodes, if it has taken a grant on others right after
   // In plant time.
@@ -62,6 +63,8 @@ class Outages {
                                          absl::FunctionRef<bool(const std::string&)> is_counted) const;
 
  private:
+  void take_entries(const ledger::Tables& tables);
+  void end_by_edits(const ledger::Tables& tables);
   void take(std::uint64_t number, ledger::HistoryEntry entry, const Plant& plant);
   bool take_regrowth(ledger::HistoryEntry& entry);
   void take_verdict(const ledger::HistoryEntry& verdict, const Plant& plant);

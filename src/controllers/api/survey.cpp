@@ -55,6 +55,9 @@ class Surveys::Books {
 
   [[nodiscard]] Load load_of_part(PartIndex part) const {
     const auto load = [&](ResourceIndex one) {
+      // A segment books its rate at all times.
+      if (plant()->is_paced(one))
+        return load_of(std::array{occupancy_.queues().fill(one).rate}, plant()->capacity(one));
       Load all = load_of(occupancy_.row(one), plant()->capacity(one));
       if (const Reserve* kept = occupancy_.reserve(one))
         all.reserve = load_of(kept->row(), plant()->capacity(one)).mean;
