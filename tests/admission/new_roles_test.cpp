@@ -49,6 +49,24 @@ TEST(NewRoles, N1724ARunningChainsDeviceGoesToNoAgentThatHasYetToBeStarted) {
   EXPECT_THAT(std::get<RefusalPtr>(change)->message, HasSubstr("which is not heard"));
 }
 
+TEST(NewRoles, N1870ADeviceGetsNoFurtherHostThatItsPresentOneCannotHearOf) {
+  Layout layout = with_hosted_camera();
+  layout.nodes[kCamera].hosts.push_back(kEdgeB);
+  for (const Condition condition : {Condition::healthy, Condition::unreachable, Condition::failed}) {
+    Bench bench(with_hosted_camera());
+    ASSERT_FALSE(bench.put(real_chain("c")));
+    const ledger::SetPlant checked_before = bench.checked(layout);
+    PlantChanges changes;
+    EXPECT_TRUE(changes.begin(1, bench.ledger, checked_before));
+    bench.judge(node_part(kEdgeA), condition);
+    const auto change = change_plant(bench.ledger.tables(), layout, true);
+    ASSERT_EQ(change.index(), condition == Condition::unreachable ? 1U : 0U);
+    if (change.index() == 1) {
+      EXPECT_THAT(std::get<RefusalPtr>(change)->message, HasSubstr("edge-a is not heard"));
+    }
+  }
+}
+
 // N1790 and N1791
 TEST(NewRoles, NoChainWaitsForTheWordOfACameraThatIsHostedOrRemoved) {
   Layout without_camera = small_layout();

@@ -234,6 +234,54 @@ TEST(HostPact, AHostThatARestoreGivesThePastServesNoneOfItAgain) {
   EXPECT_TRUE(hosts[0].serve(key, {cycles, last_us + kCycle}, now));
 }
 
+TEST(HostPact, N1876NorIfTheRestoredPlantLacksTheOtherHost) {
+  const HostPact::Key key("c", {kDevice});
+  const Cycles cycles(Duty{.period_us = kCycle});
+  HostPact host(2);
+  host.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
+  host.bind();
+  host.set({"c", {{key.second, 0, kSecond}, {key.second, 1, kBegin}}, kBegin}, {kBegin, kBegin});
+  host.set_hosts({{kDevice, {{0}, {}}}}, {kRepair, kRepair});
+  host.set({"c", {{key.second, 0, kSecond}}, kRepair}, {kRepair, kRepair});
+  const HostPact::Moment now{kRepair + kSecond, kRepair + kSecond};
+  EXPECT_FALSE(host.serve(key, {cycles, kRepair - kCycle}, now));
+  EXPECT_FALSE(host.serve(key, {cycles, kRepair + HostPact::kLease}, now));
+  EXPECT_TRUE(host.serve(key, {cycles, now.plant}, now));
+}
+
+TEST(HostPact, N1871ASuccessorWaitsWhileTheFormerHostsProgramHasResultsToTake) {
+  const HostPact::Key key("c", {kDevice});
+  std::array hosts{HostPact(2), HostPact(4)};
+  std::vector<protocol::HostWord> all;
+  const auto talk = [&](Micros time) {
+    std::vector<protocol::HostWord> words;
+    for (const NodeIndex host : {0, 1, 0, 1}) {
+      hosts[host].set_hosts({{kDevice, {{host}, {1 - host}}}}, {time, time});
+      hosts[host].bind();
+      hosts[host].set({"c", {{key.second, 0, kSecond}, {key.second, 1, kBegin}}, kBegin}, {time, time});
+      for (const protocol::HostWord& word : std::exchange(words, {})) hosts[host].hear(word, {time, time});
+      hosts[host].speak({time, time}, words);
+      if (host == 0) std::ranges::copy(words, std::back_inserter(all));
+    }
+  };
+  const auto waits_at = [&](Micros time) { return hosts[1].is_behind_backlog(key, {time, time}); };
+  talk(kBegin);
+  EXPECT_FALSE(waits_at(kBegin));
+  hosts[0].note_backlog(key, kBegin + 100 * kMs);
+  talk(kBegin + kCycle);
+  EXPECT_TRUE(waits_at(kBegin + kCycle));
+  EXPECT_FALSE(waits_at(kBegin + 101 * kMs)) << "they are late by then";
+  hosts[0].note_backlog(key, kEnd);
+  talk(kBegin + 2 * kCycle);
+  EXPECT_TRUE(waits_at(kBegin + 101 * kMs));
+  EXPECT_FALSE(waits_at(kRepair)) << "that host has died";
+  hosts[0].note_backlog(key, 0);
+  const std::vector<protocol::HostWord> earlier = all;
+  talk(kBegin + 3 * kCycle);
+  for (const protocol::HostWord& word : earlier) hosts[1].hear(word, {kBegin + 3 * kCycle, kBegin + 3 * kCycle});
+  EXPECT_FALSE(waits_at(kBegin + 3 * kCycle));
+}
+
 TEST(HostPact, HoldsWhenTheNewsNeedsManyWords) {
   const Pair pair({.from_controller = {Cut{kRepair - kSecond}}, .chains = 50});
   EXPECT_TRUE(pair.is_once_and_in_order());

@@ -62,7 +62,7 @@ class Omissions(test_page_truth.Page):
         cluster.put(chain("c", readmit=True), wait="running")
         cluster.cli("apply", "-f", self.write("c.json", chain("c", wcet_us=1500)), "--at", "+10m")
         (change,) = (one["id"] for one in cluster.get("/v1/changes")["changes"] if one["state"] == "armed")
-        cluster.kill(cluster.agent("sw-1"))
+        cluster.kill(cluster.agent("cell"))
         cluster.wait_state("c", "revoked")
         cluster.cli("cancel", "--id", change, expect=None)
         self.open(cluster).wait_text(f"#changes [data-key='{change}']", "Not confirmed by cam-1")

@@ -13,7 +13,7 @@ constexpr std::size_t kRoomForNews = protocol::kMaxDatagramBytes - 120;
 constexpr Micros kMostClockLead = 100 * kMillisecond;
 
 // It does not depend on the numbers, so news that has fitted in one word fits in the next.
-std::size_t most_bytes_of(const protocol::EndNews& news) { return 110 + news.chain.size() + 42 * news.stints.size(); }
+std::size_t most_bytes_of(const protocol::EndNews& news) { return 122 + news.chain.size() + 42 * news.stints.size(); }
 
 bool has(const std::vector<NodeIndex>& nodes, NodeIndex node) { return std::ranges::count(nodes, node) > 0; }
 
@@ -57,7 +57,8 @@ bool is_sound(const protocol::EndNews& news, Micros now_us) {
   return news.version.ledger_us <= now_us + kMostClockLead && !news.stints.empty() &&
          most_bytes_of(news) <= kRoomForNews && std::ranges::all_of(news.stints, is_in_range) &&
          std::ranges::is_sorted(news.stints, {}, &Stint::from_us) && is_instant(news.served_us) &&
-         is_instant(news.served_cycle_from_us) && is_instant(news.served_cycle_until_us);
+         is_instant(news.served_cycle_from_us) && is_instant(news.served_cycle_until_us) &&
+         is_instant(news.backlog_until_us);
 }
 
 }  // namespace
@@ -155,6 +156,14 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     const Micros decided_local = std::min(warned_local, now.local - std::max<Micros>(0, age_us));
     end.ousted.push_back({pair.second, loss->second, silent_by(line, decided_local)});
   }
+  // A restore can take instances from a node that is no longer a host. It gets no answer now, and so falls silent.
+  for (const auto& [host, from_us] : losses) {
+    const auto hosts = hosts_.find(key.second.device);
+    if (end.stints.empty() || hosts == hosts_.end() || has(hosts->second.own, host) || has(hosts->second.far, host))
+      continue;
+    end.ousted.push_back(
+        {host, from_us, silent_by({.promised_local = now.local, .echoed_local = now.local}, now.local)});
+  }
   end.stints = std::move(stints);
   return true;
 }
@@ -196,6 +205,7 @@ std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Mo
   const bool is_new_process = std::exchange(line.far_boot, word.boot) != word.boot;
   if (is_new_process) {
     line.far_promise_local.reset();
+    for (auto& [key, end] : ends_) end.far_backlogs.erase(word.from);
     tell_all(pair, line);
   }
   line.heard_local = now.local;
@@ -211,7 +221,11 @@ std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Mo
   }
   std::vector<std::string> changed;
   for (const protocol::EndNews& news : word.news) {
-    if (is_shared({news.chain, news.end}, pair) && take(news, line, now)) changed.push_back(news.chain);
+    const Key key(news.chain, news.end);
+    if (!is_shared(key, pair)) continue;
+    if (take(news, line, now)) changed.push_back(news.chain);
+    Backlog& backlog = ends_.at(key).far_backlogs[word.from];
+    if (word.sent_local > backlog.told_local) backlog = {word.sent_local, news.backlog_until_us};
   }
   if (word.echo_boot != boot_ || word.echo_local > line.sent_local) return changed;
   line.echoed_local = std::max(line.echoed_local, word.echo_local);
@@ -250,6 +264,28 @@ bool HostPact::take(const protocol::EndNews& news, Line& line, const Moment& now
   return false;
 }
 
+void HostPact::note_backlog(const Key& key, Micros until_us) {
+  const auto found = ends_.find(key);
+  if (found == ends_.end() || std::exchange(found->second.backlog_until_us, until_us) == until_us) return;
+  for (auto& [pair, line] : lines_) {
+    if (!is_shared(key, pair)) continue;
+    tell(line, key);
+    line.is_due = true;
+  }
+}
+
+// A host that has died takes its program's results with it.
+bool HostPact::is_behind_backlog(const Key& key, const Moment& now) const {
+  const auto found = ends_.find(key);
+  const auto hosts = hosts_.find(key.second.device);
+  if (found == ends_.end() || hosts == hosts_.end()) return false;
+  return std::ranges::any_of(found->second.far_backlogs, [&](const auto& one) {
+    const auto line = lines_.find({hosts->second.own.front(), one.first});
+    return now.plant <= one.second.until_us && line != lines_.end() &&
+           line->second.heard_local > now.local - micros(timers::kOverdueAfter);
+  });
+}
+
 void HostPact::speak(const Moment& now, std::vector<protocol::HostWord>& words) {
   for (auto& [pair, line] : lines_) {
     const bool is_due = line.is_due || (!ends_.empty() && line.sent_local <= now.local - kWordEvery);
@@ -277,6 +313,7 @@ protocol::HostWord HostPact::word_for(const Pair& pair, Line& line, const Moment
       std::tie(news.served_us, news.served_cycle_from_us, news.served_cycle_until_us) =
           std::tie(end.served.name_us, end.served.start_us, end.served.end_us);
     }
+    news.backlog_until_us = end.backlog_until_us;
     bytes += most_bytes_of(news);
     if (bytes > kRoomForNews) break;
     untold.first_sent_local = std::min(untold.first_sent_local, line.sent_local);

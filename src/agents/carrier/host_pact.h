@@ -63,6 +63,8 @@ class HostPact {
   void infer(const Key& key, Micros from_us, Micros until_us, Micros after_us, const Moment& now);
   // The caller has checked who sent it. Returns the chains whose stints have changed.
   std::vector<std::string> hear(const protocol::HostWord& word, const Moment& now);
+  // The sink's program has yet to take results of a stint that ends, which are good until then. With 0 it has none.
+  void note_backlog(const Key& key, Micros until_us);
   // Call it whenever the clock has been read.
   void note_time(const Moment& now);
   void on_clock_step(const Moment& now);
@@ -79,6 +81,8 @@ class HostPact {
   [[nodiscard]] bool would_have_heard(const Key& key, Micros now_local) const;
   // The second rule: the instance has to wait.
   [[nodiscard]] bool is_contested(const Key& key, Micros name_us, Micros now_local) const;
+  // Another host's program may still act on earlier results, so later ones have to wait.
+  [[nodiscard]] bool is_behind_backlog(const Key& key, const Moment& now) const;
   // Whether both rules let this agent serve an instance of its own stint now, and no other host can have served it or
   // a later one. It then counts as served.
   bool serve(const Key& key, const Instance& instance, const Moment& now);
@@ -90,12 +94,18 @@ class HostPact {
     Micros from_us = 0;
     Micros stops_local = 0;  // from then on it serves none that it has not told of
   };
+  struct Backlog {
+    Micros told_local = 0;  // by the far host's clock
+    Micros until_us = 0;
+  };
   struct End {
     protocol::StintsVersion version;
     std::vector<Stint> stints;
     std::vector<Ousted> ousted;
     Instance served;
     Instance served_by_others;
+    Micros backlog_until_us = 0;
+    std::map<NodeIndex, Backlog> far_backlogs;
     Micros forget_local = kNever;
     // These two while its chain awaits a repair: since when, as far as this agent is sure, and the last answer that
     // counts.

@@ -428,6 +428,16 @@ Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const
   return next;
 }
 
+// A program may be behind by up to a deadline, and the next host's must not overtake it. Returns whether that one
+// waits.
+bool Outlets::tell_of_backlog(const Outlet& outlet, const Moment& now) {
+  const bool is_untaken = awaited_.contains(outlet.last_tag) && now.plant <= outlet.last_result.deadline_us;
+  const auto window = is_untaken ? window_of(outlet, outlet.last_result.name_us) : std::nullopt;
+  const bool holds_up = window && window->until_us < outlet.last_result.deadline_us;
+  stints_.note_backlog(outlet.key->first, {outlet.key->second}, holds_up ? outlet.last_result.deadline_us : 0);
+  return holds_up;
+}
+
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
 void Outlets::advance(Outlet& outlet, const Moment& now) {
   if (stints_.is_unsure_of(outlet.key->first, {outlet.key->second})) {
@@ -453,7 +463,8 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
-  wake(outlet, std::min({next.at_us, outlet.forecast.empty() ? kNever : ask_us,
+  const Micros look_us = tell_of_backlog(outlet, now) ? now.plant + Stints::kRetryAfter : kNever;
+  wake(outlet, std::min({next.at_us, look_us, outlet.forecast.empty() ? kNever : ask_us,
                          over_us == kNever ? kNever : over_us + memory_us + 1}));
   if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
 }
@@ -491,6 +502,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     word.receipt->subject = word.subject;
     word.receipt->told_us = now.plant;
     outlet.serving = frame.generation;
+    std::tie(outlet.last_tag, outlet.last_result) = std::tie(tags_, frame);
   }
   const bool has_payload = word.message.cause() == Cause::none;
   const std::optional<HostTime> taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt;

@@ -95,8 +95,10 @@ class Outlets {
   struct Outlet {
     const Key* key = nullptr;
     Forecast forecast;
-    Forecast::Frame last;  // that was told
-    Revision serving = 0;  // the generation of the last result
+    Forecast::Frame last;        // that was told
+    Revision serving = 0;        // the generation of the last result
+    std::uint64_t last_tag = 0;  // of that result
+    Forecast::Frame last_result;
     // By name.
     absl::btree_map<Micros, Word> waiting;
     absl::btree_map<Micros, ReceiptPtr> receipts;  // of the words for which a good copy can still come
@@ -127,6 +129,7 @@ class Outlets {
   static Next next_word(const Outlet& outlet, Micros from_us);
   [[nodiscard]] std::optional<Stints::Window> window_of(const Outlet& outlet, Micros name_us) const;
   [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
+  bool tell_of_backlog(const Outlet& outlet, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
   static void pass_keeper(Keeper& keeper, Word& word, const Moment& now);

@@ -88,7 +88,9 @@ std::optional<Stints::Window> Stints::window_of(const std::string& chain, const 
   Window window;
   const auto first = std::find_if_not(std::make_reverse_iterator(later), stints.rend(), is_own).base();
   if (first != stints.begin() && first->after_us != 0) window.from_us = begin_after(fabric_.timing(), first->after_us);
-  if (pact_.is_contested(key, name_us, now_.local)) window.from_us = std::max(window.from_us, now_.plant + kRetryAfter);
+  const bool has_predecessor = first != stints.begin();
+  if (pact_.is_contested(key, name_us, now_.local) || (has_predecessor && pact_.is_behind_backlog(key, now_)))
+    window.from_us = std::max(window.from_us, now_.plant + kRetryAfter);
   const auto next = std::find_if_not(later, stints.end(), is_own);
   if (next != stints.end() && next->after_us != 0) window.until_us = next->after_us;
   return window;

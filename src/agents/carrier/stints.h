@@ -63,6 +63,10 @@ class Stints {
   }
   // Call it for each turn and each word, once its window has begun. Returns whether this agent may give it.
   bool serve(const std::string& chain, const HostedEnd& end, const Instance& instance);
+  // As in HostPact.
+  void note_backlog(const std::string& chain, const HostedEnd& end, Micros until_us) {
+    if (!pact_.empty()) pact_.note_backlog({chain, end}, until_us);
+  }
   // Where this agent last has to pass the end on, or -kNever.
   [[nodiscard]] Micros last_handover_us(const std::string& chain, const HostedEnd& end) const;
 

@@ -44,7 +44,9 @@ struct EndNews {
   Micros served_us = 0;  // the last instance that the sender has served, or 0
   Micros served_cycle_from_us = 0;
   Micros served_cycle_until_us = 0;
-  TAGS(chain = 1, end = 2, version = 3, stints = 4, served_us = 5, served_cycle_from_us = 6, served_cycle_until_us = 7);
+  Micros backlog_until_us = 0;  // the sender's sink has yet to take results, which are good until then; or 0
+  TAGS(chain = 1, end = 2, version = 3, stints = 4, served_us = 5, served_cycle_from_us = 6, served_cycle_until_us = 7,
+       backlog_until_us = 8);
 };
 
 struct HostWord {

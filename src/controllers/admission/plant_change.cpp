@@ -156,6 +156,9 @@ bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledge
   const auto next = std::make_shared<const Plant>(*change.layout);
   std::vector<PartIndex> parts = altered_parts(ledger.plant(), *next);
   std::ranges::copy(devices_changing_homes(ledger.plant(), *next), std::back_inserter(parts));
+  for (NodeIndex node = 0; node < ledger.plant().nodes().size(); ++node) {
+    if (ledger.plant().nodes()[node].hosts != next->nodes()[node].hosts) parts.push_back(node_part(node));
+  }
   if (parts.empty()) return false;
   Waiting waiting{next, change.plant_version, change.proven_at, change.may_interrupt};
   for (const ChainPtr& chain : ledger.chains_on(parts)) waiting.check(ledger, *chain);
@@ -200,6 +203,9 @@ void PlantChanges::Waiting::check(const ledger::Ledger& ledger, const Chain& cha
            (chain.revision > proven_at && harm_to_chain(ledger.tables(), *next, chain, may_interrupt));
   if (spoilt) return;
   for (const Holding& holding : chain.grants) {
+    for (const NodeIndex host : hosts_to_tell(ledger.tables(), *next, *holding.spec)) {
+      if (is_heard(ledger.tables(), host)) hosts.insert(host);
+    }
     if (holding.phase == Phase::draining) continue;
     for (const NodeIndex end : ends_changing_agents(ledger.tables(), *next, *holding.spec))
       hosts.insert(next->home(end));

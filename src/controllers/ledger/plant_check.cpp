@@ -171,12 +171,33 @@ std::vector<NodeIndex> ends_changing_agents(const Tables& tables, const Plant& n
   return ends;
 }
 
+std::vector<NodeIndex> hosts_to_tell(const Tables& tables, const Plant& next, const Spec& spec) {
+  std::vector<NodeIndex> hosts;
+  if (!spec.attached || tables.feature_version < kChecksAllGrantsFrom) return hosts;
+  for (const NodeIndex end : ends_of(spec)) {
+    const auto& present = tables.plant->nodes()[end].hosts;
+    const auto is_new = [&](NodeIndex host) { return std::ranges::count(present, host) == 0; };
+    if (std::ranges::none_of(next.nodes()[end].hosts, is_new)) continue;
+    std::ranges::copy_if(present, std::back_inserter(hosts),
+                         [&](NodeIndex host) { return tables.health[node_part(host)].condition != Condition::failed; });
+  }
+  return hosts;
+}
+
 bool is_heard(const Tables& tables, NodeIndex node) {
   return has_own_agent(*tables.plant, node) && is_well(tables.health[node_part(node)].condition);
 }
 
 Harm unavoidable_harm_to(const Tables& tables, const Plant& next, const Chain& chain, bool may_interrupt) {
   for (const SpecClaim& claim : claims_of(chain)) {
+    for (const NodeIndex host : hosts_to_tell(tables, next, *claim.spec)) {
+      const Condition condition = tables.health[node_part(host)].condition;
+      if (!is_out_of_touch(condition) && !is_silent(condition)) continue;
+      return fmt::format(
+          "its device would get a further host while {} is not heard, and both could serve it; wait until "
+          "that is heard, or switch it off",
+          tables.plant->nodes()[host].id);
+    }
     if (claim.kind == SpecClaim::draining) continue;
     Harm harm = removed_end_of(*tables.plant, next, *claim.spec);
     if (!harm) harm = eviction_of(tables, next, *claim.spec, may_interrupt);

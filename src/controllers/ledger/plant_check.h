@@ -26,6 +26,9 @@ Harm slowdown_of(const Plant& present, const Plant& next, const Spec& spec, std:
 
 // The spec's sources and sinks that the next plant gives to another agent.
 std::vector<NodeIndex> ends_changing_agents(const Tables& tables, const Plant& next, const Spec& spec);
+// The present hosts of those of the spec's devices that the next plant gives a further host, unless they have failed.
+// One that does not hear of it would serve beside it.
+std::vector<NodeIndex> hosts_to_tell(const Tables& tables, const Plant& next, const Spec& spec);
 bool is_heard(const Tables& tables, NodeIndex node);
 
 // To its devices, to its state, or to what an abort would bring back. No move of its grants avoids that.
