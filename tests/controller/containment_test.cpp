@@ -5,7 +5,9 @@
 
 #include <gmock/gmock.h>
 
+#include "admission/booking.h"
 #include "controller/lone_controller.h"
+#include "repair/trial.h"
 #include "support/known.h"
 
 namespace hollowmere::controller {
@@ -145,6 +147,16 @@ TEST_F(Containment, ACheckThatFailsInADestructorEndsTheWorkAtItsNextSafePoint) {
     has_gone_on = true;
   }));
   EXPECT_FALSE(has_gone_on);
+}
+
+TEST_F(Containment, N1906WorkThatIsGivenUpWhileItBooksFailsNoCheck) {
+  planner::Planner planner(small_plant());
+  const GrantPtr grant = admission::try_plan(planner, chain_spec("c", 1'000)).at(0);
+  EXPECT_FALSE(contain("a test", [&] {
+    const Supervisor gives_up([](std::string_view /*chain*/) { throw std::range_error("its client has gone"); });
+    EXPECT_THROW(repair::Trial(planner).book(grant), std::range_error);
+  }));
+  EXPECT_FALSE(planner.is_booked(*grant));
 }
 
 TEST_F(Containment, ACheckOutsideStillStopsTheProcess) { EXPECT_DEATH(CHECK(false), "check failed"); }

@@ -108,6 +108,8 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   };
 
   void set_time(Micros now) {
+    const Micros long_ago = now - micros(timers::kLongStall);
+    if (now_.local < long_ago && next_step() < long_ago) stints_.note_long_stall(now);
     now_ = {now, now + clock_.offset_us};
     stints_.note_time(now_);
     outlets_.note_time(now_);

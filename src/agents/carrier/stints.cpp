@@ -73,6 +73,8 @@ void Stints::report(Report& report) {
 // The control side may have woken a little sooner.
 bool Stints::is_unsure_of(const std::string& chain, const HostedEnd& end) const {
   if (!pact_.empty() && !pact_.would_have_heard({chain, end}, now_.local)) return true;
+  if (informed_local_ < long_stall_local_ - kLookEvery && now_.local < long_stall_local_ + micros(timers::kTableWait))
+    return true;
   if (now_.local >= unsure_until_local_ || informed_local_ >= woke_local_ - kLookEvery) return false;
   const dataplane::SimulatedNode* node = fabric_.node(end.device);
   return node != nullptr && node->spec.hosts.size() > 1;

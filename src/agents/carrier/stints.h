@@ -45,6 +45,8 @@ class Stints {
 
   // Call it whenever the clock has been read, and by `next_look`, which is local.
   void note_time(const dataplane::Moment& now);
+  // The carrier is so late that any of its devices may have got another host, or its clock has jumped.
+  void note_long_stall(Micros now_local) { long_stall_local_ = now_local; }
   void set_clock(const SetClock& clock);
   [[nodiscard]] Micros next_look() const;
   void note_informed(const Informed& order);
@@ -78,7 +80,8 @@ class Stints {
   std::set<NodeIndex> silent_devices_;
   Micros next_report_local_ = -kNever;  // of those
   dataplane::Moment now_{.local = kNever};
-  Micros woke_local_ = -kNever;  // from its last stall
+  Micros woke_local_ = -kNever;        // from its last stall
+  Micros long_stall_local_ = -kNever;  // when the last one ended
   Micros unsure_until_local_ = -kNever;
   Micros informed_local_ = -kNever;
 };

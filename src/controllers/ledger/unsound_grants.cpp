@@ -6,6 +6,7 @@
 
 #include "analysis/service.h"
 #include "ledger/ledger.h"
+#include "ledger/plant_check.h"
 #include "model/graph.h"
 #include "model/routed_way.h"
 
@@ -39,7 +40,9 @@ absl::btree_map<std::string, UnsoundGrants> find_unsound_grants(const Tables& ta
   absl::btree_map<std::string, UnsoundGrants> unsound;
   Occupancy sound(tables.plant, tables.feature_version);
   for (const auto& [version, holding] : all) {
-    if (const auto fault = fault_of(*tables.plant, *holding)) {
+    // Until the upgrade is finished the cluster can go back to a release whose proofs these pass.
+    const bool proves_anew = tables.feature_version >= kChecksAllGrantsFrom;
+    if (const auto fault = proves_anew ? fault_of(*tables.plant, *holding) : std::nullopt) {
       unsound[version->id()][holding->id] = "its stored grant has no proof (" + *fault + ")";
     } else if (!sound.book(holding->grant)) {
       const std::string how = sound.overbooking_of(*holding->grant).value_or("a slot's sum is too large");

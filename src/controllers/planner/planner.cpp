@@ -342,8 +342,9 @@ Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
 
 bool Planner::book(const GrantPtr& grant) {
-  safe_point();
-  return impl_->search().bookings().book(grant);
+  const bool fits = impl_->search().bookings().book(grant);
+  safe_point();  // only now, since a caller that is unwound releases the grant
+  return fits;
 }
 
 void Planner::release(const Grant& grant) { impl_->search().bookings().release(grant); }
