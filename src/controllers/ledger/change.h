@@ -43,6 +43,9 @@ struct Change {
   bool knows_who_left = false;            // otherwise it is older than the next two fields
   std::vector<std::string> done_at_once;  // those of its chains that got what it asks when it was made
   std::vector<std::string> left;          // once it is decided: those that had left it, of which its state says nothing
+  // Until a timed one's instant: the chains for which it asks the spec that they had when it was set. Ascending. One of
+  // these joins `chains` only if a put is about to give it another spec.
+  std::vector<std::string> as_they_are;
 
   [[nodiscard]] bool is_open() const { return state != ChangeState::committed && state != ChangeState::aborted; }
   // Whether a failure at that time aborts it.
@@ -53,7 +56,7 @@ struct Change {
   [[nodiscard]] Micros due_us() const;
 
   TAGS(id = 1, state = 2, chains = 3, at = 4, instant_us = 5, interrupts = 6, first_result_us = 7, reason = 8, made = 9,
-       changed_wall_us = 10, has_programs = 11, knows_who_left = 12, done_at_once = 13, left = 14);
+       changed_wall_us = 10, has_programs = 11, knows_who_left = 12, done_at_once = 13, left = 14, as_they_are = 15);
 };
 
 using ChangePtr = std::shared_ptr<const Change>;

@@ -43,6 +43,7 @@ void ChangeStore::index(const Change& change, bool is_present) {
   if (change.due_us() == kNever) return;
   set(due_, change.due_us());
   if (change.at) set(timed_, change.at->wall_us);
+  if (change.at && !change.as_they_are.empty()) set(keeping_, change.at->wall_us);
 }
 
 ChangePtr ChangeStore::store(Tables& tables, ChangePtr change) {

@@ -52,6 +52,8 @@ class ChangeStore {
   [[nodiscard]] ChangeId first_due() const { return due_.begin()->second; }
   // The timed ones that have yet to reach their instant, each with its wall time.
   [[nodiscard]] const absl::btree_set<std::pair<Micros, ChangeId>>& timed() const { return timed_; }
+  // Those of them that have Change::as_they_are.
+  [[nodiscard]] const absl::btree_set<std::pair<Micros, ChangeId>>& keeping() const { return keeping_; }
 
  private:
   struct Entry {
@@ -69,6 +71,7 @@ class ChangeStore {
   absl::btree_set<ChangeId> touched_;
   absl::btree_set<std::pair<Micros, ChangeId>> due_;
   absl::btree_set<std::pair<Micros, ChangeId>> timed_;
+  absl::btree_set<std::pair<Micros, ChangeId>> keeping_;
   std::array<std::size_t, 2> named_{};  // how many chains the changes in each of Tables::ended_changes name
 };
 

@@ -51,6 +51,16 @@ ChangePtr Ledger::find_change(ChangeId id) const {
   return open ? open : tables_.find_ended_change(id);
 }
 
+ChangePtr Ledger::change_that_keeps(const Chain& chain) const {
+  if (chain.timed || chain.committed().state == State::retired) return nullptr;
+  for (const auto& [wall_us, id] : change_store_.keeping()) {
+    ChangePtr change = change_store_.find_open(tables_, id);
+    if (chain.committed().spec_revision < id && std::ranges::binary_search(change->as_they_are, chain.id()))
+      return change;
+  }
+  return nullptr;
+}
+
 bool Ledger::is_undecided(ChangeId id) const {
   const ChangePtr change = change_store_.find_open(tables_, id);
   return change && change->state < ChangeState::committed;

@@ -83,6 +83,9 @@ class Ledger {
   // Null if the id is unknown, or the change ended long ago.
   [[nodiscard]] ChangePtr find_change(ChangeId id) const;
   [[nodiscard]] std::int64_t chains_left_in(ChangeId id) const { return change_store_.tally(id).members; }
+  // The first timed change that asks for the chain's present spec, and has yet to hold room for that. Null if none
+  // does.
+  [[nodiscard]] ChangePtr change_that_keeps(const Chain& chain) const;
   // The refusal of a request that would change a part of an open change.
   [[nodiscard]] std::optional<Outcome> conflict_of(const Decide& decide) const;
   // An open change whose end is worth a short wait: the request conflicts with it, or would abort it after it is armed.
