@@ -543,6 +543,8 @@ void Controller::on_former_access(std::uint64_t epoch, FormerAccess former) {
 
 void Controller::on_notes_saved(Micros polled) { parts_->deliveries.on_saved(polled); }
 
+void Controller::set_slew(Micros slew_us) { parts_->standing.clock.set_slew(slew_us); }
+
 Outbox Controller::poll(Micros now, Micros wall_us) {
   parts_->standing.wall_us = wall_us;
   parts_->standing.now = now;

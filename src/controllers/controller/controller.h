@@ -52,6 +52,9 @@ class Controller {
   // The notes from the poll at that time are on the disk. Reads of the delivery counts wait for this.
   void on_notes_saved(Micros polled);
 
+  // What the host's SlewMeter reads (base/slew.h). Give it before a call that takes the time.
+  void set_slew(Micros slew_us);
+
   [[nodiscard]] Outbox poll(Micros now, Micros wall_us = 0);
   // When to poll again if nothing happens. Not after `now` while work is left over.
   [[nodiscard]] Micros next_poll() const;

@@ -36,6 +36,16 @@ protocol::Clock PlantClock::answer(std::optional<Micros> asked_us, HostTime now)
 
 void PlantClock::raise(Micros offset_us) { offset_us_ = std::max(offset_us_.value_or(offset_us), offset_us); }
 
+void PlantClock::set_slew(Micros slew_us) {
+  const Micros gain_us = slew_us - std::exchange(slew_us_, slew_us);
+  if (gain_us == 0) return;
+  if (offset_us_) *offset_us_ -= gain_us;
+  most_offset_us_ -= gain_us;
+  for (auto& [boot, vote] : votes_) {
+    if (vote.offset_us) *vote.offset_us -= gain_us;
+  }
+}
+
 bool PlantClock::watch(HostTime now) {
   const Duration gap = now - std::exchange(watched_at_, now).value_or(now);
   // The others' logs may work though they do not answer, and then a leader must go on.

@@ -49,6 +49,9 @@ class PlantClock {
   // Another controller did.
   void note_resumed(HostTime then) { resumed_at_ = resumed_at_.value_or(then); }
 
+  // What the host's SlewMeter reads (base/slew.h). Plant time does not follow that.
+  void set_slew(Micros slew_us);
+
   // Call it whenever the controller runs, if there are others. True if a doubt has just begun.
   bool watch(HostTime now);
   // Meanwhile no other clock is set by this one, and no entry of the log is dated by it.
@@ -90,6 +93,7 @@ class PlantClock {
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
+  Micros slew_us_ = 0;
   protocol::ClockFollower follower_;
   std::optional<std::uint64_t> followed_term_;  // if the last answer was its leader's
   Micros most_offset_us_ = -kNever;             // the true one is no greater, once it is sure

@@ -37,7 +37,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
       peers_(thread_.loop(), net::Channel::control, membership, cuts_,
              [this](replica::Member from, std::string_view bytes) {
                if (auto envelope = controller::read_envelope(bytes))
-                 core_.on_peer(from, std::move(*envelope), monotonic_now());
+                 core_.on_peer(from, std::move(*envelope), time_for_core());
              }),
       sessions_(threads.agents, threads.handshakes, cuts_, thread_.loop(),
                 [this](const Sessions::Arrival& arrival) { hear(arrival); }),
@@ -118,11 +118,16 @@ std::string ControllerHost::backup(const ledger::Tables& tables, Micros wall_us)
   return encode_backup(status().lineage.cluster, tables, wall_us);
 }
 
+Micros ControllerHost::time_for_core() {
+  core_.set_slew(slew_.read());
+  return monotonic_now();
+}
+
 Micros ControllerHost::round() {
   apply_some();
   for (job_pool::Finished& finished : planners_.take_finished()) core_.on_planned(std::move(finished), monotonic_now());
   take_calls(monotonic_now());
-  const Micros polled = monotonic_now();
+  const Micros polled = time_for_core();
   controller::Outbox outbox = core_.poll(polled, wall_now_us());
   // Without its decider a controller cannot lead, so the replica must take it for stuck then too.
   if (undecided_ == 0 || decider_watch_.has_run(monotonic_now())) replica_.applier().end_round();
@@ -264,7 +269,7 @@ void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
 
 void ControllerHost::hear(const Sessions::Arrival& arrival) {
   if (arrival.frame) {
-    core_.on_agent(arrival.session, *arrival.frame, monotonic_now(), arrival.key);
+    core_.on_agent(arrival.session, *arrival.frame, time_for_core(), arrival.key);
   } else {
     core_.on_agent_closed(arrival.session, monotonic_now());
   }

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/slew.h"
 #include "controller/controller.h"
 #include "server/history.h"
 #include "server/planner_threads.h"
@@ -53,6 +54,8 @@ class ControllerHost final : public Service {
   };
 
   Micros round();
+  // The host's clock, for a call that goes by plant time.
+  Micros time_for_core();
   void apply_some();
   void take_calls(Micros now);
   void enforce(const ledger::AccessPtr& access);
@@ -81,6 +84,7 @@ class ControllerHost final : public Service {
   std::atomic<std::size_t> undecided_ = 0;  // how many pieces of work the decider's thread has yet to finish
 
   // For the controller's thread alone.
+  SlewMeter slew_;
   controller::Controller core_;
   std::deque<std::pair<std::uint64_t, replica::Notice>> unapplied_;  // each with its cluster
   Micros paused_at_ = kNever;                                        // when applying last left some for later
