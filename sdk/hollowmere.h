@@ -86,7 +86,8 @@ struct hm_origin {
  * `attached` brings two descriptors, of the input and the output memory. Before `ready`, map both, the first
  * read-only, and then add F_SEAL_FUTURE_WRITE to the second.
  * A batch is several `turn`s in a row, which are answered one by one in any order. A sink gets `result` in place of
- * `turn`. The input memory also holds the hm_origin_records. */
+ * `turn`. If it takes that late, it at once sets the first byte of the result's output, where there is one.
+ * The input memory also holds the hm_origin_records. */
 enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT };
 enum hm_outcome { HM_MADE, HM_GAVE_UP, HM_HAD_NOTHING, HM_TOOK_LATE };
 enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
@@ -441,7 +442,8 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->input = turn->memory + record->input_offset;
   turn->input_length = self->took_late ? 0 : record->input_length;
   turn->output = (char*)self->memory[1] + record->output_offset;
-  turn->output_capacity = record->output_capacity;
+  turn->output_capacity = record->kind == HM_RESULT ? 0 : record->output_capacity;
+  if (self->took_late && record->output_capacity > 0) *(volatile char*)turn->output = 1;
   turn->cause = self->took_late ? HM_LATE : (enum hm_cause)record->cause;
   turn->stage = record->stage;
   turn->skipped = record->skipped;

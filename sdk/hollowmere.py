@@ -361,6 +361,8 @@ class Result(_Instance):
             self.hop = str(connection.input_at(record.hop_offset, record.hop_length), "utf-8")
         if self.cause in (None, "nothing") and now_us() > self.deadline_us:
             self.cause, self.hop, connection.owed[record.number] = "late", connection.node, _TOOK_LATE
+            if record.output_capacity:  # the agent may have to count this cycle before it gets the answer
+                connection.memory[1][record.output_offset] = 1
         self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
         self.stage = record.stage if record.stage >= 0 else None
         self.made_by = [(_text(program), _text(node)) for *_, program, node in connection.origins_of(record)]

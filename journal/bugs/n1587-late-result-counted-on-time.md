@@ -8,6 +8,9 @@
 
 **Fix.** If it looks more than 1 ms late, the agent waits up to 220 ms for the sink's own answer.
 
-**Test.** `Attached.AnAgentThatLooksLateLetsTheSinkSayWhetherItTookAResultInTime` failed before.
+A sink answers only when it asks for its next result, which can be later still. So it now also sets a byte in its shared memory at the moment at which it finds a result late, and the agent reads that.
+A new record would have made agents of 0.5.0 hang up, and an early answer would have freed memory that the program still reads.
 
-**What is left.** A sink that takes a result late in such a stall, and has not answered 220 ms after the deadline, is still counted as on time.
+**Tests.** `Attached.AnAgentThatLooksLateLetsTheSinkSayWhetherItTookAResultInTime` and `Attached.AResultThatIsTakenLateIsAMissThoughTheSinkThenStalls` failed before.
+
+**Cost.** The byte needs this release's `hollowmere.h` or `hollowmere.py` in the sink's program.

@@ -10,4 +10,5 @@
 
 **Test.** `RestoredDuty.ItsEndTakesBackOnlyTheMissesSince` in `agent_test`, for both cases. The tester's script passes with a put, a retire, and a change that was made.
 
-**What is left.** An outage that is still going on at the restore is taken back with those misses.
+**The rest.** An outage that was still going on at the restore was taken back with those misses. Now the misses also stay up to the last time at which the controllers before the restore said that the duty was in force.
+`RestoredDuty.N335*` failed before. Misses between then and the restore are still left out, since the chain may have switched by itself, but no client has been shown those.

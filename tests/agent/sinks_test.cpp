@@ -264,6 +264,24 @@ TEST(RestoredDuty, ItsEndTakesBackOnlyTheMissesSince) {
   }
 }
 
+// The change for 2 s was cancelled, and no frame has come since 3 s. The controllers asked for the counts until 4 s.
+TEST(RestoredDuty, N335KeepsAnOutageThatIsStillGoingOn) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.set_epoch(1, 0);
+  sinks.keep_only({}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, 0}}, 0);
+  for (Micros now = 0; now < 3 * kSecond; now += kPeriod) sinks.arrive({1, 0}, now, protocol::Fate::on_time, now);
+  const Delivery told = sinks.tallies(4 * kSecond + 500 * kMillisecond, 4 * kSecond).at(0);
+  ASSERT_EQ(told.lost, 100);
+  sinks.set_epoch(2, 5 * kSecond);
+  std::ignore = sinks.tallies(5 * kSecond + kPeriod, 5 * kSecond);
+  sinks.end({"c", 1, 2 * kSecond});
+  const Delivery counted = sinks.tallies(8 * kSecond, kNever).at(0);
+  EXPECT_EQ(counted.on_time, told.on_time);
+  EXPECT_EQ(counted.lost, told.lost);
+}
+
 TEST(RestoredDuty, IsCountedAgainWhenItStartsThoughATableHasLeftItOut) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   const Duty duty{1, kPlc, kPeriod, kPeriod, kSecond};

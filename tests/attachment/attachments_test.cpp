@@ -538,10 +538,21 @@ TEST_F(Attached, AnAgentThatLooksLateLetsTheSinkSayWhetherItTookAResultInTime) {
   now = host_time(monotonic_now()) - 1h;
   hm_program& sink = attach(kSink);
   deliver(1);
-  ASSERT_EQ(take(sink).cause, HM_LATE);
+  const hm_turn result = take(sink);
+  ASSERT_EQ(result.cause, HM_LATE);
+  *static_cast<char*>(result.output) = 0;  // programs that were built with release 0.5.0 leave no mark
   EXPECT_THAT(poll(40ms).taken, IsEmpty());
   hm_done(&sink, 0);
   EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::overran, false)));
+}
+
+// N1587
+TEST_F(Attached, AResultThatIsTakenLateIsAMissThoughTheSinkThenStalls) {
+  now = host_time(monotonic_now()) - 1h;
+  hm_program& sink = attach(kSink);
+  deliver(1);
+  ASSERT_EQ(take(sink).cause, HM_LATE);
+  EXPECT_THAT(poll(400ms).taken, ElementsAre(FieldsAre(1, Cause::overran, false)));
 }
 
 // N1573

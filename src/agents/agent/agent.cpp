@@ -13,6 +13,7 @@
 #include "agent/fold.h"
 #include "agent/hearsay.h"
 #include "agent/host_post.h"
+#include "agent/last_stretch.h"
 #include "agent/link_monitor.h"
 #include "agent/link_notices.h"
 #include "agent/marking.h"
@@ -64,9 +65,12 @@ class Agent::Parts final : private dataplane::Listener {
     started_local_ = now;
   }
 
-  // A host's clock that steps back is not followed, or nothing would happen until it had caught up.
+  // A host's clock that steps back is not followed, or nothing would happen until it had caught up. Nor is its slew.
   const Moment& advance(Micros host_now) {
     set_back_us_ = std::max(set_back_us_, now_.local - host_now);
+    const Micros slewed_us = std::min(slew_us - slew_taken_off_us_, host_now + set_back_us_ - now_.local);
+    slew_taken_off_us_ += slewed_us;
+    set_back_us_ -= slewed_us;
     const Micros gap = host_now + set_back_us_ - now_.local;
     // Loading a very large table is no reason to ask for it again.
     const bool was_stalled = gap > micros(timers::kLongStall) && has_table_ && table_local_ != now_.local;
@@ -125,7 +129,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_carrier(const carrier::Report& report) {
-    dataplane.count(report.outcomes, now_);
+    dataplane.count(last_stretch_.add(report.outcomes, now_), now_);
     for (const auto& [drop, cycle_us] : report.drops) dataplane.drops().add(drop, cycle_us);
     for (const auto& [chain, release_us, node, stage, came_us] : report.late_answers) {
       const auto index = stage > 0 ? std::optional<std::uint8_t>(stage - 1) : std::nullopt;
@@ -196,8 +200,10 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (now_.local >= next_tick_) begin_tick();
     const bool tick = std::exchange(has_begun_tick_, false);
+    if (tick && clock_.is_adrift(now_.local)) clock_.lean(monitor.neighbours_lead_us(now_), settings.tick_us);
     const std::vector<GrantId> changed_twins = grants.take_changed_twins();
     if (pulse_needs.on_changes(changed_twins) || now_.local >= monitor.next_pulse()) send_pulses();
+    if (tick) count_what_has_crossed();
     notices.on_changes(changed_twins);
     notices.poll(now_);
     if (serving()) {
@@ -245,6 +251,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   const Settings settings;
+  Micros slew_us = 0;
   Session session{settings};
   carrier::MixedDataplane dataplane{settings.boot, settings.traffic, *this};
   GrantTable grants{dataplane, settings.traffic};
@@ -318,6 +325,8 @@ class Agent::Parts final : private dataplane::Listener {
     send_pulses();
     if (serving()) monitor.send_keep_alives(now_, session.expects_table());
   }
+
+  void count_what_has_crossed() { dataplane.count(last_stretch_.settle(devices.reaches(), now_), now_); }
 
   void send_pulses() {
     if (serving()) monitor.send_pulses(pulse_needs, next_tick_, now_);
@@ -583,6 +592,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   // A sink takes cycles back when it learns that they were not due, but a client may have been shown them already.
   void take(const protocol::AskTallies& ask) {
+    count_what_has_crossed();
     std::vector<Delivery> rows = protocol::follow_tallies(told_, dataplane.tallies(now_, ask.known_us));
     told_ = rows;
     duties_known_us_ = ask.known_us;
@@ -593,6 +603,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void take(const protocol::AskMisses& ask) {
+    count_what_has_crossed();
     const bool is_informed = session.is_served() && session.current();
     const protocol::ToController answer = dataplane.misses(ask, now_, is_informed ? now_.plant : duties_known_us_);
     // With a full memory, gathering and encoding take 3 ms together, and no keep-alive should wait for both.
@@ -601,6 +612,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   ProgramWatch programs_;
+  LastStretch last_stretch_;
   Marking marking_;
   ReportRelay relay_;
   ShutOut shut_out_;
@@ -613,6 +625,7 @@ class Agent::Parts final : private dataplane::Listener {
   std::uint64_t cluster_ = 0;
   Moment now_;
   Micros set_back_us_ = 0;  // the local clock less the host's
+  Micros slew_taken_off_us_ = 0;
   Micros next_tick_;
   Micros next_defect_ = kNever;
   Output output_;
@@ -672,6 +685,8 @@ void Agent::on_carrier(const carrier::Report& report, Micros now) {
   parts_->advance(now);
   parts_->on_carrier(report);
 }
+
+void Agent::set_slew(Micros slew_us) { parts_->slew_us = slew_us; }
 
 void Agent::on_fault(const Fault& fault, Micros now) {
   parts_->advance(now);

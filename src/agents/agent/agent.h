@@ -77,6 +77,8 @@ class Agent {
   // A hosted device has answered a ping. Hand over those that are waiting before each poll.
   void on_echo(const Echo& echo, Micros now);
   void on_carrier(const carrier::Report& report, Micros now);
+  // What the host's SlewMeter reads (base/slew.h). Give it before the other calls of each round.
+  void set_slew(Micros slew_us);
   // Throws InputError, and changes nothing, if it names a node or a link that is not here.
   void on_fault(const Fault& fault, Micros now);
   // A user's program now has so many processes that are ready.

@@ -23,6 +23,10 @@ void ClockOffset::add(const Sample& sample, Micros clock_error_us) {
   proven_us_ = at_least_us - corrections_us;
   is_off_ = static_cast<double>(at_least_us - clock_error_us) > bound_us;
 
+  certain_lead_us_ = 0;
+  if (back_us && !is_off_)
+    certain_lead_us_ = std::clamp<Micros>(0, std::min(-transit_us, *back_us), std::max(-transit_us, *back_us));
+
   // A negative round trip has a step between its two halves.
   if (!back_us || transit_us + *back_us < 0) return;
   delay_us_ = (*back_us + transit_us) / 2;

@@ -28,6 +28,8 @@ class ClockOffset {
   [[nodiscard]] bool is_off() const { return is_off_; }
   [[nodiscard]] Micros delay_us() const { return delay_us_; }
   [[nodiscard]] Micros lead_us() const { return lead_us_; }
+  // The least lead, either way, that no delay can explain. Zero while the far clock is at fault.
+  [[nodiscard]] Micros certain_lead_us() const { return certain_lead_us_; }
 
  private:
   double allowed_us_ = static_cast<double>(kNever);  // the clocks were no further apart than this
@@ -35,6 +37,7 @@ class ClockOffset {
   Micros proven_us_ = -kNever;                       // the far clock is at least so far ahead, without the corrections
   Micros delay_us_ = 0;
   Micros lead_us_ = 0;
+  Micros certain_lead_us_ = 0;
   bool is_off_ = false;
 };
 

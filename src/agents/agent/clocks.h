@@ -8,7 +8,8 @@
 
 namespace hollowmere::agent {
 
-// Plant time, as the monotonic clock plus an offset that the controllers correct.
+// Plant time, as the monotonic clock plus an offset that the controllers correct. While none does, it leans towards
+// the neighbours' clocks, since crystals drift apart by a millisecond in a minute.
 class PlantClock {
  public:
   // A greater correction is a step. A smaller one backwards makes the clock stand still instead.
@@ -24,6 +25,7 @@ class PlantClock {
   // Returns whether a clock that was known has stepped.
   bool correct(const protocol::Clock& clock, Micros local, bool is_same_speaker = false) {
     const bool stepped = set(follower_.follow(offset_, clock, local, is_same_speaker), local);
+    corrected_local_ = local;
     if (stepped) most_.reset();
     if (clock.echo_local_us) note_not_before(clock, *clock.echo_local_us);
     return stepped;
@@ -43,7 +45,22 @@ class PlantClock {
   // Returns whether it has stepped.
   bool catch_up(Micros local) { return set(shown_, local); }
 
+  // No controller has corrected it of late.
+  [[nodiscard]] bool is_adrift(Micros local) const { return offset_ && local - corrected_local_ > kAdriftAfter; }
+  // Moves by that much, but no faster than is needed to undo a drift, so that a wrong clock cannot drag it along.
+  // Both ends of a link do so, and meet halfway. An agent that has a controller stays, and so the others come to it.
+  void lean(Micros lead_us, Micros elapsed_us) {
+    const Micros by_us = std::clamp(lead_us, -elapsed_us / kLeanOneIn, elapsed_us / kLeanOneIn);
+    if (by_us == 0) return;
+    offset_ = offset_.value_or(0) + by_us;
+    if (most_) *most_ += by_us;
+    shown_ = -kNever;
+  }
+
  private:
+  static constexpr Micros kAdriftAfter = kSecond;
+  // Twice the fastest drift that a link allows (agent/clock_offset.cpp).
+  static constexpr Micros kLeanOneIn = 1'000;
   // What quick answers leave between two agents' clocks.
   static constexpr Micros kUsualError = kMillisecond;
 
@@ -60,6 +77,7 @@ class PlantClock {
   std::optional<Micros> most_;  // that the offset can be, by all answers since the last step
   Micros shown_ = -kNever;      // the least that it can be, by the neighbours' stamps since the last correction
   Micros latest_ = 0;
+  Micros corrected_local_ = 0;
 };
 
 }  // namespace hollowmere::agent

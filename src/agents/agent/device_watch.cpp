@@ -39,6 +39,7 @@ void DeviceWatch::watch(std::span<const protocol::WayView> ways, std::span<const
     Stretch& stretch = stretches_[view.name];
     stretch.parts = fmt::to_string(fmt::join(view.ids, " "));
     stretch.host = view.other_end(*view.device);
+    stretch.device = *view.device;
     stretch.way = is_from_b ? reversed(view.way) : view.way;
     stretch.port = link_resource(links[index], is_from_b);
     stretch.own_ip = is_from_b ? view.b_ip : view.a_ip;
@@ -109,6 +110,17 @@ std::optional<DeviceWatch::Contact> DeviceWatch::contact_over(protocol::LinkName
   const auto found = stretches_.find(stretch);
   if (found == stretches_.end() || !found->second.is_trusted) return std::nullopt;
   return Contact{found->second.answered_local, found->second.resumed_local};
+}
+
+Reaches DeviceWatch::reaches() const {
+  Reaches all;
+  for (const auto& [name, stretch] : stretches_) {
+    if (!has_real_devices_ || !stretch.is_trusted) continue;
+    Reach& reach = all[stretch.device];
+    reach.answered_local = std::max(reach.answered_local, stretch.answered_local);
+    reach.is_silent &= stretch.silent_since_local.has_value();
+  }
+  return all;
 }
 
 void DeviceWatch::report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const {

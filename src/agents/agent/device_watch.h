@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "agent/last_stretch.h"
 #include "agent/ping.h"
 #include "agent/settings.h"
 #include "protocol/link_report.h"
@@ -40,6 +41,8 @@ class DeviceWatch {
 
   // Adds a report for each stretch that is not known to work.
   void report(const dataplane::Moment& now, std::vector<protocol::LinkReport>& reports) const;
+  // Of the real devices that are watched. One with several stretches is silent only if all of them are.
+  [[nodiscard]] Reaches reaches() const;
   // For the operator's log: the stretches whose real devices have come to be watched since the last call.
   std::vector<std::string> take_newly_watched() { return std::exchange(newly_watched_, {}); }
   // Whether a stretch has changed its state since the last call.
@@ -49,6 +52,7 @@ class DeviceWatch {
   struct Stretch {
     std::string parts;  // the ids of its links and switches
     NodeIndex host = 0;
+    NodeIndex device = 0;
     Way way;                 // these two lead from the host to the device
     ResourceIndex port = 0;  // as the dataplane knows it
     std::uint32_t own_ip = 0;

@@ -178,6 +178,14 @@ void LinkMonitor::receive(PortIndex port, const protocol::Pulse& pulse, const da
   if (sessions_[port]) sessions_[port]->receive(pulse, arrival, now.local);
 }
 
+Micros LinkMonitor::neighbours_lead_us(const Moment& now) const {
+  Micros sum_us = 0;
+  for (const PortIndex port : active_) {
+    if (sessions_[port]) sum_us += std::clamp(sessions_[port]->certain_lead_us(shared_, now.local), -kSecond, kSecond);
+  }
+  return sum_us;
+}
+
 LinkSession* LinkMonitor::session_on(ResourceIndex link) {
   for (PortIndex port = 0; port < sessions_.size(); ++port) {
     if (sessions_[port] && protocol::way_out(ports_[port]) == link) return &*sessions_[port];

@@ -82,6 +82,9 @@ class LinkMonitor {
   [[nodiscard]] std::vector<std::pair<std::string, protocol::LinkReport>> measurements(
       const dataplane::Moment& now) const;
 
+  // The sum of what each neighbour's clock is certain to be ahead by.
+  [[nodiscard]] Micros neighbours_lead_us(const dataplane::Moment& now) const;
+
   // The second longest of the recent stalls: a single one says little of the host.
   [[nodiscard]] Micros usual_stall_us() const { return shared_.stalls_us; }
   [[nodiscard]] std::uint64_t silences() const { return silences_; }

@@ -95,6 +95,12 @@ class LinkSession {
   // As if keep-alives had passed both ways, in no time, at each tick up to this one.
   void skip_to(const MonitorSettings& settings, const MonitorTime& tick);
 
+  // As ClockOffset's, or zero unless the last keep-alive is fresh and both ends find the link in order.
+  [[nodiscard]] Micros certain_lead_us(const MonitorSettings& settings, Micros now_local) const {
+    const bool is_fresh = confirmed_local_ == received_local_ && now_local - received_local_ < 2 * settings.tick_us;
+    return is_fresh && !inner_ ? clock_.certain_lead_us() : 0;
+  }
+
   [[nodiscard]] bool is_inner() const { return inner_; }
   [[nodiscard]] protocol::LinkState state() const { return state_; }
   [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;

@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/priority.h"
+#include "base/slew.h"
 #include "format/document.h"
 #include "format/fields.h"
 #include "net/command_socket.h"
@@ -79,6 +80,7 @@ class AgentProcess {
     loop_.stop_on_signals();
     log(Level::info, "agent_started", {{"address", socket_.address()}, {"nodes", options_.settings.nodes.size()}});
     while (!loop_.stopped()) {
+      agent_.set_slew(slew_.read());
       // Taken before the socket is read: whatever was sent by this time is seen before anyone is accused.
       const Micros now = monotonic_now();
       const bool is_read = read_datagrams(now);
@@ -106,13 +108,14 @@ class AgentProcess {
   // False if some are still waiting.
   bool read_datagrams(Micros now) {
     return socket_.drain(now + kLongestRead, [&](std::string_view from, std::string_view bytes, Micros arrived) {
-      agent_.on_datagram(from, bytes, now, now - arrived);
+      agent_.on_datagram(from, bytes, now, slew_.unslewed(now - arrived));
     });
   }
 
   // A frame can hold tens of thousands of grants, so reading it takes turns with the chains' frames.
   void hear_controller(std::uint32_t controller, std::string_view frame) {
     address_.note_controller_heard();
+    agent_.set_slew(slew_.read());
     // It may be asked for its counts.
     hear_carrier(monotonic_now());
     Micros read_since = monotonic_now();
@@ -258,6 +261,7 @@ class AgentProcess {
   AddressWatch address_{socket_.address(), options_.advertise.value_or(options_.listen).host, options_.controllers};
   CarrierThread carrier_;
   CarrierThread::Report carried_;  // only its counters
+  SlewMeter slew_;
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
   std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};

@@ -1,6 +1,7 @@
 #include "attachment/reader.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "model/timers.h"
 
@@ -20,6 +21,11 @@ constexpr Duration kWaitForWord = timers::kMaxLag - 3 * timers::kTick;
 
 HostTime verdict_due(const Process::Loan& loan) {
   return loan.finish_by() + (loan.awaits_word ? kWaitForWord : Duration());
+}
+
+// A sink that takes a result late says so at once in its byte of the output memory, and answers only when it is done.
+bool is_marked_late(const Process::Loan& loan) {
+  return loan.output.size() > 0 && std::atomic_ref(*loan.output.data()).load(std::memory_order_relaxed) != std::byte();
 }
 
 }  // namespace
@@ -86,7 +92,8 @@ void Reader::hand_out(HostTime now) {
     record.skipped = skipped;
     record.taken_us = result.taken ? micros(*result.taken) : 0;
     record.state_since = result.state_since ? micros(*result.state_since) : 0;
-    if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 0)) {
+    if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 1)) {
+      *loan->output.data() = std::byte();
       if (!result.hop.empty()) process.name_hop(*loan, result.hop);
       loan->tag = result.tag;
       loan->is_over = missed.has_value();
@@ -124,7 +131,7 @@ void Reader::expire(HostTime now) {
   for (Process::Loan& loan : process.loans()) {
     --left;
     if (loan.is_over || verdict_due(loan) >= now) continue;
-    if (process.unread() > left) loan.missed = now;
+    if (process.unread() > left || is_marked_late(loan)) loan.missed = now;
     loan.awaits_word = !loan.missed && now > loan.finish_by() + kPromptLook;
     if (verdict_due(loan) >= now) continue;
     loan.is_over = true;

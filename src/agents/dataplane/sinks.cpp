@@ -206,7 +206,8 @@ void Sinks::end(const protocol::EndDuty& message) {
     found->second.is_in_doubt = false;
     for (CycleLog& log : found->second.logs) {
       // A restored ledger may make a timed change that had been cancelled, and date it before the restore.
-      if (start_of(log) <= message.from_us) log.end_unless_served(message.until_us, restored_us_);
+      if (start_of(log) <= message.from_us)
+        log.end_unless_served(std::max(message.until_us, vouched_before_restore_us_), restored_us_);
     }
   }
 }
@@ -214,6 +215,7 @@ void Sinks::end(const protocol::EndDuty& message) {
 void Sinks::set_epoch(std::uint64_t epoch, Micros now) {
   if (std::exchange(epoch_, epoch) == epoch) return;
   if (watching_since_ != kNever) restored_us_ = now;
+  vouched_before_restore_us_ = std::min(vouched_us_, restored_us_);
   for (auto& [key, account] : accounts_) account.is_in_doubt = !account.logs.empty();
 }
 
@@ -248,6 +250,8 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
 void Sinks::step(Micros from_us, Micros to_us) {
   watching_since_ = to_us;
   restored_us_ = std::min(restored_us_, to_us);
+  vouched_us_ = std::min(vouched_us_, to_us);
+  vouched_before_restore_us_ = std::min(vouched_before_restore_us_, to_us);
   for (auto& [node, since_us] : adopted_us_) since_us = std::min(since_us, to_us);
   for (const Key& key : keys_where(accounts_, [](const Account&) { return true; })) {
     Account& account = accounts_.at(key);
@@ -343,6 +347,7 @@ Micros Sinks::countable_until(const Account& account, const CycleLog& log) const
 }
 
 std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
+  if (known_us != kNever) vouched_us_ = std::max(vouched_us_, known_us);
   absl::btree_map<std::string_view, Delivery> by_chain;
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
   for (const auto& [key, account] : accounts_) {

@@ -142,6 +142,9 @@ class Sinks {
   std::uint64_t stamp_ = 0;
   std::uint64_t epoch_ = 0;
   Micros restored_us_ = -kNever;  // the cycles before then were counted by the duties of an earlier epoch
+  // Up to these times the controllers have said that the duties were in force: lately, and before the last restore.
+  mutable Micros vouched_us_ = -kNever;
+  Micros vouched_before_restore_us_ = -kNever;
   absl::flat_hash_map<NodeIndex, Micros> adopted_us_;
   Micros watching_since_ = kNever;  // the first table, or the last step of the clock
 };
