@@ -1,6 +1,6 @@
 # N1752: a loss of power in another program's trial lost the old state
 
-Mended for a chain with one state. Found by reading, while mending [N1556](n1556-skip-ends-a-state.md).
+Mended. Found by reading, while mending [N1556](n1556-skip-ends-a-state.md).
 
 **Symptom.** A new tracker was on trial on a stopped line, the sink's machine lost power, and the change was cancelled. The old tracker began anew.
 
@@ -8,6 +8,11 @@ Mended for a chain with one state. Found by reading, while mending [N1556](n1556
 
 **Fix.** On trial, a witness notes an empty return only together with a state that has been made from it.
 
-**Test.** `Descent.N1752*`.
+That was not enough if the spec on trial had a state of its own, such as a second stage's, or if its tracker skipped. So a witness also keeps what it knew before the trial, until one of its turns sends a frame.
+The new keeper takes from that the states which the trial's returns lack, if no silent witness can hide newer ones.
 
-**What remains.** If the spec on trial has any state of its own, such as a second stage's, the witnesses still forget the replaced one. The sink is then told that it begins anew.
+**Tests.** `Descent.N1752*`. Two failed before their fixes. The third shows that a state which a result has ended stays ended.
+
+**Cost.** One more copy of the states on the stage's node during a trial, and in its answer, from feature version 5 on.
+
+**What remains.** If a stateless branch can give the sink results while all trackers of the spec on trial skip, no witness knows whether the old state has ended. It then begins anew, and the sink is told.

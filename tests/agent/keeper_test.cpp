@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::carrier {
@@ -116,6 +115,13 @@ TEST_F(Keepers, GoOnWithWhatRelease050HasSaved) {
   EXPECT_TRUE(keeper->continues(holding, child_of(4)));
 }
 
+TEST_F(Keepers, N1877DoubtWhatRelease050HasSavedBeforeARestore) {
+  shelf = encode(HeadOfRelease050{kSecond, holding.id}) + encode(child_of(3));
+  holding.served_grant = 999'999;
+  start_process();
+  EXPECT_TRUE(keeper->has_inquest());
+}
+
 TEST_F(Keepers, MakeNoClaimUntilTheUpgradeIsFinished) {
   service.feature_version = 4;
   start_process();
@@ -164,18 +170,34 @@ TEST_F(Keepers, GoOnAtOnceWhetherOrNotTheirLastProcessHasHeardOfItsClaim) {
 TEST_F(Keepers, N1330GetBackTheCopyThatWasHeardThoughThePreferredOneWasLate) {
   start_process(kSecond);
   const StageStates heard = child_of(0);
+  const Recollection choice = keeper->notice_of(heard, 6 * kSecond).value();
   keeper->keep(holding, heard, Content::frame);
   shelf.clear();
   start_process();
   for (protocol::Testimony testimony : asked) {
     Recollection known{5 * kSecond, {}, {{6 * kSecond, heard[0]}}};
     if (testimony.witness == kEdgeB) ++known.made[0].state.name;
+    if (testimony.witness == kEdgeA) known.add(choice);
     testimony.answer = encode(known);
     questions.hear(testimony, now);
   }
   wait(0);
   ASSERT_FALSE(keeper->has_inquest());
-  expected_failure("N1330", keeper->continues(holding, child_of(heard[0].name)));
+  EXPECT_TRUE(keeper->continues(holding, child_of(heard[0].name)));
+}
+
+TEST_F(Keepers, N1330TellTheWitnessesOfAFrameThatTheNextOneHasOvertaken) {
+  start_process(kSecond);
+  const Micros due_us = now + holding.spec->deadline_us;
+  StageStates first = child_of(0);
+  first[0].name |= std::uint64_t{1} << 63;
+  ASSERT_TRUE(are_unrivalled(first));
+  std::ignore = keeper->to_return(holding, now);
+  EXPECT_FALSE(keeper->notice_of(first, due_us)) << "in steady running nothing is sent";
+  std::ignore = keeper->to_return(holding, now + kMillisecond);
+  Recollection known{now, {}, {{due_us, first[0]}, {due_us + kMillisecond, child_of(0)[0]}}};
+  known.add(keeper->notice_of(first, due_us).value());
+  EXPECT_EQ(known.newest().at(0).name, first[0].name);
 }
 
 // Its process has begun with an empty shelf.

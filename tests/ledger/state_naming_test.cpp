@@ -99,6 +99,31 @@ TEST_F(StateNaming, GivesASpecThatIsPutAgainItsOwn) {
   EXPECT_EQ(put({{"a", 1}, {"b", 2}}), first);
 }
 
+TEST_F(StateNaming, N1873EndsAStateWhoseSinkARunningSpecHasLeftOut) {
+  const Identities first = admit({{"a", 1}});
+  const auto leave_out_the_sink = [&](State state) {
+    Draft draft(chain);
+    draft.committed.spec = share(Spec{.id = "c", .source = 1, .sink = 8});
+    draft.committed.state = state;
+    note_state_names(tables, &chain, draft);
+    chain = status_of(tables, std::move(draft));
+  };
+  leave_out_the_sink(State::admitted);
+  EXPECT_EQ(put({{"a", 1}}), first) << "a spec that has never run has ended nothing";
+  leave_out_the_sink(State::running);
+  EXPECT_NE(put({{"a", 1}}), first);
+}
+
+TEST_F(StateNaming, N1875MatchesTheStagesOfATimedSpecFromBeforeTheUpgrade) {
+  const Identities first = admit({{"a", 1}, {"b", 2}});
+  Draft draft(chain);
+  const SpecPtr timed = share(graph_of({{"b", 2}, {"a", 1}}));
+  draft.timed = Candidate{.version = Version{.spec = timed, .is_candidate = true, .has_frames = false}};
+  chain.versions = std::make_shared<const Versions>(draft);
+  note_state_names(tables, &chain, draft);
+  EXPECT_THAT(identities_in(draft.state_names, *timed), ElementsAre(first[1], first[0], _));
+}
+
 TEST_F(StateNaming, N1754IsNotMisledByATimedSpecWithAnotherSink) {
   Spec timed = graph_of({{"a", 2}});
   ++timed.sink;

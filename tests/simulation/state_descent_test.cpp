@@ -2,6 +2,7 @@
 // the descent of every state that a sink has heard.
 
 #include <gmock/gmock.h>
+#include <set>
 
 #include "admission/plant_change.h"
 #include "replica/tally.h"
@@ -37,7 +38,7 @@ class Descent : public PowerLoss {
   void lose_controllers() {
     for (Member member = 0; member < plant.controllers.group.size(); ++member) plant.controllers.group.crash(member);
   }
-  void restore(const std::string& backup) {
+  void restore_only(const std::string& backup) {
     ledger::Tables tables = ledger::decode_tables(backup);
     ledger::begin_epoch(tables, 2, 1'000'000);
     // The last listeners are the rules for changes, which go by what clients were told in the lost history.
@@ -47,6 +48,9 @@ class Descent : public PowerLoss {
     plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(tables)));
     plant.controllers.group.start_all();
     is_restored = true;
+  }
+  void restore(const std::string& backup) {
+    restore_only(backup);
     const std::size_t before = heard().size();
     boot_after(kMillisecond);
     EXPECT_GT(heard().size(), before + 20);
@@ -213,6 +217,117 @@ TEST_P(Descent, N1752NorDoesALossOfPowerInThatTrial) {
   EXPECT_TRUE(counts_without_a_break());
 }
 
+TEST_P(Descent, N1752NorIfTheSpecOnTrialHasAnotherStateToo) {
+  spec.stages[0] = spec.stages[1];
+  spec.stages[0].program = "detect0";
+  start(spec);
+  plant.stop_line(camera_of(0));
+  spec.stages[1].program = "other0";
+  const ChangeId change = plant.put(spec).changes.at(0);
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  cut_power();
+  boot_after(kMillisecond);
+  plant.cancel(change);
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  const std::size_t before = heard().size();
+  plant.run(kSecond);
+  EXPECT_GT(heard().size(), before);
+  EXPECT_EQ(beginnings(), 2) << "one for each stage";
+}
+
+TEST_P(Descent, N1752AStateThatATrialsResultHasEndedDoesNotComeBack) {
+  spec.stages[0] = spec.stages[1];
+  spec.stages[0].program = "detect0";
+  start(spec);
+  plant.stop_line(camera_of(1));
+  spec.stages[1].program = "other0";
+  Spec other = plant.line("other", "other0", 1);
+  other.deadline_us = spec.deadline_us;
+  const ChangeId change = plant.changeover({plant.step(spec), plant.step(other)}).changes.at(0);
+  plant.run(3 * kSecond);
+  plant.stop_line(camera_of(0));
+  plant.run(kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  cut_power();
+  boot_after(kMillisecond);
+  plant.cancel(change);
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  EXPECT_EQ(beginnings(), 4) << "the detector's, the tracker's twice, and that of the program on trial";
+}
+
+TEST_P(Descent, N1850NorOneThatAModelWithoutStateHasEnded) {
+  start(spec);
+  plant.stop_line(camera_of(1));
+  spec.stages[1].program = "other0";
+  spec.stages[1].state_bytes = 0;
+  Spec other = plant.line("other", "other0", 1);
+  other.deadline_us = spec.deadline_us;
+  const ChangeId change = plant.changeover({plant.step(spec), plant.step(other)}).changes.at(0);
+  EXPECT_EQ(plant.hears("strip", 3 * kSecond).back(), "other0");
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  cut_power();
+  plant.cancel(change);
+  boot_after(3 * kSecond);
+  EXPECT_EQ(beginnings(), 2);
+}
+
+TEST_P(Descent, N1874ARestoreJudgesNoPictureByAnotherRecipeThanItWasTakenWith) {
+  std::map<Micros, std::set<std::string>> recipes;  // by instance
+  plant.agents.programs.on_work = [&](const auto&, const attachment::Turn& turn, const auto&) {
+    recipes[micros(turn.instance.name)].emplace(turn.params.text());
+  };
+  spec.stages[1].state_bytes = 0;
+  start(spec);
+  const std::string backup = back_up();
+  spec.params = R"({"recipe":2})";
+  const Instant at = plant.instant_in(3 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
+  plant.run(2 * kSecond);
+  lose_controllers();
+  plant.run(2 * kSecond);
+  restore_only(backup);
+  boot_after(kMillisecond);
+  EXPECT_THAT(recipes, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+  EXPECT_EQ(recipes.rbegin()->second, recipes.begin()->second);
+}
+
+TEST_P(Descent, N1877ARestoredLedgerDoubtsEveryFileByItsGrantsAlone) {
+  start(spec);
+  ledger::Tables tables = ledger::decode_tables(back_up());
+  ledger::begin_epoch(tables, 2, 1'000'000);
+  EXPECT_EQ(tables.sorted_chains().at(0)->served_grant, tables.next_grant - 1);
+}
+
+TEST_P(Descent, N1330TheCopyThatWasHeardLivesOnThoughThePreferredOneWasLost) {
+  spec.standby = true;
+  start(spec);
+  std::string maker;
+  plant.agents.programs.on_result = [&](const attachment::Result& result) {
+    if (!result.origins.empty()) maker = result.origins.back().node;
+  };
+  const auto run_while = [&](const std::string& last) {
+    for (int steps = 0; maker == last; plant.run(100)) ASSERT_LT(++steps, 1'000);
+  };
+  const auto lose_from = [&](const std::string& node, double loss) {
+    for (const Agents::Host& host : plant.agents.hosts())
+      plant.agents.impair(plant.agents.host_of(*plant.plant->find_node(node)), host, {loss});
+  };
+  run_while("");
+  const std::string preferred = maker;
+  lose_from(preferred, 1);
+  run_while(preferred);
+  ASSERT_TRUE(plant.breakdowns.inflict(Kind::kill, machine));
+  states.lose_power(machine);
+  lose_from(preferred, 0);
+  boot_after(3 * kSecond);
+  EXPECT_EQ(beginnings(), 1);
+  expect_it_goes_on();
+}
+
 TEST_P(Descent, N1560ANodeWitnessesAStateWhileTheCameraIsOff) {
   start(spec);
   const NodeIndex first = node_of_tracker();
@@ -314,6 +429,82 @@ TEST_P(HostedDescent, N1559AHostThatHasRunAllAlongAsksTheWitnesses) {
   rehost(edge_of(0), edge_of(2));  // the PLC's program stays behind, so it hears the count only when it is back
   rehost(edge_of(2), edge_of(0));
   expect_it_goes_on();
+}
+
+// Every pair of events, on both kinds of switch. The seed names the kind and the pair. Ordinary switches alone have
+// hosts, so on the others a spare takes the place of the sink's machine instead.
+class TwoEvents : public HostedDescent {
+ public:
+  enum Event : std::uint8_t { new_spec, aborted_spec, moved_stage, power_loss, new_host, restored_backup };
+  static constexpr std::uint64_t kEvents = restored_backup + 1;
+
+ protected:
+  void play(Event event) {
+    switch (event) {
+      case new_spec:
+        spec.params = fmt::format(R"({{"recipe":{}}})", ++recipes);
+        return expect_commit(plant.put(spec));
+      case aborted_spec:
+        return try_another_tracker();
+      case moved_stage:
+        return move_stage();
+      case power_loss:
+        cut_power();
+        return boot_after(3 * kSecond);
+      case new_host:
+        return is_passive() ? lend_the_sink() : swap_for_a_spare();
+      case restored_backup:
+        if (is_restored) return;  // a script's record can follow only one
+        lose_controllers();
+        return restore(backup);
+    }
+  }
+  void try_another_tracker() {
+    Spec other = spec;
+    other.stages[1].program = "other0";
+    plant.stop_line(camera_of(0));
+    const ChangeId change = plant.put(other).changes.at(0);
+    plant.run(3 * kSecond);
+    plant.cancel(change);
+    plant.run(3 * kSecond);
+    plant.start_line(camera_of(0));
+  }
+  void move_stage() {
+    const NodeIndex node = node_of_tracker();
+    drain(node);
+    plant.run(4 * kSecond);
+    EXPECT_NE(node_of_tracker(), node);
+    plant.ask(controller::Write{{ledger::SetMode{{node_part(node)}, Mode{}}}});
+  }
+  void lend_the_sink() {
+    spec.stages[1].on = {edge_of(1)};
+    expect_commit(plant.put(spec));
+    rehost(edge_of(0), edge_of(2));
+    rehost(edge_of(2), edge_of(0));
+    spec.stages[1].on = {edge_of(1), edge_of(2)};
+    ASSERT_FALSE(plant.put(spec).refusal);
+  }
+  void swap_for_a_spare() {
+    swap_machine();
+    boot_after(3 * kSecond);
+  }
+
+  std::string backup;
+  int recipes = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoEvents,
+                         ::testing::Range<std::uint64_t>(0, TwoEvents::kEvents* TwoEvents::kEvents * 2));
+
+TEST_P(TwoEvents, LeaveOneLineOfStates) {
+  start(spec);
+  backup = back_up();
+  for (const std::uint64_t event : {GetParam() / 2 % kEvents, GetParam() / 2 / kEvents}) {
+    play(static_cast<Event>(event));
+    plant.run(2 * kSecond);
+  }
+  expect_it_goes_on();
+  EXPECT_EQ(beginnings(), 1);
 }
 
 }  // namespace

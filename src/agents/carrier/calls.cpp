@@ -195,6 +195,7 @@ void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
                                    .generation_or_bytes = most_bytes(flow, frame.hop)});
   if (known == by_key_.end()) return;
   Call& call = calls_.at(known->second);
+  if (call.spec->params != flow.holding.spec->params) return;
   call.fate ? answer(call, {frame}) : call.waiting.push_back({frame});
 }
 
@@ -279,6 +280,9 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
   if (!is_new) {
     Call& call = calls_.at(known->second);
+    // After a restore or an abort, the source may have had this turn with another recipe.
+    if (is_source && call.spec->params != spec.params)
+      return answered_.emplace_back(Answered{message, true}).message.drop(Fate::no_grant);
     return call.fate ? answer(call, message.label) : call.waiting.push_back(message.label);
   }
   const Micros for_copies_us = stage == 0                        ? instance.end_us
@@ -303,7 +307,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .subject = subject_at(flow, place),
                      .waiting = {message.label},
                      .exposure_us = message.label.exposure_us,
-                     .states = std::move(states)};
+                     .states = std::move(states),
+                     .spec = flow.holding.spec};
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
@@ -451,9 +456,9 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
     slow.until_us = now.plant + kAwaitOverrun + call.key.period_us;
   }
   if (call.batch && --call.batch->open == 0) lanes_[call.key.node].leave(call.batch->first_tag);
-  if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept);
-  if (call.key.stage == 0 && done.taken) call.exposure_us = exposure_from(*done.taken, on_host(call.taken_us, now));
   call.is_nothing = done.cause == Cause::nothing;
+  if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept, call.is_nothing);
+  if (call.key.stage == 0 && done.taken) call.exposure_us = exposure_from(*done.taken, on_host(call.taken_us, now));
   observe(call, done);
   if (call.fate >= Fate::absent) {
     const bool is_good =

@@ -149,6 +149,7 @@ class Calls {
     attachment::Buffer output;
     std::optional<std::int32_t> exposure_us;  // as in Label
     TurnStates states;
+    SpecPtr spec;  // whose params it got
 
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }

@@ -220,6 +220,7 @@ void Carrier::take(const protocol::Testimony& testimony) {
 
 void Carrier::take(const Service& service) {
   if (service.epoch != outlets_.service().epoch) witness_.begin_anew(now_);
+  witness_.set_feature_version(service.feature_version);
   outlets_.set_service(service, now_);
 }
 
@@ -398,14 +399,6 @@ void Carrier::cross(const Flow& flow, Message message, Micros at_us) {
   }
   if (!message.is_alive()) drop_notes_.note_arrived(flow, message, at_us, now_);
   schedule(at_us, Arrive{std::move(message), at_us});
-}
-
-// A node must witness a state also while no frame comes for its stage, or the keeper would have the only copy.
-void Carrier::show_witness(const Flow& flow, Message returned) {
-  const auto is_link = [&](std::uint32_t hop) { return flow.legs[hop].is_link; };
-  if (std::ranges::all_of(flow.places[returned.label.frame.hop].next, is_link)) return;
-  StageStates states = take_states(flow, returned);
-  if (returned.is_alive()) witness_.note_return(flow, returned.label, std::move(states));
 }
 
 void Carrier::run(Arrive task) {

@@ -7,12 +7,14 @@
 //
 // A message takes the first chance that begins after it is really there. A timer that fires late makes it late for
 // the next hop, which is the jitter that the plant's profiles must cover. Across passive switches a message is paced
-// instead (carrier/paced_sending.cpp). carrier/parcels.cpp has what passes between two agents.
+// instead (carrier/paced_sending.cpp). carrier/parcels.cpp has what passes between two agents,
+// and carrier/witnessing.cpp what the witnesses of states are shown.
 
 #include <absl/container/flat_hash_map.h>
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -154,6 +156,9 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   bool is_unwanted(const Flow& flow, const Message& message);
   void take_answers();
   void show_witness(const Flow& flow, Message returned);
+  void tell_witnesses(Witness::Key keeper, const Recollection& notice);
+  void take_notice(std::string_view from, const protocol::Frame& frame, std::string_view bytes);
+  void pass_notice(const Flow& flow, std::uint32_t place, const Recollection& notice);
   void cross(const Flow& flow, Message message, Micros at_us);
   void hold(Flow& flow, Message message, const Flow::Held& held) override;
   void pass_news(Flow& flow, Message message) override;
@@ -199,7 +204,7 @@ class Carrier final : private dataplane::Forwarder<Message>::Driver {
   Witness witness_;
   Calls calls_{host_, fabric_.timing(), report_, witness_};
   Stints stints_{fabric_, host_, settings_.seed};
-  Outlets outlets_{host_, fabric_, stints_, report_};
+  Outlets outlets_{host_, fabric_, stints_, report_, std::bind_front(&Carrier::tell_witnesses, this)};
   Pacers pacers_{host_};
   Shedder shedder_{report_};
   Micros overflow_us_ = -kNever;  // the plant time of the last

@@ -22,16 +22,19 @@ Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, Questions
   }
 }
 
-bool Inquest::may_hide_newer(const Summoned& one) const {
+bool Inquest::may_hide_newer(const Summoned& one, const Recollection& known) const {
   return one.unknown_until_us > one.witness.since_us &&
-         one.unknown_until_us > std::max<Micros>(known_.returned_us, 0) - margin_us_;
+         one.unknown_until_us > std::max<Micros>(known.returned_us, 0) - margin_us_;
 }
 
 void Inquest::read_answer(Summoned& one) try {
   const std::shared_ptr<const Questions::Question> question = std::exchange(one.question, nullptr);
-  auto told = decode<Recollection>(*question->answer->answer);
+  Decoder decoder(*question->answer->answer);
+  auto told = decoder.get<Recollection>();
+  Recollection before_trial = decoder.done() ? told : decoder.get<Recollection>();
   // What is older is of an earlier life of the chain, or of a time after which the sink gave its states up.
   if (told.returned_us >= one.witness.since_us) known_.add(std::move(told));
+  if (before_trial.returned_us >= one.witness.since_us) before_trial_.add(std::move(before_trial));
   one.unknown_until_us = std::min(one.unknown_until_us, question->answer->remembers_from_us);
 } catch (const DecodeError&) {
   // It has told nothing.
@@ -43,11 +46,18 @@ std::optional<StageStates> Inquest::verdict(const Moment& now) {
   }
   bool is_sure = true;
   for (const Summoned& one : summoned_) {
-    if (!may_hide_newer(one)) continue;
+    if (!may_hide_newer(one, known_)) continue;
     if (one.question && !questions_->is_in_vain(*one.question, now.local)) return std::nullopt;
     is_sure = false;
   }
-  return is_sure ? known_.newest() : StageStates();
+  if (!is_sure) return StageStates();
+  StageStates states = known_.newest();
+  if (std::ranges::any_of(summoned_, [&](const Summoned& one) { return may_hide_newer(one, before_trial_); }))
+    return states;
+  for (StageState& state : before_trial_.newest()) {
+    if (!known_.has_seen(state.key)) states.push_back(std::move(state));
+  }
+  return states;
 }
 
 }  // namespace hollowmere::carrier

@@ -27,12 +27,13 @@ class Inquest {
   };
 
   void read_answer(Summoned& one);
-  [[nodiscard]] bool may_hide_newer(const Summoned& one) const;
+  [[nodiscard]] bool may_hide_newer(const Summoned& one, const Recollection& known) const;
 
   Questions* questions_;
   Micros margin_us_;
   std::vector<Summoned> summoned_;
   Recollection known_;
+  Recollection before_trial_;  // the same, unless a spec on trial has had no result yet
 };
 
 }  // namespace hollowmere::carrier

@@ -7,6 +7,12 @@
 #include "model/timers.h"
 
 namespace hollowmere::carrier {
+namespace {
+
+// A notice may be lost, and after a spec without state no return makes up for that.
+constexpr int kTimesToTellAnEnding = 8;
+
+}  // namespace
 
 Keeper::Keeper(NodeIndex sink, std::unique_ptr<Shelf> shelf, const Service& service, Questions& questions)
     : sink_(sink), shelf_(std::move(shelf)), service_(&service), questions_(&questions) {
@@ -157,6 +163,7 @@ attachment::Buffer Keeper::to_return(const protocol::HoldingView& holding, Micro
   recount_cycles(*holding.spec, release_us);
   StageStates states;
   for (const std::size_t stage : states_in(*holding.spec, sent_by(sink_))) {
+    last_turn_due_us_ = std::max(last_turn_due_us_, release_us + keeper_of(*holding.spec, stage).deadline_us);
     if (const StageState* state = usable(holding, state_key(holding, stage))) states.push_back(*state);
   }
   for (StageState& state : states) state.parent = state.since_us == head_.untold_reset_us ? 0 : state.name;
@@ -177,13 +184,33 @@ bool Keeper::repeats(const StageStates& states) const {
   });
 }
 
-void Keeper::keep(const protocol::HoldingView& holding, const StageStates& states, Content content) {
+std::optional<Recollection> Keeper::notice_of(const StageStates& states, Micros deadline_us) {
+  Recollection notice{.endings = endings_};
+  if (endings_to_tell_ > 0 && --endings_to_tell_ == 0) endings_.clear();
+  if (!are_unrivalled(states) || last_turn_due_us_ > deadline_us) {
+    for (const StageState& state : states) {
+      notice.chosen.push_back(
+          {std::max(deadline_us, last_turn_due_us_), {.key = state.key, .name = state.name, .parent = state.parent}});
+    }
+  }
+  const bool has_news = !notice.chosen.empty() || !notice.endings.empty();
+  return has_news && service_->feature_version >= kStateRecordsVersion ? std::optional(notice) : std::nullopt;
+}
+
+void Keeper::keep(const protocol::HoldingView& holding, const StageStates& states, Content content,
+                  Micros instance_us) {
   if (kept_.empty() && states.empty()) return;
   StageStates next = states;
   // A stage that the frame did not reach has missed nothing, since a program before it has skipped.
   for (const StageState& state : kept_) {
     const bool has_ended = content == Content::frame && usable(holding, state.key) == nullptr;
-    if (find_state(states, state.key) == nullptr && !has_ended) ++next.emplace_back(state).skipped;
+    if (find_state(states, state.key) != nullptr) continue;
+    if (has_ended) {
+      if (endings_.size() < kMostKeptStates) endings_.push_back({state.key, instance_us});
+      endings_to_tell_ = kTimesToTellAnEnding;
+    } else {
+      ++next.emplace_back(state).skipped;
+    }
   }
   next.resize(std::min(next.size(), kMostKeptStates));
   kept_ = std::move(next);

@@ -28,6 +28,8 @@ class Keeper {
   // Call it when the service has changed, and before the grants of a restored ledger are installed.
   void note_service(const Moment& now);
 
+  void on_clock_step() { last_turn_due_us_ = -kNever; }
+
   // Meanwhile it has no states to return, and no result continues them.
   [[nodiscard]] bool has_inquest() const { return inquest_.has_value(); }
   // Adds the messages that are due, and takes the verdict if there is one. Returns the plant time for the next call.
@@ -44,7 +46,12 @@ class Keeper {
 
   // The sink is being told a result or a skip with these states, which continue. Only a result ends the states that
   // its spec lacks, since until then an abort can bring back the spec that has them.
-  void keep(const protocol::HoldingView& holding, const StageStates& states, Content content);
+  void keep(const protocol::HoldingView& holding, const StageStates& states, Content content, Micros instance_us = 0);
+
+  // What the witnesses must hear before the sink does, since no return may follow. That is its choice, if another turn
+  // may have begun with the same states as the result with that deadline, and the states that results have just ended.
+  // Call it once after each `keep`.
+  [[nodiscard]] std::optional<Recollection> notice_of(const StageStates& states, Micros deadline_us);
 
   // The instance with which a state has last begun anew, until a program of the sink has taken a payload that says so.
   [[nodiscard]] std::optional<Micros> untold_reset_us() const { return head_.untold_reset_us; }
@@ -103,6 +110,9 @@ class Keeper {
   protocol::Testimony claim_;  // that asks for `next_claim`
   Micros next_claim_local_ = 0;
   Micros next_due_us_ = -kNever;
+  Micros last_turn_due_us_ = -kNever;  // the latest deadline of a frame for which it has sent states back
+  std::vector<Recollection::Ending> endings_;
+  int endings_to_tell_ = 0;              // with so many more results
   bool serves_through_restore_ = false;  // only while the restored ledger's table is being installed
 };
 

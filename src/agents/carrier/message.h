@@ -99,8 +99,10 @@ struct ParcelHead {
   Micros injected_us = 0;       // the receiver holds the message for so long
   protocol::LinkName link = 0;  // that it crosses
   std::uint32_t number = 0;     // among those whose loss counts against that link; 0 for the others
-  // It goes upstream, with no bytes: the receiver is overloaded, and wants only news of the grant's next few messages.
-  bool is_refusal = false;
+  // It is no part of a message. Without bytes it goes upstream: the receiver is overloaded, and wants only news of the
+  // grant's next few messages. With bytes it is a keeper's notice, on its way to the witnesses
+  // (carrier/witnessing.cpp).
+  bool is_notice = false;
   PACKED_FIELDS;
 };
 

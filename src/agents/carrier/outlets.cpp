@@ -476,10 +476,15 @@ void Outlets::wake(Outlet& outlet, Micros at_us) {
 }
 
 // Makes the live word's states the kept ones, or else drops it. After its deadline the next turn has the older ones.
-void Outlets::pass_keeper(Keeper& keeper, Word& word, const Moment& now) {
+void Outlets::pass_keeper(Outlet& outlet, Word& word, const Moment& now) {
+  Keeper& keeper = *outlet.keeper;
   const bool is_late = !word.states.empty() && now.plant > word.frame.deadline_us;
-  if (!is_late && keeper.continues(*word.holding, word.states))
-    return keeper.keep(*word.holding, word.states, word.message.label.content);
+  if (!is_late && keeper.continues(*word.holding, word.states)) {
+    keeper.keep(*word.holding, word.states, word.message.label.content, word.frame.name_us);
+    if (const std::optional<Recollection> notice = keeper.notice_of(word.states, word.frame.deadline_us))
+      tell_witnesses_({word.holding->grant->chain, outlet.key->second}, *notice);
+    return;
+  }
   word.receipt->fate = is_late ? Fate::host_lag : Fate::lost;
   word.message.drop(*word.receipt->fate);
   word.origins.clear();
@@ -491,7 +496,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const dataplane::SimulatedNode* node = fabric_.node(sink);
   const bool is_told = node != nullptr && !node->silent && !outlet.may_be_replaced && is_news(outlet, word, now) &&
                        stints_.serve(chain, {sink}, frame);
-  if (is_told && word.holding && word.message.is_alive()) pass_keeper(*outlet.keeper, word, now);
+  if (is_told && word.holding && word.message.is_alive()) pass_keeper(outlet, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
   if (!is_told || !word.message.is_alive()) word.receipt->fate = word.receipt->fate.value_or(Fate::host_lag);
@@ -547,6 +552,7 @@ void Outlets::restart(const Moment& now) {
     outlet.waiting.clear();
     outlet.givers.clear();
     outlet.receipts.clear();
+    if (outlet.keeper) outlet.keeper->on_clock_step();
     wake(outlet, now.plant);
   }
 }

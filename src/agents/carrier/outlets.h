@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -27,8 +28,11 @@ namespace hollowmere::carrier {
 // A hosted sink is told only of the cycles of this agent's stints.
 class Outlets {
  public:
-  Outlets(Host& host, dataplane::Fabric& fabric, Stints& stints, Report& report)
-      : host_(host), fabric_(fabric), stints_(stints), report_(report) {}
+  // Sends a keeper's notice on its way to the witnesses, and must not call back.
+  using TellWitnesses = std::function<void(Witness::Key keeper, const Recollection& notice)>;
+
+  Outlets(Host& host, dataplane::Fabric& fabric, Stints& stints, Report& report, TellWitnesses tell_witnesses)
+      : host_(host), fabric_(fabric), stints_(stints), report_(report), tell_witnesses_(std::move(tell_witnesses)) {}
 
   // For each of the flow's sinks that is here. `changed_us` is the time of the chain's status that it comes from.
   void install(const Flow& flow, Micros changed_us, const Moment& now);
@@ -132,7 +136,7 @@ class Outlets {
   bool tell_of_backlog(const Outlet& outlet, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
-  static void pass_keeper(Keeper& keeper, Word& word, const Moment& now);
+  void pass_keeper(Outlet& outlet, Word& word, const Moment& now);
   void tell(Outlet& outlet, Word word, const Moment& now);
   void count(Receipt& receipt);
 
@@ -140,6 +144,7 @@ class Outlets {
   dataplane::Fabric& fabric_;
   Stints& stints_;
   Report& report_;
+  TellWitnesses tell_witnesses_;
   Service service_;
   Questions questions_;
   std::optional<Micros> began_local_;  // an earlier process may have told the sinks of the cycles before

@@ -53,7 +53,7 @@ void Carrier::receive(std::string_view from, std::string_view bytes, Micros came
     Traffic& traffic = note_use({port->out, false});
     if (head.number != 0 && traffic.losses.arrive(head.number)) report_.lossy_ports.push_back(port->out);
   }
-  if (head.is_refusal) return take_refusal(from, frame);
+  if (head.is_notice) return payload.empty() ? take_refusal(from, frame) : take_notice(from, frame, payload);
   Flow* flow = flow_at_place(frame);
   if (flow == nullptr) return;
   flow->parcel_local = now_.local;
@@ -90,7 +90,7 @@ bool Carrier::refuses(const Flow& flow, const ParcelHead& head) {
   const Frame& frame = head.label.frame;
   if (head.offset != 0 || !shedder_.sheds(flow, frame.hop, now_.local)) return false;
   ++report_.counters.messages_shed;
-  transmit(*flow.places[frame.hop].entry, {.label = {{frame.grant, frame.hop - 1}}, .is_refusal = true}, {});
+  transmit(*flow.places[frame.hop].entry, {.label = {{frame.grant, frame.hop - 1}}, .is_notice = true}, {});
   return true;
 }
 

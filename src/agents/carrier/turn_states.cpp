@@ -16,6 +16,7 @@ TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>
     witness_ = &witness;
     keeper_ = {flow.grant().chain, keeper.node};
     deadline_us_ = keeper.deadline_us;
+    is_watched_trial_ = is_watched_trial(flow, keeper.node);
     if (stage < flow.holding.state_limits.size()) most_bytes_ = flow.holding.state_limits[stage];
   }
   const auto is_return = [&](const Message& input) { return is_state_return(flow, input.label.frame.hop); };
@@ -65,12 +66,15 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
   returned_us_ = instance_us + delay_of(*flow.holding.spec, sent_by(keeper_.second));
 }
 
-attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept) {
+attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept,
+                                   bool is_skip) {
   if (!holds_states_) return made;
   if (kept && has_own_) states_.back().bytes = kept->text();
   // The witness has noted the return already, unless that was empty.
-  if (has_turn_)
-    witness_->note(keeper_, {returned_us_, {}, {{states_.back().instance_us + deadline_us_, states_.back()}}});
+  if (has_turn_) {
+    witness_->note(keeper_, {returned_us_, {}, {{states_.back().instance_us + deadline_us_, states_.back()}}},
+                   is_watched_trial_ && is_skip);
+  }
   return with_states(made, std::exchange(states_, {}));
 }
 

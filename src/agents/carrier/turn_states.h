@@ -27,7 +27,8 @@ class TurnStates {
     return !kept || kept->size() <= most_bytes_;
   }
   // The payload that goes on, given what the program has made and kept. Without a turn, give it nothing.
-  [[nodiscard]] attachment::Buffer end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept);
+  [[nodiscard]] attachment::Buffer end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept,
+                                       bool is_skip = false);
 
  private:
   StageStates states_;                  // that go on; once a turn has begun, the stage's own is the last
@@ -38,10 +39,11 @@ class TurnStates {
   bool has_turn_ = false;  // and so leaves a state
   bool is_whole_ = true;
   std::size_t most_bytes_ = SIZE_MAX;
-  // These three only if the stage has a state of its own.
+  // These four only if the stage has a state of its own.
   Witness* witness_ = nullptr;
   Witness::Key keeper_;
   Micros deadline_us_ = 0;  // of that sink
+  bool is_watched_trial_ = false;
 };
 
 }  // namespace hollowmere::carrier

@@ -12,11 +12,33 @@ constexpr std::size_t kMostChains = 2'048;
 // 48 Mbit/s.
 constexpr Micros kAnswerBytesPerMicro = 6;
 constexpr Micros kLongestBurst = 10 * kMillisecond;
+// A choice matters for a period or two. This only bounds what a neighbour can make a witness remember.
+constexpr std::size_t kMostChosen = 4 * kMostKeptStates;
+
+auto rank_of(const Recollection::Made& one) { return std::pair(one.deadline_us, one.state.name); }
+
+void add_missing(std::vector<Recollection::Made>& known, std::vector<Recollection::Made> others) {
+  for (Recollection::Made& other : others) {
+    const auto is_same = [&](const Recollection::Made& one) {
+      return one.state.key == other.state.key && rank_of(one) == rank_of(other);
+    };
+    if (std::ranges::none_of(known, is_same)) known.push_back(std::move(other));
+  }
+}
+
+bool needs_turn_with_state(const Spec& spec, hollowmere::Message message) {
+  if (is_from_source(message)) return false;
+  const auto needs_it = [&](hollowmere::Message input) { return needs_turn_with_state(spec, input); };
+  return spec.stages[stage_of(message)].state_bytes > 0 ||
+         std::ranges::all_of(inputs_of(spec, stage_of(message)), needs_it);
+}
 
 // Recollection::newest never takes a returned state from which another has been made.
 Recollection without_replaced_bytes(Recollection known) {
   for (StageState& state : known.returned) {
-    const auto is_its_child = [&](const Recollection::Made& one) { return one.state.key == state.key; };
+    const auto is_its_child = [&](const Recollection::Made& one) {
+      return one.state.key == state.key && one.state.parent == state.name;
+    };
     if (std::ranges::any_of(known.made, is_its_child)) state.bytes.clear();
   }
   return known;
@@ -29,30 +51,60 @@ void Recollection::add(Recollection other) {
     returned_us = other.returned_us;
     returned = std::move(other.returned);
   }
-  const auto rank = [](const Made& one) { return std::pair(one.deadline_us, one.state.name); };
-  for (Made& next : other.made) {
-    const auto known = std::ranges::find(made, next.state.key, [](const Made& one) { return one.state.key; });
-    if (known == made.end()) {
-      made.push_back(std::move(next));
-    } else if (rank(next) > rank(*known)) {
-      *known = std::move(next);
-    }
+  add_missing(made, std::move(other.made));
+  add_missing(chosen, std::move(other.chosen));
+  for (const Ending& ending : other.endings) {
+    const auto known = std::ranges::find(endings, ending.key, &Ending::key);
+    Ending& own = known != endings.end() ? *known : endings.emplace_back(ending);
+    own.instance_us = std::max(own.instance_us, ending.instance_us);
   }
-  std::erase_if(made, [&](const Made& one) { return one.deadline_us <= returned_us; });
+  if (endings.size() > kMostChosen) endings.erase(endings.begin(), endings.end() - kMostChosen);
+  const auto is_over = [&](const Made& one) { return one.deadline_us <= returned_us; };
+  std::erase_if(chosen, is_over);
+  if (chosen.size() > kMostChosen) chosen.erase(chosen.begin(), chosen.end() - kMostChosen);
+  std::erase_if(made, [&](const Made& one) {
+    return is_over(one) || std::ranges::any_of(chosen, [&](const Made& choice) {
+             return choice.state.key == one.state.key && choice.state.parent == one.state.parent &&
+                    choice.state.name != one.state.name;
+           });
+  });
 }
 
 StageStates Recollection::newest() const {
   StageStates states;
   for (const Made& one : made) {
+    const auto is_newer = [&](const Made& other) {
+      return other.state.key == one.state.key && rank_of(other) > rank_of(one);
+    };
+    if (std::ranges::any_of(made, is_newer)) continue;
     StageState& state = states.emplace_back(one.state);
     // The sink has yet to be told that its line has begun anew (Keeper::to_return).
     if (const StageState* before = find_state(returned, state.key); before != nullptr && before->parent == 0)
       state.parent = 0;
   }
   for (const StageState& state : returned) {
-    if (find_state(states, state.key) == nullptr) states.push_back(state);
+    // The sink has heard of a child of this state, which no witness has.
+    const bool is_replaced = std::ranges::any_of(
+        chosen, [&](const Made& choice) { return choice.state.key == state.key && choice.state.parent == state.name; });
+    if (find_state(states, state.key) == nullptr && !is_replaced) states.push_back(state);
   }
+  std::erase_if(states, [&](const StageState& state) {
+    const auto ending = std::ranges::find(endings, state.key, &Ending::key);
+    return ending != endings.end() && state.since_us < ending->instance_us;
+  });
   return states;
+}
+
+bool Recollection::has_seen(std::uint64_t key) const {
+  return find_state(returned, key) != nullptr ||
+         std::ranges::any_of(made, [&](const Made& one) { return one.state.key == key; });
+}
+
+bool is_watched_trial(const Flow& flow, NodeIndex sink) {
+  const Spec& spec = *flow.holding.spec;
+  return flow.holding.is_candidate && std::ranges::all_of(sinks_of(spec), [&](const Sink& one) {
+           return one.node != sink || needs_turn_with_state(spec, one.from);
+         });
 }
 
 void Witness::begin_anew(const Moment& now) {
@@ -61,14 +113,23 @@ void Witness::begin_anew(const Moment& now) {
   forgotten_us_ = -kNever;
 }
 
-void Witness::note(Key key, Recollection seen) {
+void Witness::note(Key key, Recollection seen, bool is_idle_trial) {
   if (memory_.size() >= kMostChains && !memory_.contains(key)) make_room();
-  memory_[key].add(std::move(seen));
+  auto& [latest, before_trial] = memory_[key];
+  if (is_idle_trial) {
+    if (!before_trial) before_trial = latest;
+  } else if (seen.returned_us >= latest.returned_us) {
+    before_trial.reset();
+  } else if (before_trial) {
+    before_trial->add(seen);
+  }
+  latest.add(std::move(seen));
 }
 
 void Witness::make_room() {
-  const auto oldest = std::ranges::min_element(memory_, {}, [](const auto& entry) { return entry.second.returned_us; });
-  forgotten_us_ = std::max(forgotten_us_, oldest->second.returned_us);
+  const auto oldest =
+      std::ranges::min_element(memory_, {}, [](const auto& entry) { return entry.second.latest.returned_us; });
+  forgotten_us_ = std::max(forgotten_us_, oldest->second.latest.returned_us);
   memory_.erase(oldest);
 }
 
@@ -77,7 +138,8 @@ void Witness::note_return(const Flow& flow, const Label& label, StageStates stat
   if (states.empty() && flow.holding.is_candidate) return;
   const hollowmere::Message message = flow.places[label.frame.hop].message;
   note({flow.grant().chain, source_of(message)},
-       {label.taken_us + delay_of(*flow.holding.spec, message), std::move(states)});
+       {label.taken_us + delay_of(*flow.holding.spec, message), std::move(states)},
+       is_watched_trial(flow, source_of(message)));
 }
 
 void Witness::ask(const protocol::Testimony& question) {
@@ -95,7 +157,10 @@ void Witness::answer(const Moment& now, std::vector<protocol::Testimony>& answer
   for (; next_answer_local() <= now.local; asked_.pop_front()) {
     protocol::Testimony& testimony = answers.emplace_back(asked_.front());
     const auto found = memory_.find({testimony.chain, testimony.sink});
-    testimony.answer = encode(found == memory_.end() ? Recollection() : without_replaced_bytes(found->second));
+    const Memory memory = found == memory_.end() ? Memory() : found->second;
+    testimony.answer = encode(without_replaced_bytes(memory.latest));
+    if (memory.before_trial && feature_version_ >= kStateRecordsVersion)
+      *testimony.answer += encode(without_replaced_bytes(*memory.before_trial));
     testimony.remembers_from_us = std::max(now.plant - (now.local - began_local_), forgotten_us_);
     next_answer_local_ =
         std::max(next_answer_local_, now.local - kLongestBurst) + std::ssize(*testimony.answer) / kAnswerBytesPerMicro;

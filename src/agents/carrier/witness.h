@@ -22,16 +22,31 @@ struct Recollection {
     TAGS(deadline_us = 1, state = 2);
   };
 
+  // A result of a spec that lacks this state has ended its line, if that began before then.
+  struct Ending {
+    std::uint64_t key = 0;
+    Micros instance_us = 0;
+    TAGS(key = 1, instance_us = 2);
+  };
+
   Micros returned_us = -kNever;
   StageStates returned;    // which the keeper had then
-  std::vector<Made> made;  // for each stage, the last state that it may have taken since
-  TAGS(returned_us = 1, returned = 2, made = 3);
+  std::vector<Made> made;  // the states that it may have taken since
+  // Those that it has chosen among several with one parent, without their bytes. Each has the last deadline of those.
+  std::vector<Made> chosen;
+  std::vector<Ending> endings;
+  TAGS(returned_us = 1, returned = 2, made = 3, chosen = 4, endings = 5);
 
   // The order of the calls does not matter.
   void add(Recollection other);
   // Each is that of the last result that the sink has heard, or was made from it.
   [[nodiscard]] StageStates newest() const;
+  [[nodiscard]] bool has_seen(std::uint64_t key) const;
 };
+
+// Whether the flow's spec is on trial, and can give that sink no result unless a stage with state sends a frame. Its
+// witnesses then know whether it has had one.
+bool is_watched_trial(const Flow& flow, NodeIndex sink);
 
 class Witness {
  public:
@@ -40,23 +55,33 @@ class Witness {
   // When the process begins, when plant time steps, and when a backup is restored: that ledger does not list the nodes
   // that have run the stage since, so what is remembered here could pass for the newest.
   void begin_anew(const Moment& now);
-  void note(Key key, Recollection seen);
+  // `is_idle_trial` says that it comes from a spec on trial, and shows no result of that spec.
+  void note(Key key, Recollection seen, bool is_idle_trial = false);
   // The keeper's message of that instance has brought these states to a stage here.
   void note_return(const Flow& flow, const Label& label, StageStates states);
 
   // Answers leave at a pace that a management link can bear beside its heartbeats. A repeated question gets only one.
   void ask(const protocol::Testimony& question);
+  // An answer is an encoded Recollection. From feature version 5 on, that from before an idle trial may follow it.
   void answer(const Moment& now, std::vector<protocol::Testimony>& answers);
+  void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] Micros next_answer_local() const { return asked_.empty() ? kNever : next_answer_local_; }
 
  private:
+  struct Memory {
+    Recollection latest;
+    // A keeper sends back only the states of the spec on trial, but has the others until that spec's first result.
+    std::optional<Recollection> before_trial;
+  };
+
   void make_room();
 
   // An agent cannot tell a revoked chain from a retired one, so these outlast their grants.
-  absl::btree_map<Key, Recollection> memory_;
+  absl::btree_map<Key, Memory> memory_;
   std::deque<protocol::Testimony> asked_;
   Micros next_answer_local_ = 0;
   Micros began_local_ = 0;
+  std::uint32_t feature_version_ = 0;
   Micros forgotten_us_ = -kNever;  // the newest return that has had to make room
 };
 

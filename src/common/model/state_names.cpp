@@ -162,7 +162,8 @@ StateNames name_states(StateNames states, std::span<const StateNames> present, s
   const Predecessors taken_up = predecessors_of(states, former);
   for (std::size_t index = 0; index < continued.size(); ++index) {
     const NamedState* old = continued[index];
-    if (old == nullptr && taken_up[index] != nullptr && !has_identity(present, taken_up[index]->identity))
+    if (old == nullptr && taken_up[index] != nullptr && taken_up[index]->identity != kEndedState &&
+        !has_identity(present, taken_up[index]->identity))
       old = taken_up[index];
     // A state stays with its sink. One that has gone to another sink and back must not meet what it left there.
     NamedState& state = states.states[index];

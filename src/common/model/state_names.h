@@ -14,6 +14,9 @@
 
 namespace hollowmere {
 
+// The identity of a former spec's state that no later stage may take up.
+inline constexpr std::uint64_t kEndedState = 0;
+
 // The spec's stages with state, each with its identity_by_position.
 StateNames states_of(const Spec& spec);
 // The indexes of the same stages in the spec.

@@ -231,6 +231,7 @@ bool has_news_of_states(const Chain& before, const Holding& was, const Chain& af
     return keeps_since_us(before.state_witnesses, sink.node) != keeps_since_us(after.state_witnesses, sink.node);
   };
   return before.state_claims != after.state_claims || std::ranges::any_of(sinks_of(*holding.spec), keeps_anew) ||
+         identities_in(before.state_names, *holding.spec) != identities_in(after.state_names, *holding.spec) ||
          ledger::state_limits_of(before, was) != ledger::state_limits_of(after, holding);
 }
 

@@ -179,7 +179,8 @@ bool same_status(const Chain& before, const Draft& after) {
     return std::tie(one.duty, one.failed_change, one.order, one.unconfirmed, one.aborting, one.old_room, one.stints,
                     one.state_claims, one.interlude);
   };
-  if (look(before) != look(after) || !same_version(before.committed(), after.committed)) return false;
+  const bool is_renamed = !after.state_names.empty() && has_misnamed_spec(before);
+  if (is_renamed || look(before) != look(after) || !same_version(before.committed(), after.committed)) return false;
   if (!before.versions) return !after.immediate && !after.timed;
   return same_candidate((*before.versions)->immediate, after.immediate) &&
          same_candidate((*before.versions)->timed, after.timed);

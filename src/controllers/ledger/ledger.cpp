@@ -15,6 +15,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/plant_check.h"
 #include "ledger/prefetch.h"
+#include "ledger/state_naming.h"
 #include "model/chain_diff.h"
 
 namespace hollowmere::ledger {
@@ -228,9 +229,14 @@ Outcome Ledger::outcome_of(const Command& command, bool tends_old_rooms) {
 Outcome Ledger::run(const RaiseFeatures& raise) {
   require_support(raise.version);
   may_be_unsound_ |= tables_.feature_version < kChecksAllGrantsFrom && raise.version >= kChecksAllGrantsFrom;
+  const bool begins_names = tables_.feature_version < kStateRecordsVersion && raise.version >= kStateRecordsVersion;
   tables_.feature_version = std::max(tables_.feature_version, raise.version);
   occupancy_.set_feature_version(tables_.feature_version);
   take_unsound_grants();
+  if (!begins_names) return {};
+  for (const ChainPtr& listed : tables_.sorted_chains()) {
+    if (const ChainPtr chain = find(listed->id()); has_misnamed_spec(*chain)) publish(chain, Draft(*chain));
+  }
   return {};
 }
 

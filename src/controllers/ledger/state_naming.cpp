@@ -1,6 +1,7 @@
 #include "ledger/state_naming.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "model/state.h"
 #include "model/state_names.h"
@@ -30,15 +31,43 @@ void add_if_new(std::vector<StateNames>& lists, const StateNames& names) {
   if (find_names(lists, names) == nullptr) lists.push_back(names);
 }
 
-// A spec that was admitted before the ledger recorded names has none, and goes by position.
+// The new spec of a change, before it has had any frame.
+const Version* waiting_version(const Chain& chain, const Spec& spec) {
+  for (const Version* version : chain.all_versions()) {
+    if (version->spec.get() == &spec) return version->is_candidate && !version->has_frames ? version : nullptr;
+  }
+  return nullptr;
+}
+
+// A spec that was admitted before the ledger recorded names has none. If it has run, it has gone by position.
 std::vector<StateNames> present_names(const Chain& chain) {
+  std::vector<const Spec*> specs = specs_of(chain, chain.immediate());
+  const auto is_unnamed = [&](const Spec* spec) {
+    return waiting_version(chain, *spec) != nullptr && find_names(chain.state_names, states_of(*spec)) == nullptr;
+  };
+  std::ranges::stable_partition(specs, std::not_fn(is_unnamed));
   std::vector<StateNames> lists;
-  for (const Spec* spec : specs_of(chain, chain.immediate())) {
+  for (const Spec* spec : specs) {
     const StateNames states = states_of(*spec);
-    const StateNames* known = find_names(chain.state_names, states);
-    add_if_new(lists, known != nullptr ? *known : states);
+    if (is_unnamed(spec)) {
+      add_if_new(lists, name_states(states, lists, {}, waiting_version(chain, *spec)->generation));
+    } else {
+      const StateNames* known = find_names(chain.state_names, states);
+      add_if_new(lists, known != nullptr ? *known : states);
+    }
   }
   return lists;
+}
+
+// A keeper ends a state at the first result of a spec that lacks it, but a sink that is left out hears none.
+void end_states_of_former_sinks(const Draft& chain, std::span<StateNames> former) {
+  if (chain.immediate || chain.committed.state != State::running) return;
+  const Sinks sinks = sinks_of(*chain.committed.spec);
+  for (StateNames& names : former) {
+    for (NamedState& state : names.states) {
+      if (std::ranges::count(sinks, state.sink, &Sink::node) == 0) state.identity = kEndedState;
+    }
+  }
 }
 
 // By stage of the new spec.
@@ -76,11 +105,19 @@ void note_state_names(const Tables& tables, const Chain* before, Draft& chain) {
     if (known == nullptr) known = &present.emplace_back(name_states(states, present, recorded, tables.revision));
     add_if_new(names, *known);
   }
-  const std::size_t most = names.size() + kMostFormerSpecs;
+  const std::size_t in_use = names.size();
   for (const StateNames& former : present) add_if_new(names, former);
   for (const StateNames& former : recorded) add_if_new(names, former);
-  names.resize(std::min(names.size(), most));
+  names.resize(std::min(names.size(), in_use + kMostFormerSpecs));
+  end_states_of_former_sinks(chain, std::span(names).subspan(in_use));
   chain.state_names = std::move(names);
+}
+
+bool has_misnamed_spec(const Chain& chain) {
+  if (chain.stateful_since_us == 0 || !chain.state_names.empty()) return false;
+  const std::vector<StateNames> present = present_names(chain);
+  return std::ranges::any_of(chain.all_versions(),
+                             [&](const Version* one) { return !identities_in(present, *one->spec).empty(); });
 }
 
 std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage) {

@@ -12,6 +12,9 @@ namespace hollowmere::ledger {
 // Keeps ChainRecord::state_names.
 void note_state_names(const Tables& tables, const Chain* before, Draft& chain);
 
+// Whether the chain has no names yet, and a spec that waits must not go by position.
+bool has_misnamed_spec(const Chain& chain);
+
 // The old spec's stage whose state this stage with state goes on with.
 std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std::size_t stage);
 

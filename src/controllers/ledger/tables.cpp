@@ -378,6 +378,8 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
   const auto renumbered = [&](const ChainPtr& before) {
     auto chain = std::make_shared<Chain>(*before);
     chain->revision = ++tables.revision;
+    // Any grant of the lost history may have served it. That puts the states in doubt which were saved with no epoch.
+    if (chain->stateful_since_us != 0) chain->served_grant = tables.next_grant - 1;
     return chain;
   };
   const auto retired = std::exchange(tables.retired, {});

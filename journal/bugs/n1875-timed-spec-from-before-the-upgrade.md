@@ -1,0 +1,13 @@
+# N1875: a timed spec from before the upgrade swapped two trackers' states
+
+**Found by** an independent tester, which is a model.
+
+**How it showed.** A timed change that reordered two trackers was set on 0.5.0, and the upgrade finished. At the set time each tracker went on with the other camera's state.
+
+**Cause.** Every spec without recorded names went by position, also one that had never run. Only new puts were checked.
+
+**Fix.** A spec that has yet to get the frames is matched with those that have, as a new one is. When the feature version rises, the ledger records that for each chain where it differs from the positions, and the agents get the grants again.
+
+**Test.** `StateNaming.N1875*`.
+
+**What is left.** A change that is made before the upgrade has finished goes by position, as on 0.5.0.
