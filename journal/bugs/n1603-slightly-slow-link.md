@@ -8,7 +8,7 @@
 
 **Fix.** The agent also keeps the least delay of all keep-alives of the last 0.25 to 0.5 s, as far as their round trips bear it out (`agent/lasting_delay.h`). If that exceeds both the profile and 1 ms, one frame that misses its slots degrades the link. A starting repair holds up requests only for its two seconds.
 
-**Still open, as N1780.** A link that is less than 1 ms too slow is not blamed, since a host's own stack can take that long. A repair whose every frame is late there stays `displaced`. A plain deadline would not mend that: no part is closed, so the chain would get the same path again. The planner would have to avoid a path for one chain. `RealDelay.SoIsOneThatIsLessThanAMillisecondSlower` shows it.
+[N1780](n1780-link-under-a-millisecond-slow.md) is about a link that is less than 1 ms too slow.
 
 **Test.** `RealDelay.SoIsOneThatIsOnlyALittleSlowerOnceThatCostsFrames` in `tests/agent/real_frames_test.cpp`.
 

@@ -8,7 +8,6 @@
 #include "model/protection.h"
 #include "net/sealer.h"
 #include "simulator/physics.h"
-#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -122,6 +121,7 @@ TEST(RealDelay, SoIsOneThatIsOnlyALittleSlowerOnceThatCostsFrames) {
   EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
 }
 
+// N1780
 TEST(RealDelay, SoIsOneThatIsLessThanAMillisecondSlower) {
   Works works(false);
   works.admit(attached(),
@@ -131,7 +131,7 @@ TEST(RealDelay, SoIsOneThatIsLessThanAMillisecondSlower) {
   works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
   works.rig.run(2 * kSecond);
   ASSERT_GT(works.rig.delivery().jitter, kSecond / kPeriod);
-  expected_failure("N1780", !works.rig.links_in(kEdge1, LinkState::degraded).empty());
+  EXPECT_THAT(works.rig.links_in(kEdge1, LinkState::degraded), ElementsAre(1));
 }
 
 TEST_P(RealFrames, AGrantIsReportedOnlyWhenAWordHasReachedItsSinkInTime) {

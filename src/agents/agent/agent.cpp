@@ -159,7 +159,8 @@ class Agent::Parts final : private dataplane::Listener {
     for (const ResourceIndex port : report.lossy_ports) monitor.degrade(port, now_);
     for (const auto& [link, jitter_us, allowed_us, is_missed] : report.delays) {
       if (!Ways::is_way(index_of_resource(link))) stopwatch_.add({link}, jitter_us, now_.local);
-      if (jitter_us > allowed_us) monitor.note_late_frame(protocol::reversed(link), allowed_us, is_missed, now_);
+      if (jitter_us > allowed_us)
+        monitor.note_late_frame(protocol::reversed(link), {jitter_us, allowed_us, is_missed}, now_);
     }
     for (const carrier::RunTime& run : report.run_times) {
       stopwatch_.add({node_resource(run.node)}, run.jitter_us, now_.local);

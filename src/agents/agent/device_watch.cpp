@@ -75,8 +75,9 @@ void DeviceWatch::ping(protocol::LinkName name, Stretch& stretch, const dataplan
   const std::optional<Micros> round_trip_us = dataplane_.round_trip(stretch.port);
   if (!round_trip_us) return;
   if (!has_real_devices_) return take(stretch, echo, *round_trip_us, now);
-  if (stretch.own_ip != 0 && stretch.device_ip != 0)
-    out.push_back({stretch.own_ip, stretch.device_ip, dataplane_.keep_alive_dscp(), echo});
+  if (stretch.own_ip == 0 || stretch.device_ip == 0) return;
+  out.push_back({stretch.own_ip, stretch.device_ip, dataplane_.keep_alive_dscp(), echo});
+  stretch.first_ping_local = std::min(stretch.first_ping_local, now.local);
 }
 
 void DeviceWatch::on_echo(const Echo& echo, const dataplane::Moment& now) {
@@ -134,6 +135,8 @@ void DeviceWatch::report(const dataplane::Moment& now, std::vector<protocol::Lin
       report.state = protocol::LinkState::degraded;
     } else if (stretch.answered_local <= now.local - micros(kEchoCountsFor)) {
       report.state = protocol::LinkState::starting;
+      if (!stretch.is_trusted && stretch.first_ping_local != kNever)
+        report.since_us = now.plant - (now.local - std::max(stretch.first_ping_local, stretch.answered_local));
     } else {
       continue;
     }

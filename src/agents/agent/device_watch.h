@@ -19,7 +19,8 @@ namespace hollowmere::agent {
 // devices along each stretch, whether or not a chain uses that, and reports the stretches as it does its other ways.
 //
 // Some devices never answer, or only now and then. Nothing is concluded from the silence of a real device until it has
-// answered steadily. A stretch that is neither answered nor taken for silent is reported as `starting`.
+// answered steadily. A stretch that is neither answered nor taken for silent is reported as `starting`. If that is
+// for lack of trust, the report says since when it has been pinged in vain.
 class DeviceWatch {
  public:
   DeviceWatch(const Settings& settings, dataplane::Dataplane& dataplane)
@@ -58,10 +59,11 @@ class DeviceWatch {
     std::uint32_t own_ip = 0;
     std::uint32_t device_ip = 0;
     Micros next_ping_local = -kNever;
-    std::int64_t sent = 0;            // the number of the last ping
-    std::int64_t answered = 0;        // that of the latest one that has been answered
-    Micros answered_local = -kNever;  // and when that left
-    Micros resumed_local = -kNever;   // as in Contact
+    Micros first_ping_local = kNever;  // that was for a real device
+    std::int64_t sent = 0;             // the number of the last ping
+    std::int64_t answered = 0;         // that of the latest one that has been answered
+    Micros answered_local = -kNever;   // and when that left
+    Micros resumed_local = -kNever;    // as in Contact
     std::int32_t sent_since_an_answer = 0;
     std::int32_t answers_in_a_row = 0;
     std::int32_t slow_in_a_row = 0;

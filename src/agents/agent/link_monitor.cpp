@@ -197,9 +197,8 @@ void LinkMonitor::degrade(ResourceIndex link, const Moment& now) {
   if (LinkSession* session = session_on(link)) session->degrade(now.local);
 }
 
-void LinkMonitor::note_late_frame(ResourceIndex link, Micros allowed_us, bool is_missed, const Moment& now) {
-  if (LinkSession* session = session_on(link))
-    session->note_late_frame(allowed_us, is_missed, shared_, time_at(now, now.local));
+void LinkMonitor::note_late_frame(ResourceIndex link, const LateFrame& frame, const Moment& now) {
+  if (LinkSession* session = session_on(link)) session->note_late_frame(frame, shared_, time_at(now, now.local));
 }
 
 void LinkMonitor::judge(const Moment& now) {

@@ -54,7 +54,7 @@ class LinkMonitor {
   // The link that leaves here in this direction loses too many real frames, or has brought one later than its profile
   // allows.
   void degrade(ResourceIndex link, const dataplane::Moment& now);
-  void note_late_frame(ResourceIndex link, Micros allowed_us, bool is_missed, const dataplane::Moment& now);
+  void note_late_frame(ResourceIndex link, const LateFrame& frame, const dataplane::Moment& now);
   // Looks for silences. Call it after each tick, and at `next_look`.
   void judge(const dataplane::Moment& now);
   // When a link becomes overdue before the next tick, by the local clock.

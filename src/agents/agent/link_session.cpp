@@ -25,6 +25,8 @@ constexpr Micros kBearableDelay = micros(timers::kMaxLag) / 3;
 // Delays add up along a path, so any link with this much may be one too many. It must last, unlike a host's stall.
 constexpr Micros kNoticeableDelay = micros(timers::kTick) / 2;
 constexpr Micros kLastingDelay = micros(timers::kMaxLag);
+// Frames that miss for such a delay of less than timers::kTickSlack, beyond one in timers::kHoldFor.
+constexpr double kExcessSlowMisses = 5;
 // A dropout takes several keep-alives in a row. One in this time costs a chain the 0.1% that it may miss.
 constexpr Micros kBearableDropoutEvery = 25 * kSecond;
 constexpr double kExcessDropouts = 3;
@@ -108,6 +110,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   const Micros elapsed_us = now.local - std::exchange(received_local_, now.local);
   outages_.leak(static_cast<double>(elapsed_us) / micros(timers::kFlapWindow));
   dropouts_.leak(static_cast<double>(elapsed_us) / kBearableDropoutEvery);
+  slow_misses_.leak(static_cast<double>(elapsed_us) / micros(timers::kHoldFor));
   if (!count_losses(keep_alive.sequence, settings, now)) return false;
 
   ClockOffset::Sample sample{.elapsed_us = elapsed_us,
@@ -264,11 +267,16 @@ void LinkSession::count_error(const MonitorSettings& settings, const MonitorTime
 
 // A late timer makes a frame late too, and another link would be no better. A keep-alive is stamped when it leaves, so
 // it shows whether the time went on the way.
-void LinkSession::note_late_frame(Micros allowed_us, bool is_missed, const MonitorSettings& settings,
-                                  const MonitorTime& now) {
-  if (transit_us_ > link_delay_us_ + std::max(allowed_us, micros(timers::kSwitchMargin))) count_error(settings, now);
-  // A shorter delay is no proof, unless it lasts and costs frames.
-  if (is_missed && lasting_excess_.us() > std::max(allowed_us, micros(timers::kTickSlack))) degrade(now.local);
+void LinkSession::note_late_frame(const LateFrame& frame, const MonitorSettings& settings, const MonitorTime& now) {
+  if (transit_us_ > link_delay_us_ + std::max(frame.allowed_us, micros(timers::kSwitchMargin)))
+    count_error(settings, now);
+  // A shorter delay is no proof, unless it lasts and costs frames. One so short that it may be the hosts' own stacks'
+  // must cost several, and be most of their delay.
+  const Micros excess_us = lasting_excess_.us();
+  if (!frame.is_missed || excess_us <= frame.allowed_us) return;
+  if (excess_us > micros(timers::kTickSlack) ||
+      (frame.jitter_us <= 2 * excess_us && slow_misses_.overflows(kExcessSlowMisses)))
+    degrade(now.local);
 }
 
 void LinkSession::degrade(Micros now_local) {

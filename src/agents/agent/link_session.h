@@ -31,6 +31,13 @@ struct MonitorSettings {
   Micros unread_us = 0;            // keep-alives of so long a time may have come that it has yet to read
 };
 
+// A real frame that has come with more jitter than its link's profile allows.
+struct LateFrame {
+  Micros jitter_us = 0;
+  Micros allowed_us = 0;
+  bool is_missed = false;  // it is too late for the rest of its way
+};
+
 // Lets errors through at a steady rate, and overflows when they come faster for long enough.
 class LeakyBucket {
  public:
@@ -66,8 +73,7 @@ class LinkSession {
   [[nodiscard]] Pulses& pulses() { return pulses_; }
   // From the next keep-alive on, and for a while.
   void degrade(Micros now_local);
-  // A real frame has come with more jitter than that.
-  void note_late_frame(Micros allowed_us, bool is_missed, const MonitorSettings& settings, const MonitorTime& now);
+  void note_late_frame(const LateFrame& frame, const MonitorSettings& settings, const MonitorTime& now);
   // On the awake clock: when the detection time runs out, unless a host is unsteady.
   [[nodiscard]] Micros due(const MonitorSettings& settings) const;
   // The same by the local clock, at the earliest. The awake clock catches up after a late tick, and so can run fast.
@@ -160,6 +166,7 @@ class LinkSession {
   LeakyBucket errors_;
   LeakyBucket outages_;
   LeakyBucket dropouts_;
+  LeakyBucket slow_misses_;         // frames that `lasting_excess_` alone has made miss
   Micros dropout_local_ = -kNever;  // the last
   Micros slow_for_us_ = 0;          // every keep-alive has been slow for so long
   bool slows_chains_ = false;       // and meanwhile frames have come too late for the rest of their way

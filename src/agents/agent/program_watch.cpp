@@ -102,7 +102,11 @@ std::vector<AttachedProgram> ProgramWatch::reports(const dataplane::Moment& now)
     AttachedProgram report{hosted->second, role, name, state.processes, now.plant - (now.local - state.since_local_us)};
     if (const auto since_us = state.streaks.failing_since()) report.set_ailment(Ailment::fails, *since_us);
     if (state.hung_since_us) report.set_ailment(Ailment::hangs, *state.hung_since_us);
-    if (role == ProgramRole::stage) report.streaks = state.streaks.reports(now.local);
+    const bool is_hosted_source = role == ProgramRole::source && hosts_.contains(report.node);
+    if (role == ProgramRole::stage || is_hosted_source) report.streaks = state.streaks.reports(now.local);
+    // Its chain may have gone to another host, and then no good turn comes. So old failures no longer count.
+    if (is_hosted_source && report.ailment == Ailment::fails && report.streaks.empty())
+      report.set_ailment(Ailment::none, 0);
     report.failing = state.droughts.report(now.local);
     report.deaths = state.deaths;
     report.keeps_dying = state.keeps_dying();

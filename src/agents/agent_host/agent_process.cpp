@@ -166,7 +166,7 @@ class AgentProcess {
   void carry_out(agent::Output output) {
     carrier_.give(std::move(output.for_carrier));
     socket_.send(output.datagrams);
-    echoes_.send(output.pings);
+    echoes_.send(output.pings, monotonic_now());
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
     for (const std::uint32_t controller : output.connect) dial(controller);

@@ -10,19 +10,27 @@
 namespace hollowmere::agent_host {
 
 // Sends an agent's pings to its hosted devices, as ICMP echo requests, and reads their answers. It opens its socket at
-// the first ping. If the process may not, it logs a warning, and no device is ever heard.
+// the first ping. While the process may not, no device is heard: it logs one warning, and tries again each second.
 class EchoSocket {
  public:
-  void send(std::span<const agent::Ping> pings);
+  void send(std::span<const agent::Ping> pings, Micros now_local);
   // Hands over the answers that are waiting. It never wakes the loop, since they can wait for the next tick.
   void drain(absl::FunctionRef<void(const agent::Echo&)> take);
 
  private:
-  void open();
+  struct Socket {
+    Descriptor descriptor;
+    bool is_raw = false;
+  };
 
-  Descriptor socket_;
-  bool has_tried_ = false;
-  bool is_raw_ = false;
+  bool open();
+  // False if the socket is full.
+  bool send(const agent::Ping& ping);
+
+  Socket socket_;
+  Socket former_;  // was full, and may still get answers
+  Micros next_try_local_ = -kNever;
+  bool has_warned_ = false;
   std::uint64_t token_ = 0;  // tells the answers to this process's pings from others
 };
 
