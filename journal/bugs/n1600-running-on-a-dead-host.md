@@ -1,13 +1,13 @@
-# N1600: a chain said `running` on a dead server, without `unheard`
+# N1600: a chain said `running` on a dead server
 
 **Found by** an independent tester, which is a model.
 
 **It showed** when three of five servers on a passive switch died together. Both witnesses of the middle one died with it, so it was only `unheard`.
 
-**Cause.** A status said `unheard` only if every node of the grant was so. The hosted devices were `healthy`, through a host that was not on the path.
+**Causes.** A status said `unheard` only if every node of the grant was so, and the hosted devices were `healthy` through another host. And since most of the plant fell silent, the node was not judged by the paths to it.
 
-**Fix.** Only nodes with agents count.
+**Fix.** Only nodes with agents count for `unheard`. The controllers are no island for a node if they hear another agent on its passive switch, so it fails with its witnesses, and the chain is repaired.
 
-**Test.** `AChainOnAServerThatDiesWithBothItsWitnessesSaysUnheard` in `tests/simulation/one_switch_test.cpp`.
+**Tests.** `AChainLeavesAServerThatDiesWithBothItsWitnesses` in `tests/simulation/one_switch_test.cpp` failed before the second fix. The test after it has the same servers lose only the controllers.
 
-**Cost.** The chain keeps its grant, as promise 6 allows, and is not repaired. That would need the surviving agents to probe a server that they do not watch, which was not built.
+**Cost.** A server that loses only the controllers while both its witnesses die counts as failed, as it does when fewer fall silent.

@@ -8,7 +8,7 @@
 
 **Fix.** A device's programs on a host that has `failed` count as gone, once that failure's two seconds are over.
 
-**Still open, as N1781.** The same happens if the only host with the program is cordoned, or has failed less than two seconds ago. `HostedRepair.KeepsItsHostIfOnlyACordonedOneHasTheProgram` shows it.
+[N1781](n1781-program-on-a-cordoned-host.md) is the same with a cordoned host.
 
 **Test.** `AProgramOnADeadSpareHostKeepsNoChainFromBeingRepaired` in `tests/simulation/one_switch_test.cpp`.
 

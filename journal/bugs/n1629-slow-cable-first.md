@@ -8,4 +8,4 @@
 
 **Test.** `TwoCards.N1629*` in `tests/planner` failed before the fix.
 
-A short, slow way still comes before a longer, fast one, and a simulated chain tries only one of them. That belongs to N1608.
+A short, slow way still comes before a longer, fast one, which a simulated chain [tries next](n1608-hosts-in-combination.md).

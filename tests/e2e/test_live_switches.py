@@ -81,6 +81,8 @@ class Failures(Live):
         self.assertEqual(self.fail_parts(links=["ring-1"]), {})
         self.assertNotIn("ring-1", str(ways(cluster.status("1-to-2"))))
         self.assert_misses_only_of("1-to-2")
+        # N1633: the history does not know whether the link was at fault, or only the way over it.
+        self.assertRegex(cluster.cli("history").stdout, "1-to-2 +lost its way over link ring-1")
 
     def test_a_dead_switch_takes_only_the_chains_of_its_own_devices(self):
         cluster = self.start_with([chain(1, 0, "edge-0"), chain(0, 2, "edge-2"), chain(3, 3, "edge-3"),

@@ -36,3 +36,47 @@ class HostedDevices(BedTest):
         self.assertEqual(self.state("mute"), "running")
         self.bed.restore("to-cam")
         harness.wait_for(lambda: self.state("cam") == "running", "the chain to be admitted again")
+
+    def test_w1_status_names_the_device_of_a_chain_that_nobody_watches(self):
+        harness.wait_for(lambda: "mute" in self.cluster.cli("status", check=False).stdout, "status to name it")
+        self.assertEqual(self.cluster.get("/v1/nodes/mute")["condition"], "unwatched")
+        self.assertEqual(self.cluster.get("/v1/nodes/cam")["condition"], "healthy")
+        self.assertEqual(self.state("mute"), "running")
+        self.bed.shell("mute", "echo 0 > /proc/sys/net/ipv4/icmp_echo_ignore_all")
+        harness.wait_for(lambda: self.cluster.get("/v1/nodes/mute")["condition"] == "healthy", "its answers to count")
+
+
+def device(name):
+    return {"id": name, "kind": "device", "host": ["edge-1"]}
+
+
+class PingSocket(BedTest):
+    def await_trust(self, devices):
+        harness.wait_for(lambda: (self.folder / "edge-1.log").read_text().count("answers pings") == devices,
+                         "edge-1 to trust its devices")
+
+    def test_n1621_an_agent_pings_once_it_is_allowed_to(self):
+        bed = self.build(ring(3, [(edge(1), 1), (edge(2), 2), (device("plc"), 3)]))
+        bed.shell("edge-1", "echo 1 0 > /proc/sys/net/ipv4/ping_group_range")
+        start = bed.start
+        bed.start = lambda machine, *command, **options: start(
+            machine, "setpriv", "--bounding-set=-net_raw", "--inh-caps=-net_raw", *command, **options)
+        Cluster(bed, self.folder, controllers=1).up()
+        harness.wait_for(lambda: "devices_unwatched" in (self.folder / "edge-1.log").read_text(), "the warning")
+        bed.shell("edge-1", "echo 0 0 > /proc/sys/net/ipv4/ping_group_range")
+        self.await_trust(1)
+
+    def test_n1619_pings_that_wait_for_dead_devices_hold_up_no_others(self):
+        dead = [f"far-{number}" for number in range(8)]
+        bed = self.build(ring(3, [(edge(1), 1), (edge(2), 2), *((device(name), 1) for name in ["plc", *dead])]))
+        cluster = Cluster(bed, self.folder, controllers=1).up()
+        self.await_trust(9)
+        for name in dead:
+            bed.cut(f"to-{name}")
+            # As with `--pin routes`, the host has to ask for the address, and keeps the pings meanwhile.
+            bed.shell("edge-1", f"ip neighbour flush to {bed.address(name)} nud all")
+        until = time.monotonic() + 6
+        while time.monotonic() < until:
+            self.assertEqual(cluster.get("/v1/nodes/plc")["condition"], "healthy")
+            time.sleep(0.05)
+        self.assertEqual(cluster.get("/v1/nodes/far-0")["condition"], "failed")

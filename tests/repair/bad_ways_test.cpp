@@ -62,6 +62,32 @@ TEST_F(BadWays, AreAvoidedByTheRepairUntilNoWayIsLeft) {
   EXPECT_EQ(state("a"), State::revoked);
 }
 
+// N1623
+TEST_F(BadWays, AChainThatLeavesALossyWayLeavesItsTrunkToo) {
+  for (const char* id : {"b", "c"}) retire(id);
+  const Way lossy = way_from_camera("a");
+  const LinkIndex trunk = trunk_of(lossy);
+  // It has to change its server, and both trunks lead to the others.
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::cordoned}});
+  judge_way(lossy, Condition::degraded);
+  leader.mend();
+  ASSERT_EQ(ledger.find("a")->grants.size(), 2);
+  const Holding next = std::ranges::max(ledger.find("a")->grants, {}, &Holding::id);
+  EXPECT_FALSE(uses(ledger.plant(), *next.grant, link_part(trunk)));
+}
+
+// N1609
+TEST_F(BadWays, LeaveAChainOnTheFallbackAroundTheAgentAtTheirEnd) {
+  for (const char* id : {"a", "b", "c"}) retire(id);
+  Spec spec = chain_spec("p");
+  spec.protection = Protection::edge;
+  const auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+  start("p");
+  judge_way(undirected(*way_of(ledger.plant(), segment_at(planned.front()->hops, 0))), Condition::failed);
+  EXPECT_EQ(state("p"), State::running);
+}
+
 // N1606
 TEST(PassiveCable, IsScarceOnceAnotherChainsRateIsBookedOnIt) {
   Layout layout = small_layout();

@@ -4,7 +4,6 @@
 
 #include "fixture.h"
 #include "ledger/ways_around.h"
-#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -32,6 +31,7 @@ TEST(HostedProtection, ASecondServerIsAWayAroundTheFirst) {
   EXPECT_THAT(changes.front().parts, ::testing::ElementsAre(node_part(kEdgeA)));
 }
 
+// N1781
 TEST(HostedRepair, KeepsItsHostIfOnlyACordonedOneHasTheProgram) {
   Tables tables = genesis(with_gpus({}, {kEdgeA, kEdgeC}), 1, true);
   tables.programs = std::make_shared<const AttachedPrograms>();
@@ -48,7 +48,9 @@ TEST(HostedRepair, KeepsItsHostIfOnlyACordonedOneHasTheProgram) {
   leader.apply({SetHealth{.programs = {{kEdgeA, ProgramRole::stage, "m", 1}, sink}}});
   leader.apply({SetHealth{{{node_part(kEdgeB), Condition::failed}}}});
   leader.mend();
-  expected_failure("N1781", ledger.find("c")->state != State::revoked);
+  ASSERT_NE(ledger.find("c")->state, State::revoked);
+  EXPECT_EQ(ledger.find("c")->grants.size(), 1);
+  EXPECT_EQ(edge_of(ledger.find("c")->grants.front()), kEdgeA);
 }
 
 }  // namespace

@@ -1,4 +1,7 @@
+#include <gmock/gmock.h>
+
 #include "fixture.h"
+#include "repair/connectivity.h"
 #include "repair/what_if.h"
 #include "support/known.h"
 
@@ -221,6 +224,29 @@ TEST_F(Repairs, AChainThatHasGivenUpItsGrantIsRevokedWhenTheVerdictIsFinalAndNoS
   leader.pass(270 * kMillisecond);  // for the node that is out of touch
   leader.mend();
   EXPECT_EQ(state("c"), State::revoked);
+}
+
+// N1635
+TEST_F(Repairs, ANewLeaderDoesNotBeginTheWaitForADoubtedPlaceAgain) {
+  run_on(kEdgeA, "c", 5);
+  judge(kEdgeC, Condition::failed);
+  leader.apply({SetHealth{{{node_part(kEdgeB), Condition::unreachable}}}});
+  const Micros silent_us = ledger.tables().time_us;
+  leader.pass(50 * kMillisecond);
+  judge(kEdgeA, Condition::suspect, silent_us);
+  leader.pass(850 * kMillisecond);
+  judge(kEdgeA, Condition::failed, silent_us);
+  leader.pass(900 * kMillisecond);  // as a follower, which plans nothing
+  leader.mend();
+  EXPECT_EQ(state("c"), State::revoked);
+}
+
+// N1632
+TEST_F(Repairs, AGraphsRevocationNamesTheEndThatIsCutOff) {
+  Spec spec = chain_spec("c");
+  spec.stages[0].state_bytes = 64;
+  leader.apply({SetHealth{{{link_part(link_to(kPlc)), Condition::failed}}}});
+  EXPECT_THAT(Connectivity(ledger.view(), {}).why_cut_off(spec).value(), ::testing::HasSubstr("lead to plc,"));
 }
 
 TEST_F(Repairs, AHeldLinkIsUsedOnlyInsteadOfARevocation) {

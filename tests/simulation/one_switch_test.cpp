@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "model/segment.h"
 #include "simulation/script.h"
 
 namespace hollowmere::simulation {
@@ -46,13 +47,26 @@ void set_mode(Script& plant, NodeIndex node, Mode mode) {
 }
 
 // N1600
-TEST(OneSwitch, AChainOnAServerThatDiesWithBothItsWitnessesSaysUnheard) {
+TEST(OneSwitch, AChainLeavesAServerThatDiesWithBothItsWitnesses) {
   Script plant(1, one_switch(5, {server(1), server(3)}));
-  plant.admit(line_on(plant, {server(1)}));
+  plant.admit(line_on(plant, {server(1), server(4)}));
+  ASSERT_EQ(node_of_stage(plant), server(1));
   plant.run(kSecond);
   for (const std::uint32_t number : {0, 1, 2}) plant.breakdowns.inflict(Kind::kill, server(number));
   plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::running);
+  EXPECT_EQ(node_of_stage(plant), server(4));
+}
+
+// N1600
+TEST(OneSwitch, AChainWhoseServersOnlyLoseTheControllersStaysAndSaysUnheard) {
+  Script plant(1, one_switch(5, {server(1), server(3)}));
+  plant.admit(line_on(plant, {server(1), server(4)}));
+  plant.run(kSecond);
+  for (const std::uint32_t number : {0, 1, 2}) plant.breakdowns.inflict(Kind::cut_management, server(number));
+  plant.run(2 * kSecond);
   EXPECT_TRUE(plant.status("c")->unheard);
+  EXPECT_EQ(node_of_stage(plant), server(1));
 }
 
 // N1602
@@ -173,6 +187,86 @@ TEST(OneSwitch, AProgramOnADeadSpareHostKeepsNoChainFromBeingRepaired) {
   EXPECT_EQ(plant.status("c")->state, State::admitted);
   plant.agents.programs.set({Role::sink, "plc", "c"}, {1});
   plant.run(kSecond);
+  EXPECT_EQ(plant.status("c")->state, State::running);
+}
+
+// N1611
+TEST(OneSwitch, AChainOnALossyCameraCableIsRepairedWhenItsServerDies) {
+  for (const std::uint32_t dying : {0, 2}) {
+    Script plant(1, one_switch(4, {server(0), server(1)}));
+    plant.admit(line_on(plant, {server(2), server(3)}));
+    ASSERT_EQ(node_of_stage(plant), server(2));
+    plant.breakdowns.impair(cable_of(kCamera), {.loss = 0.1}, true);
+    plant.run(15 * kSecond);
+    ASSERT_TRUE(plant.status("c")->degraded);
+    const NodeIndex host = stretches_of(*plant.plant, *plant.status("c")->grants.at(0).grant).front().host;
+    plant.breakdowns.inflict(Kind::kill, dying == 0 ? host : node_of_stage(plant));
+    plant.run(2 * kSecond);
+    EXPECT_EQ(plant.status("c")->state, State::running) << dying;
+  }
+}
+
+// N1610
+TEST(OneSwitch, AProtectedChainListsTheHostThatADrainIsTakingItTo) {
+  Script plant(1, one_switch(4, {server(0), server(1)}));
+  Spec spec = line_on(plant, {server(2), server(3)});
+  spec.protection = Protection::full;
+  plant.admit(spec);
+  plant.run(kSecond);
+  const auto is_exposed = [&](NodeIndex node) {
+    return std::ranges::count(plant.status("c")->exposed, node_part(node));
+  };
+  const auto takes = [&](NodeIndex node) {
+    return std::ranges::any_of(plant.status("c")->grants,
+                               [&](const Holding& one) { return uses(*plant.plant, *one.grant, node_part(node)); });
+  };
+  ASSERT_FALSE(takes(server(1)));
+  set_mode(plant, server(0), Mode::draining);
+  for (int step = 0; step < 1'000 && !takes(server(1)); ++step) plant.run(kMillisecond);
+  EXPECT_TRUE(is_exposed(server(0)));
+  EXPECT_TRUE(is_exposed(server(1)));
+}
+
+// N1634
+TEST(OneSwitch, ASourceNoLongerFailsOnceItsChainRunsOnAnotherHost) {
+  Script plant(1, one_switch(3, {server(0), server(1)}));
+  plant.agents.programs.set({Role::stage, "edge2", "m"}, {1});
+  plant.run(200 * kMillisecond);
+  Spec spec = line_on(plant, {server(2)}, true);
+  spec.readmit = true;
+  plant.admit(spec);
+  const auto failing = [&] {
+    return std::ranges::count(plant.record.tables().programs->all, Ailment::fails, &AttachedProgram::ailment);
+  };
+  plant.agents.programs.set({Role::source, "cam", "c"}, {1, Mood::failing});
+  plant.run(kSecond);
+  ASSERT_EQ(failing(), 1);
+  plant.breakdowns.inflict(Kind::silence_link, kCamera, cable_of(kCamera));
+  plant.run(2 * kSecond);
+  set_mode(plant, server(0), Mode::draining);
+  plant.agents.programs.set({Role::source, "cam", "c"}, {1});
+  plant.breakdowns.heal();
+  plant.run(5 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::running);
+  EXPECT_EQ(failing(), 0);
+}
+
+// N1622
+TEST(OneSwitch, AChainWithStateIsReadmittedBesideItsTimedChange) {
+  Script plant(1, one_switch(4, {server(0)}));
+  for (const char* node : {"edge2", "edge3"}) plant.agents.programs.set({Role::stage, node, "m"}, {1});
+  plant.run(200 * kMillisecond);
+  Spec spec = line_on(plant, {server(2), server(3)}, true);
+  std::tie(spec.protection, spec.readmit, spec.stages[0].state_bytes) = std::tuple(Protection::edge, true, 64);
+  plant.admit(spec);
+  spec.params = R"({"recipe":2})";
+  plant.changeover({plant.step(spec)}, plant.instant_in(3'600 * kSecond));
+  plant.run(kSecond);
+  plant.breakdowns.inflict(Kind::silence_link, kCamera, cable_of(kCamera));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::revoked);
+  plant.breakdowns.heal();
+  plant.run(5 * kSecond);
   EXPECT_EQ(plant.status("c")->state, State::running);
 }
 

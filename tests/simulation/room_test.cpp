@@ -147,14 +147,15 @@ TEST_P(Coincidences, ARepeatedPutCostsTheNextRequestNoRoom) {
   EXPECT_FALSE(plant.put(spec).refusal);
 }
 
-TEST_P(Coincidences, AChainSaysSoIfNobodyCanTellWhetherItsProgramIsBack) {
+// W6
+TEST_P(Coincidences, AChainIsRevokedInTimeIfNobodyCanTellWhetherItsProgramIsBack) {
   plant.start_model("old", edge_of(0));
   plant.admit(plant.line("press", "old"));
   plant.agents.programs.set({attachment::Role::stage, "edge0", "old"}, {});
   ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.status("press")->state == State::displaced; }));
   plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
-  plant.run(2 * kSecond);
-  EXPECT_TRUE(plant.status("press")->state == State::revoked || plant.status("press")->unheard);
+  plant.run(1'900 * kMillisecond);
+  EXPECT_EQ(plant.status("press")->state, State::revoked);
 }
 
 // The edit gives the gauge the time to reach another edge node. Its change stays open, since the press stands still.

@@ -84,7 +84,7 @@ std::string purpose_text(const json::value& entry) {
 }
 
 std::string outage_text(const json::value& entry) {
-  const std::string part = parts_text(entry);
+  const std::string part = (field_of(entry, "way").is_null() ? "" : "its way over ") + parts_text(entry);
   if (part.empty()) return purpose_text(entry) + course_of(entry);
   if (const std::string program = text_of(entry, "program"); !program.empty())
     return fmt::format("lost the program {} of {}; {}", program, part, course_of(entry));

@@ -155,6 +155,10 @@ void write_outage(std::string& text, const Outage& outage, const Plant& plant) {
   if (outage.cause) {
     format::write_parts(out.key("parts"), {*outage.cause}, plant);
     out.add("condition", name_of(outage.condition)).add("mode", name_of(outage.mode));
+    // The ledger files a way's own condition under one of its links, which may be sound.
+    if (is_link_part(*outage.cause) && outage.condition >= Condition::degraded && plant.has_part(*outage.cause) &&
+        plant.is_paced(link_resource(index_of_part(*outage.cause), false)))
+      out.add("way", true);
     if (!outage.program.empty()) out.add("program", outage.program);
   }
   if (outage.purpose != Purpose::none) out.add("purpose", name_of(outage.purpose));

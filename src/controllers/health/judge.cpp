@@ -24,6 +24,9 @@ struct Neighbour {
   bool is_missed = false;    // the last heartbeat of the first node reported their link as silent
 };
 
+// An agent needs as long to trust a device, and a busy host misses no answers for so long.
+constexpr Duration kUnwatchedAfter = std::chrono::seconds(2);
+
 // All conditions short of silence let a message pass.
 Condition silence_of(Condition condition) { return is_silent(condition) ? condition : Condition::healthy; }
 
@@ -148,6 +151,7 @@ class Evaluation {
     for (const NodeIndex node : evidence_.reporters()) {
       for (const LinkReport& report : evidence_.of(node).reports) {
         if (!report.way && !plant_.is_paced(link_resource(report.link, false))) judged_links_.push_back(report.link);
+        if (report.way && is_long_unanswered(report)) of_note_[plant_.to(report.way->last)] = true;
       }
     }
     std::ranges::sort(judged_links_);
@@ -156,6 +160,12 @@ class Evaluation {
       links_[link] = judge_link(link);
       of_note_[plant_.links()[link].a] = of_note_[plant_.links()[link].b] = true;
     }
+  }
+
+  // A host has pinged along that stretch in vain, but has never had enough answers to call that a silence.
+  [[nodiscard]] bool is_long_unanswered(const LinkReport& report) const {
+    return report.state == LinkState::starting && report.since_us != 0 &&
+           plant_.is_hosted(plant_.to(report.way->last)) && now_ - plant_time(report.since_us) >= kUnwatchedAfter;
   }
 
   // A link is what the worse of its ends says. With no word from either, it stays as it is.
@@ -376,6 +386,16 @@ class Evaluation {
     return 2 * together > plant_size_;
   }
 
+  // The controllers are no island for a node if they hear another agent on the passive switch that it hangs on.
+  [[nodiscard]] bool shares_a_switch_with_one_alive(NodeIndex node) const {
+    return std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& own) {
+      return plant_.is_passive(own.to) && std::ranges::any_of(plant_.ports(own.to), [&](const Plant::Port& other) {
+               return has_agent(other.to) && is_alive(other.to) &&
+                      present_[link_part(other.link)].condition < Condition::doubted;
+             });
+    });
+  }
+
   // Nobody has been heard through its controller since, so that may be what has fallen silent.
   [[nodiscard]] bool may_be_changing_controller(NodeIndex node) const {
     const Testimony& last = evidence_.of(node);
@@ -459,7 +479,22 @@ class Evaluation {
       if (!best || own.condition < best->condition) best = own;
     }
     const Verdict link = best_link(device);
-    return !best || silence_of(link.condition) > best->condition ? link : *best;
+    if (!best || silence_of(link.condition) > best->condition) return link;
+    return is_well(best->condition) && is_unwatched(device) ? Verdict{Condition::unwatched, now_} : *best;
+  }
+
+  // It answers none of its hosts, so its death would not be noticed. Only an answer ends that.
+  [[nodiscard]] bool is_unwatched(NodeIndex device) const {
+    if (passive_ == nullptr) return false;
+    bool is_unanswered = present_[node_part(device)].condition == Condition::unwatched;
+    for (const Way& name : probes_of(plant_).stretches_at(device)) {
+      const KnownWay& way = *passive_->words.ways().find(name);
+      if (passive_->words.of(way).passes()) return false;
+      const NodeIndex host = way.ends[way.ends[0] == device ? 1 : 0];
+      const LinkReport* report = is_heard(host) ? report_on(evidence_, way, host) : nullptr;
+      is_unanswered |= report != nullptr && is_long_unanswered(*report);
+    }
+    return is_unanswered;
   }
 
   void judge_passive_parts() {
@@ -514,7 +549,8 @@ class Evaluation {
     // So too while it may only be on its way here, after the controller that relayed it has gone.
     const bool may_be_in_line = evidence_.may_be_in_line(node, now_) && (last.exists() || !is_missed_on_a_way(node));
     const bool may_wait = (may_be_in_line || may_be_changing_controller(node)) && !is_silent(was.condition);
-    const Condition path = is_informed() && !island && !may_wait ? paths_[node].value_or(missed_[node]) : missed_[node];
+    const bool goes_by_paths = is_informed() && !may_wait && (!island || shares_a_switch_with_one_alive(node));
+    const Condition path = goes_by_paths ? paths_[node].value_or(missed_[node]) : missed_[node];
     if (is_silent(path)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
       return {std::max(floor, std::min(path, condition_after(silence))), last_sign_of_life(node, since)};

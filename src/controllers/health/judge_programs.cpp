@@ -40,6 +40,7 @@ class Inquiry {
   }
 
   void hear(const AttachedProgram& told) {
+    if (told.role == ProgramRole::source && told.host) hosted_sources_[{told.node, told.name}].push_back(&told);
     if (told.role != ProgramRole::stage) return;
     const ProgramKey program = key_of_name(told.name);
     if (told.processes > 0 && told.ailment == Ailment::none && !told.keeps_dying)
@@ -87,7 +88,8 @@ class Inquiry {
   }
 
   // After all stages.
-  [[nodiscard]] AttachedProgram judge_end(AttachedProgram told) const {
+  [[nodiscard]] AttachedProgram judge_end(AttachedProgram told, const AttachedProgram* known) const {
+    if (told.ailment == Ailment::fails && is_outdone_on_another_host(told, known)) told.set_ailment(Ailment::none, 0);
     const auto spoiled = spoiled_.find(chain_key(told.name));
     if (told.role == ProgramRole::source && told.ailment == Ailment::none && spoiled != spoiled_.end())
       told.set_ailment(Ailment::spoils, spoiled->second);
@@ -100,6 +102,20 @@ class Inquiry {
     NodeIndex node;
     Streak streak;
   };
+
+  // Only a good turn ends a source's failing, and a spare host gets no turn. So one on the device's other host counts.
+  // That is reported only for a while, after which the ledger's word stands until this copy fails again.
+  [[nodiscard]] bool is_outdone_on_another_host(const AttachedProgram& told, const AttachedProgram* known) const {
+    const auto copies = hosted_sources_.find(std::pair<NodeIndex, std::string_view>(told.node, told.name));
+    if (told.role != ProgramRole::source || copies == hosted_sources_.end() || copies->second.size() < 2 ||
+        told.streaks.empty() || std::ranges::any_of(told.streaks, &Streak::goes_on))
+      return false;
+    const auto is_good_since = [&](const Streak& one) { return one.is_good && one.until_us > told.ailing_since_us; };
+    return (known != nullptr && known->ailment != Ailment::fails) ||
+           std::ranges::any_of(copies->second, [&](const AttachedProgram* copy) {
+             return std::ranges::any_of(copy->streaks, is_good_since);
+           });
+  }
 
   // Another node, on the same stage of the same chain.
   [[nodiscard]] bool has_witness(const AttachedProgram& told, const Streak& own,
@@ -148,6 +164,8 @@ class Inquiry {
   const IsStarting& is_starting_;
   absl::flat_hash_map<std::pair<ProgramKey, ChainKey>, std::vector<Witness>> streaks_;
   absl::flat_hash_map<ProgramKey, std::vector<NodeIndex>> sound_copies_;
+  // By device and chain, one for each host.
+  absl::flat_hash_map<std::pair<NodeIndex, std::string_view>, std::vector<const AttachedProgram*>> hosted_sources_;
   // Since when their frames fail on a stage that is not to blame, by the ledger and by now.
   absl::flat_hash_map<ChainKey, Micros> was_spoiled_;
   absl::flat_hash_map<ChainKey, Micros> spoiled_;
@@ -233,8 +251,8 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
   std::vector<AttachedProgram> verdicts;
   for (const AttachedProgram* told : attached) {
     const AttachedProgram* known = present.find(told->node, told->role, key_of_name(told->name), told->host);
-    AttachedProgram verdict =
-        told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now)) : inquiry.judge_end(*told);
+    AttachedProgram verdict = told->role == ProgramRole::stage ? inquiry.judge_stage(*told, known, micros(now))
+                                                               : inquiry.judge_end(*told, known);
     verdict.deaths.clear();
     verdict.keeps_dying = false;
     if (is_news(verdict, known)) verdicts.push_back(std::move(verdict));
@@ -254,6 +272,20 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
       continue;
     AttachedProgram gone = as_gone(known, last);
     if (gone != known) verdicts.push_back(std::move(gone));
+  }
+  return verdicts;
+}
+
+std::vector<AttachedProgram> judge_unheard_losses(const ledger::Tables& tables, const Evidence& evidence,
+                                                  PlantTime now) {
+  std::vector<AttachedProgram> verdicts;
+  for (const AttachedProgram& known : tables.programs->all) {
+    if (known.role != ProgramRole::stage || !is_silent(known.condition) || known.condition == Condition::failed ||
+        tables.health[node_part(known.node)].condition != Condition::unreachable ||
+        evidence.of(known.node).has_lease(now) || evidence.awaits(known.node, now))
+      continue;
+    if (evidence.condition_for(now - plant_time(known.since_us)) == Condition::failed)
+      verdicts.emplace_back(known).condition = Condition::failed;
   }
   return verdicts;
 }

@@ -30,4 +30,9 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
                                             const AttachedPrograms& present, PlantTime now,
                                             const IsStarting& is_starting = {}, const IsLostHost& is_lost = {});
 
+// The stages that had just gone when their agents became `unreachable`. Only a word of their return would end such a
+// doubt, so they have `failed` at the usual age, and their chains do not stay displaced for ever.
+std::vector<AttachedProgram> judge_unheard_losses(const ledger::Tables& tables, const Evidence& evidence,
+                                                  PlantTime now);
+
 }  // namespace hollowmere::health

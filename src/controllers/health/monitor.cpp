@@ -258,6 +258,7 @@ void Monitor::rule(const Situation& at, PlantTime now) {
   ledger::SetHealth set = judge_parts(at, now);
   set.programs = judge_programs(plant, evidence_, *at.tables->programs, now, starting_grants(*at.tables),
                                 lost_hosts(*at.tables, now));
+  std::ranges::move(judge_unheard_losses(*at.tables, evidence_, now), std::back_inserter(set.programs));
   set.suspects = judge_deaths(*at.tables, evidence_, set.programs, now, set.verdicts);
   if (set.verdicts.empty() && set.ways.empty() && set.programs.empty() && set.suspects.empty()) return;
   std::vector<VerdictRecord> records;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/protection.h"
+#include "model/segment.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -79,6 +80,10 @@ void add_exposure(const Tables& tables, const Version& owner, const Roster& rost
   expose(exposure.exposed);
   version.gap_us = std::max(version.gap_us, exposure.gap_us);
   version.protection_missing |= is_protected(version) && !exposure.missing.empty();
+  // Nothing stands in for the host to which a device is passing, and its death just before the handover is seen after.
+  if (!is_moving) return;
+  for (const Stretch& stretch : stretches_of(*tables.plant, *roster.grants[0].holding->grant))
+    expose({node_part(stretch.host)});
 }
 
 void note_gap_of_draining(const Tables& tables, const Version& owner, Version& version) {

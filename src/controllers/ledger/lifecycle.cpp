@@ -28,7 +28,8 @@ Displacement failure_of(const Tables& tables, const Ranked& ranked) {
   Displacement failure{ranked.worst_part, since_us, ranked.worst_program,
                        std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
   any_part(*tables.plant, *ranked.holding->grant, [&](PartIndex part) {
-    if (part != failure.cause && tables.health[part].only_keeps_chains()) failure.kept.push_back(part);
+    if (part != failure.cause && tables.health_on(*ranked.holding->grant, part).only_keeps_chains())
+      failure.kept.push_back(part);
     failure.path.push_back(part);
     return false;
   });
@@ -48,7 +49,10 @@ Holding drained_from(Holding holding, Micros stop_us) {
 // Among passive switches, the verdicts on one zone come far apart, and some of its parts are only `unwatched`
 // meanwhile.
 bool is_still_needed(const Tables& tables, const Version& version, const Holding& best, const Ranked& ranked) {
-  const auto is_unwatched = [&](PartIndex part) { return tables.health[part].condition == Condition::unwatched; };
+  const auto is_unwatched = [&](PartIndex part) {
+    return tables.health[part].condition == Condition::unwatched &&
+           (is_link_part(part) || !tables.plant->is_hosted(index_of_part(part)));
+  };
   const bool may_share_its_fate = ranked.fallback != nullptr && !zones_among(ranked.fallback->grant->covers).empty() &&
                                   any_part(*tables.plant, *best.grant, is_unwatched);
   if (ranked.own_grade == Grade::failed && !may_share_its_fate) return false;
@@ -386,7 +390,7 @@ void keep_degraded_links(const Tables& tables, Holding& holding) {
   if (!is_real_repair_starting(holding) || tables.time_us >= last_try_of(holding)) return;
   std::vector<PartIndex>& kept = holding.repairs->kept;
   for (const PartIndex part : parts_on(*tables.plant, *holding.grant)) {
-    if (tables.health[part].condition == Condition::degraded && std::ranges::count(kept, part) == 0)
+    if (tables.health_on(*holding.grant, part).condition == Condition::degraded && std::ranges::count(kept, part) == 0)
       kept.push_back(part);
   }
 }

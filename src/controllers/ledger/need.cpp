@@ -6,6 +6,7 @@
 #include "ledger/roster.h"
 
 #include "model/protection.h"
+#include "model/segment.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -20,6 +21,12 @@ bool is_too_slow(const Tables& tables, const Version& version, const Holding& fa
   return std::ranges::any_of(fallback.grant->covers, [&](PartIndex part) {
     return uses(plant, *twin->grant, part) && gap_us(plant, *twin->grant, *fallback.grant, part) > most_us;
   });
+}
+
+bool is_degraded_over(const Plant& plant, const BadWay& bad, std::span<const PartIndex> parts) {
+  return bad.condition == Condition::degraded && !parts.empty() &&
+         std::ranges::any_of(links_of(plant, bad.way),
+                             [&](ResourceIndex link) { return std::ranges::count(parts, part_of(link)) > 0; });
 }
 
 bool awaits_verdict(const Health& health) {
@@ -179,9 +186,21 @@ std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need) {
 
 std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Version& version) {
   std::vector<PartIndex> parts = version.displacement ? version.displacement->kept : std::vector<PartIndex>();
-  std::erase_if(
-      parts, [&](PartIndex part) { return !tables.plant->has_part(part) || !tables.health[part].only_keeps_chains(); });
+  std::erase_if(parts, [&](PartIndex part) {
+    const auto passes_it = [&](const BadWay& bad) { return is_degraded_over(*tables.plant, bad, {&part, 1}); };
+    return !tables.plant->has_part(part) ||
+           !(tables.health[part].only_keeps_chains() ||
+             (tables.health[part].takes_grants() && std::ranges::any_of(tables.bad_ways, passes_it)));
+  });
   return parts;
+}
+
+std::vector<Way> ways_closed_beside(const Tables& tables, std::span<const PartIndex> kept) {
+  std::vector<Way> ways;
+  for (const BadWay& bad : tables.bad_ways) {
+    if (!is_degraded_over(*tables.plant, bad, kept)) ways.push_back(bad.way);
+  }
+  return ways;
 }
 
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort) {
@@ -192,9 +211,14 @@ bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool las
          (need.mends_a_graph() && health.condition <= Condition::held && uses(*tables.plant, *need.best->grant, part));
 }
 
-bool takes_a_bad_way(const Tables& tables, const Grant& grant) {
-  return !tables.bad_ways.empty() && any_part(*tables.plant, grant, [&](PartIndex part) {
-    return tables.health_on(grant, part).condition != tables.health[part].condition;
+bool takes_a_closed_way(const Tables& tables, const Need& need, const Grant& grant) {
+  if (tables.bad_ways.empty()) return false;
+  const std::vector<PartIndex> kept =
+      need.has_last_resort() ? parts_to_stay_on(tables, *need.version) : std::vector<PartIndex>();
+  return std::ranges::any_of(segments_of(grant.hops), [&](const Segment& segment) {
+    const std::optional<Way> way = way_of(*tables.plant, segment);
+    const BadWay* bad = way ? find_bad_way(tables.bad_ways, undirected(*way)) : nullptr;
+    return bad != nullptr && !is_degraded_over(*tables.plant, *bad, kept);
   });
 }
 

@@ -94,9 +94,12 @@ std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& 
                            .program = is_stage ? verdict.name : "",
                            .role = verdict.role,
                            .ailment = ill.ailment};
+  // A source that failed on one host resumes on whichever host its chain has by then.
+  AttachedProgram called = verdict;
+  if (is_well(verdict) && ill.ailment == Ailment::fails) called.host.reset();
   std::vector<HistoryEntry> entries;
   for (const ChainPtr& chain : chains_on_node()) {
-    if (depends_on(*tables.plant, *chain, verdict)) entries.emplace_back(entry).name = chain->id();
+    if (depends_on(*tables.plant, *chain, called)) entries.emplace_back(entry).name = chain->id();
   }
   std::ranges::sort(entries, {}, &HistoryEntry::name);
   if (entries.empty() && is_stage) entries.push_back(entry);

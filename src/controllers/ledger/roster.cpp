@@ -178,7 +178,17 @@ Trigger trigger_of(const Tables& tables, const Version& version, const Holding& 
   }
   if (covers(part_of(broken->resource))) return Trigger::link;
   if (covers(far_end(*broken))) return Trigger::far_end;
-  return covers(near_end) ? Trigger::near_end : Trigger::none;
+  if (covers(near_end)) return Trigger::near_end;
+  if (is_silent(tables.health[part_of(broken->resource)].condition)) return Trigger::none;
+  // A way that is silent by itself is only filed under that link. The agents know just its ends.
+  for (const Segment& segment : segments_of(grant.grant->hops)) {
+    if (std::ranges::none_of(segment.hops, [&](const Hop& hop) { return &hop == &*broken; }) ||
+        !is_silent(tables.health_on(*grant.grant, part_of(broken->resource)).condition))
+      continue;
+    if (covers(node_part(segment.receiver(*tables.plant)))) return Trigger::far_end;
+    if (covers(node_part(segment.sender(*tables.plant)))) return Trigger::near_end;
+  }
+  return Trigger::none;
 }
 
 Remnant remnant_of(const Tables& tables, const Holding& holding) {

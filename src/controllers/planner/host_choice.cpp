@@ -14,8 +14,15 @@ namespace {
 // Costs are in links. A closed way is still a way, so that a refusal can name the part at fault.
 constexpr double kClosedCost = 1e6;
 constexpr double kPriceWeight = 20;
+// Of all combinations together. Each costs a whole search, which takes the longer the more ends a graph has.
+constexpr std::size_t kMostStretchesToTry = 64;
 
-// The cheapest way to each of the device's hosts, the cheapest first.
+std::int64_t speed_of(const Plant& plant, const Stretch& stretch) {
+  const auto mbps = [&](ResourceIndex link) { return plant.links()[index_of_resource(link)].mbps; };
+  return mbps(std::ranges::min(stretch.links, {}, mbps));
+}
+
+// The cheapest way to each of the device's hosts, and any that is faster than the cheaper ones. The cheapest first.
 Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
                         NodeIndex device, bool from_device) {
   const Plant& plant = topology.plant();
@@ -32,9 +39,57 @@ Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, cons
   std::ranges::stable_sort(priced, {}, [](const auto& one) { return std::pair(one.first, +one.second.host); });
   Stretches ways;
   for (auto& [cost, stretch] : priced) {
-    if (std::ranges::count(ways, stretch.host, &Stretch::host) == 0) ways.push_back(std::move(stretch));
+    const auto is_as_good = [&, &next = stretch](const Stretch& cheaper) {
+      return cheaper.host == next.host && speed_of(plant, cheaper) >= speed_of(plant, next);
+    };
+    if (std::ranges::none_of(ways, is_as_good)) ways.push_back(std::move(stretch));
   }
   return ways;
+}
+
+// The place of one stretch for each end.
+using Picks = std::vector<std::size_t>;
+
+// Like an odometer. False after the last combination.
+bool advance(Picks& picks, const std::vector<Stretches>& by_end) {
+  for (std::size_t end = picks.size(); end-- > 0;) {
+    if (++picks[end] < by_end[end].size()) return true;
+    picks[end] = 0;
+  }
+  return false;
+}
+
+// The likeliest come first, since the bound may leave out the rest.
+HostChoices combine(const std::vector<Stretches>& by_end) {
+  std::vector<Picks> all;
+  const auto add = [&](const auto& pick_for) {
+    Picks picks(by_end.size());
+    for (std::size_t end = 0; end < picks.size(); ++end) picks[end] = pick_for(end) % by_end[end].size();
+    if (std::ranges::count(all, picks) == 0) all.push_back(std::move(picks));
+  };
+  std::size_t ranks = 1;
+  for (const Stretches& ways : by_end) ranks = std::max(ranks, ways.size());
+  for (std::size_t rank = 0; rank < ranks; ++rank) add([&](std::size_t /*end*/) { return rank; });
+  if (by_end.size() > 1) {
+    // All on one host need no segment between hosts, and ends that are spread out share no host's cable.
+    for (const Stretch& one : by_end.front()) {
+      add([&](std::size_t end) -> std::size_t {
+        return std::ranges::find(by_end[end], one.host, &Stretch::host) - by_end[end].begin();
+      });
+    }
+    add(std::identity());
+  }
+  HostChoices choices;
+  for (Picks picks(by_end.size()); choices.is_complete && advance(picks, by_end);) {
+    if (std::ranges::count(all, picks) > 0) continue;
+    choices.is_complete = (all.size() + 1) * by_end.size() <= kMostStretchesToTry;
+    if (choices.is_complete) all.push_back(picks);
+  }
+  for (const Picks& picks : all) {
+    Stretches& set = choices.sets.emplace_back();
+    for (std::size_t end = 0; end < picks.size(); ++end) set.push_back(by_end[end][picks[end]]);
+  }
+  return choices;
 }
 
 }  // namespace
@@ -47,8 +102,8 @@ bool is_closed(const Plant& plant, const Marks& marks, const Stretch& stretch) {
   });
 }
 
-std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks,
-                                        const Spec& spec) {
+HostChoices choices_of_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
+                             std::span<const PartIndex> was_on) {
   const Plant& plant = topology.plant();
   std::vector<Stretches> by_end;
   const auto add = [&](NodeIndex device, bool from_device) {
@@ -65,7 +120,13 @@ std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings
         ways = {*way};
     }
     Stretches open = ways_to_hosts(topology, bookings, marks, spec, device, from_device);
-    if (std::ranges::any_of(open, is_suited)) std::erase_if(open, std::not_fn(is_suited));
+    const bool has_open_program =
+        std::ranges::any_of(open, [&](const Stretch& way) { return is_suited(way) && !is_closed(plant, marks, way); });
+    if (std::ranges::any_of(open, is_suited)) {
+      std::erase_if(open, [&](const Stretch& way) {
+        return !is_suited(way) && (has_open_program || std::ranges::count(was_on, node_part(way.host)) == 0);
+      });
+    }
     for (Stretch& way : open) {
       if (ways.empty() || (way != ways.front() && !is_closed(plant, marks, way))) ways.push_back(std::move(way));
     }
@@ -73,12 +134,7 @@ std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings
   };
   for (const Source& source : senders_of(spec)) add(source.node, true);
   for (const Sink& sink : sinks_of(spec)) add(sink.node, false);
-  std::vector<Stretches> choices(1);
-  for (const Stretches& ways : by_end) choices.resize(std::max(choices.size(), ways.size()));
-  for (std::size_t rank = 0; rank < choices.size(); ++rank) {
-    for (const Stretches& ways : by_end) choices[rank].push_back(ways[rank % ways.size()]);
-  }
-  return choices;
+  return combine(by_end);
 }
 
 }  // namespace hollowmere::planner

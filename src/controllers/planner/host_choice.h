@@ -3,6 +3,7 @@
 // A hosted device has one host and one way there, for all of a chain's grants and fallbacks. So those are chosen before
 // anything else is planned.
 
+#include <span>
 #include <vector>
 
 #include "model/segment.h"
@@ -13,11 +14,17 @@ namespace hollowmere::planner {
 
 using Stretches = std::vector<Stretch>;
 
-// Sets of stretches for the spec's hosted sources and sinks, the best first. Together they try each host of each
-// device. A stretch that the chain has booked comes first while it is open, so that a move leaves the camera alone.
-// There is always one set, which is empty if no device is hosted.
-std::vector<Stretches> choices_of_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks,
-                                        const Spec& spec);
+struct HostChoices {
+  std::vector<Stretches> sets;  // the best first; there is always one, which is empty if no device is hosted
+  bool is_complete = true;      // otherwise there are too many combinations to try them all
+};
+
+// Sets of stretches for the spec's hosted sources and sinks. Together they try each host of each device, and up to a
+// bound each combination of them. A stretch that the chain has booked comes first while it is open, so that a move
+// leaves the camera alone. A host that lacks the device's program is tried only if none has it, or if it is among
+// `was_on` and no open one has it.
+HostChoices choices_of_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
+                             std::span<const PartIndex> was_on = {});
 
 // Whether any part of it is failed, doubted or cordoned.
 bool is_closed(const Plant& plant, const Marks& marks, const Stretch& stretch);

@@ -50,6 +50,13 @@ Refusal survival_out_of_reach(const Refusal& found) {
   return refusal;
 }
 
+// Of the refusals for two sets of hosts. A chain is impossible only if that is so with every set.
+bool says_more(const Refusal& next, const Refusal& best) {
+  return best.reason == Reason::impossible &&
+         (next.reason != Reason::impossible ||
+          next.best_deadline_us.value_or(INT32_MAX) <= best.best_deadline_us.value_or(INT32_MAX));
+}
+
 }  // namespace
 
 class Planner::Impl {
@@ -77,13 +84,18 @@ class Planner::Impl {
     search_.keep_paces(std::move(paces));
     search_.ports().forget_causes();
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
-    std::optional<Plan> best;
-    for (Stretches& stretches : twin ? std::vector<Stretches>{stretches_of(*plant_, *twin)} : choices_of_hosts(spec)) {
+    std::optional<Refusal> best;
+    HostChoices choices = twin ? HostChoices{{stretches_of(*plant_, *twin)}} : choices_of_hosts(spec, options.was_on);
+    for (Stretches& stretches : choices.sets) {
       use_hosts(spec, std::move(stretches));
       Plan plan = plan_with_hosts(spec, options);
       if (std::holds_alternative<Grants>(plan)) return plan;
-      // It is impossible only if that is so with every host.
-      if (!best || std::get<Refusal>(*best).reason == Reason::impossible) best = std::move(plan);
+      if (Refusal& refusal = std::get<Refusal>(plan); !best || says_more(refusal, *best)) best = std::move(refusal);
+    }
+    if (best && best->reason == Reason::impossible && !choices.is_complete) {
+      best->reason = Reason::search_gave_up;
+      best->message = "its devices have too many combinations of hosts to try them all; with those that were tried, " +
+                      best->message;
     }
     return std::move(best).value_or(Refusal{});
   }
@@ -94,8 +106,8 @@ class Planner::Impl {
     search_.stretches() = std::move(stretches);
   }
 
-  [[nodiscard]] std::vector<Stretches> choices_of_hosts(const Spec& spec) {
-    return planner::choices_of_hosts(search_.topology(), search_.bookings(), search_.marks(), spec);
+  [[nodiscard]] HostChoices choices_of_hosts(const Spec& spec, std::span<const PartIndex> was_on = {}) {
+    return planner::choices_of_hosts(search_.topology(), search_.bookings(), search_.marks(), spec, was_on);
   }
 
   // The options are dropped one by one, the phase first.
@@ -361,7 +373,8 @@ void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(
 void Planner::set_closed_ways(std::span<const Way> ways) { impl_->search().marks().set_closed_ways(ways); }
 
 bool Planner::fits_when_empty(const Spec& spec) {
-  return std::ranges::any_of(impl_->choices_of_hosts(spec), [&](const Stretches& stretches) {
+  const HostChoices choices = impl_->choices_of_hosts(spec);
+  return std::ranges::any_of(choices.sets, [&](const Stretches& stretches) {
     impl_->use_hosts(spec, stretches);
     return impl_->fits_when_empty(spec);
   });

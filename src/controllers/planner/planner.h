@@ -23,6 +23,8 @@ struct PlanOptions {
   bool alone = false;                      // one grant, whose standby or protection is planned later
   // The chain is out of service, and had this grant. Nodes that have loaded its programs come first, its own foremost.
   GrantPtr replaces;
+  // The parts of its lost path. It may keep a host among them that lacks its device's program, as it did before.
+  std::vector<PartIndex> was_on;
   // The booked grants and fallbacks that a protected chain keeps, its best grant first. Only what they lack is planned.
   std::vector<GrantPtr> protects;
   // For a graph: the sources and sinks that it may go without if they find no way, and the grant whose hops it keeps

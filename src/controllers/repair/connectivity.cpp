@@ -118,8 +118,17 @@ std::optional<std::string> Connectivity::why_graph_is_cut_off(const Spec& spec) 
     }
   }
   if (!remnant_of(spec, lost).sinks.empty()) return std::nullopt;
-  return fmt::format("only parts that are failed, doubted or cordoned lead to {}, so no sink can get a result",
-                     view_->plant->nodes()[lost.front()].id);
+  // An end is also lost if all those that it could be joined to are. So one that is itself cut off is named.
+  const auto is_cut_off = [&](NodeIndex end) {
+    return !is_open(node_part(end)) ||
+           std::ranges::none_of(view_->plant->ports(end), [&](const Plant::Port& port) { return is_open(port); });
+  };
+  const auto id_of = [&](NodeIndex end) -> const std::string& { return view_->plant->nodes()[end].id; };
+  const auto culprit = std::ranges::find_if(lost, is_cut_off);
+  const bool is_one_end = culprit != lost.end() || lost.size() == 1;
+  return fmt::format("only parts that are failed, doubted or cordoned lead {}, so no sink can get a result",
+                     is_one_end ? "to " + id_of(culprit != lost.end() ? *culprit : lost.front())
+                                : fmt::format("from {} to {}", id_of(lost.front()), id_of(lost.back())));
 }
 
 std::optional<std::string> Connectivity::why_cut_off(const Spec& spec) const {

@@ -31,8 +31,8 @@ Grants proven_again(const ledger::Tables& tables, const Version& version, const 
   const bool keeps_phase = planner::keeps_its_phase(*version.spec) && !version.grants.empty();
   for (const GrantPtr& grant : grants) {
     if (keeps_phase && grant->release_us != version.grants.front().grant->release_us) return {};
-    if (any_part(*tables.plant, *grant, is_closed) || ledger::takes_a_bad_way(tables, *grant) ||
-        !tables.programs->can_run(*grant))
+    if (any_part(*tables.plant, *grant, is_closed) ||
+        ledger::takes_a_closed_way(tables, {ledger::Need::protection}, *grant) || !tables.programs->can_run(*grant))
       return {};
   }
   if (grants.empty()) return {};
@@ -49,9 +49,11 @@ Grants if_free(const ledger::Tables& tables, planner::Planner& planner, const Ve
 }
 
 // The grants that a new chain with the same spec would get.
-Grants as_a_new_chain(const ledger::Tables& tables, planner::Planner& planner, const Version& version) {
+Grants as_a_new_chain(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
+                      std::optional<std::int32_t> release_us = {}) {
   Spec stranger = *version.spec;
   stranger.id += '\n';
+  if (!stranger.release_us) stranger.release_us = release_us;
   const planner::Plan plan = planner.plan(stranger, {.explain = false});
   const auto* grants = std::get_if<Grants>(&plan);
   return grants != nullptr ? if_free(tables, planner, version, *grants) : Grants();
@@ -191,6 +193,21 @@ bool is_protected_by(const Plant& plant, const Spec& spec, const Grants& place) 
 
 bool can_be_apart(planner::Planner& empty, const Plant& plant, const Spec& spec) {
   return is_pair_apart(plant, spec, empty.plan(spec, {.explain = false}));
+}
+
+Grants beside_other_versions(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                             const Version& version) {
+  for (const Version* other : chain.all_versions()) {
+    const Grants own = other == &version || other->over() ? Grants() : ledger::sound_grants(tables, *other);
+    if (own.empty()) continue;
+    if (Grants copies = if_free(tables, planner, version, own); !copies.empty() && copies.front()->without.empty())
+      return copies;
+    const bool keeps_phase =
+        planner::keeps_its_phase(*version.spec) && own.front()->period_us == version.spec->period_us;
+    return as_a_new_chain(tables, planner, version,
+                          keeps_phase ? std::optional(own.front()->release_us) : std::nullopt);
+  }
+  return {};
 }
 
 Grants proven_home(const ledger::Tables& tables, const Version& version) {

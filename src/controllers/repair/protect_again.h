@@ -11,6 +11,11 @@ namespace hollowmere::repair {
 planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& planner, const Version& version,
                             const ledger::Need& need, bool explain, GrantId& twin);
 
+// For a revoked version whose search has failed beside the grants of its chain's other versions: copies of those, or
+// the place of a new chain in their phase. Empty if neither is free.
+std::vector<GrantPtr> beside_other_versions(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
+                                            const Version& version);
+
 // Copies of the chain's home grants (ledger/home.h). Empty unless it could go there if the room were free.
 std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Version& version);
 // The same, if all of that room is free.

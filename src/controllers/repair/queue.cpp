@@ -62,14 +62,16 @@ bool has_flagged_repair(const ledger::Tables& tables, const Chain& chain) {
 
 // As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
 // A start-up comes on top of the two seconds, and a version without frames has none.
-Duration patience_with_doubt(const ledger::Tables& tables, const Need& need) {
+Duration patience_with_doubt(const ledger::Tables& tables, const Need& need, Micros verdict_us) {
   const Version& chain = *need.version;
   const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : 0);
   if (is_loading_unheard(tables, need))
     return std::max(timers::kRecheckUntil + Duration(startup_of(*need.best->spec)) - silence, timers::kDownAfter);
   if (!chain.has_frames) return timers::kRecheckUntil;
   if (!chain.displacement) return timers::kDownAfter;
-  return std::clamp(timers::kRecheckUntil - silence, timers::kDownAfter, timers::kRecheckUntil);
+  // A new leader inherits the wait, unless the two seconds are over, as they are after all controllers have been away.
+  const Duration waited(silence < timers::kPromise ? tables.time_us - verdict_us : 0);
+  return std::min(std::max(timers::kRecheckUntil - silence, timers::kDownAfter - waited), timers::kRecheckUntil);
 }
 
 // Its frames flow, or are not due. Other chains of the same failure may be unreported until the part is down, and
@@ -163,6 +165,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
                                          .need = key_of(*need, later_needs),
                                          .distant_cause = cause,
                                          .is_out = need->kind == Need::path && need->is_outage(),
+                                         .needs_since_us = tables.time_us,
                                          .refused = refused};
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
@@ -399,7 +402,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     Entry& entry = entries_.at(chain->id());
     if (entry.failed_checks > 0 && !tasks.empty()) break;
     if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
-      entry.waits_until = now + patience_with_doubt(tables, *need);
+      entry.waits_until = now + patience_with_doubt(tables, *need, entry.needs_since_us);
     tasks.push_back({chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);

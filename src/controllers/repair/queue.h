@@ -89,6 +89,7 @@ class Queue {
     std::tuple<Revision, bool, ledger::Need::Kind, Condition, std::size_t> need;
     std::optional<PartIndex> distant_cause;  // whose verdict it waits for, though it has given up its grant there
     bool is_out = false;                     // it has frames and no path
+    Micros needs_since_us = 0;               // in plant time, which followers note too
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance

@@ -10,6 +10,7 @@
 #include "ledger/drained_hosts.h"
 #include "ledger/hit.h"
 #include "model/protection.h"
+#include "model/segment.h"
 #include "model/timers.h"
 #include "planner/grant_search.h"
 #include "planner/suspects.h"
@@ -44,6 +45,8 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
   options.is_out = need.kind == Need::path && need.version->has_frames;
+  if (options.is_out && need.version->displacement && need.spec().attached)
+    options.was_on = need.version->displacement->path;
   // One path for each displaced chain comes before a second for any.
   options.alone = need.kind <= Need::carried || need.kind == Need::free_room;
   options.may_be_close = true;
@@ -60,6 +63,35 @@ GrantPtr way_home(const ledger::Tables& tables, planner::Planner& planner, const
   if (need.kind != Need::path || need.best != nullptr || chain.immediate() != nullptr) return nullptr;
   const job_pool::Grants home = proven_home(tables, *need.version);
   return !home.empty() && Trial(planner).book(home.front()) ? home.front() : nullptr;
+}
+
+// Keep-alives may pass where pictures are lost, so the other ways over the same trunk are not known to be any better.
+// The chain therefore leaves as many of its degraded ways' trunks as it can.
+planner::Plan plan_escape(const ledger::Tables& tables, planner::Planner& planner, const Need& need,
+                          const planner::PlanOptions& options) {
+  planner::Plan plan = planner.plan(need.spec(), options);
+  if (std::holds_alternative<Refusal>(plan)) return plan;
+  const Plant& plant = *tables.plant;
+  planner::Marks& marks = planner.search().marks();
+  std::vector<PartIndex> avoided;
+  for (const Segment& segment : segments_of(need.best->grant->hops)) {
+    const std::optional<Way> way = way_of(plant, segment);
+    if (!way || ledger::find_bad_way(tables.bad_ways, undirected(*way)) == nullptr) continue;
+    for (const Hop& hop : segment.hops) {
+      const PartIndex trunk = part_of(hop.resource);
+      if (!plant.is_passive(plant.from(hop.resource)) || !plant.is_passive(plant.to(hop.resource)) ||
+          (marks[trunk] & planner::kClosed) != 0 || std::ranges::count(avoided, trunk) > 0)
+        continue;
+      avoided.push_back(trunk);
+      const planner::Marking closed(marks, avoided, planner::kClosed);
+      if (planner::Plan around = planner.plan(need.spec(), options); std::holds_alternative<Refusal>(around)) {
+        avoided.pop_back();
+      } else {
+        plan = std::move(around);
+      }
+    }
+  }
+  return plan;
 }
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
@@ -92,11 +124,16 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
       return plan;
   }
   if (need.kind == Need::protection) return protect_again(tables, planner, *need.version, need, explain, twin);
-  planner::Plan plan = planner.plan(spec, options);
+  planner::Plan plan =
+      need.kind == Need::escape ? plan_escape(tables, planner, need, options) : planner.plan(spec, options);
+  if (need.kind == Need::readmission && std::holds_alternative<Refusal>(plan)) {
+    if (job_pool::Grants place = beside_other_versions(tables, planner, chain, *need.version); !place.empty())
+      return place;
+  }
   // Protection does nothing against a link that loses frames, so a chain leaves that alone rather than not at all.
   if (need.kind == Need::escape && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec)) {
     options.alone = true;
-    return planner.plan(spec, options);
+    return plan_escape(tables, planner, need, options);
   }
   if (const std::optional<Need> other = need_while_stuck(tables, need);
       other && !explain && std::holds_alternative<Refusal>(plan)) {
@@ -369,10 +406,12 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   const std::vector<PartIndex> kept =
       means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
   for (const PartIndex part : kept) trial.planner().set_open(part, true);
+  if (!kept.empty()) trial.planner().set_closed_ways(ledger::ways_closed_beside(tables, kept));
   planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, hints);
   if (!is_line(task.need.spec()))
     split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false), plan);
-  for (const PartIndex part : kept) trial.planner().set_open(part, false);
+  for (const PartIndex part : kept) trial.planner().set_open(part, tables.health[part].takes_grants());
+  if (!kept.empty()) trial.planner().set_closed_ways(tables.closed_ways());
   auto* grants = std::get_if<job_pool::Grants>(&plan);
   // The ledger would refuse what does not fit here, and the chain would then be neither placed nor revoked.
   if (grants == nullptr || !std::ranges::all_of(*grants, [&](const GrantPtr& grant) { return trial.book(grant); })) {
