@@ -1,17 +1,22 @@
-# N1815, open: untrue and missing statements on the live page
+# N1815: untrue and missing statements on the live page
 
-**Found by** an independent tester, which is a model, in a browser. Nothing has been tried, and there is no test.
+**Found by** an independent tester, which is a model, in a browser.
 
-1. A segment is drawn as "compute on undefined". `web/timeline.js` takes each hop without `link` for a stage.
-2. Each link of a passive switch is 0% booked, in `hollowmere plant` too.
-3. The longest gap of a graph that lacks a sink is far too short.
-4. An edit ends that outage on the page, while it goes on.
-5. Neither a device's host nor that a switch is passive is shown.
-6. A cancel that a failed camera never confirmed looks complete.
-7. A dead model is shown like a dead server.
-8. A revoked graph's reason names a healthy camera (N1632).
-9. A chain's panel does not say which change it is in.
-10. A label's link finds nothing if it has `@`, `+` or `#`.
-11. The recent decisions are empty after a restart or a restore.
-12. The warning of a node's jitter leads to an empty list.
-13. An armed model has its node's old samples, a forced commit reads like a passed trial, an exposed graph counts as protected, and a readmitted chain still reads "revoked" under the failovers.
+| It showed | Cause and fix | Test in `test_page_passive`, unless named |
+|---|---|---|
+| A segment as "compute on undefined" | Each hop without `link` was taken for a stage. A stage is now one with `node`, and a segment names its links. | `test_a_chain_has_the_times_*` |
+| Each link of a passive switch 0% booked, in `plant` too | Only slots were added up. A paced link now has the sum of its rates. | `test_a_link_is_as_full_*` |
+| No device's host, and no switch as passive | The API did not tell. `explain` and a node's answer now do. | `test_a_chain_has_the_times_*` |
+| A short "longest gap" beside a graph that still lacks a sink | That graph is left out of the figure, which says so. | `test_page_outcomes.Graphs` |
+| An edit as the end of that outage | Any request ended it. After an edit, the status decides. | The same |
+| A cancel as complete, though a failed camera had not confirmed it | Ended changes were sent without `unconfirmed`. | `test_a_cancel_that_*` |
+| A dead model like a dead server | A failover's cause has its program. | `test_a_dead_model_*` |
+| Nothing for a label with `@`, `+` or `#` | The page escaped more signs than a selector knows. | `test_a_labels_link_*` |
+| A chain with no second path as "protected" | It lacked nothing that it could have. The count now needs a second path. | `test_a_chain_with_no_way_around_*` |
+
+These were changed too, and have no test: a chain's panel names its change and the grants of its other spec; an empty list of decisions says why; a warning of jitter leads to its node;
+an upcoming grant shows no samples; a warning is printed once; a revoked chain's row says that it has come back; a long revision wraps at its commas.
+The reason that named a healthy camera is N1632.
+
+**Left.** A change that was committed by hand reads like one that passed its trial, and a cancel's `-m` is not shown. The change's record has neither.
+A dead model's gap is an estimate, and can be shown where the PLC had no miss.

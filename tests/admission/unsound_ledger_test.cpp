@@ -69,6 +69,17 @@ TEST(UnsoundLedger, N1508AGrantWithoutAProofGoesWhenTheUpgradeEnds) {
   EXPECT_THAT(bench.ledger.find("tracker")->trouble.value()->message, HasSubstr("it may miss 1 of its cycles"));
 }
 
+TEST(UnsoundLedger, N1905AndNotBeforeThoughTheLogHasANewPlant) {
+  Bench old(with_jitter_at_the_plc(1'000));
+  ASSERT_FALSE(old.put(tracker()));
+  ledger::Ledger next(stored_with(old, with_jitter_at_the_plc(1'000)));
+  ledger::Effects logged{.books = {.next_grant = next.tables().next_grant}};
+  logged.edit_rare().layout = std::make_shared<const Layout>(with_jitter_at_the_plc(9'000));
+  next.replay(logged);
+  next.advance(kSecond);
+  EXPECT_EQ(next.find("tracker")->state, State::running);
+}
+
 TEST(UnsoundLedger, N1509PacketsAreCountedAsBeforeUntilTheUpgradeEnds) {
   Bench old(two_lines());
   ASSERT_FALSE(old.put(small_real_message("c")));

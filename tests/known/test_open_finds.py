@@ -17,8 +17,8 @@ from known import demand, expected_failure
 
 FINDS = Path(__file__).resolve().parent / "finds"
 CORES_IN_LANE, SCRIPTS_IN_LANE = 4, 2
-# A stall of the machine can spoil a scene, so a script has so many tries to show its bug.
-TRIES = 3
+# The scripts beside it can spoil a scene, so one that has not shown its bug has so many more tries alone.
+TRIES_ALONE = 3
 
 
 def open_bugs():
@@ -44,14 +44,23 @@ class OpenFinds(unittest.TestCase):
         for first in [*range(0, max(len(cores) - CORES_IN_LANE, 0) + 1, CORES_IN_LANE)] * SCRIPTS_IN_LANE:
             self.lanes.put(",".join(map(str, cores[first:first + CORES_IN_LANE])))
 
-    def try_to_show(self, row):
+    def try_once(self, row):
         cores, began = self.lanes.get(), time.monotonic()
-        for _ in range(TRIES):
-            code, words = run_script(row[1], cores)
-            if code == 1 or (code == 0 and "by_chance" in row):
-                break
+        code, words = run_script(row[1], cores)
         self.lanes.put(cores)
         return code, f"{words} ({time.monotonic() - began:.0f} s)"
+
+    def try_to_show(self, rows):
+        """Each one's exit code and last words."""
+        with ThreadPoolExecutor(self.lanes.qsize()) as pool:
+            outcomes = list(pool.map(self.try_once, rows))
+        for index, row in enumerate(rows):
+            for _ in range(TRIES_ALONE):
+                if outcomes[index][0] == 1 or (outcomes[index][0] == 0 and "by_chance" in row):
+                    break
+                print(f"{row[0]} is tried again, after: {outcomes[index][1]}", flush=True)
+                outcomes[index] = self.try_once(row)
+        return outcomes
 
     def test_each_open_bug_shows(self):
         def judge(_):
@@ -60,7 +69,6 @@ class OpenFinds(unittest.TestCase):
 
         rows = open_bugs()
         self.assertTrue(rows)
-        with ThreadPoolExecutor(self.lanes.qsize()) as pool:
-            for row, (code, words) in zip(rows, pool.map(self.try_to_show, rows)):
-                with self.subTest(row[0]):
-                    expected_failure(row[0], by_chance="by_chance" in row)(judge)(self)
+        for row, (code, words) in zip(rows, self.try_to_show(rows)):
+            with self.subTest(row[0]):
+                expected_failure(row[0], by_chance="by_chance" in row)(judge)(self)

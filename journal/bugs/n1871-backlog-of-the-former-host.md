@@ -1,0 +1,20 @@
+# N1871: old results reached a PLC after newer ones
+
+**Found by** an independent tester, which is a model.
+
+**How it showed.** A sink's program was a few results behind, within the deadline, when its host was drained. Two testers found it.
+
+**Cause.** The next host began after the last slot of the one before. A result that waits for its program stays good until its deadline.
+
+**Fix.** While its program has results of an ending stint to take, a host tells the others until when they are good. The next one holds its own back until they are taken or late, or that host has been silent for 0.3 s.
+
+**Test.** `HostPact.N1871*` and `test_slow_sinks`.
+
+| Not chosen | Why |
+|---|---|
+| Always wait for the last deadline | With a deadline of many periods, every drain would silence the PLC for that long. |
+| Make the backlog late at the handover | Up to 64 results are in the program's socket already, and a drain would lose cycles. |
+
+**Cost.** One field in the hosts' words. A slow program delays its successor's first results.
+
+**Left.** A `late` that the former program reads after the deadline can follow the next host's results.

@@ -1,0 +1,51 @@
+// A carrier that wakes long after its time knows neither whether its devices are still its own, nor what time it is.
+
+#include "admission/plant_change.h"
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+void expect_no_instance_twice(const Script& plant) {
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  for (const auto* frames : {&log.sent, &log.heard})
+    EXPECT_EQ(std::ranges::adjacent_find(*frames, std::greater_equal(), &Programs::Frame::instance_us), frames->end());
+}
+
+TEST(LongStall, N1902AFrozenHostThatHasBeenReplacedTellsNothingWhenItWakes) {
+  Script plant(1, [](Layout& layout) {
+    for (Node& node : layout.nodes) {
+      node.passive = node.kind == NodeKind::network_switch;
+      node.buffer_bytes = node.passive ? 2'000'000 : 0;
+    }
+    layout.nodes[plc_of(0)].hosts = {edge_of(0)};
+  });
+  plant.start_model("m", edge_of(2));
+  Spec spec = plant.line("c", "m");
+  spec.deadline_us = 150'000;
+  plant.admit(spec);
+  plant.breakdowns.inflict(Breakdowns::Kind::pause, edge_of(0));
+  plant.run(3 * kSecond);
+  Layout layout = plant.record.tables().plant->layout();
+  layout.nodes[plc_of(0)].hosts = {edge_of(1)};
+  const auto change = std::get<ledger::SetPlant>(admission::change_plant(plant.record.tables(), layout));
+  ASSERT_FALSE(plant.ask(controller::Write{{change}}).refusal);
+  plant.run(kSecond);
+  const std::size_t heard = plant.agents.programs.log_of("c").heard.size();
+  plant.breakdowns.heal();
+  plant.run(kSecond);
+  EXPECT_EQ(plant.agents.programs.log_of("c").heard.size(), heard);
+}
+
+TEST(LongStall, N1903AJumpOfAnAgentsClockNamesNoInstanceTwice) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  plant.admit(plant.line("c", "m"));
+  plant.agents.host_of(plc_of(0)).process.step_clock(4 * kSecond);
+  plant.run(6 * kSecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+  expect_no_instance_twice(plant);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
