@@ -100,6 +100,7 @@ class _Connection:
         self.poller.register(self.socket, select.POLLIN)
         self.node = _text(_ATTACH_RECORD.unpack(attach)[4])
         self.memory: list[memoryview] = []
+        self.is_half_attached = False  # the welcome may have left the socket, and `ready` may not have been sent
         self.pin, self.pinned, self.pid = pin, contextlib.ExitStack(), os.getpid()
         self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
         self.unnoted: list[bytes] = []  # records that have left the socket, and may not be in `owed` yet
@@ -124,6 +125,7 @@ class _Connection:
             self.unnoted.extend(map(self.socket.recv, [_AGENT_RECORD.size]))
             data = self.unnoted[-1]
         else:
+            self.is_half_attached = True
             data, rights, _, _ = self.socket.recvmsg(_AGENT_RECORD.size, socket.CMSG_LEN(2 * files.itemsize))
             files.frombytes(b"".join(numbers for _, _, numbers in rights))
         try:
@@ -141,9 +143,10 @@ class _Connection:
             try:
                 self.pinned.enter_context(self.pin(self.memory[0]))
             except BaseException:
-                self.socket.shutdown(socket.SHUT_RDWR)  # so a program that asks again attaches anew
+                self.socket.shutdown(socket.SHUT_RDWR)  # so the name is free for a spare
                 raise
             self.socket.send(_ready_record(), socket.MSG_NOSIGNAL)
+            self.is_half_attached = False
             return None
         finally:
             for file in files:
@@ -432,6 +435,8 @@ class Program(Generic[_Item]):
 
     def _take(self, timeout: float | None, whole_batch: bool) -> list[_Item]:
         end = time.monotonic() + (1e6 if timeout is None else timeout)
+        if self._connection and self._connection.is_half_attached:
+            self.close()  # an error has come between the welcome and `ready`, so it attaches anew
         if self._connection:
             self._connection.answer_the_rest()
         is_too_slow = self._is_too_slow()
@@ -442,14 +447,15 @@ class Program(Generic[_Item]):
                 if not self._connection:
                     time.sleep(max(0, min(self._retry_at, end) - time.monotonic()))
                 elif self._connection.poller.poll(max(0, end - time.monotonic()) * 1000):
-                    if items := self._receive(self._connection, whole_batch):
+                    items = self._receive(self._connection, whole_batch)
+                    self.problem = None
+                    if items:
                         if isinstance(items[0], Result):
                             if is_too_slow:
                                 items[0] = _skip_overdue(self._connection, items[0], end)
                             self._back_by_us = now_us() + items[0].period_us
                             self._tell_of_reset(items[0])
                         return items
-                    self.problem = None
             except OSError as error:
                 if _is_from_signal_handler(error):
                     raise

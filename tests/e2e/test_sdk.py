@@ -282,6 +282,29 @@ class SdkTest(harness.TestCase):
                     sys.settrace(None)
         self.assertTrue(50 < count < 998, count)
 
+    def test_a_program_attaches_wherever_a_signal_handler_raises_while_it_takes_the_welcome(self):
+        """N1892. A handler runs between two instructions, and so does this tracer."""
+        def raise_at(count):
+            left = iter(range(count))
+
+            def trace(frame, event, _):
+                frame.f_trace_opcodes = True
+                if event == "opcode" and next(left, None) is None:
+                    raise TimeoutError
+                return trace if frame.f_code.co_name == "receive" else None
+            return trace
+
+        source = self.attach("source", "cam-1", "c")
+        self.cluster.put(harness.chain("c", attached=True, stages=[], deadline_us=1_000_000))
+        for count in range(0, 240, 12):
+            source.close()
+            sys.settrace(raise_at(count))
+            with self.assertRaises(TimeoutError), contextlib.ExitStack() as stack:
+                stack.callback(sys.settrace, None)
+                for _ in range(10):
+                    source.next(harness.PATIENCE_S)
+            self.assertIsNotNone(source.next(harness.PATIENCE_S), f"no turn came after an error at instruction {count}")
+
     def test_a_forked_worker_keeps_no_name_taken(self):
         sink = self.attach("sink", "plc-1", "c")
         worker = os.fork()
