@@ -14,4 +14,4 @@ That one belief was N1566, N1567, N1568 and N1576.
 **Cost.** Three requests in each period, where there were two. For a hosted PLC that is more reserved traffic, of which too little is booked (N1595).
 
 **A hazard that the rule made.** The next result's values now arrive before their count. In a burst, a PLC that saw one count could read the next result's values, and then act on them again.
-So a verdict stays for half a period, or 50 ms at most. At first that held only for good results, which was N1800.
+So a verdict stays for half a period, or 50 ms at most. At first that held only for good results, which was N1800. [A later rule](who-writes-to-the-plc.md) covers every word and every copy.

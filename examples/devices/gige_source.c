@@ -1,11 +1,14 @@
 /* A source that sends a GigE Vision camera's pictures, with Aravis. docs/devices.md is the guide.
  *
- * It ends when it loses the camera, so that the sinks hear `absent` and systemd starts it again. */
+ * It ends when it loses the camera, so that the sinks hear `absent` and systemd starts it again. A camera obeys
+ * one program at a time, so each copy has control of it only while it gets turns. */
 #include <arv.h>
 #include <getopt.h>
 #include <hollowmere.h>
 #include <signal.h>
 #include <stdatomic.h>
+
+#include "gige_times.h"
 
 static const char usage[] =
     "Usage: hollowmere-gige-source --node DEVICE --chain ID --camera ADDRESS [OPTION]...\n"
@@ -24,6 +27,17 @@ enum { BUFFERS = 4, LEAST_SOCKET_BYTES = 4 << 20 };
 enum { LEAST_PATIENCE_US = 500000, MOST_PATIENCE_US = 10000000 };
 /* Aravis gives a picture up, and asks for a packet again, after such pauses. The packet delay is added to both. */
 enum { PICTURE_TIMEOUT_US = 100000, PACKET_TIMEOUT_US = 20000 };
+/* The camera frees itself so long after this program's last heartbeat. That is soon enough for a repair, and outlasts
+ * one repeated command. */
+enum { CONTROL_LASTS_US = 1000000, HEARTBEAT_EVERY_US = 200000, ASK_FOR_CONTROL_EVERY_US = 5000 };
+/* GigE Vision's own registers, which a camera's list of features need not name. */
+enum { HEARTBEAT_TIMEOUT_REGISTER = 0x938, CONTROL_REGISTER = 0xa00, CONTROL_BITS = 3 };
+/* Aravis sends a command again if it has had no answer for 500 ms, which it counts in whole milliseconds. */
+enum { REPEATED_AFTER_US = 498000 };
+/* The turns have ended when none has come for so long at least. */
+enum { LEAST_SILENCE_US = 100000 };
+/* A turn that is due already comes so soon after the answer to the last. */
+enum { NEXT_TURN_US = 20000 };
 /* What Ethernet adds to each IP packet on the wire, with a VLAN tag, the preamble and the gap. */
 enum { FRAME_OVERHEAD = 42 };
 
@@ -41,21 +55,23 @@ struct owed_pictures {
 };
 
 struct camera {
+  const struct options* options;
   ArvCamera* control;
   ArvStream* stream;
+  _Atomic int64_t heartbeat_us; /* when the last one was sent that found this program in control, or 0 */
   int64_t exposure_us, packet_delay_ns;
+  guint packet_bytes;
   guint64 last_id; /* of the last picture that was taken from the stream, or 0 */
   struct owed_pictures owed;
+  struct arrivals arrivals;
   uint32_t pace_kbps;
-  int is_running;
+  int is_running;       /* this program has started it, and has not stopped it, though its control may have lapsed */
+  int has_been_stopped; /* while its chain ran, and the sinks have not heard that pictures may be missing */
 };
 
 static volatile sig_atomic_t is_stopping;
-static atomic_int has_lost_control;
 
 static void stop(int signal_number) { is_stopping = signal_number; }
-
-static void note_lost_control(void) { has_lost_control = 1; }
 
 G_GNUC_PRINTF(2, 3) G_NORETURN static void quit(int status, const char* format, ...) {
   va_list arguments;
@@ -118,9 +134,6 @@ static ArvCamera* connect_to(const char* address) {
       error ? NULL : arv_gv_device_new(g_inet_socket_address_get_address(G_INET_SOCKET_ADDRESS(near)), far, &error);
   ArvCamera* camera = error ? NULL : arv_camera_new_with_device(device, &error);
   if (error) quit(LOST_CAMERA, "cannot reach a camera at %s: %s", address, error->message);
-  if (!arv_gv_device_is_controller(ARV_GV_DEVICE(device)))
-    quit(LOST_CAMERA, "another program controls the camera at %s", address);
-  g_signal_connect(device, "control-lost", note_lost_control, NULL);
   return camera;
 }
 
@@ -136,12 +149,13 @@ static void allow_for_packet_delay(const struct camera* camera) {
                PACKET_TIMEOUT_US + pause_us, NULL);
 }
 
-/* Returns the bytes of a picture. */
+/* A camera may number its pictures anew at each start, and an old stream would drop them as late. Returns the bytes of
+ * a picture. */
 static guint open_stream(struct camera* camera) {
   GError* error = NULL;
   g_clear_object(&camera->stream);
   camera->last_id = 0;
-  camera->owed.count = 0;
+  camera->owed.count = camera->arrivals.count = 0;
   const guint bytes = arv_camera_get_payload(camera->control, &error);
   if (!error) camera->stream = arv_camera_create_stream(camera->control, NULL, NULL, &error);
   if (error) quit(LOST_CAMERA, "cannot open the camera's stream: %s", error->message);
@@ -154,22 +168,97 @@ static guint open_stream(struct camera* camera) {
   return bytes;
 }
 
-static struct camera open_camera(const struct options* options) {
-  struct camera camera = {.control = connect_to(options->camera)};
-  GError* error = NULL;
-  arv_camera_set_acquisition_mode(camera.control, ARV_ACQUISITION_MODE_CONTINUOUS, &error);
-  if (!error && options->triggers) arv_camera_set_trigger(camera.control, "Software", &error);
-  if (!error && !options->triggers) end_software_trigger(camera.control, &error);
-  for (guint index = 0; !error && index < options->features->len; ++index)
-    arv_device_set_features_from_string(arv_camera_get_device(camera.control), options->features->pdata[index], &error);
-  if (error) {
-    g_object_unref(camera.control); /* or it would refuse the next try for some seconds */
-    quit(BAD_INPUT, "cannot set the camera up: %s", error->message);
+static ArvGvDevice* device_of(const struct camera* camera) {
+  return ARV_GV_DEVICE(arv_camera_get_device(camera->control));
+}
+
+static guint32 read_register(const struct camera* camera, guint64 address) {
+  guint32 value = 0;
+  if (!arv_device_read_register(ARV_DEVICE(device_of(camera)), address, &value, NULL))
+    quit(LOST_CAMERA, "the camera at %s has gone", camera->options->camera);
+  return value;
+}
+
+/* The camera says only that somebody has control. That is this program, unless its heartbeats have had a long gap. */
+static int has_control(const struct camera* camera) {
+  const int64_t heartbeat_us = camera->heartbeat_us;
+  return heartbeat_us != 0 && hm_now_us() - heartbeat_us < CONTROL_LASTS_US;
+}
+
+/* Aravis's own heartbeats are a second apart, which is too slow for CONTROL_LASTS_US. */
+static gpointer send_heartbeats(gpointer data) {
+  struct camera* camera = data;
+  for (;; g_usleep(HEARTBEAT_EVERY_US)) {
+    int64_t last_us = camera->heartbeat_us;
+    const int64_t sent_us = hm_now_us();
+    if (last_us == 0) continue;
+    const int is_kept = (read_register(camera, CONTROL_REGISTER) & CONTROL_BITS) && has_control(camera);
+    atomic_compare_exchange_strong(&camera->heartbeat_us, &last_us, is_kept ? sent_us : 0);
   }
-  camera.exposure_us = (int64_t)arv_camera_get_exposure_time(camera.control, NULL);
-  const guint bytes = open_stream(&camera);
-  fprintf(stderr, "hollowmere-gige-source: the camera at %s sends pictures of %u bytes\n", options->camera, bytes);
-  return camera;
+  return NULL;
+}
+
+/* The switches give all of a hosted camera's packets priority, so it must send none while no room is booked for it. And
+ * another copy may need it now. If that has it already, it refuses these commands, which is no fault. */
+static void leave_camera(struct camera* camera) {
+  camera->heartbeat_us = 0;
+  if (camera->is_running) arv_camera_stop_acquisition(camera->control, NULL);
+  camera->is_running = 0;
+  g_clear_object(&camera->stream);
+  arv_gv_device_leave_control(device_of(camera), NULL);
+}
+
+/* Sets all that this program relies on, since another may have had the camera. */
+static void set_up(struct camera* camera) {
+  const struct options* options = camera->options;
+  GError* error = NULL;
+  arv_camera_set_acquisition_mode(camera->control, ARV_ACQUISITION_MODE_CONTINUOUS, &error);
+  if (!error && options->triggers) arv_camera_set_trigger(camera->control, "Software", &error);
+  if (!error && !options->triggers) end_software_trigger(camera->control, &error);
+  for (guint index = 0; !error && index < options->features->len; ++index)
+    arv_device_set_features_from_string(ARV_DEVICE(device_of(camera)), options->features->pdata[index], &error);
+  /* Aravis tries the size of the packets only for the first stream, and lowers it if they do not arrive. */
+  if (!error && camera->packet_bytes)
+    arv_camera_gv_set_packet_size(camera->control, (gint)camera->packet_bytes, &error);
+  if (error) {
+    leave_camera(camera); /* or it would refuse the next try for a while */
+    quit(camera->packet_bytes ? LOST_CAMERA : BAD_INPUT, "cannot set the camera up: %s", error->message);
+  }
+  camera->exposure_us = (int64_t)arv_camera_get_exposure_time(camera->control, NULL);
+  camera->pace_kbps = 0;
+  const guint bytes = open_stream(camera);
+  if (!camera->packet_bytes)
+    fprintf(stderr, "hollowmere-gige-source: the camera at %s sends pictures of %u bytes\n", options->camera, bytes);
+  camera->packet_bytes = arv_camera_gv_get_packet_size(camera->control, NULL);
+}
+
+/* Asks for control until that time, and once at least. Returns whether the camera is this program's, and is set up. */
+static int take_camera(struct camera* camera, int64_t until_us) {
+  int64_t asked_us = hm_now_us();
+  for (; !arv_gv_device_take_control(device_of(camera), NULL); asked_us = hm_now_us()) {
+    /* Some cameras refuse by silence, so only a read tells whether one is still there. */
+    read_register(camera, HEARTBEAT_TIMEOUT_REGISTER);
+    camera->has_been_stopped = 1;
+    if (hm_now_us() + ASK_FOR_CONTROL_EVERY_US > until_us) return 0;
+    g_usleep(ASK_FOR_CONTROL_EVERY_US);
+  }
+  /* A camera that refuses this keeps its own, longer time, and only its failover is slower. */
+  arv_device_write_register(ARV_DEVICE(device_of(camera)), HEARTBEAT_TIMEOUT_REGISTER, CONTROL_LASTS_US / 1000, NULL);
+  camera->heartbeat_us = asked_us;
+  /* A copy that has died may have left it running, and a running camera refuses most settings. */
+  arv_camera_stop_acquisition(camera->control, NULL);
+  camera->is_running = 0;
+  set_up(camera);
+  return 1;
+}
+
+/* If the camera is free, mistakes in the options show now, and not at the first turn. */
+static void open_camera(struct camera* camera, const struct options* options) {
+  camera->options = options;
+  camera->control = connect_to(options->camera);
+  g_thread_unref(g_thread_new("heartbeats", send_heartbeats, camera));
+  if (arv_gv_device_is_controller(device_of(camera)) && take_camera(camera, 0)) return leave_camera(camera);
+  fprintf(stderr, "hollowmere-gige-source: another program controls the camera at %s for now\n", options->camera);
 }
 
 /* A hosted camera must keep to the rate that is booked for it, and a repair can change that. */
@@ -182,26 +271,37 @@ static void keep_pace(struct camera* camera, uint32_t pace_kbps, int64_t link_mb
   const gint64 ticks_hz = error ? 0 : arv_camera_get_integer(camera->control, "ArvGevTimestampTickFrequency", &error);
   if (!error) arv_camera_gv_set_packet_delay(camera->control, delay_ns + 999999999 / MAX(ticks_hz, 1), &error);
   if (error) quit(LOST_CAMERA, "cannot set the camera's packet delay: %s", error->message);
-  fprintf(stderr, "hollowmere-gige-source: the packet delay is now %" G_GINT64_FORMAT " ns\n", delay_ns);
+  if (delay_ns != camera->packet_delay_ns)
+    fprintf(stderr, "hollowmere-gige-source: the packet delay is now %" G_GINT64_FORMAT " ns\n", delay_ns);
   camera->pace_kbps = pace_kbps;
   camera->packet_delay_ns = delay_ns;
   allow_for_packet_delay(camera);
 }
 
-/* The switches give all of a hosted camera's packets priority, so it must send none while no room is booked for it. */
-static void set_running(struct camera* camera, int is_running) {
-  if (is_running == camera->is_running) return;
+static void start_camera(struct camera* camera) {
+  if (camera->is_running) return;
   GError* error = NULL;
-  (is_running ? arv_camera_start_acquisition : arv_camera_stop_acquisition)(camera->control, &error);
-  if (error) quit(LOST_CAMERA, "cannot %s the camera: %s", is_running ? "start" : "stop", error->message);
-  camera->is_running = is_running;
-  /* A camera may number its pictures anew at the next start, and the old stream would drop them as late. */
-  if (!is_running) open_stream(camera);
+  arv_camera_start_acquisition(camera->control, &error);
+  if (error) quit(LOST_CAMERA, "cannot start the camera: %s", error->message);
+  camera->is_running = 1;
+}
+
+/* Returns whether the picture follows the last one. A picture that has lost its first packet has the id of its buffer's
+ * former picture, so any that is not whole counts as the next. */
+static int note_id(struct camera* camera, ArvBuffer* picture) {
+  const guint64 last_id = camera->last_id;
+  if (arv_buffer_get_status(picture) != ARV_BUFFER_STATUS_SUCCESS) {
+    camera->last_id = last_id == 0 ? 0 : last_id + 1;
+    return 1;
+  }
+  const guint64 id = camera->last_id = arv_buffer_get_frame_id(picture);
+  /* Ids of 16 bits begin again at 1. */
+  return last_id == 0 || id == last_id + 1 || (last_id >= 0xffff && id == last_id + 1 - 0xffff);
 }
 
 static void discard_waiting_pictures(struct camera* camera) {
   for (ArvBuffer* old; (old = arv_stream_try_pop_buffer(camera->stream));) {
-    camera->last_id = arv_buffer_get_frame_id(old);
+    note_id(camera, old);
     arv_stream_push_buffer(camera->stream, old);
   }
 }
@@ -210,12 +310,6 @@ static void discard_waiting_pictures(struct camera* camera) {
 static void sleep_until(int64_t at_us) {
   const struct timespec at = {at_us / 1000000, at_us % 1000000 * 1000};
   while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, NULL) == EINTR) continue;
-}
-
-/* The host stamps a picture's first packet by its wall clock, and a camera sends that when the exposure has ended. */
-static int64_t exposed_at(const struct camera* camera, ArvBuffer* picture) {
-  const int64_t age_us = g_get_real_time() - (int64_t)(arv_buffer_get_system_timestamp(picture) / 1000);
-  return hm_now_us() - age_us - camera->exposure_us;
 }
 
 /* Ends the turn, and gives the buffer back to the stream. */
@@ -231,7 +325,8 @@ static void send_picture(struct hm_program* source, const struct hm_turn* turn, 
     hm_done(source, bytes);
   } else {
     memcpy(turn->output, data, bytes);
-    hm_done_taken(source, bytes, taken_us);
+    if (taken_us == 0) hm_done(source, bytes);
+    if (taken_us != 0) hm_done_taken(source, bytes, taken_us);
   }
   arv_stream_push_buffer(camera->stream, picture);
 }
@@ -240,10 +335,14 @@ static ArvBuffer* await_picture(struct camera* camera, int64_t until_us) {
   return arv_stream_timeout_pop_buffer(camera->stream, MAX(0, until_us - hm_now_us()));
 }
 
-static void trigger(struct camera* camera) {
+/* Returns how many pictures that can have asked for. If only the answer is lost, the camera obeys a repeat too. */
+static int trigger(struct camera* camera) {
+  const int64_t began_us = hm_now_us();
   GError* error = NULL;
   arv_camera_software_trigger(camera->control, &error);
-  if (error) quit(LOST_CAMERA, "cannot trigger the camera: %s", error->message);
+  if (error && has_control(camera)) quit(LOST_CAMERA, "cannot trigger the camera: %s", error->message);
+  g_clear_error(&error);
+  return 1 + (int)((hm_now_us() - began_us) / REPEATED_AFTER_US);
 }
 
 /* A picture does not name its trigger, so none counts while any is owed. Once one has come, the others get half as long
@@ -251,7 +350,7 @@ static void trigger(struct camera* camera) {
  */
 static int settle_owed_pictures(struct camera* camera, int64_t until_us) {
   struct owed_pictures* owed = &camera->owed;
-  while (owed->count > 0) {
+  while (owed->count > 0 && has_control(camera)) {
     const int64_t overdue_us = owed->last_trigger_us + owed->patience_us;
     ArvBuffer* late = await_picture(camera, MIN(overdue_us, until_us));
     if (late) {
@@ -264,68 +363,95 @@ static int settle_owed_pictures(struct camera* camera, int64_t until_us) {
     } else if (owed->has_any_come) {
       owed->count = 0;
     } else {
+      owed->count += trigger(camera);
       owed->last_trigger_us = hm_now_us();
-      ++owed->count;
-      trigger(camera);
     }
   }
-  return 1;
+  return owed->count == 0;
 }
 
 static void send_triggered(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
-  if (!settle_owed_pictures(camera, hm_now_us())) return hm_fail(source);
+  if (!settle_owed_pictures(camera, hm_now_us()) || hm_now_us() > turn->finish_by_us) return hm_fail(source);
   discard_waiting_pictures(camera);
   const int64_t triggered_us = hm_now_us();
-  trigger(camera);
-  ArvBuffer* picture = await_picture(camera, turn->finish_by_us);
+  const int pictures = trigger(camera);
+  const int64_t answered_us = hm_now_us();
+  ArvBuffer* picture = pictures == 1 ? await_picture(camera, turn->finish_by_us) : NULL;
   if (picture) return send_picture(source, turn, camera, picture, triggered_us);
-  camera->owed = (struct owed_pictures){1, 0, triggered_us, triggered_us, LEAST_PATIENCE_US + camera->exposure_us};
-  complain("a picture has not come in time; raise --lead-us");
+  camera->owed =
+      (struct owed_pictures){pictures, 0, triggered_us, answered_us, LEAST_PATIENCE_US + camera->exposure_us};
+  complain(pictures == 1 ? "a picture has not come in time; raise --lead-us" : "a trigger has had no answer in time");
   hm_fail(source);
 }
 
 /* The oldest goes first, so that no material passes unseen. If some has, the sinks must hear of it. */
 static void send_waiting(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
+  if (camera->has_been_stopped) {
+    camera->has_been_stopped = 0;
+    complain("the camera was stopped for a moment, so pictures may be missing");
+    return hm_fail(source);
+  }
   ArvBuffer* picture = arv_stream_try_pop_buffer(camera->stream);
   if (!picture) return hm_skip(source);
-  const guint64 id = arv_buffer_get_frame_id(picture);
-  /* Ids of 16 bits begin again at 1. */
-  const int is_next = camera->last_id == 0 || id == camera->last_id + 1 || (camera->last_id == 0xffff && id == 1);
-  camera->last_id = id;
-  if (is_next) return send_picture(source, turn, camera, picture, exposed_at(camera, picture));
+  if (note_id(camera, picture))
+    return send_picture(source, turn, camera, picture, exposed_at(&camera->arrivals, picture, camera->exposure_us));
   complain("pictures were lost; the camera may be faster than the chain");
   arv_stream_push_buffer(camera->stream, picture);
   discard_waiting_pictures(camera);
   hm_fail(source);
 }
 
+static void serve_turn(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
+  const struct options* options = camera->options;
+  const int64_t due_us = turn->release_us - options->lead_us;
+  if (!has_control(camera) && !take_camera(camera, due_us)) {
+    complain("another program controls the camera");
+    return hm_fail(source);
+  }
+  keep_pace(camera, turn->pace_kbps, options->link_mbps);
+  start_camera(camera);
+  settle_owed_pictures(camera, due_us);
+  sleep_until(due_us);
+  if (!has_control(camera)) return hm_fail(source);
+  (options->triggers ? send_triggered : send_waiting)(source, turn, camera);
+}
+
+/* The next turn comes at this one's release, or up to a period later in a move. But another host's first trigger can be
+ * only a period away, and a triggered camera that owes nothing loses nothing by a stop. */
+static int64_t turns_end_at(const struct hm_turn* turn, const struct camera* camera) {
+  const int may_pass_on = camera->options->triggers && turn->pace_kbps > 0 && camera->owed.count == 0;
+  if (may_pass_on)
+    return MAX(turn->release_us + MAX(turn->period_us, LEAST_SILENCE_US) / 2, hm_now_us() + NEXT_TURN_US);
+  return MAX(turn->release_us + 2 * turn->period_us, hm_now_us() + LEAST_SILENCE_US);
+}
+
 int main(int count, char** arguments) {
-  const struct options options = read_options(count, arguments);
+  static struct options options;
   static struct hm_program source;
+  static struct camera camera;
+  options = read_options(count, arguments);
   if (!hm_open(&source, HM_SOURCE, options.node, options.chain, NULL)) quit(BAD_INPUT, "a name is too long");
-  struct camera camera = open_camera(&options);
+  open_camera(&camera, &options);
+  if (!options.triggers) begin_watching_for_stalls();
   signal(SIGTERM, stop);
   signal(SIGINT, stop);
-  struct hm_turn turn;
-  int64_t next_release_by_us = 0;
-  while (!is_stopping && !has_lost_control) {
-    if (!hm_next(&source, &turn, 100)) {
+  struct hm_turn turn, last = {0};
+  for (int64_t leave_at_us = 0; !is_stopping;) {
+    if (!hm_next(&source, &turn, camera.stream ? 5 : 100)) {
       if (source.problem[0]) complain(source.problem);
-      if (hm_now_us() > next_release_by_us) set_running(&camera, 0);
+      if (camera.stream && (source.problem[0] || hm_now_us() > leave_at_us)) leave_camera(&camera);
       continue;
     }
-    keep_pace(&camera, turn.pace_kbps, options.link_mbps);
-    /* After a break in the turns, the pictures that wait are as old as that. */
-    if (turn.release_us > next_release_by_us) discard_waiting_pictures(&camera);
-    next_release_by_us = turn.release_us + 2 * turn.period_us;
-    set_running(&camera, 1);
-    settle_owed_pictures(&camera, turn.release_us - options.lead_us);
-    sleep_until(turn.release_us - options.lead_us);
-    (options.triggers ? send_triggered : send_waiting)(&source, &turn, &camera);
+    /* After a break in the turns, of which the sinks have heard, the pictures that wait are as old as that. Without
+     * one, the camera may still have been stopped, since a longer period looks like the end of the turns. */
+    const int is_break =
+        last.period_us == 0 || turn.release_us > last.release_us + 2 * MAX(turn.period_us, last.period_us);
+    if (is_break && camera.stream && !options.triggers) discard_waiting_pictures(&camera);
+    camera.has_been_stopped = !is_break && (camera.has_been_stopped || !has_control(&camera));
+    serve_turn(&source, &turn, &camera);
+    last = turn;
+    leave_at_us = turns_end_at(&turn, &camera);
   }
+  if (camera.stream) leave_camera(&camera);
   hm_close(&source);
-  if (has_lost_control) quit(LOST_CAMERA, "the camera at %s has gone", options.camera);
-  arv_camera_stop_acquisition(camera.control, NULL);
-  g_object_unref(camera.stream);
-  g_object_unref(camera.control);
 }

@@ -7,3 +7,5 @@ It was then sent as the next turn's, with that turn's time. Now no trigger goes 
 costs 0.5 s of pictures, which the sinks hear as `failed`. Frame ids would not help: an ignored trigger and a late picture give the same id.
 
 `test_a_picture_that_missed_its_turn_does_not_pass_for_the_next` failed 2 of 3 runs before, and none of 6 after.
+
+**The cost is open,** and is about 1.5 s since N1703. Only the camera's own timestamp of each trigger could tell an ignored one from a late picture. That needs a real camera to test against.

@@ -6,7 +6,8 @@
  *
  * Small takes only 0 to 9, and LockedCause nothing. With $HIDES_CERTIFICATE the server leaves its certificate out of
  * its first encrypted answer. With $PRINTS_REQUESTS a line "request" follows each request's writes. With $SCAN_US it
- * answers only that often. SIGUSR1 clears Counter. With $PRINTS_TIMES, "NAME@ MICROSECONDS" comes before each write. */
+ * answers only that often. SIGUSR1 clears Counter. With $PRINTS_TIMES, "NAME@ MICROSECONDS" comes before each write.
+ * With $KEEPS_ADDRESS it names no address of its own, so that a client keeps to a relay. */
 #include <open62541/plugin/accesscontrol_default.h>
 #include <open62541/plugin/log_stdout.h>
 #include <open62541/server.h>
@@ -120,6 +121,7 @@ int main(int count, char** arguments) {
   add(server, "Small", UA_TYPES_BYTE, 0, UA_ACCESSLEVELMASK_WRITE);
   UA_Server_setVariableNode_dataSource(server, UA_NODEID_STRING(1, "Small"), (UA_DataSource){read_small, write_small});
   if (UA_Server_run_startup(server) != UA_STATUSCODE_GOOD) return 1;
+  if (getenv("KEEPS_ADDRESS")) UA_Server_getConfig(server)->applicationDescription.discoveryUrlsSize = 0;
   signal(SIGUSR1, clear_counter);
   puts("ready");
   for (;; has_written = 0) {

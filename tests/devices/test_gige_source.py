@@ -2,6 +2,8 @@
 import json
 import re
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import time
@@ -9,8 +11,11 @@ import time
 import bench
 import harness
 from harness import wait_for
+from hollowmere import now_us
+from scripted_agent import Agent
 
 SIDE = 64
+MADE, GAVE_UP, HAD_NOTHING = range(3)
 # The fake camera draws a diagonal ramp that moves on by one with each picture.
 SINK = f"""
 import hollowmere, json
@@ -36,17 +41,20 @@ def hosted_plant(period_us=bench.PERIOD_US):
 class GigeSource(bench.Bench):
     LIBRARY, PROGRAM, FAKE = "aravis-0.8", "hollowmere-gige-source", "fake_camera"
 
-    def source(self, *options):
+    def source(self, *options, **environment):
         return self.spawn("program", *bench.UNPRIVILEGED, self.program, "--node", "cam-1", "--chain", "c", "--camera",
-                          "127.0.0.1", "--set", f"Width={SIDE} Height={SIDE}", *options)
+                          "127.0.0.1", "--set", f"Width={SIDE} Height={SIDE}", *options, **environment)
+
+    def start_timed_camera(self, *quirks):
+        self.camera = self.spawn("fake", sys.executable, bench.HERE / "timed_camera.py", *quirks)
+        wait_for(lambda: "ready" in self.lines("fake"), "the camera")
 
     def run_chain(self, *options, size=SIDE * SIDE, plant=None, quirks=None, **spec):
         """With `quirks`, the camera is timed_camera.py with those options."""
         if quirks is None:
             self.camera = self.start_fake()
         else:
-            self.spawn("fake", sys.executable, bench.HERE / "timed_camera.py", *quirks)
-            wait_for(lambda: "ready" in self.lines("fake"), "the camera")
+            self.start_timed_camera(*quirks)
         self.cluster = self.start(plant or bench.plant(), controllers=1, agents=1)
         self.spawn("sink", sys.executable, "-c", SINK)
         source = self.source(*options)
@@ -70,12 +78,19 @@ class GigeSource(bench.Bench):
             if word["cause"] != "nothing":
                 last = word["corner"]
 
+    def with_times(self, words):
+        """A camera's first picture has no time if it comes in a stall of the machine, but the others have."""
+        good = [word for word in words if not word["cause"]]
+        timed = [word for word in good if word["taken_us"]]
+        self.assertGreaterEqual(len(timed), len(good) - 2, words)
+        return timed
+
     def test_a_slower_camera_has_each_picture_sent_once_and_the_other_periods_skipped(self):
         self.run_chain("--set", "AcquisitionFrameRate=6")
         words = self.heard(None, 10)
         self.require_no_silent_loss(words)
         self.assertIn("nothing", [word["cause"] for word in words])
-        self.assertTrue(all(-500_000 < word["lead_us"] < 2_000_000 for word in words if not word["cause"]), words)
+        self.assertTrue(all(-500_000 < word["lead_us"] < 2_000_000 for word in self.with_times(words)), words)
 
     def test_the_sink_hears_of_the_pictures_that_a_faster_camera_loses(self):
         self.run_chain("--set", "AcquisitionFrameRate=25")
@@ -163,6 +178,125 @@ class GigeSource(bench.Bench):
         [first, *_] = wait_for(lambda: [word for word in self.heard(None, 1) if word["exposed_us"] > stopped_us])
         [block] = [line["block"] for line in self.camera_log("block") if line["exposed"] == first["exposed_us"]]
         self.assertLess(block, 20)
+
+    def await_pictures(self, more):
+        return self.heard(None, "".join(self.lines("sink")).count('"cause": null') + more)
+
+    def test_n1881_the_picture_of_a_repeated_trigger_passes_for_no_frame(self):
+        # It takes most of a period to send a picture, so one that is too many delays those after it.
+        self.run_chain("--trigger", "--lead-us", 240_000, "--set", "ExposureTimeAbs=100",
+                       quirks=["--queues", "--readout-ms=200"], plant={**bench.plant(), "cycle_us": 250_000})
+        for count in range(1, 3):
+            self.await_pictures(2)
+            self.camera.send_signal(signal.SIGUSR1)
+            wait_for(lambda: self.lines("fake").count("unanswered") == count, "the loss")
+        for word in self.await_pictures(4):
+            self.assertTrue(word["cause"] or word["exposed_us"] >= word["taken_us"], word)
+
+    def scripted_agent(self, *options):
+        agent = self.enterContext(Agent(self.folder / "agent.sock"))
+        self.source(*options, HOLLOWMERE_SOCKET=str(self.folder / "agent.sock"))
+        agent.welcome()
+        return agent
+
+    def test_n1889_a_late_picture_that_comes_during_a_break_in_the_turns_is_owed_no_longer(self):
+        self.start_timed_camera("--readout-ms=1500")
+        agent = self.scripted_agent("--trigger", "--lead-us", 60_000_000, "--set", "ExposureTimeAbs=100")
+        agent.take_turn(now_us(), 20_000_000, now_us() + 1_000_000)
+        time.sleep(2.5)
+        self.assertEqual(agent.take_turn(now_us() + 50_000_000, 20_000_000, now_us() + 50_000_000), MADE)
+
+    def test_n1890_a_lost_leader_costs_only_its_own_picture(self):
+        self.run_chain("--set", "AcquisitionFrameRate=4", quirks=[])
+        for count in range(1, 4):
+            self.await_pictures(5 if count == 1 else 2)
+            self.camera.send_signal(signal.SIGUSR2)
+            wait_for(lambda: len(self.camera_log("without_leader")) == count, "the loss")
+        heard = {word["exposed_us"] for word in self.await_pictures(3)}
+        exposed = [line["exposed"] for line in self.camera_log("block")]
+        following = [exposed[exposed.index(line["without_leader"]) + 1] for line in self.camera_log("without_leader")]
+        self.assertTrue(heard.intersection(following), "each loss has cost the next picture too")
+
+    def pictures_through_stalls(self, *quirks):
+        source = self.run_chain("--set", "AcquisitionFrameRate=2 ExposureTimeAbs=100", quirks=quirks,
+                                plant={**bench.plant(), "cycle_us": 400_000})
+        first = len(self.await_pictures(4))
+        for _ in range(4):
+            time.sleep((0.45 - time.monotonic()) % 0.5)  # the camera exposes at each half second
+            source.send_signal(signal.SIGSTOP)
+            time.sleep(0.35)
+            source.send_signal(signal.SIGCONT)
+            words = self.await_pictures(2)
+        return [word for word in words[first:] if not word["cause"]]
+
+    def test_n1583_a_picture_that_has_waited_through_a_stall_says_when_it_was_taken(self):
+        for word in self.with_times(self.pictures_through_stalls("--clock")):
+            self.assertLess(abs(word["taken_us"] - word["exposed_us"]), 200_000, word)
+
+    def test_n1583_without_a_clock_in_the_camera_it_says_no_time_rather_than_a_wrong_one(self):
+        words = self.pictures_through_stalls()
+        sent_us = {line["of"]: line["leader_sent"] for line in self.camera_log("leader_sent")}
+        for word in words:
+            self.assertLess(word["taken_us"] or 0, sent_us[word["exposed_us"]] + 250_000, word)
+
+    def test_n1709_the_sinks_hear_that_the_camera_was_stopped_before_a_longer_period(self):
+        self.start_timed_camera()
+        agent = self.scripted_agent("--set", "AcquisitionFrameRate=5")
+        agent.take_turn(now_us(), 50_000, now_us() + 50_000)
+        wait_for(lambda: "stopped" in "".join(self.lines("fake")).partition("started")[2], "the camera to stop")
+        self.assertEqual(agent.take_turn(now_us(), 60_000_000, now_us() + 1_000_000), GAVE_UP)
+        self.assertIn(agent.take_turn(now_us(), 60_000_000, now_us() + 1_000_000), (MADE, HAD_NOTHING))
+
+    def run_on_two_hosts(self, *options):
+        """Returns the source of each host. The chain begins on the first."""
+        self.start_timed_camera()
+        plant = hosted_plant()
+        plant["nodes"][2:] = [*({**plant["nodes"][1], "id": name} for name in ("edge-2", "edge-3")),
+                              {**plant["nodes"][2], "host": ["edge-1", "edge-2"]},
+                              {**plant["nodes"][3], "host": ["edge-3"]}]
+        plant["links"] += [{"id": name, "a": "sw-1", "b": name, "mbps": 1000} for name in ("edge-2", "edge-3")]
+        self.cluster = self.start(plant, controllers=1, agents=3)
+        self.spawn("sink", sys.executable, "-c", SINK)
+        sources = []
+        for host in "edge-1", "edge-2":
+            sources.append(self.source(*options, HOLLOWMERE_SOCKET=str(self.cluster.dir / f"programs/{host}.sock")))
+            wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) > len(sources), f"the source on {host}")
+            if host == "edge-1":
+                self.cluster.put({**bench.chain(2 * SIDE * SIDE), "readmit": True})
+                self.await_pictures(2)
+        return sources
+
+    def test_w3_a_spare_takes_the_camera_when_its_host_dies(self):
+        first, _ = self.run_on_two_hosts("--set", "AcquisitionFrameRate=6")
+        first.kill()
+        self.cluster.kill(self.cluster.agent("edge-1"))
+        self.await_pictures(10)
+        self.assertEqual(self.camera_log("heartbeat_ms")[-1], {"heartbeat_ms": 1000})
+
+    def test_w3_a_source_gives_the_camera_up_in_a_drain_and_when_its_agent_dies(self):
+        self.run_on_two_hosts("--trigger", "--lead-us", 20_000, "--set", "ExposureTimeAbs=100")
+        self.cluster.cli("drain", "--node", "edge-1")
+        self.await_pictures(15)
+        self.cluster.cli("uncordon", "--node", "edge-1")
+        self.cluster.kill(self.cluster.agent("edge-2"))
+        self.await_pictures(15)
+
+    def test_n1581_a_source_that_has_lost_the_camera_in_a_stall_says_so_and_takes_it_back(self):
+        source = self.run_chain("--set", "AcquisitionFrameRate=6", quirks=[])
+        self.await_pictures(2)
+        source.send_signal(signal.SIGSTOP)
+        with socket.socket(type=socket.SOCK_DGRAM) as other:
+            other.settimeout(harness.PATIENCE_S)
+
+            def set_control(value):
+                other.sendto(struct.pack(">BBHHHII", 0x42, 1, 0x82, 8, 1, 0xa00, value), ("127.0.0.1", 3956))
+                return other.recv(100)[:2] == bytes(2)
+            wait_for(lambda: set_control(2), "the camera to free itself")
+            failed = sum(word["cause"] == "failed" for word in self.heard(None, 1))
+            source.send_signal(signal.SIGCONT)
+            wait_for(lambda: set_control(2) and "".join(self.lines("sink")).count('"failed"') > failed + 8, "misses")
+            set_control(0)
+        self.await_pictures(4)
 
     def test_n1580_n1594_a_long_packet_delay_loses_no_picture_and_is_rounded_up(self):
         self.run_chain("--set", "AcquisitionFrameRate=0.5 GevSCPSPacketSize=9000 Width=256 Height=256", size=66_000,

@@ -9,6 +9,7 @@ import time
 import bench
 import harness
 from harness import wait_for
+from scripted_agent import Cable
 
 OK, ABSENT, FAILED, LATE, LOST, NOTHING = 0, 1, 3, 5, 6, 8
 # Of every five periods it skips one, fails one, and sends too few bytes in one.
@@ -128,6 +129,16 @@ class OpcuaSink(bench.Bench):
         self.assertIsNone(sink.poll())
         self.assertIn("cannot write ns=1;s=Small: BadOutOfRange", "".join(self.lines("program")))
 
+    def test_n1893_results_that_the_plc_does_not_get_count_as_missed(self):
+        self.start_fake()
+        self.cluster = self.start(bench.plant(), controllers=1, agents=1)
+        self.spawn("source", sys.executable, "-c", source_of("bytes(1 if number % 4 else 9)"))
+        self.sink()
+        self.cluster.call("PUT", "/v1/chains/c", bench.chain(100))
+        self.await_cause(FAILED, 10)
+        [counts] = wait_for(lambda: [one for one in self.cluster.get("/v1/delivery")["chains"] if one["cycles"] >= 30])
+        self.assertLess(counts["on_time"], counts["cycles"] * 3 / 4, counts)
+
     def test_n1567_the_counter_stands_still_if_the_cause_cannot_be_written(self):
         self.start_fake()
         self.require_exit(self.sink("--cause", "ns=1;s=LockedCause"), 1, "cannot write ns=1;s=LockedCause")
@@ -235,6 +246,17 @@ class OpcuaSink(bench.Bench):
         self.await_cause(OK, 2)
         self.require_no_write_between_neighbours()
 
+    def test_n1887_a_spare_at_the_same_agent_writes_nothing_beside_a_slow_chain(self):
+        self.start_fake()
+        self.cluster = self.start({**bench.plant(), "cycle_us": 1_000_000}, controllers=1, agents=1)
+        self.spawn("source", sys.executable, "-c", NUMBERED)
+        self.sink(values=["Rest"])
+        self.cluster.put(bench.chain(100))
+        self.await_cause(OK)
+        self.sink(values=["Rest"])
+        self.await_cause(OK, 3)
+        self.require_no_write_between_neighbours()
+
     def test_n1597_the_session_outlasts_a_long_period(self):
         self.start_fake()
         self.cluster = self.start({**bench.plant(), "cycle_us": 12_000_000, "slot_us": 1000}, controllers=1, agents=1)
@@ -278,9 +300,25 @@ class OpcuaSink(bench.Bench):
         sink()
         self.await_cause(LOST, 2)
 
-    def secure_sink(self, trusted):
+    def secure_sink(self, trusted, *options):
         return self.sink("--certificate", self.folder / "sink.der", "--key", self.folder / "sink.key", "--trust",
-                         trusted, "--user", "line", OPCUA_PASSWORD="secret")
+                         trusted, "--user", "line", *options, OPCUA_PASSWORD="secret")
+
+    def test_n1891_an_encrypted_session_goes_on_after_a_write_was_taken_back(self):
+        (own, _), server = self.certificate("sink", "urn:hollowmere:opcua-sink"), self.certificate("server")
+        self.start_fake(*server, own, KEEPS_ADDRESS="1")
+        cable = self.enterContext(Cable())
+        sink = self.secure_sink(server[0], "--server", cable.url)
+        for answers in range(6):
+            self.await_cause(LOST, 2)
+            cable.pull_at(b"MSG", after=answers)
+            self.assertTrue(cable.is_out.wait(harness.PATIENCE_S))
+            time.sleep(0.3)
+            cable.plug_in()
+        self.await_cause(LOST, 2)
+        self.assertIsNone(sink.poll())
+        counters = [write["Counter"] for write in self.writes()]
+        self.assertEqual(counters, list(range(1, len(counters) + 1)))
 
     def test_n1565_a_server_that_hides_its_certificate_is_not_trusted(self):
         own, _ = self.certificate("sink", "urn:hollowmere:opcua-sink")

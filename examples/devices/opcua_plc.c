@@ -1,0 +1,283 @@
+#include "opcua_plc.h"
+
+#include <dirent.h>
+#include <errno.h>
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <open62541/client_config_default.h>
+#include <open62541/client_highlevel.h>
+#include <open62541/plugin/log_stdout.h>
+#include <openssl/store.h>
+#include <openssl/x509.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#if __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "a result's numbers are little-endian, and are copied as they are"
+#endif
+
+enum { ANSWER_WITHIN_MS = 2000 };
+/* Linux sends a lost packet again after 200 ms at the soonest. */
+enum { TAKE_BACK_AFTER_MS = 120 };
+
+void quit(int status, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  fputs("hollowmere-opcua-sink: ", stderr);
+  vfprintf(stderr, format, arguments);
+  fputc('\n', stderr);
+  exit(status);
+}
+
+static UA_ByteString contents_of(const char* path) {
+  UA_ByteString bytes = UA_BYTESTRING_NULL;
+  struct stat status;
+  FILE* file = fopen(path, "rb");
+  if (!file || fstat(fileno(file), &status) != 0 || UA_ByteString_allocBuffer(&bytes, status.st_size) != 0 ||
+      fread(bytes.data, 1, bytes.length, file) != bytes.length)
+    quit(BAD_INPUT, "cannot read %s: %s", path, strerror(errno));
+  fclose(file);
+  return bytes;
+}
+
+static X509* trusted_certificate;
+
+static X509* certificate_in(const char* path) {
+  OSSL_STORE_CTX* store = OSSL_STORE_open(path, NULL, NULL, NULL, NULL);
+  OSSL_STORE_INFO* found = store && OSSL_STORE_expect(store, OSSL_STORE_INFO_CERT) ? OSSL_STORE_load(store) : NULL;
+  X509* certificate = found ? OSSL_STORE_INFO_get1_CERT(found) : NULL;
+  if (!certificate) quit(BAD_INPUT, "cannot read a certificate from %s", path);
+  OSSL_STORE_INFO_free(found);
+  OSSL_STORE_close(store);
+  return certificate;
+}
+
+/* A server's own certificate comes first. Those of its authorities may follow, and count for nothing. */
+static UA_StatusCode verify_server(const UA_CertificateVerification* unused, const UA_ByteString* certificates) {
+  (void)unused;
+  const unsigned char* bytes = certificates->data;
+  X509* own = d2i_X509(NULL, &bytes, (long)certificates->length);
+  const int is_trusted = own && X509_cmp(own, trusted_certificate) == 0;
+  X509_free(own);
+  return is_trusted ? UA_STATUSCODE_GOOD : UA_STATUSCODE_BADCERTIFICATEUNTRUSTED;
+}
+
+static int is_usable(const UA_EndpointDescription* endpoint, const UA_ClientConfig* config, UA_UserTokenType login) {
+  int has_policy = 0, has_login = 0;
+  for (size_t index = 0; index < config->securityPoliciesSize; ++index)
+    has_policy |= UA_String_equal(&config->securityPolicies[index].policyUri, &endpoint->securityPolicyUri);
+  for (size_t index = 0; index < endpoint->userIdentityTokensSize; ++index)
+    has_login |= endpoint->userIdentityTokens[index].tokenType == login;
+  return has_policy && has_login && endpoint->securityMode == UA_MESSAGESECURITYMODE_SIGNANDENCRYPT &&
+         !UA_String_equal(&endpoint->securityPolicyUri, &UA_SECURITY_POLICY_NONE_URI) &&
+         verify_server(NULL, &endpoint->serverCertificate) == UA_STATUSCODE_GOOD;
+}
+
+/* Anybody can answer the question for a server's endpoints, and open62541 would encrypt to whatever key the answer
+ * names. An endpoint in its configuration is the only one that it uses, also when it connects again. */
+static void pin_trusted_endpoint(UA_ClientConfig* config, const struct options* options) {
+  trusted_certificate = certificate_in(options->trust);
+  if (X509_cmp_timeframe(NULL, X509_get0_notBefore(trusted_certificate), X509_get0_notAfter(trusted_certificate)) != 0)
+    quit(LOST_SERVER, "cannot connect to %s: %s has expired, or is not valid yet", options->server, options->trust);
+  config->certificateVerification.verifyCertificate = verify_server;
+  UA_ClientConfig plain = {.logging = UA_Log_Stdout_new(UA_LOGLEVEL_ERROR), .timeout = ANSWER_WITHIN_MS};
+  UA_Client* asker = UA_ClientConfig_setDefault(&plain) == UA_STATUSCODE_GOOD ? UA_Client_newWithConfig(&plain) : NULL;
+  UA_EndpointDescription *offered = NULL, *best = NULL;
+  size_t count = 0;
+  const UA_StatusCode status =
+      asker ? UA_Client_getEndpoints(asker, options->server, &count, &offered) : UA_STATUSCODE_BADOUTOFMEMORY;
+  if (status != UA_STATUSCODE_GOOD)
+    quit(LOST_SERVER, "cannot connect to %s: %s", options->server, UA_StatusCode_name(status));
+  for (UA_EndpointDescription* one = offered; one < offered + count; ++one) {
+    if (is_usable(one, config, options->user ? UA_USERTOKENTYPE_USERNAME : UA_USERTOKENTYPE_ANONYMOUS) &&
+        (!best || one->securityLevel >= best->securityLevel))
+      best = one;
+  }
+  if (!best) {
+    quit(LOST_SERVER, "cannot connect to %s: it offers no encrypted session %s, with the certificate of --trust",
+         options->server, options->user ? "for a user" : "without a user");
+  }
+  /* A PLC often calls itself by a name that only it can look up. */
+  UA_EndpointDescription chosen = *best;
+  chosen.endpointUrl = UA_STRING((char*)options->server);
+  if (UA_EndpointDescription_copy(&chosen, &config->endpoint) != UA_STATUSCODE_GOOD) quit(LOST_SERVER, "out of memory");
+  UA_Array_delete(offered, count, &UA_TYPES[UA_TYPES_ENDPOINTDESCRIPTION]);
+  UA_Client_delete(asker);
+}
+
+static UA_Client* connect_to_server(const struct options* options) {
+  UA_ClientConfig config = {.logging = UA_Log_Stdout_new(UA_LOGLEVEL_ERROR)};
+  UA_StatusCode status;
+  if (options->certificate) {
+    status = UA_ClientConfig_setDefaultEncryption(&config, contents_of(options->certificate), contents_of(options->key),
+                                                  NULL, 0, NULL, 0);
+    config.securityMode = UA_MESSAGESECURITYMODE_SIGNANDENCRYPT;
+  } else {
+    status = UA_ClientConfig_setDefault(&config);
+  }
+  if (status == UA_STATUSCODE_GOOD && options->user)
+    status = UA_ClientConfig_setAuthenticationUsername(&config, options->user, getenv("OPCUA_PASSWORD"));
+  if (status != UA_STATUSCODE_GOOD) quit(BAD_INPUT, "cannot use these credentials: %s", UA_StatusCode_name(status));
+  UA_String_clear(&config.clientDescription.applicationUri);
+  config.clientDescription.applicationUri = UA_STRING_ALLOC(options->uri);
+  config.timeout = ANSWER_WITHIN_MS;
+  config.requestedSessionTimeout = SESSION_MS;
+  if (options->certificate) pin_trusted_endpoint(&config, options);
+  UA_Client* client = UA_Client_newWithConfig(&config);
+  status = client ? UA_Client_connect(client, options->server) : UA_STATUSCODE_BADOUTOFMEMORY;
+  if (status != UA_STATUSCODE_GOOD)
+    quit(LOST_SERVER, "cannot connect to %s: %s", options->server, UA_StatusCode_name(status));
+  return client;
+}
+
+static int is_byte_string(const UA_Variant* value) {
+  return UA_Variant_hasScalarType(value, &UA_TYPES[UA_TYPES_BYTESTRING]);
+}
+
+static size_t bytes_of(const UA_Variant* value) {
+  return is_byte_string(value) ? 0 : value->type->memSize * (UA_Variant_isScalar(value) ? 1 : value->arrayLength);
+}
+
+/* A server takes only a variable's own type, so each is read once to learn that. */
+static void look_up_variables(struct plc* plc, const struct options* options) {
+  for (size_t index = 0; index < options->values + 2; ++index) {
+    const char* name = options->variables[index];
+    UA_WriteValue* write = &plc->writes[index];
+    UA_Variant* value = &write->value.value;
+    write->attributeId = UA_ATTRIBUTEID_VALUE;
+    write->value.hasValue = true;
+    if (UA_NodeId_parse(&write->nodeId, UA_STRING((char*)name)) != UA_STATUSCODE_GOOD)
+      quit(BAD_INPUT, "%s is no node id, such as ns=3;s=Reject", name);
+    const UA_StatusCode status = UA_Client_readValueAttribute(plc->client, write->nodeId, value);
+    if (status != UA_STATUSCODE_GOOD) quit(BAD_INPUT, "cannot read %s: %s", name, UA_StatusCode_name(status));
+    const unsigned kind = value->type ? value->type->typeKind : UA_DATATYPEKIND_VARIANT;
+    if (index >= options->values) {
+      if (kind < UA_DATATYPEKIND_SBYTE || kind > UA_DATATYPEKIND_UINT64 || !UA_Variant_isScalar(value))
+        quit(BAD_INPUT, "%s must be an integer", name);
+    } else if (kind > UA_DATATYPEKIND_DOUBLE && !(is_byte_string(value) && index + 1 == options->values)) {
+      quit(BAD_INPUT, "%s must be a Boolean, a number or an array of those. Only the last may be a ByteString", name);
+    } else {
+      plc->result_bytes += bytes_of(value);
+    }
+  }
+}
+
+void open_plc(struct plc* plc, const struct options* options) {
+  plc->options = options;
+  plc->client = connect_to_server(options);
+  look_up_variables(plc, options);
+  plc->counter_mask = UINT64_MAX >> (64 - 8 * bytes_of(&plc->writes[options->values + 1].value.value));
+}
+
+static void require_answer(const struct plc* plc, UA_StatusCode status) {
+  if (status != UA_STATUSCODE_GOOD)
+    quit(LOST_SERVER, "has lost %s: %s", plc->options->server, UA_StatusCode_name(status));
+}
+
+uint64_t read_integer(struct plc* plc, enum integer which) {
+  const size_t index = plc->options->values + which;
+  UA_Variant value;
+  require_answer(plc, UA_Client_readValueAttribute(plc->client, plc->writes[index].nodeId, &value));
+  if (!UA_Variant_hasScalarType(&value, plc->writes[index].value.value.type))
+    quit(LOST_SERVER, "%s has another type now", plc->options->variables[index]);
+  uint64_t number = 0;
+  memcpy(&number, value.data, bytes_of(&value));
+  UA_Variant_clear(&value);
+  return number;
+}
+
+int takes_length(const struct plc* plc, size_t length) {
+  const size_t values = plc->options->values;
+  const int takes_the_rest = values == 0 || is_byte_string(&plc->writes[values - 1].value.value);
+  return takes_the_rest ? length >= plc->result_bytes : length == plc->result_bytes;
+}
+
+static void fill_values(struct plc* plc, size_t values, const UA_Byte* result, size_t length) {
+  for (size_t index = 0, at = 0; index < values; ++index) {
+    UA_Variant* value = &plc->writes[index].value.value;
+    UA_Byte* bytes = value->data;
+    for (size_t byte = 0; byte < bytes_of(value); ++byte, ++at) {
+      bytes[byte] = result ? result[at] : 0;
+      if (value->type->typeKind == UA_DATATYPEKIND_BOOLEAN) bytes[byte] = bytes[byte] != 0;
+    }
+    if (!is_byte_string(value)) continue;
+    const UA_ByteString rest = {result ? length - at : 0, result ? (UA_Byte*)result + at : UA_EMPTY_ARRAY_SENTINEL};
+    UA_ByteString_clear(value->data);
+    if (UA_ByteString_copy(&rest, value->data) != UA_STATUSCODE_GOOD) quit(LOST_SERVER, "out of memory");
+  }
+}
+
+static int is_tcp(int file) {
+  int protocol = 0;
+  return getsockopt(file, SOL_SOCKET, SO_PROTOCOL, &protocol, &(socklen_t){sizeof protocol}) == 0 &&
+         protocol == IPPROTO_TCP;
+}
+
+/* open62541 does not give its socket out, but this program opens no other for TCP. Returns -1 if there is none. */
+static int server_socket(void) {
+  static int found = -1;
+  if (is_tcp(found)) return found;
+  found = -1;
+  DIR* files = opendir("/proc/self/fd");
+  for (const struct dirent* entry; files && found < 0 && (entry = readdir(files));) {
+    const int file = atoi(entry->d_name);
+    if (file > STDERR_FILENO && is_tcp(file)) found = file;
+  }
+  if (files) closedir(files);
+  return found;
+}
+
+/* TCP would send a lost write again, when another copy of the sink may have given the PLC newer verdicts. Only the end
+ * of the connection prevents that. open62541 makes a new one for the next request, and keeps its session. */
+static void take_back_if_lost(UA_Client* unused, void* is_taken_back) {
+  (void)unused;
+  int unacknowledged = 0;
+  if (ioctl(server_socket(), SIOCOUTQ, &unacknowledged) != 0 || unacknowledged == 0) return;
+  const struct sockaddr nowhere = {.sa_family = AF_UNSPEC};
+  *(int*)is_taken_back |= connect(server_socket(), &nowhere, sizeof nowhere) == 0;
+}
+
+/* Writes so many variables in one request. */
+static enum outcome write_variables(struct plc* plc, size_t first, size_t count) {
+  /* Nor may the kernel go on sending the write after this process has died. */
+  const struct linger not_at_all = {.l_onoff = 1, .l_linger = 0};
+  setsockopt(server_socket(), SOL_SOCKET, SO_LINGER, &not_at_all, sizeof not_at_all);
+  int is_taken_back = 0;
+  UA_UInt64 timer = 0;
+  require_answer(
+      plc, UA_Client_addRepeatedCallback(plc->client, take_back_if_lost, &is_taken_back, TAKE_BACK_AFTER_MS, &timer));
+  const UA_WriteRequest request = {.nodesToWrite = plc->writes + first, .nodesToWriteSize = count};
+  UA_WriteResponse response = UA_Client_Service_write(plc->client, request);
+  UA_Client_removeCallback(plc->client, timer);
+  if (!is_taken_back) require_answer(plc, response.responseHeader.serviceResult);
+  enum outcome outcome = is_taken_back ? TAKEN_BACK : WRITTEN;
+  for (size_t index = 0; index < count && outcome == WRITTEN; ++index) {
+    const UA_StatusCode status =
+        index < response.resultsSize ? response.results[index] : UA_STATUSCODE_BADUNKNOWNRESPONSE;
+    if (status == UA_STATUSCODE_GOOD) continue;
+    snprintf(plc->refusal, sizeof plc->refusal, "cannot write %s: %s", plc->options->variables[first + index],
+             UA_StatusCode_name(status));
+    outcome = REFUSED;
+  }
+  UA_WriteResponse_clear(&response);
+  return outcome;
+}
+
+enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, size_t length) {
+  const size_t values = plc->options->values;
+  const UA_Variant* variable = &plc->writes[values].value.value;
+  fill_values(plc, values, result, length);
+  memcpy(variable->data, &cause, bytes_of(variable));
+  return write_variables(plc, 0, values + 1);
+}
+
+enum outcome write_counter(struct plc* plc, uint64_t count) {
+  const UA_Variant* variable = &plc->writes[plc->options->values + 1].value.value;
+  memcpy(variable->data, &count, bytes_of(variable));
+  return write_variables(plc, plc->options->values + 1, 1);
+}

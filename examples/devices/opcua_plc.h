@@ -1,0 +1,42 @@
+/* The OPC UA sink's session with its PLC: one function for each request. opcua_sink.c decides when to make them. */
+#ifndef OPCUA_PLC_H
+#define OPCUA_PLC_H
+
+#include <open62541/client.h>
+
+enum { LOST_SERVER = 1, BAD_INPUT = 2 };
+enum { MOST_VALUES = 256 };
+/* A PLC has only a few sessions, and keeps that of a killed sink for so long. */
+enum { SESSION_MS = 10000 };
+
+struct options {
+  const char *node, *chain, *server, *certificate, *key, *trust, *uri, *user;
+  const char* variables[MOST_VALUES + 2];
+  size_t values; /* so many come before the cause and the counter */
+};
+
+struct plc {
+  const struct options* options;
+  UA_Client* client;
+  UA_WriteValue writes[MOST_VALUES + 2]; /* each has its variable's own type and size */
+  size_t result_bytes;                   /* that the values take, apart from a ByteString */
+  uint64_t counter_mask;                 /* the bits that the counter's type has */
+  char refusal[512];                     /* of the last write that was REFUSED */
+};
+
+enum integer { CAUSE, COUNTER };
+
+/* A write that is TAKEN_BACK has had no answer. The server may have got it, but cannot get it any later. */
+enum outcome { WRITTEN, REFUSED, TAKEN_BACK };
+
+__attribute__((format(printf, 2, 3), noreturn)) void quit(int status, const char* format, ...);
+
+/* All of these end the program if the server is lost. */
+void open_plc(struct plc* plc, const struct options* options);
+uint64_t read_integer(struct plc* plc, enum integer which);
+int takes_length(const struct plc* plc, size_t length);
+/* Writes the values and the cause. Without a result, which is NULL, all values become zero. */
+enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, size_t length);
+enum outcome write_counter(struct plc* plc, uint64_t count);
+
+#endif

@@ -1,0 +1,18 @@
+# Who controls the camera
+
+**The problem.** A GigE Vision camera obeys one program. The source took it at its start and kept it, so no spare could attach (W3), and a copy that had lost it never knew (N1581).
+
+**The rule.** A copy controls the camera only while it gets turns. It takes control at a turn and sets everything anew, and gives it up when the turns end or its agent goes.
+Control is a lease of 1 s, which a heartbeat renews every 0.2 s. After a gap of that length the source assumes nothing, and takes the camera again. A camera that triggers itself then has one `failed` frame, since material may have passed unseen.
+
+A lease of 0.5 s would end with one lost packet, which Aravis repeats only after that long.
+
+**Measured** with a stand-in for the camera and a period of 100 ms, on a busy machine:
+
+| Event | Triggered | Triggers itself |
+|---|---|---|
+| From the death of a host to the release of the next good frame | 1.0 and 1.1 s | 1.1 s |
+| Frames lost in each of four drains | 0 | 3 |
+
+**Cost.** A stall of 0.8 s or more restarts the camera, where it took 2 to 3 s. There are six heartbeats a second, which makes N1596 more likely. A copy that starts while the camera is taken finds mistakes in `--set` only at its first turn.
+No real camera has been tried, and one that is slow to take its features will lose more frames.

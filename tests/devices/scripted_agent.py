@@ -1,0 +1,107 @@
+"""Stand-ins with which a test decides what a program is given when, and which of a sink's packets are lost."""
+import contextlib
+import ctypes
+import os
+import socket
+import struct
+import threading
+
+import harness
+import hollowmere
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+# The ids of OPC UA's messages, as they are sent.
+READ_ANSWER, WRITE_ANSWER = b"\x01\x00\x7a\x02", b"\x01\x00\xa4\x02"
+
+
+def record(kind, **fields):
+    blank = hollowmere._record_in(b"")
+    return hollowmere._AGENT_RECORD.pack(*blank._replace(kind=kind, **fields))
+
+
+class Agent(contextlib.ExitStack):
+    """An agent's socket for one program. Each result's payload is its frame's number."""
+
+    def __init__(self, path):
+        super().__init__()
+        self.listener = self.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+        self.listener.bind(str(path))
+        self.listener.listen()
+        self.listener.settimeout(harness.PATIENCE_S)
+        self.memory = [os.memfd_create("frames", os.MFD_ALLOW_SEALING) for _ in range(2)]
+        for file in self.memory:
+            self.callback(os.close, file)
+            os.ftruncate(file, 1 << 16)
+
+    def welcome(self):
+        self.program = self.enter_context(self.listener.accept()[0])
+        self.program.settimeout(harness.PATIENCE_S)
+        self.program.recv(1000)
+        socket.send_fds(self.program, [record(hollowmere._ATTACHED)], self.memory)
+        self.program.recv(1000)
+
+    def give(self, frame, release_us, period_us, deadline_us, cause=0):
+        os.pwrite(self.memory[0], struct.pack("<q", frame), 8 * frame)
+        self.program.send(record(hollowmere._RESULT, cause=cause, number=frame, instance=frame * period_us,
+                                 release_us=release_us, finish_by_us=release_us + deadline_us, period_us=period_us,
+                                 input_offset=8 * frame, input_length=0 if cause else 8))
+
+    def take_turn(self, release_us, period_us, finish_by_us):
+        """Returns the source's outcome."""
+        self.program.send(record(hollowmere._TURN, release_us=release_us, finish_by_us=finish_by_us,
+                                 period_us=period_us, output_capacity=1 << 16))
+        return hollowmere._ANSWER_RECORD.unpack_from(self.program.recv(1000))[1]
+
+    def await_answers(self, count):
+        """The sink answers a result when it has done with it."""
+        for _ in range(count):
+            assert self.program.recv(1000), "the sink has ended"
+
+
+class Cable(contextlib.ExitStack):
+    """A relay to the fake PLC. While it is out, the kernel drops the sink's packets, so TCP sends them again later."""
+
+    def __init__(self):
+        super().__init__()
+        self.listener = self.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self.callback(self.listener.shutdown, socket.SHUT_RDWR)
+        self.url = f"opc.tcp://127.0.0.1:{self.listener.getsockname()[1]}"
+        self.before_answer = lambda answer: None
+        self.is_out, self.is_in = threading.Event(), threading.Event()
+        self.is_in.set()
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                self.near = near = self.enter_context(self.listener.accept()[0])
+                self.is_in.wait(harness.PATIENCE_S)
+                far = self.enter_context(socket.create_connection(("127.0.0.1", 4840)))
+                for ends in (near, far, len), (far, near, lambda answer: self.before_answer(answer)):
+                    threading.Thread(target=self.relay, args=ends, daemon=True).start()
+
+    @staticmethod
+    def relay(origin, target, watch):
+        with contextlib.suppress(OSError):
+            while data := origin.recv(65536):
+                watch(data)
+                target.sendall(data)
+
+    def pull_at(self, kind, after=0):
+        """After so many others, the next answer of that kind is the last thing to pass."""
+        passing = iter(range(after))
+
+        def pull(answer):
+            if kind in answer and not self.is_out.is_set() and next(passing, None) is None:
+                accept_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+                self.pulled = self.near
+                self.pulled.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                                       struct.pack("HP", 1, ctypes.addressof(accept_nothing)))
+                self.is_in.clear()
+                self.is_out.set()
+        self.is_out.clear()
+        self.before_answer = pull
+
+    def plug_in(self):
+        self.pulled.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+        self.is_in.set()
