@@ -1,6 +1,7 @@
 """Which copy of hollowmere-opcua-sink writes, and when. A stand-in for the agent gives each its results."""
 import signal
 import struct
+import sys
 import threading
 import time
 
@@ -9,6 +10,9 @@ import harness
 from harness import wait_for
 from hollowmere import now_us
 from scripted_agent import READ_ANSWER, WRITE_ANSWER, Agent, Cable
+
+sys.path.append(str(bench.ROOT / "tests/known"))
+from known import demand, expected_failure  # noqa: E402
 
 OK, FAILED, LATE, LOST, NOTHING = 0, 3, 5, 6, 8
 # With so long a period and deadline, no stall of the machine makes a result late or shortens a hold.
@@ -131,13 +135,14 @@ class OpcuaOrder(bench.Bench):
         cable.before_answer = stall
         return has_stalled, goes_on
 
-    def wake_as_the_successor_begins(self, writes_before_stall):
+    def wake_as_the_successor_begins(self, writes_before_stall, deadline_us=DEADLINE_US):
         cables = [self.enterContext(Cable()) for _ in range(2)]
         old, new = self.host("old", cables[0].url), self.host("new", cables[1].url)
         self.tell(old, 1)
         stalls = [self.stall_at_write(cables[0], writes_before_stall), self.stall_at_write(cables[1], 0)]
         for host, frames, (has_stalled, _) in zip((old, new), ([2, 3], [4]), stalls):
-            self.give(host, *frames, release_us=now_us() + 10_000_000 if host is new else None)
+            self.give(host, *frames, release_us=now_us() + 10_000_000 if host is new else None,
+                      deadline_us=deadline_us)
             self.assertTrue(has_stalled.wait(harness.PATIENCE_S))
         time.sleep(0.2)
         for host, results, (_, goes_on) in zip((old, new), (2, 1), stalls):
@@ -151,6 +156,12 @@ class OpcuaOrder(bench.Bench):
     def test_n1894_also_if_it_was_waiting_for_the_answer_to_a_count(self):
         self.wake_as_the_successor_begins(writes_before_stall=1)
         self.assertEqual(self.counts(), [(1, 1, OK), (2, 2, OK), (3, 4, OK)])
+
+    @expected_failure("N1894")
+    def test_n1894_also_if_the_successor_has_no_time_for_a_claim(self):
+        self.wake_as_the_successor_begins(writes_before_stall=0, deadline_us=PERIOD_US // 4)
+        frames = [frame for _, frame, cause in self.counts() if cause == OK]
+        demand(frames == sorted(set(frames)), f"the PLC got the frames {frames}")
 
     def lose_a_write(self, after):
         cable = self.enterContext(Cable())
