@@ -13,7 +13,10 @@ The seeds that first showed these bugs now have other runs, and pass. Fresh seed
 **Still possible.** A repair that was made before the controllers' absence can lose its flag during it. I tried renewing the flags when a final verdict comes more than 1.6 s late. That kept the higher priority, in about 45 lines.
 But it takes back a repair after its own two seconds, which `ARepairDoesNotGiveWayAfterItsTwoSeconds` forbids on purpose. The two rules cannot both hold there, so I left it out.
 
-A sixth cause, of repairs without end, is [N1280](n1280-n1287-rare-seeds.md).
+A sixth cause, of repairs without end, is [N1280](n1280-n1287-rare-seeds.md), and a seventh is [N1624](n1624-own-fallbacks-close-the-ports.md).
+
+Seed 147002403 showed an eighth. Retries in vain rest twenty times as long as they took, and all controllers had paused for 0.8 s in one. A chain then stayed unprotected for 6 s on an empty plant.
+A round that is given up, as after such a pause, now earns no rest. `APauseOfTheLeaderInARetryEarnsNoRest` in `tests/repair/policy_test.cpp` shows it.
 
 Seed 74001949 looked like a graph that stayed without its sink beside free room. The check was wrong: during a trial it planned the old spec.
 

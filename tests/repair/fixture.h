@@ -64,6 +64,9 @@ class Leader final : public CommandLog {
     return !proposed_.empty();
   }
 
+  // As after a stall of its own, until the agents have answered.
+  void set_alarmed(bool is_on) { service_.set_alarmed(is_on); }
+
   [[nodiscard]] const Repair& proposed() const { return std::get<Repair>(proposed_.front().first.action); }
 
   void commit() {

@@ -327,6 +327,28 @@ TEST_F(Repairs, AStuckDrainIdlesUntilRoomOpensAndRestsUnderChurn) {
   EXPECT_EQ(grants("c").front(), std::pair(kEdgeB, Phase::installing));
 }
 
+// N623
+TEST_F(Repairs, APauseOfTheLeaderInARetryEarnsNoRest) {
+  run_on(kEdgeA, "c", 5);
+  run_on(kEdgeB, "leaving", 5);
+  run_on(kEdgeC, "staying", 5);
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  leader.apply({SetMode{{node_part(kEdgeC)}, Mode::open}});
+  leader.workers_rest = true;
+  leader.mend();
+  leader.pass(800 * kMillisecond);
+  leader.set_alarmed(true);
+  leader.workers_rest = false;
+  leader.mend();
+  leader.set_alarmed(false);
+  leader.mend();
+  retire("leaving");
+  leader.pass(kSecond);
+  leader.mend();
+  EXPECT_EQ(grants("c").front(), std::pair(kEdgeB, Phase::installing));
+}
+
 TEST_F(Repairs, AGrantThatDrainsThroughAnEditIsFreedAtTheSameTimeAfterASnapshot) {
   run_on(kEdgeA, "c", 5);
   leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});

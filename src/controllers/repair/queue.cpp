@@ -520,7 +520,9 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
   if (started.rank == Class::waiting_retry || started.rank == Class::retry) {
     HostTime& until = parked_[started.rank == Class::retry ? 1 : 0].rest_until;
     const auto tasks = std::max<std::int64_t>(std::ssize(round.tasks()), 1);
-    const Duration in_vain = (now - started.at) * (tasks - (waits ? 0 : count(Result::placed))) / tasks;
+    // A round that was given up says nothing of how long its searches take. The leader may have stood still in it.
+    const std::int64_t tried = std::ssize(round.tasks()) - count(Result::untried);
+    const Duration in_vain = (now - started.at) * (tried - (waits ? 0 : count(Result::placed))) / tasks;
     until = std::min(std::max(until, now - kLongestRest) + kRestFactor * in_vain, now + kLongestRest);
   }
   // If nothing has changed, a place that the ledger did not take has lost no race, and would only be found again.
