@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -11,8 +12,9 @@
 namespace hollowmere {
 namespace {
 
+constexpr std::int64_t kCeiling = 1 << 30;  // past any capacity, and safe to add to
+
 void add_to(std::span<std::int32_t> sums, const Draw& draw) {
-  static constexpr std::int64_t kCeiling = 1 << 30;  // past any capacity, and safe to add to
   for_each_amount(draw, sums.size(), [sums](std::uint32_t slot, std::int64_t amount) {
     sums[slot] = static_cast<std::int32_t>(std::min(sums[slot] + amount, kCeiling));
   });
@@ -27,6 +29,64 @@ std::span<std::int32_t> blank_row(std::size_t slots) {
   if (row.size() < slots) row.resize(slots);
   return std::span(row).first(slots);
 }
+
+// One slow chain makes a row long, and each quick draw then repeats hundreds of times in it. This is the length within
+// which the quick ones repeat together, or 0 if that saves little.
+std::size_t short_length(const auto& entries, std::size_t slots) {
+  constexpr std::size_t kFewestRepeats = 8;
+  constexpr std::size_t kShortestRow = 512;
+  if (slots < kShortestRow) return 0;
+  std::size_t length = 1;
+  for (const auto& entry : entries) {
+    const auto period = static_cast<std::size_t>(entry.draw.period);
+    if (length % period != 0 && std::lcm(length, period) * kFewestRepeats <= slots) length = std::lcm(length, period);
+  }
+  return length > 1 ? length : 0;
+}
+
+// The most that any one part of some entries draws on each slot of a long row. Quick draws are summed once, in a short
+// row, so the work grows only with the slots of the slow ones.
+class Peaks {
+ public:
+  Peaks(const auto& entries, std::size_t short_slots, std::size_t slots)
+      : quick_(short_slots), slow_(blank_row(2 * slots).last(slots)) {
+    const std::span<std::int32_t> slow_sums = blank_row(slots);
+    std::vector<std::int32_t> sums(short_slots);
+    const auto is_quick = [&](const Draw& draw) { return short_slots % static_cast<std::size_t>(draw.period) == 0; };
+    for (auto first = entries.begin(), last = first; first != entries.end(); first = last) {
+      last = std::find_if(first, entries.end(), [&](const auto& one) { return one.draw.part != first->draw.part; });
+      const std::span of_part(first, last);
+      for (const auto& [draw, bits] : of_part) add_to(is_quick(draw) ? std::span(sums) : slow_sums, draw);
+      for (const auto& [draw, bits] : of_part) {
+        if (is_quick(draw)) continue;
+        for_each_slot(draw, slots, [&](std::uint32_t slot) {
+          const std::int64_t sum = std::int64_t{std::exchange(slow_sums[slot], 0)} + sums[slot % short_slots];
+          slow_[slot] = std::max(slow_[slot], static_cast<std::int32_t>(std::min(sum, kCeiling)));
+          slow_slots_.push_back(slot);
+        });
+      }
+      for (const auto& [draw, bits] : of_part) {
+        if (!is_quick(draw)) continue;
+        for_each_slot(draw, short_slots,
+                      [&](std::uint32_t slot) { quick_[slot] = std::max(quick_[slot], std::exchange(sums[slot], 0)); });
+      }
+    }
+  }
+  ~Peaks() {
+    for (const std::uint32_t slot : slow_slots_) slow_[slot] = 0;
+  }
+  Peaks(const Peaks&) = delete;
+  Peaks& operator=(const Peaks&) = delete;
+
+  [[nodiscard]] std::int32_t at(std::uint32_t slot) const {
+    return std::max(quick_[slot % static_cast<std::uint32_t>(quick_.size())], slow_[slot]);
+  }
+
+ private:
+  std::vector<std::int32_t> quick_;
+  std::span<std::int32_t> slow_;  // in the blank row, so only one of these may live at a time
+  std::vector<std::uint32_t> slow_slots_;
+};
 
 }  // namespace
 
@@ -124,7 +184,18 @@ void Reserve::add(std::span<const Draw> draws, std::span<std::int32_t> booked) {
     for (; next != draws.end() && next->part == part; ++next)
       changed |= added.emplace_back(Entry{*next, slots_of(*next)}).slots;
     entries_.insert(std::ranges::upper_bound(entries_, part, {}, kPartOf), added.begin(), added.end());
-    raise_to_first(entries_for(part), changed, booked);
+    const std::span<const Entry> of_part = entries_for(part);
+    const std::size_t short_slots = short_length(of_part, most_.size());
+    if (short_slots == 0) {
+      raise_to_first(of_part, changed, booked);
+      continue;
+    }
+    const Peaks peaks(of_part, short_slots, most_.size());
+    for (const Entry& entry : added) {
+      for_each_slot(entry.draw, most_.size(), [&](std::int32_t slot) {
+        if (const std::int32_t sum = peaks.at(slot); sum > most_[slot]) set(slot, sum, booked);
+      });
+    }
   }
 }
 
@@ -153,6 +224,12 @@ void Reserve::remove(std::span<const Draw> draws, std::span<std::int32_t> booked
   thread_local std::vector<std::pair<std::int32_t, std::int32_t>> falling;  // slots, with what they held
   falling.clear();
   erase_entries(draws);
+  if (const std::size_t short_slots = short_length(entries_, most_.size()); short_slots > 0) {
+    const Peaks peaks(entries_, short_slots, most_.size());
+    for (const Draw& draw : draws)
+      for_each_slot(draw, most_.size(), [&](std::int32_t slot) { set(slot, peaks.at(slot), booked); });
+    return;
+  }
   for (const Draw& draw : draws) {
     for_each_slot(draw, most_.size(), [&](std::int32_t slot) {
       if (most_[slot] > 0) falling.emplace_back(slot, most_[slot]);
