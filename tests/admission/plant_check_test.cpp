@@ -173,6 +173,30 @@ TEST_F(OldRoomAndPlant, N1536ItsGrantMustFitBesideTheOtherChains) {
   EXPECT_THAT(objection_to(bench, layout), HasSubstr("old (if change"));
 }
 
+TEST(PlantCheck, N1879AChainThatAnAbortBringsBackLearnsOfAWayThatWasAddedMeanwhile) {
+  Layout layout = small_layout();
+  layout.nodes[kEdgeA].labels = {"gpu"};
+  ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
+  tables.programs = std::make_shared<const AttachedPrograms>();
+  Bench bench(std::move(tables));
+  Spec heir = chain_spec("heir");
+  heir.stages[0].needs = {"gpu"};
+  Spec old = heir;
+  std::tie(old.id, old.protection) = std::pair("old", Protection::edge);
+  run(bench, old);
+  open_changeover(bench, {Retire{"old"}, Put{share(heir)}});
+  ASSERT_TRUE(bench.ledger.find("old")->old_room);
+  layout.nodes[kEdgeB].labels = {"gpu"};
+  ASSERT_FALSE(bench.leader.apply({bench.checked(layout)}).refusal);
+  bench.leader.apply({ledger::Cancel{.change = bench.ledger.find("old")->last_change}});
+  bench.leader.pass(5 * kSecond);
+  ASSERT_EQ(bench.ledger.find("old")->grants.size(), 1);
+  EXPECT_TRUE(bench.ledger.find("old")->protection_missing);
+  bench.leader.mend();
+  EXPECT_THAT(bench.faults(), IsEmpty());
+  EXPECT_EQ(bench.ledger.find("old")->grants.size(), 2);
+}
+
 TEST(PlantCheck, N1535TheSpecBeforeAnOpenEditKeepsItsProof) {
   Bench bench;
   Spec spec = chain_spec("c");

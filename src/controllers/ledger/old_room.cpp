@@ -9,6 +9,7 @@
 #include "analysis/service.h"
 #include "base/sorted.h"
 #include "ledger/ledger.h"
+#include "ledger/ways_around.h"
 #include "model/chain_diff.h"
 #include "model/draw.h"
 #include "model/loans.h"
@@ -400,6 +401,10 @@ bool Ledger::return_to_old_room(const ChainPtr& before, bool is_last_chance) {
   Draft chain(*present);
   chain.old_room.reset();
   add_grants(chain, chain.committed, grants);
+  // The plant may have gained a way around one of their parts while no chain held them.
+  const auto no_plan = [](const Chain& /*chain*/, const Holding& /*standby*/) { return false; };
+  for (const SetPlant::WaysAround& change : Ways(plant()).changes_for(Chain{chain.committed}, no_plan))
+    mark_ways(chain.committed, change);
   publish(present, std::move(chain));
   return true;
 }
