@@ -6,10 +6,13 @@
 
 **Cause.** Nothing kept slow frames from a process that others were waiting for. Those others then failed on the first copy and did well on the second, so the copy was blamed, and the slow chain was driven after them.
 
-**Fix.** The agent withholds a chain's frames once they have overrun three times in a row, over 0.4 s, and another chain has missed a turn for it (`carrier/slow_frames.h`). It lets one through after 1 s, 2 s and so on, up to 30 s.
+**Fix.** The agent withholds a chain's frames once they have overrun three times in a row, over 0.4 s, and another chain has missed a turn for it (`carrier/slow_frames.h`). It lets one through after 0.2 s, 0.4 s and so on, up to 30 s.
+The chains of a batch that keeps overrunning are first tried one at a time.
 
 **Not built.** The report proposed to leave the frames that had only waited out of the streaks. The others would then stay beside the slow chain, and go on losing frames. They also need those streaks to leave a process that hangs.
 
-**Tests.** `SlowFramesAreWithheldUntilOneIsQuickAgain` and `OneStallCostsNoFurtherFrame` in `tests/agent/shared_process_test.cpp`. In one run of the tester's script the others lost 19 of 600 frames, where they had lost 276.
+**Wrong guess.** The first hold lasted a second. A tester made a model slow on all frames for 0.5 s, and the chain that had the process first was out for that second too.
 
-**Cost.** A camera that has been mended waits up to 30 s for its try. Slow frames in a batch, and slow frames between quick ones, are not withheld.
+**Tests.** `SlowFramesAreWithheldUntilOneIsQuickAgain` and the four after it in `tests/agent/shared_process_test.cpp`. In one run of the tester's script the others lost 19 of 600 frames, where they had lost 276.
+
+**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period. Slow frames between quick ones are not withheld.

@@ -63,6 +63,18 @@ TEST_F(Quarantined, TheLastProcessIsKeptForTheOthersUntilTheDeadOnesAreReplaced)
   EXPECT_EQ(seconds_withheld(true), 0);
 }
 
+TEST_F(Quarantined, ADeathOnAFallbackKeepsTheLastProcessOnlyForOtherChains) {
+  set_processes(2);
+  die_leaving(1);
+  quarantine.note_death_on_fallback(kModel, kBad);
+  EXPECT_TRUE(quarantine.withholds(kModel, kBad, kPeriod, now));
+  EXPECT_EQ(seconds_withheld(false), 0);
+  EXPECT_FALSE(quarantine.withholds(kModel, kOther, kPeriod, now));
+  EXPECT_EQ(seconds_withheld(true), 100);
+  set_processes(2);
+  EXPECT_EQ(seconds_withheld(true), 0);
+}
+
 TEST_F(Quarantined, ProcessesThatAreKilledTogetherCountAsOneDeath) {
   for (int process = 0; process < 2; ++process) EXPECT_FALSE(quarantine.note_death(kModel, kBad, true, now - 1, now));
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "model/seats.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -15,12 +16,13 @@ const attachment::Program kModel{Role::stage, "edge1", "p"};
 class SharedProcess : public testing::Test, protected Works {
  protected:
   // The first chain's job begins before the second's, and the two overlap.
-  void admit_two(std::int32_t first_priority, std::int32_t second_priority) {
+  void admit_two(std::int32_t first_priority, std::int32_t second_priority, std::int32_t second_period_us = kPeriod) {
     for (const Way& way :
          {Way{.chain = "first", .bytes = 100, .priority = first_priority}, Way{.id = 2,
                                                                            .generation = 2,
                                                                            .chain = "second",
                                                                            .release_us = 250,
+                                                                           .period_us = second_period_us,
                                                                            .bytes = 100,
                                                                            .priority = second_priority}}) {
       admit(attached(way), changed(attached(way).install(0), [](Grant& grant, Spec& spec) {
@@ -31,14 +33,31 @@ class SharedProcess : public testing::Test, protected Works {
     }
   }
 
+  // The first chain's frame comes first in their batch.
+  void seat_two() {
+    for (const Way& way :
+         {Way{.chain = "first", .bytes = 100}, Way{.id = 2, .generation = 2, .chain = "second", .bytes = 100}}) {
+      admit(attached(way), changed(attached(way).install(0), [&](Grant& grant, Spec& spec) {
+              spec.stages[0].wcet_us = 500;
+              spec.stages[0].batch_us = {500, 750};
+              grant.hops[2].runs[0].count = 6;
+              grant.hops[2].seats = 2;
+              for (const int hop : {3, 4}) grant.hops[hop].runs[0].first += 12;
+              bind_seats(grant, spec, rig.plant());
+            }));
+    }
+  }
+
   // A frame that finds the process at work gets no turn in time.
   void leave_one_process() {
     carriers.set_processes(kEdge1, kModel, 1);
     carriers.answer = [this](const Carriers::Called& call) {
-      if (call.program.role != Role::stage) return Carriers::Answer{};
-      if (call.at_us < busy_until_us_) return Carriers::Answer{.cause = Cause::overran, .finds_no_process = true};
+      if (call.program.role != Role::stage)
+        return Carriers::Answer{0, call.chain == stopped_line ? Cause::nothing : Cause::none};
+      if (std::exchange(is_batch_open_, call.frames_after > 0)) return last_answer_;
+      if (call.at_us < busy_until_us_) return last_answer_ = {.cause = Cause::overran, .finds_no_process = true};
       busy_until_us_ = call.at_us + run_us.at(call.chain);
-      return Carriers::Answer{run_us.at(call.chain)};
+      return last_answer_ = {run_us.at(call.chain)};
     };
   }
 
@@ -53,9 +72,12 @@ class SharedProcess : public testing::Test, protected Works {
   }
 
   std::map<std::string, Micros> run_us{{"first", 0}, {"second", 0}};
+  std::string stopped_line;
 
  private:
   Micros busy_until_us_ = 0;
+  bool is_batch_open_ = false;
+  Carriers::Answer last_answer_;  // holds for a whole batch
 };
 
 // N1638
@@ -67,6 +89,38 @@ TEST_F(SharedProcess, SlowFramesAreWithheldUntilOneIsQuickAgain) {
   EXPECT_GT(results_in(5 * kSecond)["second"], 0.9);
   run_us["first"] = 0;
   rig.run(8 * kSecond);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
+// N1638
+TEST_F(SharedProcess, TheSlowFramesOfABatchAreFoundByTryingOneChainAtATime) {
+  seat_two();
+  leave_one_process();
+  run_us["first"] = 300 * kMillisecond;
+  rig.run(6 * kSecond);
+  EXPECT_GT(results_in(5 * kSecond)["second"], 0.9);
+  run_us["first"] = 0;
+  rig.run(8 * kSecond);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
+TEST_F(SharedProcess, ABatchGoesOnAtOnceWhenAProgramThatWasSlowOnAllFramesRecovers) {
+  seat_two();
+  leave_one_process();
+  run_us = {{"first", 100 * kMillisecond}, {"second", 100 * kMillisecond}};
+  rig.run(6 * kSecond);
+  run_us = {{"first", 0}, {"second", 0}};
+  rig.run(200 * kMillisecond);
+  EXPECT_THAT(results_in(kSecond), testing::Each(testing::Pair(testing::_, testing::Gt(0.98))));
+}
+
+TEST_F(SharedProcess, AShortSpellOfSlownessOnAllFramesIsSoonOver) {
+  admit_two(9, 1);
+  leave_one_process();
+  run_us = {{"first", 80 * kMillisecond}, {"second", 80 * kMillisecond}};
+  rig.run(450 * kMillisecond);
+  run_us = {{"first", 0}, {"second", 0}};
+  rig.run(300 * kMillisecond);
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
 }
 
@@ -100,6 +154,26 @@ TEST_F(SharedProcess, TheLowerPriorityGetsItBackWhenTheHigherHasLeft) {
   drain(2);
   rig.run(300 * kMillisecond);
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
+TEST_F(SharedProcess, TheLowerPriorityHasItWhileTheHigherOnesLineStandsStill) {
+  admit_two(1, 9);
+  run_us = {{"first", 400}, {"second", 400}};
+  leave_one_process();
+  rig.run(2 * kSecond);
+  stopped_line = "second";
+  rig.run(2'100 * kMillisecond);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
+  stopped_line.clear();
+  EXPECT_GT(results_in(kSecond)["second"], 0.96);
+}
+
+TEST_F(SharedProcess, TheLowerPriorityGivesUpOnlyTheTurnsThatAreInTheWay) {
+  admit_two(1, 9, 2 * kPeriod);
+  run_us = {{"first", 400}, {"second", 400}};
+  leave_one_process();
+  rig.run(2 * kSecond);
+  EXPECT_THAT(results_in(kSecond), testing::Each(testing::Pair(testing::_, testing::Gt(0.48))));
 }
 
 TEST_F(SharedProcess, AChainDoesNotGiveWayToItsOwnPriority) {

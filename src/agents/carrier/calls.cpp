@@ -203,7 +203,7 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
                        const Moment& now) {
   const std::uint32_t hop = message.label.frame.hop;
   const attachment::Program program = stage_on(flow, hop);
-  shortage_.note_use(program, message.label.frame.grant, flow.period_us, now.plant);
+  shortage_.note_use(program, message.label.frame.grant, {window.start_us, window.due_us, flow.period_us}, now.plant);
   if (flow.legs[hop].inputs <= 1) {
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
@@ -314,7 +314,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
     Call& call = calls_.at(tags_);
     if (quarantine_.withholds(program, call.frames(), flow.period_us, now.plant) ||
         slow_frames_.withholds(program, call.frames(), flow.period_us, now.plant) ||
-        shortage_.withholds(program, call.grant, now.plant))
+        shortage_.withholds(program, call.grant, {window.start_us, window.due_us, flow.period_us}, now.plant))
       return on_done({.tag = tags_, .cause = Cause::failed}, now);
     call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
   }
@@ -337,6 +337,20 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   seating.lengths.size() > 1 ? seated_[seating].push_back(std::move(turn)) : queue(seating, {&turn, 1}, now);
 }
 
+void Calls::keep_one_slow_suspect(std::vector<attachment::Turn>& turns, const Moment& now) {
+  std::vector<std::pair<std::int32_t, std::uint64_t>> suspects;  // with their tags
+  for (const attachment::Turn& turn : turns) {
+    const Call& call = calls_.at(turn.tag);
+    if (const auto count = slow_frames_.suspicion_of(call.program, call.frames(), now.plant))
+      suspects.emplace_back(*count, turn.tag);
+  }
+  if (suspects.empty()) return;
+  std::ranges::sort(suspects);
+  calls_.at(suspects.front().second).is_slow_suspect = true;
+  for (const auto& [count, tag] : std::span(suspects).subspan(1)) on_done({.tag = tag, .cause = Cause::failed}, now);
+  std::erase_if(turns, [&](const attachment::Turn& turn) { return calls_.at(turn.tag).fate.has_value(); });
+}
+
 // They fill one batch after another, as the ledger has booked them.
 void Calls::start_batches(const Moment& now) {
   for (auto& [seating, turns] : std::exchange(seated_, {})) {
@@ -346,6 +360,7 @@ void Calls::start_batches(const Moment& now) {
       if (must_wait) on_done({.tag = turn.tag, .cause = Cause::absent}, now);
       return must_wait;
     });
+    keep_one_slow_suspect(turns, now);
     const std::size_t seats = seating.lengths.size();
     for (std::size_t first = 0; first < turns.size(); first += seats)
       queue(seating, std::span(turns).subspan(first, std::min(seats, turns.size() - first)), now);
@@ -404,6 +419,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     call.batch = batch;
     call.called_us = now.plant;
     batch->has_probationer |= call.is_on_probation;
+    batch->has_slow_suspect |= call.is_slow_suspect;
     batch->run_times.push_back({.chain = turn.instance.chain,
                                 .stage = static_cast<std::uint8_t>(turn.stage - 1),
                                 .program = call.program.name,
@@ -493,8 +509,7 @@ void Calls::on_unanswered(const attachment::Unanswered& turn, const Moment& now)
   const auto found = calls_.find(turn.tag);
   if (found == calls_.end() || found->second.key.stage == 0) return;
   Call& call = found->second;
-  if (!std::exchange(call.is_stuck, true) && call.is_alone())
-    slow_frames_.note_overrun(call.program, call.frames(), call.called_us);
+  if (!std::exchange(call.is_stuck, true)) note_overrun(call);
   note_casualty(call, turn.is_final ? Casualty::dead : Casualty::stuck, now);
 }
 
@@ -529,9 +544,16 @@ void Calls::answer(const Call& call, const Label& asked) {
   answered_.push_back({{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
 }
 
+void Calls::note_overrun(const Call& call) {
+  if (!call.batch) return;
+  if (call.batch->has_slow_suspect && !call.is_slow_suspect)
+    return slow_frames_.note_crowded_out(call.program, call.frames());
+  slow_frames_.note_overrun(call.program, call.frames(), call.is_alone() || call.is_slow_suspect, call.called_us);
+}
+
 void Calls::note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now) {
   if (!call.batch) return;
-  if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant);
+  if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant, now.plant);
   if (!done.is_at_work) slow_frames_.note_crowded_out(call.program, call.frames());
   if (!call.batch->waits_for.empty())
     shortage_.note_starved(call.program, call.grant, call.batch->waits_for, now.plant);
@@ -541,8 +563,8 @@ void Calls::note_run_time(const Call& call, Duration run_time) {
   if (micros(run_time) <= call.owed_us()) slow_jobs_.erase(call.job());
   if (micros(run_time) <= call.owed_us() || call.fate == Fate::on_time) {
     slow_frames_.note_in_time(call.program, call.frames());
-  } else if (call.is_alone()) {
-    slow_frames_.note_overrun(call.program, call.frames(), call.called_us);
+  } else {
+    note_overrun(call);
   }
   if (!call.batch || ++call.batch->answered < call.batch->run_times.size()) return;
   for (RunTime& one : call.batch->run_times) {

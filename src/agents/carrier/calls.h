@@ -85,9 +85,10 @@ class Calls {
     Micros allowed_us = 0;  // from the hand-over to the end of its slots
     Micros due_us = 0;      // of those that its own frames need, after which the next batch may be booked
     std::uint64_t first_tag = 0;
-    std::size_t open = 0;          // turns that have not ended
-    bool has_probationer = false;  // one of its frames is on probation, and takes the blame for a death
-    std::int32_t priority = 0;     // the highest of its chains
+    std::size_t open = 0;           // turns that have not ended
+    bool has_probationer = false;   // one of its frames is on probation, and takes the blame for a death
+    bool has_slow_suspect = false;  // the same for an overrun
+    std::int32_t priority = 0;      // the highest of its chains
     absl::InlinedVector<GrantId, 1> grants;
     absl::InlinedVector<GrantId, 1> waits_for;  // those of a lower priority that have the process which it needs
   };
@@ -137,6 +138,7 @@ class Calls {
     bool is_on_trial = false;      // a failure is then put down to the new spec, and not to the program
     bool is_on_probation = false;  // see Quarantine
     bool is_stuck = false;         // it has been reported as such
+    bool is_slow_suspect = false;  // it is the only frame of its batch that SlowFrames suspects
     bool is_on_fallback = false;
     std::int32_t priority = 0;
     GrantId grant = 0;    // whose inputs it got
@@ -167,6 +169,8 @@ class Calls {
   void answer(const Call& call, const Label& asked);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   void note_casualty(const Call& call, Casualty::Kind kind, const Moment& now);
+  void keep_one_slow_suspect(std::vector<attachment::Turn>& turns, const Moment& now);
+  void note_overrun(const Call& call);
   void note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now);
   void note_run_time(const Call& call, Duration run_time);
 

@@ -65,9 +65,12 @@ bool Quarantine::withholds(const attachment::Program& program, const Frames& fra
   if (own == ward.records.end() || ward.processes == 0) return false;
   Record& record = own->second;
   // Nothing has replaced the processes that died, so nothing would replace the last one.
-  const bool needs_the_last =
-      (record.is_shared || record.came_on_fallback) && ward.processes == 1 && record.processes_before > 1;
-  if (!record.is_held && !(needs_the_last && record.came_on_fallback)) return false;
+  const bool is_last = ward.processes == 1 && record.processes_before > 1;
+  const bool needs_the_last = is_last && record.is_shared;
+  // The chains of the copy that the fallback stands in for may be on their way here.
+  const bool spares_it =
+      record.came_on_fallback && (needs_the_last || (is_last && now < record.died_us + micros(timers::kFailAfter)));
+  if (!record.is_held && !spares_it) return false;
   record.active_us = now;
   if (!record.is_held) return true;
   record.held_from_us = record.held_from_us.value_or(now);

@@ -34,8 +34,8 @@ class Quarantine {
   // `is_alone` if no other frame in hand can have been the cause. Returns whether these frames will now be withheld.
   bool note_death(const attachment::Program& program, const Frames& frames, bool is_alone, Micros called_us,
                   Micros now);
-  // The frames of that death came on a fallback, so they may just have killed another node's process too. They get the
-  // last process here only when a dead one has been replaced.
+  // The frames of that death came on a fallback, so they may just have killed another node's process too. If other
+  // chains call the program here, those frames get its last process only when a dead one has been replaced.
   void note_death_on_fallback(const attachment::Program& program, const Frames& frames);
   // The program has lived through one of the frames.
   void note_answer(const attachment::Program& program, const Frames& frames);

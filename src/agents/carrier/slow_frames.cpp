@@ -9,12 +9,32 @@ namespace {
 
 // A frame that is far overdue counts then, and again when it is answered. So one stall of the process is too few.
 constexpr std::int32_t kFewestOverruns = 3;
-constexpr Micros kFirstHold = kSecond;
+// The program may have been slow on any frame, and be well again.
+constexpr Micros kFirstHold = micros(timers::kFailingAfter);
 
 }  // namespace
 
-void SlowFrames::note_overrun(const attachment::Program& program, const Frames& frames, Micros called_us) {
-  ++records_[program].try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second.overruns;
+void SlowFrames::note_overrun(const attachment::Program& program, const Frames& frames, bool is_alone,
+                              Micros called_us) {
+  auto& records = records_[program];
+  // One more chain's frames are slow, so it is open again whether a hold helps anybody.
+  if (!records.contains(frames)) {
+    for (auto& [other, record] : records) record.has_harmed = false;
+  }
+  Record& record = records.try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second;
+  ++record.overruns;
+  record.lone_overruns += is_alone ? 1 : 0;
+}
+
+std::optional<std::int32_t> SlowFrames::suspicion_of(const attachment::Program& program, const Frames& frames,
+                                                     Micros now) const {
+  const auto found = records_.find(program);
+  if (found == records_.end()) return std::nullopt;
+  const auto own = found->second.find(frames);
+  if (own == found->second.end() || own->second.overruns < kFewestOverruns ||
+      now - own->second.since_us < micros(timers::kDoubtAfter))
+    return std::nullopt;
+  return own->second.lone_overruns;
 }
 
 void SlowFrames::note_in_time(const attachment::Program& program, const Frames& frames) {
@@ -40,8 +60,8 @@ bool SlowFrames::withholds(const attachment::Program& program, const Frames& fra
   }
   Record& record = own->second;
   record.active_us = now;
-  if (!record.has_harmed || now > record.shared_until_us || record.overruns < kFewestOverruns ||
-      now - record.since_us < micros(timers::kDoubtAfter)) {
+  if (!record.has_harmed || now > record.shared_until_us ||
+      suspicion_of(program, frames, now).value_or(0) < kFewestOverruns) {
     record.hold_us = 0;
     return false;
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <cstdint>
+#include <optional>
 
 #include "carrier/quarantine.h"
 
@@ -12,20 +13,27 @@ namespace hollowmere::carrier {
 //
 // One frame is let through from time to time, since only that can show that the camera has been mended. If the program
 // is slow on every chain's frames, no hold would help anybody, and there is none.
+//
+// A batch is as slow as its slowest frame. So the chains of one that keeps overrunning are first tried one at a time.
 class SlowFrames {
  public:
   using Frames = Quarantine::Frames;
 
-  // The program has taken longer than was booked for a frame by itself, or is far overdue with it.
-  void note_overrun(const attachment::Program& program, const Frames& frames, Micros called_us);
+  // The program has taken longer than was booked, or is far overdue. `is_alone` if no other frame in hand can have been
+  // the cause.
+  void note_overrun(const attachment::Program& program, const Frames& frames, bool is_alone, Micros called_us);
   void note_in_time(const attachment::Program& program, const Frames& frames);
-  // One of these frames has found no process in time.
+  // One of these frames has missed its turn for the sake of others that were slow.
   void note_crowded_out(const attachment::Program& program, const Frames& frames);
   // Somebody has restarted the program, and may have mended it.
   void forget(const attachment::Program& program) { records_.erase(program); }
 
   // Asked once for each frame that has come for a stage.
   [[nodiscard]] bool withholds(const attachment::Program& program, const Frames& frames, Micros period_us, Micros now);
+  // How often these frames have overrun by themselves, if they keep overrunning. A batch takes only one such frame,
+  // that with the lowest count.
+  [[nodiscard]] std::optional<std::int32_t> suspicion_of(const attachment::Program& program, const Frames& frames,
+                                                         Micros now) const;
 
   void sweep(Micros now);
   void clear() { records_.clear(); }
@@ -34,6 +42,7 @@ class SlowFrames {
   // Of frames whose last call has overrun.
   struct Record {
     std::int32_t overruns = 0;
+    std::int32_t lone_overruns = 0;
     Micros since_us = 0;               // when the first of those was called
     Micros active_us = 0;              // when the last of these frames came
     bool has_harmed = false;           // another chain, whose own frames are not slow
