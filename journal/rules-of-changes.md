@@ -10,4 +10,6 @@ Testers found about thirty bugs in the life cycle of release 0.5.0. The design w
 | Only a good answer passes a program, and only a ready grant relieves another. | `has_passed`, `renew_timed_checklists`, `keep_grants` | Two meanings of "tried", and the exception for idle chains | N1287, N1528 to N1532, N1544, N1563, N1742 |
 
 **One proposal was not followed.** The review wanted an interrupting change never to say `aborted`. But the usual end of a failed interruption is that `apply` puts the old specs again, and `committed` would be untrue there.
-So a superseded one still says `aborted`, and its successor cannot lead back to it.
+So a superseded one still says `aborted`, lists the chains that keep its specs in `left`, and its successor cannot lead back to it.
+
+[A search](sequences-of-four.md) checks these rules in every sequence of four requests and faults.
