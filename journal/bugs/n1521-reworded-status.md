@@ -12,4 +12,6 @@ An independent tester, which is a model, found it.
 
 **Cost.** A new cycle can take a revision for every chain, in one entry.
 
-**What is left.** Retired statuses and past events are still written against today's plant.
+**Retired statuses** get no new revision. A read of one whose period is not the plant's cycle therefore never gets 304. `test_a_retired_chain_is_read_again_after_a_new_cycle` shows that.
+
+**What is left.** Retired statuses and past events are still written against today's plant, so they are true as they are read, but one revision can have two bodies.

@@ -52,6 +52,18 @@ class Conditions(harness.TestCase):
             self.assertEqual((reply.status, reply.body.get("moved")), (200, ["other"]), reply.body)
             self.assertEqual(edge_nodes(reply.body["results"][0]), held)
 
+    def test_a_retired_chain_is_read_again_after_a_new_cycle(self):
+        """N1521: the client's copy leaves the period to a cycle that the plant no longer has."""
+        cluster = self.start(harness.plant(cycle_us=10_000, hyperperiod_us=10_000), controllers=1, agents=1, traffic=0)
+        cluster.put(chain("a"))
+        cluster.call("DELETE", "/v1/chains/a")
+        wait_for(lambda: not cluster.status("a")["grants"], "it to drain")
+        header = {"If-None-Match": f'"{cluster.status("a")["revision"]}"'}
+        cluster.call("PUT", "/v1/plant", harness.plant(cycle_us=5_000, hyperperiod_us=10_000))
+        reply = cluster.request("GET", "/v1/chains/a", None, 0, header)
+        self.assertEqual(reply.status, 200)
+        self.assertEqual(reply.body["spec"]["period_us"], 10_000)
+
     def test_a_follower_that_lags_reads_requests_against_the_newest_plant(self):
         def layout(zones, cycle_us):
             plant = harness.plant(edges=2, cycle_us=cycle_us, hyperperiod_us=10_000)

@@ -1,5 +1,7 @@
 // The calls on one chain, and what the sinks measured.
 
+#include <fmt/core.h>
+
 #include "api/counts.h"
 #include "api/json.h"
 #include "api/routes.h"
@@ -23,6 +25,11 @@ void answer_status(Call& call, controller::Reply& reply) {
   out.reserve(2048);
   write_result(out, reply.results.at(0), reply.plant.get());
   if (!reply.moved.empty()) Object::reopen(out).list("moved", reply.moved);
+  // A retired chain gets no revision from a new `cycle_us`, so a client's copy may leave its period to the former one.
+  if (status.state == State::retired && call.request.if_none_match && !call.request.if_match &&
+      status.spec->period_us != reply.plant->timing().cycle_us)
+    return call.answer(
+        http::Response{.body = std::move(out), .headers = {{"ETag", fmt::format("\"{}\"", status.revision)}}});
   call.answer(std::move(out), status.revision > 0 ? std::optional(status.revision) : std::nullopt);
 }
 
