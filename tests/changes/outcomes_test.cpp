@@ -24,6 +24,61 @@ TEST_F(Changes, N1524AChainThatRehearsesItsTimedSpecStaysInThatChange) {
   for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v1");
 }
 
+// "a" runs its next spec already when the changeover is set.
+class Rehearsed : public Changes {
+ protected:
+  void SetUp() override {
+    run_on("a", kEdgeB);
+    timed = ask({put_of("a", "v3", kEdgeB), put_of("b", "v3")}, kLater);
+    switch_on_stopped_lines();
+  }
+
+  ChangeId timed = 0;
+};
+
+TEST_F(Rehearsed, N1872AChainThatIsPutBackSwitchesWithTheOthers) {
+  ask({put_of("a", "v0")});
+  obey(ledger, "a");
+  ASSERT_EQ(model_of(chain("a")->committed()), "v0");
+  ledger.advance(kLater.plant_us);
+  obey(ledger, "b");
+  EXPECT_EQ(state(timed), ChangeState::trial);
+  obey(ledger, "a");
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  for (const char* line : kLines) EXPECT_EQ(model_of(*chain(line)), "v3");
+}
+
+TEST_F(Rehearsed, N1872NoPutTakesTheRoomThatItNeedsThen) {
+  Put put = put_of("a", "v0", kEdgeB);
+  Grant later = *put.grants.front();
+  for (Hop& hop : std::span(later.hops).subspan(1)) hop.runs.front().first += 10;
+  put.grants = {std::make_shared<const Grant>(std::move(later))};
+  put.interrupt = true;
+  EXPECT_EQ(refusal_of(request({put})), Reason::change_open);
+}
+
+TEST_F(Rehearsed, N1872AChainThatIsLeftAloneKeepsItsGrants) {
+  const Revision revision = chain("a")->revision;
+  ledger.advance(kLater.plant_us);
+  obey(ledger, "b");
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  EXPECT_EQ(chain("a")->revision, revision);
+}
+
+TEST_F(Changes, N1872AChainThatWasRetiredEarlyAndIsPutBackStopsAtTheTime) {
+  ask({Retire{"a"}});
+  obey(ledger, "a");
+  pass(kSecond);
+  const ChangeId timed = ask({Retire{"a"}, put_of("b", "v1")}, kLater);
+  ask({put_of("a", "v0")});
+  for (const char* line : kLines) obey(ledger, line);
+  ASSERT_EQ(chain("a")->state, State::running);
+  ledger.advance(kLater.plant_us);
+  for (const char* line : kLines) obey(ledger, line);
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  EXPECT_EQ(chain("a")->state, State::retired);
+}
+
 TEST_F(Changes, N1539ATimedPutOfASpecThatIsOnlyOnTrialIsPartOfItsChange) {
   const Put urgent = with_spec(put_of("a", "v0"), [](Spec& spec) { spec.priority = 9; });
   ask({Put{.spec = urgent.spec, .keeps = present_grants(*chain("a"))}, put_of("b", "v1")});

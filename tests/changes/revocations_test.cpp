@@ -94,5 +94,16 @@ TEST_F(Changes, N1681TheOldRoomOfAChainThatIsRevokedOnTrialIsNoFault) {
               Not(Contains(HasSubstr("is revoked"))));
 }
 
+TEST_F(Changes, N1841ATimedAddKeepsItsLostGrantWhenAnAbortLeavesOnlyThat) {
+  ask({put_of("c", "v1", kEdgeB)}, kLater);
+  run_on("a", kEdgeC);
+  ask({put_of("c", "v2"), put_of("b", "v2")});
+  judge(kEdgeC, Condition::failed);
+  judge(kEdgeB, Condition::failed);
+  ledger.apply({Cancel{.change = chain("b")->change_id()}});
+  EXPECT_THAT(analysis::audit(ledger.plant(), ledger.tables().sorted_chains()).faults,
+              Not(Contains(HasSubstr("has no grant for its spec"))));
+}
+
 }  // namespace
 }  // namespace hollowmere::ledger

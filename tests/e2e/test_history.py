@@ -109,7 +109,9 @@ class HistoryTest(harness.TestCase):
 
         def told(name):
             return [(one["kind"], one["by"], one.get("message")) for one in self.story(cluster, 0, "?chain=" + name)
-                    if "was_on" not in one and one["kind"] != "refused"]
+                    if "was_on" not in one and one["kind"] not in ("refused", "change")]
+        states = [one["change_state"] for one in self.story(cluster, 0, "?chain=comes") if one["kind"] == "change"]
+        self.assertEqual(states, ["armed", "aborting", "aborted", "armed", "trial", "committed"])  # N1688
         timed = [("timed", "admin", "too late"), ("cancelled", "admin", "sooner"), ("timed", "admin", "now")]
         self.assertEqual(told("comes"), [*timed, ("added", "admin", "now")])
         self.assertEqual(told("goes"), [("added", "admin", None), *timed, ("retired", "admin", "now")])

@@ -111,6 +111,13 @@ void ChangeRules::accept(const ledger::Decide& request, const ledger::ChangePtr&
   for (const auto& [id, spec] : asked) {
     if (!status_of(id)) continue;
     touched_.insert(id);
+    if (request.at && !is_in(*status_of(id), change->id)) own.as_they_are.emplace(id, spec);
+    // A put that alters such a chain brings it into the timed change.
+    for (auto& [timed_id, timed] : changes_) {
+      const auto kept = timed.as_they_are.find(id);
+      if (!request.at && spec && kept != timed.as_they_are.end() && is_in(*status_of(id), timed_id))
+        timed.wishes.try_emplace(id, Wish{kept->second, world_.now(), false, kept->second});
+    }
     if (std::ranges::count(change->chains, id) > 0)
       accept(
           id,
@@ -218,7 +225,8 @@ void ChangeRules::review(const std::string& id) {
     const auto wish = change.wishes.find(id);
     if (wish == change.wishes.end()) continue;
     in_force.push_back(wish->second.spec);
-    if (change.told->at && wish->second.spec) terms_.set_start(wish->second.spec, change.told->at->plant_us);
+    if (change.told->at && wish->second.spec && !change.as_they_are.contains(id))
+      terms_.set_start(wish->second.spec, change.told->at->plant_us);
     if (is_aborted(*change.told)) continue;
     world_.require(is_in(*status, change_id), "{} has left change {} for no reason", id, change_id);
     (is_shown(*change.told) ? expected : next.emplace()) = wish->second.spec;

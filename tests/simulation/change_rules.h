@@ -31,7 +31,8 @@ class ChangeRules {
   };
   struct OpenChange {
     ledger::ChangePtr told;
-    std::map<std::string, Wish> wishes;  // of the chains that are still in it
+    std::map<std::string, Wish> wishes;          // of the chains that are still in it
+    std::map<std::string, SpecPtr> as_they_are;  // of a timed one: the chains that had what it asks when it was set
   };
   struct Account {
     SpecPtr committed;  // null if it is retired

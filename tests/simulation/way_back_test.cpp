@@ -2,6 +2,7 @@
 
 #include "simulation/coincidences.h"
 #include "simulation/two_hosts.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -87,6 +88,38 @@ TEST_P(Coincidences, U18ACancelThatIsSavedAfterItsInstantLosesNoCycle) {
   EXPECT_EQ(missed("press"), 0U);
 }
 
+// The camera has stopped by then, as it was told to.
+TEST_P(Coincidences, U18NorDoesThatOfARetire) {
+  plant.start_model("old", edge_of(0));
+  plant.admit(plant.line("press", "old"));
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}}, at).refusal);
+  run_until_before(plant, at, 200 * kMillisecond);
+  set_sync_time(300 * kMillisecond + shift());
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  set_sync_time(kMillisecond);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.hears("press", kSecond), Words{"old"});
+  expected_failure("U18", missed("press") == 0);
+}
+
+TEST(ShorterDeadline, W15ItsFirstResultsAreOnTime) {
+  Script plant;
+  for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
+  Spec slow = plant.line("press", "m");
+  slow.deadline_us = 150'000;
+  slow.stages[0].wcet_us = 15'000;
+  slow.stages.resize(3, slow.stages[0]);
+  plant.admit(slow);
+  Spec quick = plant.line("press", "m");
+  quick.stages.clear();
+  quick.deadline_us = 15'000;
+  ASSERT_FALSE(plant.put(quick).refusal);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("press")->state, State::running);
+  expected_failure("W15", std::ranges::none_of(plant.agents.programs.log_of("press").heard, &Programs::Frame::is_late));
+}
+
 // A source that cannot reach its camera fails its turns.
 class RecipeAtItsTime : public ::testing::Test, protected TwoHosts {
  protected:
@@ -128,6 +161,24 @@ TEST(NewHost, W12ItsProgramsAreUntestedUntilTheyAnswer) {
   plant.start_line(camera_of(0));
   plant.run(kSecond);
   EXPECT_THAT(untested_names(*plant.status("c"), *plant.plant), ::testing::IsEmpty());
+}
+
+TEST(NewHost, W12ADrainGoesBackIfItsSourceFails) {
+  TwoHosts plant(true);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.start();
+  const NodeIndex former = source_host(*plant.plant, *plant.status("c")->grants.front().grant, camera_of(0));
+  plant.record.on_revision.emplace_back([&](const ledger::StatusChange& change) {
+    // The copy on the other host is broken, which shows with its first turn.
+    const bool has_left = std::ranges::none_of(change.after->grants, [&](const Holding& one) {
+      return one.phase != Phase::draining && source_host(*plant.plant, *one.grant, camera_of(0)) == former;
+    });
+    plant.agents.programs.set({attachment::Role::source, plant.plant->nodes()[camera_of(0)].id, "c"},
+                              {1, has_left ? Mood::failing : Mood::well});
+  });
+  plant.set_mode(former, Mode::draining);
+  plant.run(4 * kSecond);
+  expected_failure("W12", plant.hears("c", kSecond) == Script::Words{"m"});
 }
 
 }  // namespace

@@ -80,6 +80,24 @@ bool can_wait(const Wish& wish, const Outcome& objection) {
          (!wish.chain || (wish.chain->over() && !wish.chain->versions));
 }
 
+// A timed change that asks for a chain as it is counts on that chain's present room.
+RefusalPtr harm_to_timed_change(const Ledger& ledger, const Wishes& wishes,
+                                const absl::flat_hash_set<GrantPtr>& in_the_way) {
+  for (const Wish& wish : wishes) {
+    if (in_the_way.empty() || wish.put == nullptr || !wish.chain || (wish.is_paired && !wish.put->interrupt)) continue;
+    const auto is_taken = [&](const Holding& one) {
+      return one.phase != Phase::draining && in_the_way.contains(one.grant);
+    };
+    const ChangePtr timed = ledger.change_that_keeps(*wish.chain);
+    if (!timed || std::ranges::none_of(wish.chain->committed().grants, is_taken)) continue;
+    return make_refusal(Reason::change_open,
+                        fmt::format("it needs the room of chain {}, whose present spec change {} has set for its time; "
+                                    "cancel that change first",
+                                    wish.chain->id(), timed->id));
+  }
+  return nullptr;
+}
+
 // Those of the yielding grants that do not fit beside the new ones. All are booked, before and after.
 absl::flat_hash_set<GrantPtr> grants_in_the_way(Occupancy& occupancy, const AttachedPrograms& programs,
                                                 const std::vector<GrantPtr>& grants, std::vector<GrantPtr> yielding) {
@@ -302,6 +320,7 @@ Outcome Ledger::run(const Decide& decide) {
     harm = harm_to_old_room(*this, occupancy_, old_rooms_, decide, grants, *in_the_way);
     if (!harm) harm = lack_of_old_room(occupancy_, decide, wishes, *in_the_way);
   }
+  if (in_the_way && !harm) harm = harm_to_timed_change(*this, wishes, *in_the_way);
   for (const GrantPtr& rest : own_room) occupancy_.book(rest);
   if (!in_the_way) return {.again = true};
   if (harm) {

@@ -52,11 +52,12 @@ ChangePtr Ledger::find_change(ChangeId id) const {
 }
 
 ChangePtr Ledger::change_that_keeps(const Chain& chain) const {
-  if (chain.timed || chain.committed().state == State::retired) return nullptr;
+  if (chain.timed) return nullptr;
+  const bool is_retired = chain.committed().state == State::retired;
   for (const auto& [wall_us, id] : change_store_.keeping()) {
     ChangePtr change = change_store_.find_open(tables_, id);
-    if (chain.committed().spec_revision < id && std::ranges::binary_search(change->as_they_are, chain.id()))
-      return change;
+    const bool is_as_it_was = is_retired ? chain.last_change <= id : chain.committed().spec_revision < id;
+    if (is_as_it_was && std::ranges::binary_search(change->as_they_are, chain.id())) return change;
   }
   return nullptr;
 }

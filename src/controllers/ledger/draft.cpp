@@ -49,7 +49,8 @@ bool same_candidate(const std::optional<Candidate>& a, const std::optional<Candi
   if (!a || !b) return !a && !b;
   const auto look = [](const Candidate& one) {
     return std::tuple(one.change, one.kind, one.state, one.at ? one.at->plant_us : 0, one.from_us, one.switched_us,
-                      one.awaits_new_sources, one.has_switched, one.is_ready, one.is_proven, one.overtaken);
+                      one.awaits_new_sources, one.has_switched, one.is_ready, one.is_proven, one.overtaken,
+                      one.is_alone);
   };
   return look(*a) == look(*b) && (!a->version || same_version(*a->version, *b->version));
 }

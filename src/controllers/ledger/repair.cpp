@@ -66,6 +66,13 @@ void excuse_absence(const Tables& tables, Displacement& failure, bool is_final) 
     failure.delay_us = tables.time_us - micros(timers::kFailAfter) - failure.since_us;
 }
 
+// Whether the end of an immediate change can leave that timed version as the chain's only one.
+bool may_wait_for_its_time(const Chain& chain, const Version& version) {
+  const Candidate* own = chain.immediate();
+  return own != nullptr && chain.timed && chain.next().generation == version.generation &&
+         (own->kind == Candidate::retire || chain.committed().state == State::retired);
+}
+
 // Null if the chain has moved or ended since the round was planned.
 const Version* planned_version(const ChainPtr& chain, const Repair::Item& item) {
   if (!chain) return nullptr;
@@ -113,7 +120,9 @@ void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
     std::vector<GrantId> lost;
     for (const Version* version : present->all_versions()) {
       // A status that says `admitted` has a grant for its spec.
-      if (!version->has_frames && version->generation == present->generation) continue;
+      if (!version->has_frames &&
+          (version->generation == present->generation || may_wait_for_its_time(*present, *version)))
+        continue;
       for (const Holding& holding : version->grants) {
         if (is_forfeit(tables_, *version, holding)) lost.push_back(holding.id);
       }

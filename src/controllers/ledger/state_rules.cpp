@@ -165,6 +165,10 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
     return open != nullptr && open->version ? harm_of_switch(tables, *open->version, *put->spec) : nullptr;
   }
   const bool is_new = *put->spec != *old.spec && *put->spec != *chain->spec;
+  if (const ChangePtr timed = is_new && !old.over() ? ledger.change_that_keeps(*chain) : nullptr) {
+    return harm_of_switch(tables, version_after(*put, *chain), *old.spec,
+                          fmt::format(", at the time of change {}", timed->id));
+  }
   if (!is_new || !chain->timed || !chain->next().spec) return nullptr;
   return harm_of_switch(tables, version_after(*put, *chain), **chain->next().spec,
                         fmt::format(", at the time of change {}", chain->next().change));
