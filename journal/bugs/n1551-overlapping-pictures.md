@@ -12,4 +12,4 @@
 
 **Cost.** A put with a much earlier `release_us` needs steps or `interrupt`, and a drain can be stuck where it would have lost a frame.
 
-**What is left,** from reading. The check does not cover a change of the period, or an abort that leads back from a later phase.
+**What is left,** from reading. The check does not cover a change of the period, an abort that leads back from a later phase, or a put beside a timed change with another phase ([N1842](n1842-timed-phase-taken-for-the-present.md)).

@@ -42,6 +42,16 @@ TEST_F(HostedCamera, N1551ALaterPhaseDoesNot) {
   EXPECT_EQ(put(spec), nullptr);
 }
 
+TEST_F(HostedCamera, N1842ATimedPhaseIsNotTakenForThePresentOne) {
+  spec.id = "early";
+  spec.release_us = 0;
+  ASSERT_EQ(put(spec), nullptr);
+  spec.release_us = 9'000;
+  ASSERT_EQ(put(spec, 100 * kSecond), nullptr);
+  spec.release_us = 1'000;
+  EXPECT_EQ(put(spec, 100 * kSecond), nullptr);
+}
+
 TEST_F(HostedCamera, N1551ThePlannerPicksNoPhaseThatIsTooEarly) {
   spec.release_us.reset();
   const GrantPtr old = ledger.find("c")->grants.front().grant;

@@ -110,6 +110,7 @@ TEST(ShorterDeadline, W15ItsFirstResultsAreOnTime) {
   slow.deadline_us = 150'000;
   slow.stages[0].wcet_us = 15'000;
   slow.stages.resize(3, slow.stages[0]);
+  for (const NodeIndex cell : {0, 1, 2}) slow.stages[cell].on = {edge_of(cell)};
   plant.admit(slow);
   Spec quick = plant.line("press", "m");
   quick.stages.clear();

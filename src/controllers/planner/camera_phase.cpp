@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <iterator>
 
 #include "model/segment.h"
 
@@ -12,8 +13,7 @@ constexpr std::int32_t kPhasesToTry = 4;
 
 // By how much the first picture on `next` is wanted too soon after the last one on `old`.
 Micros overlap_us(const Plant& plant, const Grant& old, const Grant& next) {
-  if (!old.attached || old.is_fallback() || old.period_us != next.period_us || old.rate != next.rate ||
-      old.release_us <= next.release_us)
+  if (!old.attached || old.period_us != next.period_us || old.rate != next.rate || old.release_us <= next.release_us)
     return 0;
   const Micros slot_us = plant.timing().slot_us;
   Micros most_us = 0;
@@ -36,20 +36,24 @@ Plan in_time_for_cameras(const Plant& plant, const Spec& spec, const PlanOptions
   if (!spec.attached || !plant.has_segments() || options.is_out || options.twin || !options.protects.empty() ||
       (spec.release_us && !options.is_new_spec) || std::holds_alternative<Refusal>(plan))
     return plan;
-  const auto most_overlap_us = [&](const Plan& found) {
-    const Grant& next = *std::get<0>(found).front();
-    Micros most_us = 0;
-    for (const GrantPtr& old : own) {
-      // The chain has that phase already.
-      if (old->release_us == next.release_us && old->period_us == next.period_us) return Micros{0};
-      most_us = std::max(most_us, overlap_us(plant, *old, next));
-    }
-    return most_us;
+  // A timed change's grants are booked too, and the planner cannot tell which of them all have the camera now. Only a
+  // migration names its phase. A new spec has to be in time for one of them.
+  std::vector<GrantPtr> present;
+  std::ranges::copy_if(own, std::back_inserter(present), [&](const GrantPtr& old) {
+    return !old->is_fallback() &&
+           (options.is_new_spec || old->release_us == options.release_us.value_or(old->release_us));
+  });
+  if (present.empty()) return plan;
+  const auto least_overlap_us = [&](const Plan& found) {
+    Micros least_us = kNever;
+    for (const GrantPtr& old : present)
+      least_us = std::min(least_us, overlap_us(plant, *old, *std::get<0>(found).front()));
+    return least_us;
   };
-  const Micros too_soon_us = most_overlap_us(plan);
+  const Micros too_soon_us = least_overlap_us(plan);
   if (too_soon_us == 0) return plan;
   const std::int32_t slot_us = plant.timing().slot_us;
-  const std::int32_t latest_us = std::ranges::max(own, {}, &Grant::release_us)->release_us;
+  const std::int32_t latest_us = std::ranges::max(present, {}, &Grant::release_us)->release_us;
   const auto least_us =
       static_cast<std::int32_t>(std::min<Micros>(std::get<0>(plan).front()->release_us + too_soon_us, latest_us));
   if (spec.release_us) {
@@ -67,7 +71,7 @@ Plan in_time_for_cameras(const Plant& plant, const Spec& spec, const PlanOptions
     if (phase_us >= spec.period_us) continue;
     in_phase.release_us = phase_us;
     plan = plan_in_phase(in_phase);
-    if (!std::holds_alternative<Refusal>(plan) && most_overlap_us(plan) == 0) return plan;
+    if (!std::holds_alternative<Refusal>(plan) && least_overlap_us(plan) == 0) return plan;
   }
   return Refusal{.reason = Reason::no_room,
                  .message =
