@@ -27,7 +27,7 @@ The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), s
 **Cost.** If a process is killed with a new spec's first frame in hand, or only one node's copy crashes on it, that spec is repaired instead of falling back. With two copies its change aborts, and a new chain is revoked if others need the last copy.
 
 **A second process now saves the fallback's copy.** It took three, since an agent withheld frames only after two deaths of its own. Frames that come on a fallback and kill a process get no last one that other chains use, until a dead one is replaced.
-`OutlivesDeadlyPicturesThatComeThroughAFallback` in `tests/simulation/last_copy_test.cpp` shows it. The price is paid in a double failure: if one of two processes is killed with a fallback's frame in hand, that chain is out for 0.9 s. If other chains use that copy, it is `failing` until the process is back or it finds another node. At first it also waited where nobody else did, which a tester found.
+`OutlivesDeadlyPicturesThatComeThroughAFallback` in `tests/simulation/last_copy_test.cpp` shows it. The price is paid in a double failure, as [N1830](n1830-one-kill-on-a-shared-fallback.md).
 
 **What no design can mend,** while a copy has only one process, chains share it, and promise 7 stands:
 

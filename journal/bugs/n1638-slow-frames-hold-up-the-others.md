@@ -15,4 +15,4 @@ The chains of a batch that keeps overrunning are first tried one at a time.
 
 **Tests.** `SlowFramesAreWithheldUntilOneIsQuickAgain` and the four after it in `tests/agent/shared_process_test.cpp`. In one run of the tester's script the others lost 19 of 600 frames, where they had lost 276.
 
-**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period. Slow frames between quick ones are not withheld.
+**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period. Slow frames between quick ones are not withheld, which a test marks as expected to fail.

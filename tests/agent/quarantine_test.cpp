@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <vector>
 
+#include "support/known.h"
+
 namespace hollowmere::carrier {
 namespace {
 
@@ -73,6 +75,13 @@ TEST_F(Quarantined, ADeathOnAFallbackKeepsTheLastProcessOnlyForOtherChains) {
   EXPECT_EQ(seconds_withheld(true), 100);
   set_processes(2);
   EXPECT_EQ(seconds_withheld(true), 0);
+}
+
+TEST_F(Quarantined, OneKillOnAFallbackCostsItsChainOnlyAMomentBesideOthers) {
+  set_processes(2);
+  die_leaving(1);
+  quarantine.note_death_on_fallback(kModel, kBad);
+  expected_failure("N1830", seconds_withheld(true) < 2);
 }
 
 TEST_F(Quarantined, ProcessesThatAreKilledTogetherCountAsOneDeath) {

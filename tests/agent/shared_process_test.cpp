@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "model/seats.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -122,6 +123,19 @@ TEST_F(SharedProcess, AShortSpellOfSlownessOnAllFramesIsSoonOver) {
   run_us = {{"first", 0}, {"second", 0}};
   rig.run(300 * kMillisecond);
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
+TEST_F(SharedProcess, SlowFramesBetweenQuickOnesAreWithheldToo) {
+  admit_two(9, 1);
+  leave_one_process();
+  carriers.answer = [this, plain = carriers.answer](const Carriers::Called& call) {
+    const Carriers::Answer answer = plain(call);
+    if (call.program.role == Role::stage && call.chain == "first" && !answer.finds_no_process)
+      run_us["first"] = run_us["first"] == 0 ? 100 * kMillisecond : 0;
+    return answer;
+  };
+  rig.run(5 * kSecond);
+  expected_failure("N1638", results_in(5 * kSecond)["second"] > 0.9);
 }
 
 TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {
