@@ -104,7 +104,8 @@ class AlertTest(harness.TestCase):
                                       ("program", ("failing", "stuck"), "ProgramUnhealthy"),
                                       ("change", ("untested", "not_ready"), "ChangeWaiting")]:
             with self.subTest(alert):
-                self.check({(subject, kinds[0]): "1 1 stale _ " * 20, (subject, kinds[1]): "stale _ 1 1 " * 20}, [alert])
+                self.check({(subject, kinds[0]): "1 1 stale _ " * 20, (subject, kinds[1]): "stale _ 1 1 " * 20},
+                           [alert])
 
     def test_an_unfinished_upgrade_and_a_rejected_agent_call_no_node_unhealthy(self):
         self.check({("node", "not_upgraded"): 900, ("node", "second_agent"): 900}, [])

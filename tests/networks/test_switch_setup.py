@@ -127,7 +127,9 @@ class SetUpNetworks(BedTest):
             before = charged()
             with bed.inside("edge-2"):
                 server = self.enterContext(socket.create_server((address, 0)))
-            with bed.inside("edge-1"), socket.create_connection(server.getsockname()) as near, server.accept()[0] as far:
+            with bed.inside("edge-1"):
+                near = socket.create_connection(server.getsockname())
+            with near, server.accept()[0] as far:
                 for _ in range(100):
                     near.sendall(bytes(20 * 1448))
                     far.recv(20 * 1448, socket.MSG_WAITALL)
