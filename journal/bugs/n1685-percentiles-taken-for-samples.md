@@ -11,3 +11,5 @@
 **Test.** `DelayFile.N1685*`.
 
 **Not chosen.** Taking "min" as a prefix or an ending would refuse `admin_rtt_us`.
+
+**What the fix broke.** A second tester found that it refused `latency_1080p_us` and `latency_10min_us` (N1908). Both are in the test now.

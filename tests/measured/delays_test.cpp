@@ -48,7 +48,8 @@ TEST(DelayFile, N1685AStatisticIsKnownHoweverItsWordsAreJoined) {
                                     "tp99", "q99", "latencyp999", "delay_p_99", "rtt99thpercentile", "stddelay"}) {
     EXPECT_THAT(complaint([&] { bins_of(heading + "\n2\n12\n"); }), HasSubstr("hides the longest")) << heading;
   }
-  for (const std::string heading : {"port12_latency_us", "admin_rtt_us", "hop10delay", "minmaxlatency"})
+  for (const std::string heading :
+       {"port12_latency_us", "admin_rtt_us", "hop10delay", "latency_1080p_us", "latency_10min_us", "minmaxlatency"})
     EXPECT_EQ(bins_of(heading + "\n900\n"), bins_of("900")) << heading;
 }
 

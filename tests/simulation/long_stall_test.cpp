@@ -1,5 +1,7 @@
 // A carrier that wakes long after its time knows neither whether its devices are still its own, nor what time it is.
 
+#include <gmock/gmock.h>
+
 #include "admission/plant_change.h"
 #include "simulation/script.h"
 

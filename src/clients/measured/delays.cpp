@@ -26,8 +26,12 @@ std::vector<std::string> words_in(const std::string& heading) {
       spaced += letter;
     }
   }
-  return format::words_of(absl::StrReplaceAll(
+  std::vector<std::string> words = format::words_of(absl::StrReplaceAll(
       spaced, {{"latency", " latency "}, {"delay", " delay "}, {"jitter", " jitter "}, {"rtt", " rtt "}}));
+  for (std::size_t index = 1; index < words.size(); ++index) {
+    if (words[index] == "min" && absl::ascii_isdigit(words[index - 1].front())) words[index] = "minutes";
+  }
+  return words;
 }
 
 bool mentions(const std::string& heading, Words wanted) {
@@ -77,7 +81,9 @@ bool is_statistic_heading(const std::string& heading) {
       return true;
     if (word.size() < 2 || !absl::ascii_isdigit(word.front())) continue;
     if (index > 0 && is_one_of(words[index - 1], {"p", "q", "tp"})) return true;
-    if (index + 1 < words.size() && is_one_of(words[index + 1], {"th", "p", "pc", "ile", "tile"})) return true;
+    const std::string_view next = index + 1 < words.size() ? std::string_view(words[index + 1]) : "";
+    const bool is_a_picture_size = word.size() > 2 && word.front() != '9';  // such as 720p
+    if (is_one_of(next, {"th", "pc", "ile", "tile"}) || (next == "p" && !is_a_picture_size)) return true;
   }
   return mentions_at_all(heading, {"ave", "med", "typical", "smoothed", "srtt", "ewma", "percent", "perc", "pct",
                                    "pctl", "std", "stdev", "stddev", "mdev", "deviation", "rms"});
