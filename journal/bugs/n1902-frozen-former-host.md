@@ -11,3 +11,5 @@
 **Test.** `LongStall.N1902*`.
 
 **Cost.** Without controllers, such a stall costs up to 0.4 s more.
+
+**What the fix broke.** Only a carrier with hosted devices was told of the controllers' answers, so any other waited the whole 0.4 s (N1909, found by a second tester). `LongStall.N1909*` shows that.

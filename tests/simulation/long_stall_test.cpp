@@ -39,6 +39,18 @@ TEST(LongStall, N1902AFrozenHostThatHasBeenReplacedTellsNothingWhenItWakes) {
   EXPECT_EQ(plant.agents.programs.log_of("c").heard.size(), heard);
 }
 
+TEST(LongStall, N1909APlcWaitsOnlyUntilAControllerHasAnswered) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  plant.admit(plant.line("c", "m"));
+  plant.breakdowns.inflict(Breakdowns::Kind::pause, switch_of(0));
+  plant.run(800 * kMillisecond);
+  const std::size_t heard = plant.agents.programs.log_of("c").heard.size();
+  plant.breakdowns.heal();
+  plant.run(250 * kMillisecond);
+  EXPECT_GT(plant.agents.programs.log_of("c").heard.size(), heard);
+}
+
 TEST(LongStall, N1903AJumpOfAnAgentsClockNamesNoInstanceTwice) {
   Script plant;
   plant.start_model("m", edge_of(0));

@@ -374,7 +374,7 @@ class Agent::Parts final : private dataplane::Listener {
     ++stalls_;
     output_.remarks.push_back(fmt::format("This process was stalled for {} ms.", stall_us / kMillisecond));
     session.renew();
-    stale_until_ = now_.local + micros(timers::kTableWait);
+    stall_waits_until_ = stale_until_ = now_.local + micros(timers::kTableWait);
   }
 
   void take(protocol::Rejected message) {
@@ -389,7 +389,9 @@ class Agent::Parts final : private dataplane::Listener {
     take(*ack.clock);
     if (!session.current() || ack.offer == protocol::Offer::none || !ack.clock->echo_local_us) return;
     informed_ = {*ack.clock->echo_local_us - set_back_us_, ack.feature_version >= protocol::kHostPactVersion};
-    if (dataplane.has_stints() || now_.local < stints_kept_until_) dataplane.give(informed_);
+    // After a long stall any carrier waits for this. One that has no grant may not be running.
+    const bool is_awaited = now_.local < stall_waits_until_ && dataplane.has_real_grants();
+    if (dataplane.has_stints() || now_.local < stints_kept_until_ || is_awaited) dataplane.give(informed_);
   }
 
   void take(const protocol::Welcome& welcome) {
@@ -620,6 +622,7 @@ class Agent::Parts final : private dataplane::Listener {
   HostPost host_post_{ways};
   carrier::Informed informed_;
   Micros stints_kept_until_ = -kNever;
+  Micros stall_waits_until_ = -kNever;
   absl::flat_hash_set<GrantId> refused_;  // that are in the ledger, and not in the table
   Stopwatch stopwatch_;
   PlantClock clock_;

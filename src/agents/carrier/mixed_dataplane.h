@@ -46,6 +46,7 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   void set_clock(const SetClock& clock);
   // For the orders that concern only the carrier.
   void give(Order order) { orders_.push_back(std::move(order)); }
+  [[nodiscard]] bool has_real_grants() const { return !grants_.empty(); }
   [[nodiscard]] bool has_real_segments() const { return has_real_segments_; }
 
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
