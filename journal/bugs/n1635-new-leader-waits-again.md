@@ -6,4 +6,6 @@
 
 **Fix.** Every controller notes the plant time of that verdict, and the 270 ms count from then. They begin afresh only when the two seconds are over, as they are after all controllers have been away.
 
+A first fix went by the ledger's time, which stands still while nothing is logged, and the tester's script still showed the bug. The queue now adds the time that has passed on its host.
+
 **Test.** `Repairs.ANewLeaderDoesNotBeginTheWaitForADoubtedPlaceAgain` failed before the fix.

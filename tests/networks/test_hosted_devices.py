@@ -37,9 +37,10 @@ class HostedDevices(BedTest):
         self.bed.restore("to-cam")
         harness.wait_for(lambda: self.state("cam") == "running", "the chain to be admitted again")
 
-    def test_w1_status_names_the_device_of_a_chain_that_nobody_watches(self):
+    def test_w1_status_names_a_device_that_nobody_watches(self):
         harness.wait_for(lambda: "mute" in self.cluster.cli("status", check=False).stdout, "status to name it")
         self.assertEqual(self.cluster.get("/v1/nodes/mute")["condition"], "unwatched")
+        self.assertNotIn("mute", str(self.cluster.get("/v1/cluster")["attention"]))
         self.assertEqual(self.cluster.get("/v1/nodes/cam")["condition"], "healthy")
         self.assertEqual(self.state("mute"), "running")
         self.bed.shell("mute", "echo 0 > /proc/sys/net/ipv4/icmp_echo_ignore_all")

@@ -236,7 +236,7 @@ TEST_F(Repairs, ANewLeaderDoesNotBeginTheWaitForADoubtedPlaceAgain) {
   judge(kEdgeA, Condition::suspect, silent_us);
   leader.pass(850 * kMillisecond);
   judge(kEdgeA, Condition::failed, silent_us);
-  leader.pass(900 * kMillisecond);  // as a follower, which plans nothing
+  leader.now += std::chrono::milliseconds(900);  // as a follower, which plans nothing, while nothing is logged
   leader.mend();
   EXPECT_EQ(state("c"), State::revoked);
 }

@@ -22,6 +22,16 @@ std::vector<Failure> failures_of(std::uint32_t servers) {
   return all;
 }
 
+// `Breakdowns` allows a passive switch and its cables only one fault at a time, so these go to the agents directly.
+void inflict(Script& plant, const Failure& failure) {
+  if (failure.kind == Kind::kill && failure.node != kSwitch)
+    return plant.agents.kill(plant.agents.host_of(failure.node), false);
+  agent::Fault fault{.if_crossed = true};
+  const std::string& id = plant.plant->nodes()[failure.node].id;
+  failure.node == kSwitch ? fault.nodes.push_back(id) : fault.links.push_back("to-" + id);
+  for (Agents::Host& host : plant.agents.hosts()) plant.agents.tell_of_network(host, fault);
+}
+
 // The number of servers, the chain's protection, and the time between two failures.
 class Sweep : public ::testing::TestWithParam<std::tuple<std::uint32_t, Protection, Micros>> {
  protected:
@@ -39,7 +49,7 @@ class Sweep : public ::testing::TestWithParam<std::tuple<std::uint32_t, Protecti
     for (const auto& [kind, node] : failures) {
       if (!story.empty()) plant.run(apart_us);
       story += (kind == Kind::kill ? " dead:" : " cut:") + plant.plant->nodes()[node].id;
-      plant.breakdowns.inflict(kind, node, node == kSwitch ? 0 : cable_of(node));
+      inflict(plant, {kind, node});
     }
     plant.run(2 * kSecond);
     const auto is_spared = [&](NodeIndex node) { return std::ranges::count(failures, node, &Failure::node) == 0; };
@@ -47,6 +57,15 @@ class Sweep : public ::testing::TestWithParam<std::tuple<std::uint32_t, Protecti
                            (is_spared(server(0)) || is_spared(server(1)));
     const ChainPtr chain = plant.status("c");
     if (chain->trouble) story += "; " + (*chain->trouble)->message;
+    const ledger::Tables& tables = plant.record.tables();
+    for (PartIndex part = 0; part < tables.health.size(); ++part) {
+      if (tables.health[part].condition != Condition::healthy)
+        story += fmt::format("; {} is {}", plant.plant->part_id(part), name_of(tables.health[part].condition));
+    }
+    for (const ledger::BadWay& bad : tables.bad_ways) {
+      story += fmt::format("; the way from {} to {} is {}", plant.plant->nodes()[plant.plant->from(bad.way.first)].id,
+                           plant.plant->nodes()[plant.plant->to(bad.way.last)].id, name_of(bad.condition));
+    }
     if (has_place) {
       EXPECT_EQ(name_of(chain->state), "running") << story;
       EXPECT_EQ(plant.hears("c", 200 * kMillisecond), Script::Words{"m"}) << story;

@@ -42,6 +42,18 @@ TEST(OneSwitch, AChainWhoseServersOnlyLoseTheControllersStaysAndSaysUnheard) {
   EXPECT_EQ(node_of_stage(plant), server(1));
 }
 
+// N1821
+TEST(OneSwitch, TheOnlyServerThatIsHeardCondemnsNoOthersByLosingItsOwnCable) {
+  Script plant(1, one_switch(5, {server(2)}));
+  plant.admit(line_on(plant, {server(2)}));
+  plant.run(kSecond);
+  for (const std::uint32_t number : {1, 2, 3, 4}) plant.breakdowns.inflict(Kind::cut_management, server(number));
+  plant.run(3 * kSecond);
+  plant.breakdowns.inflict(Kind::silence_link, server(0), cable_of(server(0)));
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.status("c")->state, State::running);
+}
+
 // N1602
 TEST(OneSwitch, ARepairLeavesAServerThatHasDiedWithBothItsWitnesses) {
   Script plant(1, one_switch(5, {server(3)}));

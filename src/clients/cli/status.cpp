@@ -78,6 +78,8 @@ void print_plant(const json::value& view, const Target& target) {
   facts.add(
       {"Chains", fmt::format("{} running, {} admitted, {} displaced, {} revoked", text_of(chains, "running"),
                              text_of(chains, "admitted"), text_of(chains, "displaced"), text_of(chains, "revoked"))});
+  if (const json::array& devices = list_of(view, "unwatched"); !devices.empty())
+    facts.add({"Unwatched", some_of(devices) + " (no ping is answered, so chains run on if it is off)"});
   for (const json::value& changeover : list_of(view, "changeovers"))
     facts.add({"Changeover", timed_summary(changeover)});
   for (const json::value& change : list_of(view, "changes")) {

@@ -197,22 +197,6 @@ void judge_ways(std::vector<Problem>& problems, const ledger::Tables& tables) {
   problems.insert(problems.end(), {silent, degraded});
 }
 
-// Such a chain says `running` whether or not its device is there.
-void judge_unwatched_ends(std::vector<Problem>& problems, const ledger::Tables& tables) {
-  Problem unwatched{"node", "unwatched", false, "answering no pings, so that its chains run on if it dies"};
-  const Plant& plant = *tables.plant;
-  std::set<NodeIndex> devices;
-  for (NodeIndex node = 0; plant.has_segments() && node < plant.nodes().size(); ++node) {
-    if (plant.is_hosted(node) && tables.health[node_part(node)].condition == Condition::unwatched) devices.insert(node);
-  }
-  for (const ChainPtr& chain : devices.empty() ? std::vector<ChainPtr>() : tables.sorted_chains()) {
-    for (const NodeIndex end : ends_of(*chain->spec)) {
-      if (!chain->over() && devices.contains(end)) unwatched.add(plant.nodes()[end].id);
-    }
-  }
-  problems.push_back(std::move(unwatched));
-}
-
 void judge_timings(std::vector<Problem>& problems, const controller::Reply& reply, const Census& census) {
   Problem stages{"stage", "over_wcet", false, "slower than wcet_us and the node's profile allow"};
   Problem nodes{"node", "broken_profile", false, "with more jitter than declared"};
@@ -344,7 +328,6 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
     judge_changes(problems, *reply.view, census);
     judge_parts(problems, *reply.view);
     judge_ways(problems, *reply.view);
-    judge_unwatched_ends(problems, *reply.view);
     judge_programs(problems, *reply.view, census.of_note);
     judge_upgrade(problems, *reply.cluster, *reply.view);
     judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);

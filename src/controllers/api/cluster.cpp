@@ -55,6 +55,18 @@ std::map<NodeIndex, AgentRow> agent_rows(const Cluster& cluster, const ledger::T
   return rows;
 }
 
+// Such a device may be off, or sound and deaf to pings. So it is listed, but needs no attention.
+std::vector<std::string> unwatched_devices(const ledger::Tables& tables) {
+  const Plant& plant = *tables.plant;
+  std::vector<std::string> ids;
+  for (NodeIndex node = 0; plant.has_segments() && node < plant.nodes().size(); ++node) {
+    if (plant.has_part(node_part(node)) && plant.is_hosted(node) &&
+        tables.health[node_part(node)].condition == Condition::unwatched)
+      ids.push_back(plant.nodes()[node].id);
+  }
+  return ids;
+}
+
 void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables) {
   out.objects("agents", agent_rows(cluster, tables), [&](Object& agent, const auto& entry) {
     const auto& [node, row] = entry;
@@ -68,6 +80,7 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
     add_part(entry, tables, part);
     entry.add("at_fault", is_at_fault(tables, part));
   });
+  if (const std::vector<std::string> ids = unwatched_devices(tables); !ids.empty()) out.list("unwatched", ids);
   add_programs(out, tables, tables.programs->all);
 }
 

@@ -386,14 +386,14 @@ class Evaluation {
     return 2 * together > plant_size_;
   }
 
-  // The controllers are no island for a node if they hear another agent on the passive switch that it hangs on.
-  [[nodiscard]] bool shares_a_switch_with_one_alive(NodeIndex node) const {
-    return std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& own) {
-      return plant_.is_passive(own.to) && std::ranges::any_of(plant_.ports(own.to), [&](const Plant::Port& other) {
-               return has_agent(other.to) && is_alive(other.to) &&
-                      present_[link_part(other.link)].condition < Condition::doubted;
-             });
-    });
+  // The controllers are no island for a node if an agent that they hear says that keep-alives cross the node's passive
+  // switch. It is not enough that the agent is heard, since its own cable or clock may be all that is wrong.
+  [[nodiscard]] bool is_on_a_switch_that_works(NodeIndex node) const {
+    const auto works = [&](const KnownWay* way) { return !way->is_stretch && passive_->words.of(*way).passes(); };
+    return passive_ != nullptr && std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& port) {
+             return plant_.is_passive(port.to) &&
+                    std::ranges::any_of(passive_->words.ways().on(node_part(port.to)), works);
+           });
   }
 
   // Nobody has been heard through its controller since, so that may be what has fallen silent.
@@ -549,7 +549,7 @@ class Evaluation {
     // So too while it may only be on its way here, after the controller that relayed it has gone.
     const bool may_be_in_line = evidence_.may_be_in_line(node, now_) && (last.exists() || !is_missed_on_a_way(node));
     const bool may_wait = (may_be_in_line || may_be_changing_controller(node)) && !is_silent(was.condition);
-    const bool goes_by_paths = is_informed() && !may_wait && (!island || shares_a_switch_with_one_alive(node));
+    const bool goes_by_paths = is_informed() && !may_wait && (!island || is_on_a_switch_that_works(node));
     const Condition path = goes_by_paths ? paths_[node].value_or(missed_[node]) : missed_[node];
     if (is_silent(path)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);

@@ -157,9 +157,24 @@ class Inquiry {
 
   // A host may have no other agent left to hear, so no keep-alive would ever end the doubt about its cable.
   void end_doubt_of_host(PartIndex part, const View& view) {
+    const Verdict own = verdict(part);
+    if (!view.is_host_connected || own.condition < Condition::doubted) return;
     const bool has_other_explanation = !culprits_.contains(part) && (view.last_broken || view.has_lost_agent);
-    if (view.is_host_connected && has_other_explanation && verdict(part).condition == Condition::doubted)
+    if ((own.condition == Condition::doubted && has_other_explanation) || has_lost_only_its_witnesses(part, own.since))
       out_.parts[part] = {Condition::unwatched, now_};
+  }
+
+  // When all other servers' cables are cut at once, the switch is blamed at first, and the host's cable with it. So
+  // this asks whether each way over that cable has another part, without pings, that is blamed for a silence as old.
+  [[nodiscard]] bool has_lost_only_its_witnesses(PartIndex cable, PlantTime since) const {
+    const auto explains = [&](PartIndex other) {
+      const Verdict its = verdict(other);
+      return its.condition >= Condition::doubted && its.since <= since + kAtOnce && views_.contains(other) &&
+             !views_.at(other).is_host_connected;
+    };
+    return std::ranges::all_of(words_.ways().on(cable), [&](const KnownWay* way) {
+      return way->is_stretch || has_lost_end(*way) || std::ranges::any_of(way->parts, explains);
+    });
   }
 
   // A witness has come back, and one of the two clocks is wrong. An earlier failure of the way does not tell which.

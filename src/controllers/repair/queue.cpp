@@ -62,7 +62,7 @@ bool has_flagged_repair(const ledger::Tables& tables, const Chain& chain) {
 
 // As long as its two seconds allow. A verdict that came late still leaves time for a false alarm to pass.
 // A start-up comes on top of the two seconds, and a version without frames has none.
-Duration patience_with_doubt(const ledger::Tables& tables, const Need& need, Micros verdict_us) {
+Duration patience_with_doubt(const ledger::Tables& tables, const Need& need, Micros verdict_us, Micros now_us) {
   const Version& chain = *need.version;
   const Duration silence(chain.displacement ? tables.time_us - chain.displacement->since_us : 0);
   if (is_loading_unheard(tables, need))
@@ -70,8 +70,10 @@ Duration patience_with_doubt(const ledger::Tables& tables, const Need& need, Mic
   if (!chain.has_frames) return timers::kRecheckUntil;
   if (!chain.displacement) return timers::kDownAfter;
   // A new leader inherits the wait, unless the two seconds are over, as they are after all controllers have been away.
-  const Duration waited(silence < timers::kPromise ? tables.time_us - verdict_us : 0);
-  return std::min(std::max(timers::kRecheckUntil - silence, timers::kDownAfter - waited), timers::kRecheckUntil);
+  const Duration lasted(now_us - chain.displacement->since_us);
+  if (lasted >= timers::kPromise) return std::max(timers::kRecheckUntil - silence, timers::kDownAfter);
+  const Duration waited(now_us - verdict_us);
+  return std::min(std::max(timers::kRecheckUntil - lasted, timers::kDownAfter - waited), timers::kRecheckUntil);
 }
 
 // Its frames flow, or are not due. Other chains of the same failure may be unreported until the part is down, and
@@ -374,6 +376,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
                      : rank > Class::carried ? kSmallRound
                      : options.sifts         ? std::max(useful_size_, kFirstGroup)
                                              : kLargestRound;
+  const Micros now_us = tables.time_us + (noted_us_ == tables.time_us ? micros(now - noted_at_) : 0);
   std::vector<Task> tasks;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
   std::size_t stages = 0;
@@ -402,7 +405,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     Entry& entry = entries_.at(chain->id());
     if (entry.failed_checks > 0 && !tasks.empty()) break;
     if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
-      entry.waits_until = now + patience_with_doubt(tables, *need, entry.needs_since_us);
+      entry.waits_until = now + patience_with_doubt(tables, *need, entry.needs_since_us, now_us);
     tasks.push_back({chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);

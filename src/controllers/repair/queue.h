@@ -38,6 +38,10 @@ class Queue {
   void on_freed(const ledger::Tables& tables, const GrantPtr& grant);
   // Their health or mode has changed, which can change a chain's need though its status stays the same.
   void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts);
+  // The ledger's time stands still while nothing is logged. This tells the queue at which time of the host it was so.
+  void note_time(const ledger::Tables& tables, HostTime now) {
+    if (std::exchange(noted_us_, tables.time_us) != tables.time_us) noted_at_ = now;
+  }
 
   // Meanwhile the retries of chains that have a home (ledger/home.h) take that or nothing.
   void set_homecoming(bool is_on);
@@ -132,8 +136,10 @@ class Queue {
 
   absl::flat_hash_map<std::string, Entry> entries_;
   absl::btree_set<Urgency> due_;
-  std::array<Parked, 2> parked_;               // those that wait for a verdict, and the others
-  absl::flat_hash_set<std::string> cut_off_;   // parked until a part or a program is back, or the plant changes
+  std::array<Parked, 2> parked_;              // those that wait for a verdict, and the others
+  absl::flat_hash_set<std::string> cut_off_;  // parked until a part or a program is back, or the plant changes
+  Micros noted_us_ = kNever;                  // these two by `note_time`
+  HostTime noted_at_;
   std::uint64_t plant_version_ = 0;            // in which they are cut off
   absl::flat_hash_set<PartIndex> closed_;      // the parts that take no grants
   absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time

@@ -25,6 +25,7 @@ void Service::on_change(const ledger::Ledger& ledger, const ledger::StatusChange
 }
 
 void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now) {
+  queue_.note_time(ledger.tables(), now);
   queue_.on_parts(ledger, parts);
   for (const PartIndex part : parts) {
     if (!is_link_part(part) || !is_silent(ledger.tables().health[part].condition)) continue;

@@ -1,6 +1,5 @@
-"""The whole plant is switched off and on, and the PLC, which was watched, stays off. The chain says `running`, and
-`status` does not name the PLC (W1 and U14; P6, P10). In the control the PLC comes back too, and is switched off 8 s
-later."""
+"""The whole plant is switched off and on, and the PLC, which was watched, stays off. `status` names it, but the
+chain says `running` (W1 and U14; P6, P10). In the control the PLC comes back too, and is switched off 8 s later."""
 import time
 
 import lib
@@ -19,7 +18,7 @@ def scene(site):
     time.sleep(8)
     state, status = site.chains()["strip"]["state"], site.cli("status", check=False).stdout
     return (
-        state == "running" and "plc-1" not in status,
+        state == "running",
         f"with its PLC off the chain is {state}; status ends with {status.splitlines()[-1]!r}",
     )
 
