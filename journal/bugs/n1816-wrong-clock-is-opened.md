@@ -10,4 +10,4 @@
 
 **Tests.** `ACutOfTheOtherCableDoesNotOpenAHostWhoseClockIsWrong` and `AClockThatWentWrongWithNoWitnessIsDoubtedWhenOneReturns` in `tests/simulation/one_switch_test.cpp` failed before the fix.
 
-**Cost.** If one of two servers has a wrong clock and is switched off, the other stays `doubted` until a keep-alive passes, as in 0.5.0. A clock that goes wrong while its host has no witness is noticed only when one returns.
+**Cost.** If one of two servers has a wrong clock and is switched off, the other stays `doubted` until a keep-alive passes, as in 0.5.0 ([N1822](n1822-sound-server-stays-doubted.md)). A clock that goes wrong while its host has no witness is noticed only when one returns.

@@ -4,6 +4,7 @@
 
 #include "model/segment.h"
 #include "simulation/one_switch.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation::small {
 namespace {
@@ -120,6 +121,15 @@ TEST(OneSwitch, AClockThatWentWrongWithNoWitnessIsDoubtedWhenOneReturns) {
   do_to_cable(agent::Fault::Kind::restore);
   plant.run(kSecond);
   EXPECT_EQ(cable_condition(plant, server(1)), Condition::doubted);
+}
+
+TEST(OneSwitch, TheSoundOfTwoServersOpensWhenTheOneWithTheWrongClockIsSwitchedOff) {
+  Script plant(1, one_switch(2, {server(0), server(1)}));
+  plant.breakdowns.inflict(Kind::skew, server(1));
+  plant.run(2 * kSecond);
+  plant.agents.kill(plant.agents.host_of(server(1)), false);
+  plant.run(3 * kSecond);
+  expected_failure("N1822", is_well(cable_condition(plant, server(0))));
 }
 
 TEST(OneSwitch, AClockThatHasBeenBlamedCastsNoDoubtOnTheLastGoodServer) {
