@@ -8,4 +8,6 @@
 
 **Test.** `test_n1670_*` in `tests/e2e/test_undo_files.py` failed before the fix.
 
+**Guessed wrongly.** The first try took a chain that a correction had given its running spec back for a part of the rest, and so called a good file stale. A change's record now lists those as `done_at_once`.
+
 **Cost.** The timed change gets a new id and author, and is armed again.

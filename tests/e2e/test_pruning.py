@@ -33,6 +33,12 @@ class SimulatedSuccessors(lines.Commands):
             self.apply(simulated("new", None, 50_000_000), *PRUNE, "--timeout", "1s", *options, expect=5)
             self.assertEqual(self.states("old"), ["running"])
 
+    def test_n1664_and_for_a_chain_that_is_moved_to_the_pruned_ones_ends(self):
+        self.apply([simulated("old"), simulated("other", source="cam-2")])
+        for _ in range(2):
+            self.apply(simulated("other", ["edge-3"], 50_000_000), *PRUNE, "--timeout", "1s", "--no-wait", expect=5)
+            self.assertEqual(self.states("old"), ["running"])
+
     def test_the_conditions_need_an_atomic_changeover_and_belong_to_its_key(self):
         self.apply(simulated("old"))
         body = {"changes": [{"op": "retire", "id": "old"}], "if_chains": [{"id": "new", "is": "in_force"}]}

@@ -73,6 +73,15 @@ class TimedChanges(lines.Commands):
         self.assertIn("stale", self.cluster.cli("apply", "-f", self.back, expect=3).stderr)
         self.assertEqual(self.timed_parts(), [])
 
+    def test_n1670_a_chain_that_a_correction_has_taken_out_is_no_part_of_the_rest(self):
+        at = ("--at", in_seconds(3600))
+        self.apply([simulated("old"), simulated("stays")])
+        for size in 100, 4000:
+            self.apply(simulated("stays", bytes=size), *PRUNE, *at)
+        self.apply({"op": "retire", "id": "old"}, "--undo", self.back)
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual(self.timed_parts(), [["old"]])
+
     def test_n1673_a_colleagues_timed_spec_makes_both_stale(self):
         at, plan = ("--at", in_seconds(3600)), self.folder / "plan.json"
         self.apply(simulated("weld"), "--undo", self.back)

@@ -75,7 +75,9 @@ Changeover::Extras Changeover::rest_of_their_change(std::span<const Item* const>
     if (!is_for_then(record) || !names_one_of(record, own)) continue;  // the file is from another cluster
     absl::flat_hash_set<std::string> members;
     for (const json::value& id : list_of(record, "chains")) members.insert(text_in(id));
-    for (const json::value& id : list_of(record, "left")) members.erase(text_in(id));
+    for (const char* field : {"left", "done_at_once"}) {
+      for (const json::value& id : list_of(record, field)) members.erase(text_in(id));
+    }
     std::ranges::copy_if(members, std::inserter(others, others.end()),
                          [&](const std::string& id) { return !own.contains(id); });
   }

@@ -53,7 +53,8 @@ bool Changeover::may_be_successor(const Item& item, const Routes& pruned) const 
   if (item.is_same && !may_go_back)
     return is_attached(status) && ((is_starting(status) && !lacks_an_end(status)) || pruned.contains(route_of(status)));
   if (is_attached(status) || is_attached(item.before) || !item.was_live || item.before.is_null()) return true;
-  return (patience_.waits && may_go_back) || route_of(status) != route_of(item.before);
+  const json::value& old = item.committed.is_null() ? item.before : item.committed;
+  return (patience_.waits && may_go_back) || route_of(status) != route_of(old);
 }
 
 // For a change that prunes by itself. Its own trial covers the specs that it puts, but not those of an earlier run.

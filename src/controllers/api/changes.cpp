@@ -56,6 +56,8 @@ void add_change(Object& out, const Change& change, const Outstanding& outstandin
   const std::vector<std::string> left =
       ledger::chains_that_left(change, [&](const std::string& name) { return outstanding.members.contains(name); });
   if (!left.empty()) out.list("left", std::span(left).first(std::min(left.size(), most_chains)));
+  if (const std::vector<std::string>& done = change.done_at_once; !done.empty())
+    out.list("done_at_once", std::span(done).first(std::min(done.size(), most_chains)));
   if (change.at) format::write_time(out.key("at"), change.at->wall_us);
   if (change.reason) {
     const Refusal& why = **change.reason;
