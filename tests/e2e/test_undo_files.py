@@ -95,6 +95,19 @@ class TimedChanges(lines.Commands):
         self.assertEqual(self.status("weld")["next"]["spec"]["bytes"], 100)
 
 
+class Paths(lines.Commands):
+    def test_n1861_neither_takes_the_place_of_the_users_own_file(self):
+        file = self.file(simulated("weld"))
+        before = file.read_text()
+        for command, option in ("plan", "--save"), ("apply", "--undo"):
+            self.assertIn(option, self.cluster.cli(command, "-f", file, option, file, expect=2).stderr)
+        self.assertEqual((file.read_text(), self.states("weld")), (before, [None]))
+        self.cluster.cli("apply", "-f", file, "--undo", self.back)
+        for state in "retired", "running":
+            self.cluster.cli("apply", "-f", self.back, "--undo", self.back)
+            self.assertEqual(self.states("weld"), [state])
+
+
 class LargeFiles(harness.TestCase):
     def test_n1672_an_undo_of_more_than_one_document_is_still_one_change(self):
         layout = harness.plant(cycle_us=1_000_000, slot_us=500)

@@ -1,4 +1,5 @@
 #include <absl/container/flat_hash_map.h>
+#include <filesystem>
 
 #include "base/error.h"
 #include "cli/changeover.h"
@@ -69,6 +70,16 @@ void require_a_file_apart(const Arguments& arguments, const char* option) {
   }
 }
 
+// An undo file or a saved plan may take the place of another.
+void require_no_loss_of_input(const Arguments& arguments, const char* option, const client::Changes& changes) {
+  if (!arguments.has(option) || std::ranges::all_of(changes.list, &client::Change::is_saved)) return;
+  for (const std::string& file : arguments.list("--file")) {
+    if (std::error_code absent; !std::filesystem::equivalent(file, arguments.text(option), absent)) continue;
+    throw InputError(
+        fmt::format("{}: that would overwrite {}, which has your chains; name another file", option, file));
+  }
+}
+
 // The same however much of it has been made.
 std::string identity_of(const Arguments& arguments, const client::Changes& changes, const Plant& plant) {
   if (!arguments.has("--undo")) return {};
@@ -122,6 +133,7 @@ int apply(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = asked_for(arguments, *plant);
+  require_no_loss_of_input(arguments, "--undo", changes);
   UndoFile undo(arguments.text("--undo"), identity_of(arguments, changes, *plant), plant);
   Changeover changeover(client, plant, changes_of(arguments, client, *plant, std::move(changes)));
   changeover.require_fresh();
@@ -149,7 +161,9 @@ int plan(const Arguments& arguments) {
   require_a_file_apart(arguments, "--save");
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
-  client::Changes changes = changes_of(arguments, client, *plant, asked_for(arguments, *plant));
+  client::Changes changes = asked_for(arguments, *plant);
+  require_no_loss_of_input(arguments, "--save", changes);
+  changes = changes_of(arguments, client, *plant, std::move(changes));
   const std::string saved = arguments.text("--save");
   const bool can_be_atomic = fit_one_call(changes, *plant) && !names_an_id_again(changes);
   changes.atomic = changes.atomic || (!saved.empty() && can_be_atomic);
