@@ -78,5 +78,16 @@ TEST_F(Successors, AChangeThatRetiresWaitsForASimulatedOneToRun) {
   EXPECT_EQ(chain("a")->state, State::running);
 }
 
+TEST_F(Successors, N1864TheSwitchDoesNotMakeARepeatedPruneStale) {
+  const Retire prune{.id = "a", .if_spec = chain("a")->spec};
+  const ChangeId change = ask({prune, put_of("c", "v1", kEdgeB)});
+  switch_on_stopped_lines();
+  ASSERT_EQ(chain("a")->state, State::retired);
+  ASSERT_EQ(state(change), ChangeState::trial);
+  EXPECT_FALSE(ledger.apply(request({prune, put_of("c", "v1", kEdgeB)})).refusal);
+  ledger.apply({Commit{change}});
+  EXPECT_EQ(refusal_of(request({prune})), Reason::stale_revision);
+}
+
 }  // namespace
 }  // namespace hollowmere::ledger

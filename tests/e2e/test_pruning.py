@@ -1,6 +1,7 @@
 """Pruning never leaves a line without a chain."""
 import time
 
+import harness
 import lines
 from harness import wait_for
 from lines import PRUNE, attached, simulated
@@ -47,6 +48,22 @@ class SimulatedSuccessors(lines.Commands):
                                         headers={"Idempotency-Key": "one"}) for more in ({}, {"if_chains": []})]
         self.assertEqual([reply.body["reason"] for reply in replies], ["stale_revision", "key_reused"])
         self.assertEqual(self.states("old"), ["running"])
+
+
+class FullNode(lines.Commands):
+    def layout(self):
+        return harness.plant(edges=1, lanes=1)
+
+    def test_n1863_a_simulated_successor_gets_the_room_of_a_pruned_timed_spec(self):
+        def spec(name, wcet_us):
+            return harness.chain(name, wcet_us, deadline_us=1_000_000, labels={"line": "4"})
+        for options in [], ["--atomic"]:
+            self.apply(spec("old", 1000))
+            self.apply(spec("old", 6000), "--at", "+1h")
+            self.cluster.cli("plan", "-f", self.file(spec("new", 6000)), *PRUNE, *options, expect=1)
+            self.apply(spec("new", 6000), *PRUNE, *options)
+            self.cluster.cli("retire", "new")
+            wait_for(lambda: not self.status("new")["grants"], "its room")
 
 
 class AttachedSuccessors(lines.Line):

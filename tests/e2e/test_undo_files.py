@@ -55,6 +55,23 @@ class OnALine(lines.Line):
         self.apply(attached("new", "v3", "cam-2"), *PRUNE, "--undo", self.back)
         self.put_back()
 
+    def test_n1671_and_a_corrected_swap_is_undone_whole(self):
+        self.apply(self.new, *PRUNE, "--atomic", "--no-wait")
+        self.apply(attached("new", "v3", "cam-2"), *PRUNE, "--atomic", "--undo", self.back, "--no-wait")
+        self.mood("cam-2", "")
+        wait_for(lambda: "change_id" not in self.status("new"), "the commit")
+        self.put_back()
+
+    def test_n1862_an_open_change_that_it_only_repeats_is_not_undone(self):
+        self.apply(simulated("other", bytes=100))
+        for size in 100, 200:
+            self.apply([self.new, simulated("other", bytes=size)], *PRUNE, "--atomic", "--no-wait", "--undo", self.back)
+        self.mood("cam-2", "")
+        wait_for(lambda: "change_id" not in self.status("new"), "the commit")
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual((self.states("old", "new"), self.status("other")["spec"]["bytes"]),
+                         (["retired", "running"], 100))
+
 
 class TimedChanges(lines.Commands):
     def retire_old_by_mistake(self):

@@ -100,6 +100,7 @@ class Changeover {
     bool is_later = false;         // it sets the timed change in `change.next`, after all that is made now
     bool stands = false;           // the chain has that timed change already
     boost::json::value committed;  // `before` as it would be without its immediate change; null if it is in none
+    bool only_repeats = false;     // it and all others ask only for what that change is making of their chains
     bool is_same = false;          // the chain was as it asks, or an open change was about to make it so
     bool is_cancelled = false;     // see Effect::cancelled
     bool was_open = false;         // its change has been seen open

@@ -103,7 +103,16 @@ void Changeover::send(std::span<Item* const> items, bool atomic, Extras extras) 
     first_put->interrupt = true;
   changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
   const bool is_timed_call = !changes.at.empty();
-  const json::value body = client::body_of(call(std::move(changes), items, std::move(extras)));
+  const bool prunes_a_timed_spec = !is_timed_call && std::ranges::any_of(items, [](const Item* item) {
+    return item->change.pruned && field_of(field_of(item->before, "next"), "spec").is_object();
+  });
+  client::Response response = call(changes, items, extras);
+  // Only a change that is committed at once gets the room of a timed spec, and one of simulated chains can be.
+  if (prunes_a_timed_spec && response.status == 409 && lacked_room(client::ApiError(response).body())) {
+    for (client::Change& change : changes.list) change.is_successor &= change.spec && change.spec->attached;
+    response = call(std::move(changes), items, std::move(extras));
+  }
+  const json::value body = client::body_of(response);
   const json::array& results = client::list_of(body, "results");
   // These could get their room only at the cost of a change that would have been made by then.
   for (std::size_t place = 0; place < assumed_.size(); ++place) {

@@ -66,7 +66,8 @@ void allow_made(client::Client& client, const Plant& plant, client::Changes& cha
 
 }  // namespace
 
-// A status shows the newest spec, which in an open change may never have run.
+// A status shows the newest spec, which in an open change may never have run. An undo goes back to
+// before a change that its changeover corrects, and leaves one alone that it only repeats.
 void Changeover::read_committed() try {
   std::vector<Item*> items;
   std::vector<std::string> ids;
@@ -75,6 +76,15 @@ void Changeover::read_committed() try {
     items.push_back(&item);
     ids.push_back(item.change.id);
   }
+  std::set<ChangeId> corrected;
+  for (const Item* item : items) {
+    client::Change present;
+    if (!is_retired_or_retiring(item->before)) pin(present, item->before, *plant_);
+    const bool makes_a_retire_final = !item->change.spec && !item->change.pruned && !atomic_;
+    if (!are_same(item->change.spec, present.if_spec) || makes_a_retire_final)
+      corrected.insert(immediate_change_of(item->before));
+  }
+  for (Item* item : items) item->only_repeats = !corrected.contains(immediate_change_of(item->before));
   std::vector<boost::json::value> statuses = client::fetch_statuses(client_, ids, "?committed=true");
   for (std::size_t index = 0; index < items.size(); ++index) items[index]->committed = std::move(statuses[index]);
 } catch (const client::ApiError& error) {
@@ -90,6 +100,7 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
     return item.earlier != nullptr ? std::nullopt
                                    : std::optional(client::Change{.id = item.change.id, .if_spec = item.change.spec});
   }
+  if (item.only_repeats) return std::nullopt;
   const Item* done = item.last ? &item : nullptr;
   while (done != nullptr && is_refused(*done) && has_no_effect(*done)) done = done->earlier;
   if (done == nullptr || has_no_effect(*done)) return std::nullopt;

@@ -168,7 +168,9 @@ RefusalPtr Ledger::mismatch(const Step& step) const {
   if (!chain && retires) return make_refusal(Reason::not_found, fmt::format("there is no chain {}", id_of(step)));
   const Revision revision = chain ? chain->revision : 0;
   const bool absent = !chain || chain->state == State::retired;
-  if (spec && (absent || *chain->spec != **spec)) {
+  // An open change that retires the chain may have switched since the client read it, which is no change of its spec.
+  const bool is_repeated_retire = retires && chain && chain->immediate() != nullptr;
+  if (spec && ((absent && !is_repeated_retire) || *chain->spec != **spec)) {
     return make_refusal(Reason::stale_revision, fmt::format("chain {} {}", id_of(step),
                                                             absent ? "is gone" : "has another spec than was expected"));
   }
