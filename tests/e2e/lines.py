@@ -86,15 +86,19 @@ class Line(Commands):
         programs = [("stage", "edge-1", "v1"), ("stage", "edge-1", "v2"), ("stage", "edge-1", "v3"),
                     ("stage", "edge-2", "other"), ("source", "cam-1", "old"), ("sink", "plc-1", "old"),
                     ("source", "cam-2", "new"), ("sink", "plc-1", "new")]
+        self.attach(*programs)
+        self.apply(attached("old", "v1"))
+        wait_for(lambda: "untested" not in self.status("old"), "the first frame")
+        self.new = attached("new", "v2", "cam-2")
+
+    def attach(self, *programs):
+        count = len(self.cluster.get("/v1/cluster")["programs"]) + len(programs)
         for arguments in programs:
             child = subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("moody_program.py"),
                                       self.cluster.folder, *arguments], stdout=subprocess.DEVNULL)
             self.addCleanup(child.wait)
             self.addCleanup(child.kill)
-        wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == len(programs), "the programs")
-        self.apply(attached("old", "v1"))
-        wait_for(lambda: "untested" not in self.status("old"), "the first frame")
-        self.new = attached("new", "v2", "cam-2")
+        wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == count, "the programs")
 
     def mood(self, node, text):
         (self.cluster.folder / node).write_text(text)

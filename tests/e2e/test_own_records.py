@@ -36,6 +36,16 @@ class WhileItWaits(lines.Line):
         self.mood("cam-1", "")
         self.assertEqual(self.outcome(command), (0, {"old": ("moved", "running")}))
 
+    def test_n1865_the_spec_that_runs_is_no_part_of_a_change_that_is_being_aborted(self):
+        self.stop_old_line()
+        self.apply(attached("old", "v2"), "--no-wait")
+        change = self.status("old")["change_id"]
+        wait_for(lambda: self.cluster.get(f"/v1/changes/{change}")["state"] == "trial", "the trial")
+        cancel = self.begin("cancel", "--id", change)
+        wait_for(lambda: self.status("old")["spec"]["stages"][0]["program"] == "v1", "the cancel")
+        self.assertIn("1 unchanged", self.apply(attached("old", "v1"), "--atomic").stdout)
+        cancel.wait()
+
     def test_n1678_a_new_cable_is_no_bad_input(self):
         def large(program):
             return attached("old", program, stages=[{"program": program, "wcet_us": 10_000, "out_bytes": 16,

@@ -109,6 +109,19 @@ class AttachedSuccessors(lines.Line):
         self.cluster.cli("apply", "-f", self.back)
         self.assertEqual(self.states("old"), ["retired"])
 
+    def test_n1868_a_stage_that_no_trial_waits_for_holds_no_prune_back(self):
+        def spec(first):
+            stages = [{"program": name, "wcet_us": 10_000, "out_bytes": 16} for name in (first, "other")]
+            return attached("new", first, "cam-2", stages=stages)
+        self.attach(("stage", "edge-3", "filter-1"), ("stage", "edge-3", "filter-2"))
+        self.mood("edge-3", "skips")
+        self.mood("cam-2", "")
+        self.apply(spec("filter-1"))
+        wait_for(lambda: "filter-1" not in self.status("new")["untested"], "the filter's answer")
+        time.sleep(2)  # for the sink to hear of it
+        self.apply(spec("filter-2"), *PRUNE, "--timeout", "20s")
+        self.assertEqual(self.states("old"), ["retired"])
+
     def test_n1663_nor_for_one_that_has_been_readmitted(self):
         files = ("-f", self.file(attached("new", "other", "cam-2", readmit=True)), *PRUNE, "--timeout", "1s")
         self.cluster.cli("apply", *files, expect=5)

@@ -40,6 +40,16 @@ class OnALine(lines.Line):
         self.apply(large(self.new), *PRUNE, "--atomic", "--interrupt", "--undo", self.back)
         self.put_back()
 
+    def test_n1866_but_none_is_interrupted_if_another_place_is_free(self):
+        def large(spec):
+            return {**spec, "stages": [{**spec["stages"][0], "memory_mb": 6000}]}
+        self.mood("cam-2", "")
+        self.apply(large(attached("old", "v1")))
+        self.apply([{"op": "retire", "id": "old"}, large(self.new)], "--undo", self.back)
+        self.attach(("stage", "edge-3", "v1"))
+        self.put_back()
+        self.assertEqual([one for one in self.cluster.get("/v1/changes")["changes"] if one.get("interrupts")], [])
+
     def test_n1671_the_undo_of_a_correction_has_the_spec_that_ran(self):
         self.stop_old_line()
         self.apply(attached("old", "v2"), "--no-wait")
@@ -98,6 +108,15 @@ class TimedChanges(lines.Commands):
         self.apply({"op": "retire", "id": "old"}, "--undo", self.back)
         self.cluster.cli("apply", "-f", self.back)
         self.assertEqual(self.timed_parts(), [["old"]])
+
+    def test_n1867_the_timed_changes_of_its_own_list_make_no_undo_stale(self):
+        self.apply(simulated("moves"))
+        self.apply([simulated("moves", bytes=100), simulated("begins")], "--at", "+1h")
+        listed = self.cluster.cli_json("get")
+        self.cluster.cli("retire", "moves", "begins")
+        self.apply(listed, "--undo", self.back)
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual(self.states("moves", "begins"), ["retired"] * 2)
 
     def test_n1673_a_colleagues_timed_spec_makes_both_stale(self):
         at, plan = ("--at", in_seconds(3600)), self.folder / "plan.json"

@@ -212,9 +212,28 @@ void Changeover::set_times() {
   }
 }
 
-void Changeover::send_whole(std::vector<Item*> items) {
+// A chain that an undo brings back suggests its old grants, for which the planner would interrupt its successor even if
+// another place were free.
+bool Changeover::send_without_interrupting(std::span<Item* const> items) {
+  std::vector<Item*> returning;
+  for (Item* item : items) {
+    if (item->change.is_saved && item->change.if_match == 0 && std::exchange(item->change.interrupt, false))
+      returning.push_back(item);
+  }
+  if (returning.empty()) return false;
   try {
     send(items, true, conditions_of_whole(items));
+    return true;
+  } catch (const client::ApiError& error) {
+    if (error.status() != 409) throw;
+  }
+  for (Item* item : returning) item->change.interrupt = true;
+  return false;
+}
+
+void Changeover::send_whole(std::vector<Item*> items) {
+  try {
+    if (!send_without_interrupting(items)) send(items, true, conditions_of_whole(items));
   } catch (const client::ApiError& error) {
     if (!lacks_advice(error.body())) throw;
     json::object refusal = error.body();

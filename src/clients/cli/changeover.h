@@ -133,6 +133,9 @@ class Changeover {
   [[nodiscard]] bool has_own_spec(const Item& item, const boost::json::value& status) const;
   // Null if the controllers have forgotten it.
   [[nodiscard]] boost::json::value record_of(ChangeId change) const;
+  [[nodiscard]] bool is_part_of_its_change(const Item& item) const;
+  // False if it has to be sent as it is.
+  [[nodiscard]] bool send_without_interrupting(std::span<Item* const> items);
   void read_again(absl::FunctionRef<bool(const Item&)> is_wanted);
   void rehearse_in_order(std::span<Item* const> items);
   void add_later_item(const client::Change& change, const boost::json::value& status, Item* now);
@@ -162,7 +165,7 @@ class Changeover {
   [[nodiscard]] std::optional<client::Change> undo_of(const Item& item) const;
   [[nodiscard]] static bool is_refused(const Item& item);
   [[nodiscard]] static bool has_no_effect(const Item& item);
-  void follow(Item& item, const boost::json::value& status) const;
+  void follow(Item& item, const boost::json::value& status, const boost::json::value& record) const;
   void follow(std::span<Item* const> items);
   void send_in_parts(std::span<Item* const> items);
   [[nodiscard]] client::Changes changes_for(std::span<Item* const> items, bool atomic) const;

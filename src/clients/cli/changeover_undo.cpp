@@ -97,8 +97,8 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
     if (item.stands || has_no_effect(item)) return std::nullopt;
     if (is_in_force(item.before) || waits_for_its_time(item.before))
       throw InputError("one chain's timed change cannot be taken back by itself");
-    return item.earlier != nullptr ? std::nullopt
-                                   : std::optional(client::Change{.id = item.change.id, .if_spec = item.change.spec});
+    if (item.earlier != nullptr) return std::nullopt;
+    return client::Change{.id = item.change.id, .if_spec = item.change.spec, .if_next = item.change.next};
   }
   if (item.only_repeats) return std::nullopt;
   const Item* done = item.last ? &item : nullptr;
@@ -114,6 +114,7 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
   if (are_same(spec, back.spec) && !back.next) return std::nullopt;
   expect(back, spec);
   if (!back.spec) back.if_next = is_timed() ? client::Next{at_, spec} : expected_next(item.before, *plant_);
+  if (!back.spec && done->change.next) back.if_next = done->change.next;
   return back;
 } catch (const InputError& error) {
   throw InputError(fmt::format("chain {} could not be put back: {}", item.change.id, error.what()));

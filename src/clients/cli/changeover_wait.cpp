@@ -119,16 +119,9 @@ bool Changeover::has_own_spec(const Item& item, const json::value& status) const
   return item.change.spec->period_us == (period_us != 0 ? period_us : client::fetch_plant(client_)->timing().cycle_us);
 }
 
-// The result stays that of the spec which this changeover sent.
-void Changeover::follow(Item& item, const json::value& status) const {
-  const bool is_retired = is_retired_or_retiring(status);
+// For a status that is no longer what this changeover asked for. The result stays that of the spec which it sent.
+void Changeover::follow(Item& item, const json::value& status, const json::value& record) const {
   const json::value& failure = field_of(status, "failed_change");
-  item.look = looks_;
-  if (item.change.spec ? !is_retired && has_own_spec(item, status) : is_retired || is_timed()) {
-    item.result = status;
-    return item.overtaken.clear();
-  }
-  const json::value record = item.was_open && !is_timed() ? record_of(item.made) : json::value();
   const bool is_committed = text_of(record, "state") == "committed" && !has_left(record, item.change.id);
   const bool has_run = !item.change.spec || text_of(item.result, "state") == "running";
   const bool may_go_back = item.is_in_whole && (!item.change.spec || change_of(item.result) == item.made);
@@ -157,10 +150,20 @@ void Changeover::follow(std::span<Item* const> items) {
   std::vector<std::string> ids(items.size());
   std::ranges::transform(items, ids.begin(), [](const Item* item) { return item->change.id; });
   const std::vector<json::value> statuses = client::fetch_statuses(client_, ids);
+  std::map<ChangeId, json::value> records;
   for (std::size_t i = 0; i < items.size(); ++i) {
-    if (!statuses[i].is_null() && items[i]->last && !items[i]->result.is_null() && !items[i]->undone &&
-        !is_refused(*items[i]))
-      follow(*items[i], statuses[i]);
+    Item& item = *items[i];
+    if (statuses[i].is_null() || !item.last || item.result.is_null() || item.undone || is_refused(item)) continue;
+    item.look = looks_;
+    const bool is_retired = is_retired_or_retiring(statuses[i]);
+    if (item.change.spec ? !is_retired && has_own_spec(item, statuses[i]) : is_retired || is_timed()) {
+      item.result = statuses[i];
+      item.overtaken.clear();
+      continue;
+    }
+    const auto [record, is_new] = records.try_emplace(item.was_open && !is_timed() ? item.made : 0);
+    if (is_new && record->first != 0) record->second = record_of(record->first);
+    follow(item, statuses[i], record->second);
   }
 }
 
@@ -234,15 +237,22 @@ void Changeover::settle() {
   await_none(starting, "run");
 }
 
+// A status also names a change that is being aborted, of which a put of the spec that runs is no part.
+bool Changeover::is_part_of_its_change(const Item& item) const {
+  if (!item.is_in_whole || item.made == 0 || item.is_later || item.is_cancelled) return false;
+  if (!item.is_same) return true;
+  if (is_timed()) return change_of(field_of(item.before, "next")) == item.made;
+  return change_of(item.before) == item.made && !item.committed.is_null() &&
+         (is_retired_or_retiring(item.before) != is_retired_or_retiring(item.committed) ||
+          field_of(item.before, "spec") != field_of(item.committed, "spec"));
+}
+
 // A status tells nothing of a timed change that was aborted before its instant, nor of a change that another has taken
 // the place of with some of the same specs.
 void Changeover::note_aborted_changes() {
   std::map<ChangeId, std::vector<Item*>> members;
   for (Item& item : items_) {
-    const ChangeId before = is_timed() ? change_of(field_of(item.before, "next")) : change_of(item.before);
-    if (item.is_in_whole && item.made != 0 && !item.is_later && !item.is_cancelled &&
-        (!item.is_same || before == item.made))
-      members[item.made].push_back(&item);
+    if (is_part_of_its_change(item)) members[item.made].push_back(&item);
   }
   for (const auto& [id, items] : members) {
     const json::value change = record_of(id);

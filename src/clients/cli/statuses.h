@@ -17,7 +17,7 @@ inline bool is_starting(const boost::json::value& result) {
 
 // A new chain runs even on a stopped line, with its programs untested.
 inline bool is_untried(const boost::json::value& result) {
-  return is_starting(result) || !client::list_of(result, "untested").empty();
+  return is_starting(result) || (!client::list_of(result, "untested").empty() && !client::flag_of(result, "excused"));
 }
 
 inline bool waits_for_its_time(const boost::json::value& status) {

@@ -145,6 +145,7 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "retiring",
                               "unconfirmed",
                               "untested",
+                              "excused",
                               "waits_for",
                               "reserved",
                               "interrupted",

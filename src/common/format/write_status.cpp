@@ -202,6 +202,7 @@ void write_waits(std::string& out, const Chain& chain, const Plant& plant) {
   if (is_retiring(chain)) out += R"(,"retiring":true)";
   put_ids(out, R"(,"unconfirmed":)", unconfirmed_of(chain), plant.nodes());
   if (unanswered_of(chain) != 0 && !chain.over()) put(out, R"(,"untested":)", untested_names(chain, plant));
+  if (unanswered_of(chain) != 0 && untested_of(chain) == 0 && !chain.over()) out += R"(,"excused":true)";
   if (const std::string words = waits_for(chain, plant); !words.empty()) put(out, R"(,"waits_for":)", words);
 }
 
