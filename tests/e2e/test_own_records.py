@@ -147,6 +147,7 @@ class SlowMoves(lines.Commands):
             [node] = harness.edge_nodes(wait_for(lambda: len((now := self.status("small"))["grants"]) == 1 and now))
             self.apply(harness.chain("big", 8000, [node]), "--make-room", "--request-timeout", "3s", *options)
             self.cluster.cli("retire", "big")
+            wait_for(lambda: not self.status("big")["grants"], "its room to be free")
         [node] = harness.edge_nodes(wait_for(lambda: len((now := self.status("small"))["grants"]) == 1 and now))
         layout = self.layout()
         for parts in "nodes", "links":
