@@ -89,10 +89,10 @@ def crop(node: str) -> None:
             turn.skip()
 
 
-def plc(chain: str, address: str, port: str) -> None:
+def plc(sink: str, chain: str, address: str, port: str) -> None:
     """Runs on the PLC's host, and tells the PLC of every period."""
     with socket.socket(type=socket.SOCK_DGRAM) as line:
-        for result in hollowmere.sink("plc", chain):
+        for result in hollowmere.sink(sink, chain):
             news = {"chain": chain, "instance": result.instance, "deadline_us": result.deadline_us,
                     "cause": result.cause, "skipped": result.skipped, **json.loads(bytes(result.payload) or "{}")}
             line.sendto(json.dumps(news).encode(), (address, int(port)))

@@ -21,6 +21,16 @@ HERE = Path(__file__).parent
 SERVERS = ["edge-1", "edge-2", "edge-3"]
 CAMERAS = {"top": "cam-top", "line": "cam-line"}  # by chain
 HOSTS = {"cam-top": ["edge-1", "edge-2"], "cam-line": ["edge-1", "edge-3"], "plc": ["edge-2"]}
+SINKS = {"top": "plc", "line": "plc"}  # by chain
+EDITS: dict[str, dict[str, str]] = {}  # by file
+if SHRINK > 2:
+    # On such slow links the tracker's state gets back in time only from the PLC's own host, and one machine may not
+    # have both copies. So that chain ends at a PC beside the PLC, which has an agent of its own.
+    SINKS["top"], HOSTS["gateway"] = "gateway", ["gateway"]
+    EDITS["top.yaml"] = {"node: plc": "node: gateway", "on: [edge-1, edge-3]": "on: [edge-2]"}
+    EDITS["plant.yaml"] = {
+        "  - {id: archive": "  - {id: gateway, kind: device}\n  - {id: archive",
+        "  - {id: p1": "  - {id: g1, a: sw-2, b: gateway, address: 198.18.0.32/24, <<: *slow}\n  - {id: p1"}
 
 
 def hasten(child: subprocess.Popen[bytes], priority: int) -> None:
@@ -37,7 +47,10 @@ class Site(abc.ABC):
         def shrunk(field: re.Match[str]) -> str:
             least = 2 * WIRE_BYTES if field[1] == "other_bytes" else 1
             return f"{field[1]}: {max(least, int(field[2]) // SHRINK)}"
-        (self.folder / name).write_text(re.sub(r"\b(mbps|bytes|other_bytes): (\d+)", shrunk, (HERE / name).read_text()))
+        text = re.sub(r"\b(mbps|bytes|other_bytes): (\d+)", shrunk, (HERE / name).read_text())
+        for old, new in EDITS.get(name, {}).items():
+            text = text.replace(old, new)
+        (self.folder / name).write_text(text)
         return self.folder / name
 
     @abc.abstractmethod
@@ -56,8 +69,9 @@ class Site(abc.ABC):
         """Returns when all have attached."""
         places = [(server, [stage, server]) for server in SERVERS for stage in ("detect", "track", "crop")]
         for chain, device in CAMERAS.items():
+            sink = SINKS[chain]
             places += [(host, self.source_of(chain)) for host in HOSTS[device]]
-            places += [(host, ["plc", chain, plc_address, str(plc_port)]) for host in HOSTS["plc"]]
+            places += [(host, ["plc", sink, chain, plc_address, str(plc_port)]) for host in HOSTS[sink]]
         script = [sys.executable, "-B", HERE / "programs.py"]
         children = [self.start(machine, *script, *arguments) for machine, arguments in places]
         with open(self.folder / "archive.txt", "wb") as kept:

@@ -4,8 +4,9 @@
 
 #include <set>
 
+#include "admission/plant_change.h"
+#include "ledger/state_rules.h"
 #include "simulation/tracker_script.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -280,14 +281,32 @@ class PowerLossOfAHost : public PowerLoss {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossOfAHost, ::testing::Values(1));
 
-TEST_P(PowerLossOfAHost, N1331CostsNoStateOfAStageThatIsPinnedToIt) {
+TEST_P(PowerLossOfAHost, N1331CannotBeTheOnlyMachineWithAState) {
   spec.stages[1].on = {edge_of(0)};
+  const RefusalPtr refusal = plant.put(spec).refusal;
+  ASSERT_TRUE(refusal);
+  EXPECT_THAT(refusal->message, HasSubstr("would be lost with edge0"));
+
+  spec.stages[1].on = {edge_of(1)};
   start(spec);
-  cut_power();
-  const std::size_t before = heard().size();
-  boot_after(3 * kSecond);
-  ASSERT_GT(heard().size(), before);
-  expected_failure("N1331", !was_told_of_reset);
+  Layout layout = plant.record.tables().plant->layout();
+  layout.nodes[plc_of(0)].hosts = {edge_of(1)};
+  plant.breakdowns.inflict(Kind::kill, machine);
+  plant.run(3 * kSecond);
+  const auto change = admission::change_plant(plant.record.tables(), layout);
+  ASSERT_TRUE(std::holds_alternative<RefusalPtr>(change));
+  EXPECT_THAT(std::get<RefusalPtr>(change)->message, HasSubstr("its host may not be edge1"));
+}
+
+// Release 0.5.0 has admitted such specs.
+TEST_P(PowerLossOfAHost, N1331LeavesAChainThatRunsThereItsChanges) {
+  start(spec);
+  spec.stages[1].on = {edge_of(0)};
+  const ledger::Step put = plant.step(spec);
+  Chain chain = *plant.status("strip");
+  EXPECT_TRUE(ledger::lack_of_a_witness(*plant.plant, &chain, put));
+  chain.state_witnesses.push_back({plc_of(0), edge_of(0)});
+  EXPECT_FALSE(ledger::lack_of_a_witness(*plant.plant, &chain, put));
 }
 
 }  // namespace

@@ -67,8 +67,7 @@ void check_state(const Field& state_bytes, const Plant& plant, const Spec& spec,
   if (const std::optional<NodeIndex> host = analysis::host_shared_with_keeper(plant, spec, stage)) {
     state_bytes.fail(
         fmt::format("{} hosts the sink {} and keeps this state, which would be lost with that one machine if the "
-                    R"(stage ran there too. Give the stage an "on" or "needs" that leaves it out, )"
-                    R"(or an "on" with that node alone if you accept that loss)",
+                    R"(stage ran there too. Give the stage an "on" or "needs" that leaves it out)",
                     id_of(*host), id_of(keeper)));
   }
   for (std::size_t later = stage; later < spec.stages.size(); ++later) {

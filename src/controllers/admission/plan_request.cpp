@@ -333,6 +333,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     request.present.push_back(retired.contains(id) ? nullptr : is_put ? ledger.find_live(id) : ledger.find(id));
     if (request.dry_run) {
       RefusalPtr mismatch = drained_host_of(ledger, step);
+      if (!mismatch) mismatch = lack_of_a_witness(ledger.plant(), ledger.find(id).get(), step);
       if (!mismatch && request.present.back()) mismatch = harm_to_state(ledger, step, decide.at.has_value());
       if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));

@@ -202,10 +202,10 @@ Harm unavoidable_harm_to(const Tables& tables, const Plant& next, const Chain& c
     Harm harm = removed_end_of(*tables.plant, next, *claim.spec);
     if (!harm) harm = eviction_of(tables, next, *claim.spec, may_interrupt);
     if (!harm && claim.change != 0) harm = harm_to_grants(*tables.plant, next, claim);
-    if (!harm && claim.change != 0) harm = harm_to_state(next, Chain{{.spec = claim.spec}});
+    if (!harm && claim.change != 0) harm = harm_to_state(*tables.plant, next, Chain{{.spec = claim.spec}});
     if (harm) return after_abort(claim.change, *harm);
   }
-  return harm_to_state(next, chain);
+  return harm_to_state(*tables.plant, next, chain);
 }
 
 Harm harm_to_chain(const Tables& tables, const Plant& next, const Chain& chain, bool may_interrupt) {

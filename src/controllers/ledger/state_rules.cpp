@@ -132,7 +132,30 @@ Version version_after(const Put& put, const Chain& chain) {
   return version;
 }
 
+// Whether the stage has a real state, and can run only on the host of the sink that keeps it.
+bool is_tied_to_keeper(const Plant& plant, const Spec& spec, std::size_t stage) {
+  const Stage& own = spec.stages[stage];
+  return spec.attached && own.state_bytes > 0 && own.on.size() == 1 &&
+         std::ranges::count(plant.nodes()[keeper_of(spec, stage).node].hosts, own.on.front()) > 0;
+}
+
 }  // namespace
+
+RefusalPtr lack_of_a_witness(const Plant& plant, const Chain* chain, const Step& step) {
+  const Put* put = std::get_if<Put>(&step);
+  for (std::size_t stage = 0; put != nullptr && stage < put->spec->stages.size(); ++stage) {
+    if (!is_tied_to_keeper(plant, *put->spec, stage)) continue;
+    const NodeIndex sink = keeper_of(*put->spec, stage).node;
+    const NodeIndex host = put->spec->stages[stage].on.front();
+    const auto is_there = [&](const StateWitness& one) { return one.sink == sink && one.node == host; };
+    if (chain != nullptr && std::ranges::any_of(chain->state_witnesses, is_there)) continue;
+    return refusal_for(Reason::impossible, stage,
+                       fmt::format("would be lost with {}, which both runs that stage and hosts its sink {}; let "
+                                   "the stage run on another node, or give the sink an agent of its own",
+                                   plant.nodes()[host].id, plant.nodes()[sink].id));
+  }
+  return nullptr;
+}
 
 // Each switch that the put makes possible is checked: to its spec, and from there to the chain's timed one.
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) {
@@ -250,7 +273,7 @@ std::vector<std::int32_t> state_limits_of(const Chain& chain, const Holding& hol
   return limits;
 }
 
-std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain) {
+std::optional<std::string> harm_to_state(const Plant& plant, const Plant& next, const Chain& chain) {
   for (const Version* version : chain.all_versions()) {
     const Spec& spec = *version->spec;
     for (std::size_t stage = 0; version->state != State::retired && stage < spec.stages.size(); ++stage) {
@@ -258,7 +281,10 @@ std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain) 
       const Node& sink = next.nodes()[keeper_of(spec, stage).node];
       if (sink.hosts.size() > 1)
         return fmt::format("{} keeps the state of stages[{}], so it may have only one host", sink.id, stage);
-      if (const std::optional<NodeIndex> host = analysis::host_shared_with_keeper(next, spec, stage)) {
+      std::optional<NodeIndex> host = analysis::host_shared_with_keeper(next, spec, stage);
+      if (!host && !is_tied_to_keeper(plant, spec, stage) && is_tied_to_keeper(next, spec, stage))
+        host = spec.stages[stage].on.front();
+      if (host) {
         return fmt::format("{} keeps the state of stages[{}], so its host may not be {}, where that stage can run",
                            sink.id, stage, next.nodes()[*host].id);
       }

@@ -13,8 +13,12 @@ class Ledger;
 // `interrupt`.
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed);
 
+// Why a put would leave a state on one machine alone, if it would. A chain that has run so already may go on.
+// `chain` is null for a new id.
+RefusalPtr lack_of_a_witness(const Plant& plant, const Chain* chain, const Step& step);
+
 // Why the chain could not keep its states in the next plant, if it could not.
-std::optional<std::string> harm_to_state(const Plant& next, const Chain& chain);
+std::optional<std::string> harm_to_state(const Plant& plant, const Plant& next, const Chain& chain);
 
 // Whether the ledger would take the claim.
 bool is_news(const Tables& tables, const Chain& chain, const ClaimStates& claim);
