@@ -6,6 +6,6 @@ Mended. Found by reading.
 
 **Cause.** A copy that stayed could have come back as an old state later.
 
-**Fix.** The copy stays until it has been taken back. Since [N1751](n1751-old-copy-of-a-disk.md), a process that serves the chain puts it in doubt.
+**Fix.** The copy stays until it has been taken back. It goes at the latest when its chain is served ([N1900](n1900-copy-stays-on-the-disk.md)).
 
 **Test.** `Shelves.N1753*`.

@@ -69,5 +69,22 @@ TEST(Witness, N1647KeepsItsPaceIfEveryQuestionIsRepeatedAllTheTime) {
   EXPECT_EQ(answers.back().chain, answers.size());
 }
 
+// A controller passes on no question about a chain that has been retired meanwhile.
+TEST(Questions, N1850OneThatIsNeverAnsweredHoldsUpNoOtherToThatWitness) {
+  Questions questions;
+  questions.set_served(true, 0);
+  const auto of_retired = questions.add({1, kSink, kLiving}, 100, 0);
+  std::shared_ptr<const Questions::Question> later;
+  for (Micros now = 0; now < kSecond; now += kMillisecond) {
+    if (now == 300 * kMillisecond) later = questions.add({2, kSink, kLiving}, 100, now);
+    std::vector<Testimony> due;
+    questions.poll(now, due);
+    for (const Testimony& question : due) {
+      if (question.chain == 2) questions.hear(question, now);
+    }
+  }
+  EXPECT_TRUE(later->answer);
+}
+
 }  // namespace
 }  // namespace hollowmere::carrier

@@ -105,6 +105,17 @@ TEST_F(Shelves, N1753StayOnTheDiskIfTheyCannotBeTakenBack) {
   EXPECT_EQ(read(), "kept");
 }
 
+TEST_F(Shelves, N1900LeaveTheDiskOnceTheirChainIsServed) {
+  write("kept");
+  fs::remove(only_file());
+  {
+    const StateFiles files(folder + "/gone", disk);
+    const std::unique_ptr<carrier::Shelf> shelf = files.open(kPlc);
+    EXPECT_EQ(shelf ? shelf->read() : "none", "kept");
+  }
+  EXPECT_EQ(read(), "");
+}
+
 TEST_F(Shelves, AreDoneWithoutIfTheFolderIsGone) { EXPECT_EQ(StateFiles(folder + "/gone", "").open(kPlc), nullptr); }
 
 }  // namespace

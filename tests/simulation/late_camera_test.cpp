@@ -1,7 +1,6 @@
 // What a sink hears of the frames that a camera sends onto a dead path, when it cannot know that there are any.
 
 #include "simulation/coincidences.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -47,7 +46,7 @@ TEST_P(Coincidences, ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire) {
   plant.breakdowns.inflict(Kind::cut_management, switch_of(0));
   ASSERT_FALSE(plant.retire("press").refusal);
   plant.run(2 * kSecond);
-  expected_failure("K11", untold_frames(plant) == 0);
+  EXPECT_EQ(untold_frames(plant), 0) << "K11";
 }
 
 TEST_P(Coincidences, FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreToldAndCounted) {

@@ -259,7 +259,7 @@ TEST_P(Descent, N1752AStateThatATrialsResultHasEndedDoesNotComeBack) {
   EXPECT_EQ(beginnings(), 4) << "the detector's, the tracker's twice, and that of the program on trial";
 }
 
-TEST_P(Descent, N1850NorOneThatAModelWithoutStateHasEnded) {
+TEST_P(Descent, N1878NorOneThatAModelWithoutStateHasEnded) {
   start(spec);
   plant.stop_line(camera_of(1));
   spec.stages[1].program = "other0";
@@ -361,6 +361,27 @@ TEST_P(Descent, N1561AnAbortCostsNoStateOfASpecWithALargerLimit) {
 
   expect_commit(plant.put(spec));
   EXPECT_THAT(heard(), testing::Contains(testing::Field(&States::Turn::kept_bytes, spec.stages[1].state_bytes)));
+}
+
+TEST_P(Descent, N1561NorDoesACancelBetweenALoneChainsFirstResultAndItsCommit) {
+  start(spec);
+  states.outgrows_trials = true;
+  spec.stages[1].state_bytes *= 2;
+  const ChangeId change = plant.put(spec).changes.at(0);
+  for (int steps = 0; plant.state_of(change) == ChangeState::preparing; plant.run(100)) ASSERT_LT(++steps, 20'000);
+  plant.run(10 * kMillisecond);
+  // Its agent cannot report the answer that would commit the change.
+  plant.breakdowns.inflict(Kind::cut_management, node_of_tracker());
+  for (int steps = 0; std::cmp_less(heard().back().kept_bytes, spec.stages[1].state_bytes); plant.run(kMillisecond))
+    ASSERT_LT(++steps, 2'000);
+  plant.stop_line(camera_of(0));
+  plant.run(300 * kMillisecond);
+  plant.cancel(change);
+  boot_after(kMillisecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::aborted);
+  plant.start_line(camera_of(0));
+  plant.run(kSecond);
+  expected_failure("N1561", beginnings() == 1);
 }
 
 TEST_P(Descent, N1564ANewPeriodMissesNoFrame) {

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <fstream>
+#include <optional>
 #include <system_error>
 
 #include "base/descriptor.h"
@@ -174,6 +175,27 @@ std::vector<IdleFile> idle_files_in(const fs::path& folder) {
 // Starts a copy on the disk.
 std::string checksum_of(std::string_view bytes) { return fmt::format("{:016x}", key_of_name(bytes)); }
 
+// Nothing if it is damaged.
+std::optional<std::string> read_copy(const fs::path& copy) {
+  std::ifstream in(copy, std::ios::binary);
+  const std::string content{std::istreambuf_iterator<char>(in), {}};
+  std::string bytes = content.substr(std::min(content.size(), checksum_of("").size()));
+  if (content.starts_with(checksum_of(bytes))) return bytes;
+  log(Level::warning, "state_damaged", {{"file", copy.string()}});
+  return std::nullopt;
+}
+
+// Hands the keeper a copy from the disk for which the folder has no room. It saves nothing.
+class LastReading final : public carrier::Shelf {
+ public:
+  explicit LastReading(std::string bytes) : bytes_(std::move(bytes)) {}
+  [[nodiscard]] std::string read() const override { return bytes_; }
+  void write(std::string_view /*bytes*/) override {}
+
+ private:
+  std::string bytes_;
+};
+
 }  // namespace
 
 StateFiles::StateFiles(fs::path folder, const fs::path& data_dir) : folder_(std::move(folder)) {
@@ -193,17 +215,12 @@ StateFiles::StateFiles(fs::path folder, const fs::path& data_dir) : folder_(std:
 
 // The copy must be gone for good before the sink hears a later state, which a loss of power would then take back.
 void StateFiles::take_back(const fs::path& copy) const {
-  std::ifstream in(copy, std::ios::binary);
-  const std::string content{std::istreambuf_iterator<char>(in), {}};
-  const std::string_view bytes = std::string_view(content).substr(std::min(content.size(), checksum_of("").size()));
   const fs::path path = folder_ / copy.filename().replace_extension(kExtension);
-  if (!content.starts_with(checksum_of(bytes))) {
-    log(Level::warning, "state_damaged", {{"file", copy.string()}});
-  } else {
+  if (const std::optional<std::string> bytes = read_copy(copy)) {
     const auto shelf = open_file(path, owner_);
-    if (shelf && shelf->read().empty()) shelf->write(bytes);
-    // It may be the only copy. If this process serves the chain, its claim puts the copy in doubt (carrier/keeper.h).
-    if (!shelf || (shelf->read().empty() && !bytes.empty())) return;
+    if (shelf && shelf->read().empty()) shelf->write(*bytes);
+    // It may be the only copy, so it stays until this process serves its chain.
+    if (!shelf || (shelf->read().empty() && !bytes->empty())) return;
   }
   std::error_code ignored;
   fs::last_write_time(path, fs::last_write_time(copy), ignored);
@@ -229,7 +246,20 @@ StateFiles::~StateFiles() {
 
 std::unique_ptr<carrier::Shelf> StateFiles::open(const attachment::Program& sink) const {
   const std::string_view extension = sink.role == attachment::Role::source ? ".time" : kExtension;
-  return open_file(folder_ / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), extension), owner_);
+  const fs::path path = folder_ / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), extension);
+  const fs::path copy = data_dir_ / path.filename().replace_extension(kCopyExtension);
+  std::error_code ignored;
+  if (data_dir_.empty() || extension != kExtension || !fs::exists(copy, ignored)) return open_file(path, owner_);
+  std::string bytes = read_copy(copy).value_or("");
+  try {
+    remove_file(copy);
+  } catch (const std::system_error& error) {
+    log(Level::warning, "state_not_removed", {{"file", copy.string()}, {"cause", error.code().message()}});
+  }
+  std::unique_ptr<StateFile> shelf = open_file(path, owner_);
+  if (shelf) shelf->write(bytes);
+  if (shelf && shelf->read() == bytes) return shelf;
+  return std::make_unique<LastReading>(std::move(bytes));
 }
 
 }  // namespace hollowmere::agent_host

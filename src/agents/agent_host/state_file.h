@@ -24,7 +24,8 @@ class StateFiles {
   StateFiles(const StateFiles&) = delete;
   StateFiles& operator=(const StateFiles&) = delete;
 
-  // Null, with a warning in the log, if the file cannot be had.
+  // Null, with a warning in the log, if the file cannot be had. A copy that is still on the disk leaves it now, since
+  // the sink is about to hear later states.
   [[nodiscard]] std::unique_ptr<carrier::Shelf> open(const attachment::Program& sink) const;
 
  private:

@@ -39,6 +39,7 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
     term.pause_from_us = std::min(term.until_us, term.ended_us.value_or(kNever));
     term.pause_until_us = holding.from_us;
     term.ended_us.reset();
+    term.unseen_until_us = -kNever;
     for (auto& [generation, other] : terms_) {
       if (other.from_us > term.from_us && other.contains(holding.from_us) && other.from_us < holding.from_us)
         other.ended_us = other.until_us = holding.from_us;
@@ -84,6 +85,7 @@ void Forecast::begin(const protocol::BeginDuty& begin) {
   if (is_new) term.way = {term.cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us};
   term.from_us = std::min(term.from_us, duty.from_us);
   term.has_duty = true;
+  term.unseen_until_us = -kNever;
   // After a backup has been restored.
   if (std::exchange(term.ended_us, std::nullopt)) term.until_us = kNever;
   term.follow_grants();
@@ -99,12 +101,22 @@ void Forecast::end(const protocol::EndDuty& end, Micros now) {
   term.ended_us = end.until_us;
   // Unless it was told an instant, the source has had turns for a period more than is due.
   // One that hears late has more. Their frames show that, unless the path brings none.
-  const bool may_go_on_unseen =
-      end.is_last && term.cycles.after(std::max(term.heard_us, Micros{0}), 1) + term.way.patience_us < now;
-  const Micros heard_by_us = now + (may_go_on_unseen ? kToHearFromANeighbour : 0);
-  const Micros turns_until_us =
-      term.cycles.after(heard_by_us, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
-  term.until_us = end.passes_on ? end.until_us : std::max(end.until_us, std::min(term.until_us, turns_until_us));
+  const auto until_if_heard_by = [&](Micros heard_us) {
+    const Micros turns_until_us =
+        term.cycles.after(heard_us, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
+    return end.passes_on ? end.until_us : std::max(end.until_us, std::min(term.until_us, turns_until_us));
+  };
+  const bool is_path_silent = term.cycles.after(std::max(term.heard_us, Micros{0}), 1) + term.way.patience_us < now;
+  term.unseen_until_us = until_if_heard_by(now + (end.is_last ? kToHearFromANeighbour : 0));
+  term.until_us = is_path_silent ? term.unseen_until_us : until_if_heard_by(now);
+  term.gone_us = std::max(term.gone_us, term.until_us);
+}
+
+void Forecast::miss(const Frame& frame) {
+  const auto found = terms_.find(frame.generation);
+  if (found == terms_.end() || frame.name_us >= found->second.ended_us.value_or(-kNever)) return;
+  Term& term = found->second;
+  term.until_us = std::max(term.until_us, std::exchange(term.unseen_until_us, -kNever));
   term.gone_us = std::max(term.gone_us, term.until_us);
 }
 

@@ -42,6 +42,8 @@ class Forecast {
   void end(const protocol::EndDuty& end, Micros now);
   // Its spec has the source by now, whether or not an instant was named for it.
   void hear(const Frame& frame);
+  // No word of that frame has come.
+  void miss(const Frame& frame);
   // The sink is this host's until then, though the frames may be on grants that lead to the next.
   void expect_until(Micros until_us, Micros now);
   // After a step of the clock.
@@ -95,7 +97,8 @@ class Forecast {
     Micros least_phase_us = kNever;
     Micros gone_us = -kNever;  // its source has had turns up to then on grants that have gone
     bool has_duty = false;
-    std::optional<Micros> ended_us;  // its duty has, so `until_us` is final
+    std::optional<Micros> ended_us;    // its duty has, so `until_us` is final
+    Micros unseen_until_us = -kNever;  // but for this, if the path fails before its last due frame
 
     // No frame is released from then on, however late its source hears.
     [[nodiscard]] Micros over_us() const { return has_duty || !grants.empty() ? kNever : gone_us; }

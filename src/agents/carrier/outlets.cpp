@@ -457,6 +457,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
       continue;
     }
     const Fate fate = outlet.forecast.chances_of(*next.missing).has_other_grant ? Fate::lost : Fate::no_grant;
+    outlet.forecast.miss(*next.missing);
     tell(outlet, {*next.missing, {{.frame = {.fate = fate}}}}, now);
   }
   auto& receipts = outlet.receipts;

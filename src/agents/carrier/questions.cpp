@@ -71,6 +71,8 @@ void Questions::poll(Micros now, std::vector<protocol::Testimony>& due) {
     std::shared_ptr<Question> question = entry.lock();
     question->open_until > now ? count_as_open(*question) : waiting.push_back(std::move(question));
   }
+  // They take turns, since a controller may pass one of them on no more.
+  std::ranges::stable_sort(waiting, {}, &Question::open_until);
   for (const std::shared_ptr<Question>& question : waiting) {
     // Each witness may have one question. One that has fallen silent gets no more, and so holds up no other.
     const NodeIndex witness = question->message.witness;
