@@ -175,9 +175,10 @@ void Controllers::turn(Member member) {
   shake_hands(member);
   read_sockets(member);
   // Wall clocks lie years apart and run backwards, which must change nothing but the stamps. One also jumps at
-  // each start. Two that jumped alike, or the only one, would pass for a long outage.
+  // each start. Two that jumped alike, or the only one, would pass for a long outage. So would two that are ahead of
+  // two leaders' stamps by the same time, so no two pairs are equally far apart.
   const bool jumps = member == 0 && shells_.size() > 1;
-  const Micros wall_us = 100'000'000 * kSecond * (member + 1) - (jumps ? host.process.now() : world_.now());
+  const Micros wall_us = 100'000'000 * kSecond * (1 << member) - (jumps ? host.process.now() : world_.now());
   controller::Outbox outbox = shells_[member].core->poll(host.process.now(), wall_us);
   const auto decision = outbox.decide ? outbox.decide() : controller::Outbox::Decision();
   for (const ledger::Chore& chore : decision.chores) chore();
