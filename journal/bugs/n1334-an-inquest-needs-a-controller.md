@@ -8,3 +8,5 @@ so the chain said `running` and gave no result for 1.1 s. The state went on.
 The keeper's 2 s also ran while no controller served it, and the state then began anew. They now run only while its agent is served (`NewKeeper.N1334*`).
 
 The chain still gives no result until a controller is back, and says `running` meanwhile. `DescentWithoutControllers.N1334*` shows that, and is marked as expected to fail.
+
+We looked at asking the witnesses over the grant's own hops. But the keeper also needs the ledger to record its claim before it serves, or a quick swap of machines would bring an old state back ([N1042](n1042-old-state-comes-back.md)). So it needs a controller for some milliseconds after its table, as every new agent does for the table itself.

@@ -10,9 +10,11 @@ The simulation's own rule saw one of them, since it excuses all frames of a chai
 **Fix.** If a chain ends while no frame comes, its sinks go on saying `no_grant` for the 0.4 s in which a neighbour's word arrives. Four scenes of the 900 are left.
 In three the path died at the moment of a retire, and in one at that of an abort.
 
+The path may also die too shortly before the end for the sink to have noticed. So it now does the same when a frame that was still due fails to come.
+
 **Cost.** A sink of such a chain hears `no_grant` for up to 0.4 s of cycles that may have had no frame.
 
-**What stays of K11.** Those cases, and a sink that learns of the end only from a new table. Also two cameras, which cannot agree on an instant if one may be out of touch: either the old one goes on
+**What stays of K11.** A path that dies at an abort or just after the last due frame, and a sink that learns of the end only from a new table. Also two cameras, which cannot agree on an instant if one may be out of touch: either the old one goes on
 until it hears, and a cycle has two frames, or it is stopped first, and cycles are lost if the new one hears late. A word for each frame would give a PLC two in a period. So the simulation's excuses stay.
 
-**Tests.** `Coincidences.ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation`, and the same `OfARetire`. `ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire` is marked.
+**Tests.** `Coincidences.ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation`, the same `OfARetire`, and `ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire`, which was marked before.

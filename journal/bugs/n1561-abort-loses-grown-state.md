@@ -16,4 +16,4 @@ The simulation's trackers used a larger limit at once, so seed 98 then lost fram
 
 **Test.** `Descent.N1561*`.
 
-**Cost.** A changeover of several chains that raises a limit and needs the room at once now fails its trial. A cancel that comes between a lone chain's first result and its commit can still lose a state that has grown in that time. The sink is told.
+**Cost.** A changeover of several chains that raises a limit and needs the room at once now fails its trial. A cancel that comes between a lone chain's first result and its commit can still lose a state that has grown in that time. The sink is told. A second test of that name shows it, and is marked as expected to fail. The old grant has no room for such a state, so the only cures are to refuse the cancel, which must always decide, or to fail the first frames that use the new limit.

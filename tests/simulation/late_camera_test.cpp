@@ -40,6 +40,25 @@ TEST_P(Coincidences, ASinkHearsOfTheFramesOfACameraThatHearsLateOfARetire) {
   EXPECT_EQ(untold_frames(plant), 0);
 }
 
+TEST_P(Coincidences, N1851ASinkHearsNothingOfATrialElsewhereWhoseAbortATimedChangeOvertakes) {
+  for (const NodeIndex cell : {0, 1, 2}) {
+    for (const char* model : {"old", "new"}) plant.start_model(model, edge_of(cell));
+  }
+  plant.admit(plant.line("press", "old"));
+  const Instant at = plant.instant_in(4 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(plant.line("press", "new"))}, at).refusal);
+  plant.stop_line(camera_of(1));
+  const ChangeId change = plant.put(plant.line("press", "new", 1)).changes.at(0);
+  plant.run(at.plant_us - plant.record.plant_now() - 60 * kMillisecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  const std::size_t before = plant.agents.programs.log_of("press").heard.size();
+  plant.cancel(change);
+  plant.run(kSecond);
+  const auto words = std::span(plant.agents.programs.log_of("press").heard).subspan(before);
+  EXPECT_EQ(std::ranges::count(words, attachment::Cause::lost, &Programs::Frame::cause), 0);
+  EXPECT_GT(std::ranges::count(words, attachment::Cause::none, &Programs::Frame::cause), 30);
+}
+
 TEST_P(Coincidences, ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire) {
   admit_across_cells(plant);
   plant.breakdowns.inflict(Kind::silence_node, edge_of(1));

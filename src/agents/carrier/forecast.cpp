@@ -35,9 +35,12 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   // An abort has given it the source back. An agent that hears this from a neighbour is told of no duty.
   // It does not come back if a timed change takes the source first.
   const bool is_overtaken = holding.until_us != 0 && holding.until_us <= holding.from_us;
-  if (holding.phase != Phase::draining && holding.from_us >= term.until_us && !is_overtaken) {
+  const bool comes_back = holding.phase != Phase::draining && holding.from_us >= term.until_us && !is_overtaken;
+  if (comes_back || (is_overtaken && has_begun && term.until_us < holding.until_us)) {
     term.pause_from_us = std::min(term.until_us, term.ended_us.value_or(kNever));
     term.pause_until_us = holding.from_us;
+  }
+  if (comes_back) {
     term.ended_us.reset();
     term.unseen_until_us = -kNever;
     for (auto& [generation, other] : terms_) {
