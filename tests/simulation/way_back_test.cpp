@@ -36,6 +36,18 @@ TEST_P(Coincidences, N1590ARetireThatIsCancelledBeforeItsLastTurnCostsNoPeriod) 
   EXPECT_EQ(missed("press"), 0U);
 }
 
+TEST_P(Coincidences, N1843NoCycleIsDueAfterARetireWithinAPauseThatWasLeftOut) {
+  plant.admit(simulated_line("press", 0));
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}}, at).refusal);
+  run_until_before(plant, at, 30 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  plant.run(20 * kMillisecond + shift());
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(missed("press"), 0U);
+}
+
 // The sink expects the cancelled spec's rarer frames, unless it hears that the camera has gone on with the old one.
 TEST_P(Coincidences, N1765FramesThatAreLostInAPauseWhichTheCameraLeavesOutAreTold) {
   for (const char* model : {"old", "new"}) plant.start_model(model, edge_of(1));

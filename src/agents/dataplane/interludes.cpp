@@ -41,7 +41,11 @@ absl::btree_map<Micros, protocol::Fate> Sinks::frames_in(const OpenInterlude& in
     auto& best = by_cycle[account.cycles.containing(release_us)];
     best = std::max(best, std::pair(fate, release_us));
   });
-  if (account.unbroken_until_us == interlude.until_us) {
+  // A version that has ended within the interlude has had no cycle of its next duty, and nothing tells when it stopped.
+  const auto goes_on = [&](const CycleLog& log) {
+    return log.from_us() >= interlude.until_us && log.from_us() < log.until_us();
+  };
+  if (account.unbroken_until_us == interlude.until_us && std::ranges::any_of(account.logs, goes_on)) {
     for (Micros release_us = account.cycles.first_release(account.unbroken_phase_us, from_us);
          release_us < interlude.until_us; release_us = account.cycles.after(release_us, 1)) {
       if (!is_due(release_us))
