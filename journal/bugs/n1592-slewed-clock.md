@@ -8,6 +8,6 @@
 
 **Fix.** Controllers and agents measure the slew against `CLOCK_MONOTONIC_RAW`, and take off what is faster than 300 ppm ([the rule](../keeping-time.md)).
 
-**Tests.** `Slew.*` and `Drift.N1592*`. They use new calls, so only the tester's two scripts were seen to fail before.
+**Tests.** `Slew.*` and `Drift.N1592*`. They use new calls, so only the tester's scripts were seen to fail before.
 
 **Cost.** Three readings of a clock in each round. A program's `release_us` and `finish_by_us` are on the slewed clock, and are worked out when its turn begins. So during a slew they can be off by a twelfth of the time until then.

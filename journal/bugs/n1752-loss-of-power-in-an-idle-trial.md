@@ -15,4 +15,4 @@ The new keeper takes from that the states which the trial's returns lack, if no 
 
 **Cost.** One more copy of the states on the stage's node during a trial, and in its answer, from feature version 5 on.
 
-**What remains.** If a stateless branch can give the sink results while all trackers of the spec on trial skip, no witness knows whether the old state has ended. It then begins anew, and the sink is told.
+**What remains.** A witness leaves those older states out if its answer would pass 3 MiB. If a stateless branch can give the sink results while all trackers of the spec on trial skip, no witness knows whether the old state has ended. It then begins anew, and the sink is told.

@@ -12,6 +12,8 @@ constexpr std::size_t kMostChains = 2'048;
 // 48 Mbit/s.
 constexpr Micros kAnswerBytesPerMicro = 6;
 constexpr Micros kLongestBurst = 10 * kMillisecond;
+// A controller passes on none that is much longer (feed/testimony_relay.cpp).
+constexpr std::size_t kLongestAnswer = kMostKeptStates * kMaxStateBytes;
 // A choice matters for a period or two. This only bounds what a neighbour can make a witness remember.
 constexpr std::size_t kMostChosen = 4 * kMostKeptStates;
 
@@ -159,8 +161,10 @@ void Witness::answer(const Moment& now, std::vector<protocol::Testimony>& answer
     const auto found = memory_.find({testimony.chain, testimony.sink});
     const Memory memory = found == memory_.end() ? Memory() : found->second;
     testimony.answer = encode(without_replaced_bytes(memory.latest));
-    if (memory.before_trial && feature_version_ >= kStateRecordsVersion)
-      *testimony.answer += encode(without_replaced_bytes(*memory.before_trial));
+    if (memory.before_trial && feature_version_ >= kStateRecordsVersion) {
+      const std::string older = encode(without_replaced_bytes(*memory.before_trial));
+      if (testimony.answer->size() + older.size() <= kLongestAnswer) *testimony.answer += older;
+    }
     testimony.remembers_from_us = std::max(now.plant - (now.local - began_local_), forgotten_us_);
     next_answer_local_ =
         std::max(next_answer_local_, now.local - kLongestBurst) + std::ssize(*testimony.answer) / kAnswerBytesPerMicro;

@@ -9,9 +9,8 @@
 namespace hollowmere::feed {
 namespace {
 
-// A witness has a few states for each stage: the one that came back, those that it has made, and one from before a
-// trial.
-constexpr std::size_t kLongestAnswer = 4 * kMaxGraphStages * (kMaxStateBytes + 2 * kStateHeadBytes);
+// A witness has two states for each stage: the one that came back, and the one that it has made.
+constexpr std::size_t kLongestAnswer = 2 * kMaxGraphStages * (kMaxStateBytes + 2 * kStateHeadBytes);
 // From one agent between two calls of `work`. One that keeps to its pace stays far below both.
 constexpr std::size_t kMostWaiting = 8'192;
 constexpr std::size_t kMostWaitingBytes = 16 << 20;
