@@ -16,6 +16,11 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [host-pact](host-pact.md): one host serves a device, whatever is cut.
 - [routed-way](routed-way.md): one way between a host and a device.
 - [adapters-signal-last](adapters-signal-last.md): the PLC's counter moves last.
+- [who-writes-to-the-plc](who-writes-to-the-plc.md) and [who-controls-the-camera](who-controls-the-camera.md): the copies of an adapter keep one order.
+- [conditional-prunes](conditional-prunes.md): the ledger checks a prune's successors.
+- [sequences-of-four](sequences-of-four.md): every short sequence of requests and faults is tried.
+- [sharing-a-process](sharing-a-process.md): whose frame gets a shared model.
+- [keeping-time](keeping-time.md): clocks without controllers, and under a slew.
 - [absent-evidence](absent-evidence.md): silence is no sign of health.
 - [containment](containment.md): a failed check costs one request.
 - [agents-at-the-door](agents-at-the-door.md): each message is checked once.

@@ -11,15 +11,22 @@ All testers are models that had not written the code. Each find has a script on 
 | Fixes | Plants, changes, guards and restores | 4: N1771, N1772, N1812, N1814 | 3 |
 | Fixes | States, hosts and counts | 5: N1754, N1755, N1810, and rests of N1042 and N1561 | 2 |
 | Fixes | Verdicts, last copies and timed puts | 3: N1782, N1783, N1816 | 2 |
+| 2b27e2ff | The core, with a record of requests and frames | 8: N1870 to N1874, N1878, N1879, N1901 | |
+| 2b27e2ff | Clients and adapters | 13: N1881 to N1892, and N1871 again | |
+| 2b27e2ff | The operator's tools and upgrades | 11: N1875 to N1877, N1900, N1902 to N1907, and N1870 again | At least 3 |
+| Later fixes | Hosts, verdicts, clocks and shared processes | 8, among them N1821, N1822 and N1909 | All |
+| Later fixes | Commands and changes | 10, among them N1842, N1862, N1863, N1865 to N1869 and N1908 | All |
 
 N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
 
-Upgrades from 0.5.0, one process at a time, held in 14 runs under load, and in one with TLS, state and hosted devices. Nobody tested the limits of what-ifs and of agents' messages but their author.
+Upgrades from 0.5.0, one process at a time, held in 14 runs under load, and in one with TLS, state and hosted devices. A later tester made 39 more at random. Nobody tested the limits on agents' messages but their author.
+
+Two testers found 18 regressions in half an hour, in fixes that had all passed their own tests and scripts. Most lay in the ordinary case beside the one that had been mended.
 
 ## The simulation found what merging broke
 
 Six developers mended one family each. CI's seeds all passed after their first merge, and six failed after the second.
-Three were N1744 and two were N1764, both caused by fixes and mended. The sixth is N1765, which is listed as an open seed.
+Three were N1744 and two were N1764, both caused by fixes and mended. The sixth was N1765.
 No campaign of fresh seeds has run, and a seed still changes its scene with the product.
 
 ## Changed tests
@@ -30,11 +37,15 @@ The testers also read the assertions that the fixes had changed, and found most 
 - The search of changes lets an operator cancel a trial that used to commit itself (N1527).
 - `test_new_epochs` waits for a token to be confirmed, where it demanded 200 at once (K6).
 - The adapters' tests no longer cover root's packet socket.
+- After the simulation has healed, a change may stay open if a failure could not abort it and its chain is revoked. That is a wider excuse.
+- The simulation's wall clocks are now unevenly spaced. In one seed two of them were ahead by the same three years, and moved plant time. No controller can tell that from a long outage, so it is listed with N64.
+- `test_pilot` has its tracker's sink on a gateway with its own agent, since its slow links cannot prove another place for the stage (N1331). Its checks are the same, but no test on bridges has a hosted keeper now.
 
 ## The scripts of open bugs
 
 `tests/known/finds` has the testers' scripts, reformatted by a program so that they pass the linter. That broke two of them, in their set-up, which a run of the copies on 0.5.0 showed.
-So the runner takes only an exit code of 1 together with the script's own verdict for the bug. They took 200 s together. Their folders keep the testers' near-identical libraries, since each goes when its bugs are mended.
+So the runner takes only an exit code of 1 together with the script's own verdict for the bug. They took 200 s together. CI then failed on one of them, whose name its shortened log did not keep. All passed when they were run again, so we think that the 15 scripts beside it had spoilt its three tries. Further tries now run alone.
+Their folders keep the testers' near-identical libraries, since each goes when its bugs are mended.
 
 ## What the work itself showed
 
