@@ -6,7 +6,7 @@
 
 **Causes.** A status said `unheard` only if every node of the grant was so, and the hosted devices were `healthy` through another host. And since most of the plant fell silent, the node was not judged by the paths to it.
 
-**Fix.** Only nodes with agents count for `unheard`. The controllers are no island for a node if an agent that they hear says that keep-alives cross its passive switch, so it fails with its witnesses, and the chain is repaired.
+**Fix.** Only nodes with agents count for `unheard`. The controllers are no island for a node if two agents that they hear exchange keep-alives across its passive switch, so it fails with its witnesses, and the chain is repaired.
 
 **Tests.** `AChainLeavesAServerThatDiesWithBothItsWitnesses` in `tests/simulation/one_switch_test.cpp` failed before the second fix. The test after it has the same servers lose only the controllers.
 

@@ -4,6 +4,8 @@
 
 **Cause.** The second fix of [N1600](n1600-running-on-a-dead-host.md), before it was released. An agent that was heard counted as a witness on its switch, though it had lost that switch itself.
 
-**Fix.** It counts only while it says that keep-alives cross the switch. Pings do not count, since a wrong clock lets them through.
+**Fix.** It takes two agents that are heard, and that exchange keep-alives across the switch. Pings do not count, since a wrong clock lets them through.
 
-**Test.** `TheOnlyServerThatIsHeardCondemnsNoOthersByLosingItsOwnCable` in `tests/simulation/one_switch_test.cpp` failed before the fix.
+**Guessed wrongly.** One agent's word that a way works was tried first. If both faults came at once, its two witnesses had `failed`, and the return of its cable then condemned the servers beyond them.
+
+**Test.** `TheOnlyServerThatIsHeardCondemnsNoOthersByLosingItsOwnCable` in `tests/simulation/one_switch_test.cpp`, and the test after it, failed before their fixes.

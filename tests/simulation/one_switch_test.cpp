@@ -55,6 +55,23 @@ TEST(OneSwitch, TheOnlyServerThatIsHeardCondemnsNoOthersByLosingItsOwnCable) {
   EXPECT_EQ(plant.status("c")->state, State::running);
 }
 
+// N1821
+TEST(OneSwitch, NorByGettingItsCableBackWhileItsWitnessesCountAsFailed) {
+  Script plant(1, one_switch(5, {server(2)}));
+  plant.admit(line_on(plant, {server(2)}));
+  plant.run(kSecond);
+  const auto do_to_cable = [&](agent::Fault::Kind kind) {
+    for (Agents::Host& host : plant.agents.hosts())
+      plant.agents.tell_of_network(host, {.kind = kind, .links = {"to-edge0"}, .if_crossed = true});
+  };
+  for (const std::uint32_t number : {1, 2, 3, 4}) plant.breakdowns.inflict(Kind::cut_management, server(number));
+  do_to_cable(agent::Fault::Kind::silence);
+  plant.run(1'500 * kMillisecond);
+  do_to_cable(agent::Fault::Kind::restore);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("c")->state, State::running);
+}
+
 // N1602
 TEST(OneSwitch, ARepairLeavesAServerThatHasDiedWithBothItsWitnesses) {
   Script plant(1, one_switch(5, {server(3)}));

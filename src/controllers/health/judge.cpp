@@ -386,10 +386,13 @@ class Evaluation {
     return 2 * together > plant_size_;
   }
 
-  // The controllers are no island for a node if an agent that they hear says that keep-alives cross the node's passive
-  // switch. It is not enough that the agent is heard, since its own cable or clock may be all that is wrong.
+  // The controllers are no island for a node if two agents that they hear exchange keep-alives across the node's
+  // passive switch. One is not enough, since its own cable or clock may be all that is wrong, or was until a moment
+  // ago.
   [[nodiscard]] bool is_on_a_switch_that_works(NodeIndex node) const {
-    const auto works = [&](const KnownWay* way) { return !way->is_stretch && passive_->words.of(*way).passes(); };
+    const auto works = [&](const KnownWay* way) {
+      return !way->is_stretch && is_alive(way->ends[0]) && is_alive(way->ends[1]) && passive_->words.of(*way).passes();
+    };
     return passive_ != nullptr && std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& port) {
              return plant_.is_passive(port.to) &&
                     std::ranges::any_of(passive_->words.ways().on(node_part(port.to)), works);
