@@ -1,5 +1,7 @@
 // What cameras, models and PLCs see of a change that is cancelled near its instant, or meets a fault there.
 
+#include <utility>
+
 #include "simulation/coincidences.h"
 #include "simulation/two_hosts.h"
 #include "support/known.h"
@@ -66,6 +68,53 @@ TEST_P(Coincidences, N1765FramesThatAreLostInAPauseWhichTheCameraLeavesOutAreTol
   expect_unbroken(plant, "press");
   const Programs::Log& log = plant.agents.programs.log_of("press");
   EXPECT_EQ(missed("press"), log.heard.size() - std::ranges::count(log.heard, Cause::none, &Programs::Frame::cause));
+}
+
+// A timed retire is cancelled so late that it leaves an interlude, and the chain is retired before that has ended.
+class RetireInAnInterlude : public Coincidences {
+ protected:
+  void expect_no_miss(const Spec& spec, bool is_cancel_confirmed) {
+    plant.admit(spec);
+    const Instant at = plant.instant_in(2 * kSecond);
+    ASSERT_FALSE(plant.changeover({ledger::Retire{spec.id}}, at).refusal);
+    run_until_before(plant, at, 95 * kMillisecond);
+    const controller::Write cancel{{ledger::Cancel{at.wall_us}}};
+    plant.controllers.call(*plant.controllers.group.leader(), cancel, [](const auto& /*reply*/) {});
+    if (is_cancel_confirmed) plant.run(50 * kMillisecond + 2 * shift());
+    ASSERT_FALSE(plant.retire(spec.id).refusal);
+    plant.run(2 * kSecond);
+    ASSERT_TRUE(plant.status(spec.id)->interlude);
+    EXPECT_EQ(missed(spec.id), 0U);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RetireInAnInterlude, ::testing::Range<std::uint64_t>(0, 8));
+
+TEST_P(RetireInAnInterlude, N1843LeavesNoCycleDue) { expect_no_miss(simulated_line("press", 0), true); }
+
+TEST_P(RetireInAnInterlude, N1843NorIfTheSourceHearsOfBothAtOnce) { expect_no_miss(simulated_line("press", 0), false); }
+
+TEST_P(RetireInAnInterlude, N1843NorOfAnAttachedChain) {
+  plant.start_model("old", edge_of(0));
+  expect_no_miss(plant.line("press", "old"), true);
+}
+
+TEST_P(RetireInAnInterlude, N1910FramesThatWereLostBeforeItAreCounted) {
+  plant.admit(simulated_line("press", 0));
+  const Duty duty = *plant.status("press")->duty;
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}}, at).refusal);
+  run_until_before(plant, at, 60 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  run_until_before(plant, at, 20 * kMillisecond);
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(0));
+  plant.run(70 * kMillisecond);
+  const std::int64_t due = cycles_ended_by(duty, plant.record.plant_now());
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(2 * kSecond);
+  const auto rows = delivery::add_up(plant.ask(controller::ReadDelivery{}).tallies);
+  ASSERT_EQ(rows.size(), 1U);
+  expected_failure("N1910", std::cmp_greater_equal(rows.begin()->cycles(), due));
 }
 
 TEST_P(Coincidences, U9NoResultOfACancelledModelComesOnceItsChangeSaysAborted) {
