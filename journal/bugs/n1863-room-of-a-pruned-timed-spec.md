@@ -1,11 +1,11 @@
 # N1863: a prune was refused the room of the pruned chain's timed spec
 
-**Found by** an independent tester, which is a model, in the retest of [N1664](n1664-simulated-successor.md), whose fix caused it. `plan` said that it fitted.
+**Found by** an independent tester, which is a model, in the retest of [N1664](n1664-simulated-successor.md), whose fix caused it. `plan` said that it fitted. An atomic prune of a chain in an open change was refused likewise.
 
-**Cause.** The change now stayed open for its simulated successor, and a retire frees a timed spec only when it is final.
+**Cause.** The change now stayed open for its simulated successor, and a retire frees a timed spec, or leaves an open change, only when it is final.
 
 **Fix.** After such a refusal the command sends it again without the mark, and it is committed at once.
 
 **Test.** `test_n1863_*` in `tests/e2e/test_pruning.py` failed before the fix.
 
-**Cost.** In this one case the old chain does not return if the successor never runs, as in release 0.5.0.
+**Cost.** In these two cases the old chain does not return if the successor never runs, as in release 0.5.0.

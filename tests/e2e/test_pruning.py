@@ -40,6 +40,13 @@ class SimulatedSuccessors(lines.Commands):
             self.apply(simulated("other", ["edge-3"], 50_000_000), *PRUNE, "--timeout", "1s", "--no-wait", expect=5)
             self.assertEqual(self.states("old"), ["running"])
 
+    def test_n1863_a_chain_in_an_open_change_is_still_pruned_atomically(self):
+        self.apply([simulated("old", ["edge-1"]), simulated("apart", ["edge-1"], labels={})])
+        self.apply([simulated("old", ["edge-2"], 50_000_000), simulated("apart", ["edge-2"], 50_000_000, labels={})],
+                   "--atomic", "--no-wait")
+        self.apply(simulated("new"), *PRUNE, "--atomic")
+        self.assertEqual(self.states("old", "new"), ["retired", "running"])
+
     def test_the_conditions_need_an_atomic_changeover_and_belong_to_its_key(self):
         self.apply(simulated("old"))
         body = {"changes": [{"op": "retire", "id": "old"}], "if_chains": [{"id": "new", "is": "in_force"}]}

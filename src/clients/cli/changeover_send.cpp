@@ -103,12 +103,16 @@ void Changeover::send(std::span<Item* const> items, bool atomic, Extras extras) 
     first_put->interrupt = true;
   changes.list.insert(changes.list.begin(), assumed_.begin(), assumed_.end());
   const bool is_timed_call = !changes.at.empty();
-  const bool prunes_a_timed_spec = !is_timed_call && std::ranges::any_of(items, [](const Item* item) {
-    return item->change.pruned && field_of(field_of(item->before, "next"), "spec").is_object();
-  });
   client::Response response = call(changes, items, extras);
-  // Only a change that is committed at once gets the room of a timed spec, and one of simulated chains can be.
-  if (prunes_a_timed_spec && response.status == 409 && lacked_room(client::ApiError(response).body())) {
+  // Only a change that is committed at once can take a pruned chain out of an open change, or get the room of its timed
+  // spec. One of simulated chains can be committed so.
+  const json::value refusal = response.status == 409 ? client::ApiError(response).body() : json::value();
+  const auto needs_a_final_retire = [&](const Item* item) {
+    if (!item->change.pruned) return false;
+    if (lacked_room(refusal)) return field_of(field_of(item->before, "next"), "spec").is_object();
+    return text_of(refusal, "reason") == "change_open" && text_of(refusal, "id") == item->change.id;
+  };
+  if (!is_timed_call && std::ranges::any_of(items, needs_a_final_retire)) {
     for (client::Change& change : changes.list) change.is_successor &= change.spec && change.spec->attached;
     response = call(std::move(changes), items, std::move(extras));
   }
