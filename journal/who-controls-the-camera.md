@@ -5,6 +5,8 @@
 **The rule.** A copy controls the camera only while it gets turns. It takes control at a turn and sets everything anew, and gives it up when the turns end or its agent goes.
 Control is a lease of 1 s, which a heartbeat renews every 0.2 s. After a gap of that length the source assumes nothing, and takes the camera again. A camera that triggers itself then has one `failed` frame, since material may have passed unseen.
 
+A hosted, triggered camera is offered to other hosts after half a period without a turn. If none has taken it, its features are not set again (N1924).
+
 A lease of 0.5 s would end with one lost packet, which Aravis repeats only after that long.
 
 **Measured** with a stand-in for the camera and a period of 100 ms, on a busy machine:

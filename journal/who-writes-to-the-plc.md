@@ -5,7 +5,7 @@
 **The rule.** Every word takes one path, `write_word` in `examples/devices/opcua_sink.c`.
 
 1. **No word follows another copy's word that may be newer.** An agent tells its sink of every period. So while a copy's results have no gap, whoever else moves the counter may be its successor. It then writes only results that were released after it saw that. After a gap, and only for a moment, the other copy is its predecessor.
-2. **A write follows a fresh read, and is sent once.** After a slow request the sink reads again. It takes a lost write back with a reset.
+2. **A write follows a fresh read, and is sent once.** After a slow request the sink reads again. It takes a lost write back with a reset. A count that is there after all is its own if the verdict is (N1923).
 3. **A successor claims before it writes, and a copy that has stalled looks for a claim** (N1894). The claim is a cause with no count. The successor waits longer after it than the other takes from its look to its count, as in Fischer's mutual exclusion.
 4. **Every word is held from when its count was written,** or was first seen, whoever wrote it.
 5. **A count stands for a period that has passed.** Silence is counted only by a copy that has no agent (N1887, N1888).

@@ -30,8 +30,10 @@ enum { PICTURE_TIMEOUT_US = 100000, PACKET_TIMEOUT_US = 20000 };
 /* The camera frees itself so long after this program's last heartbeat. That is soon enough for a repair, and outlasts
  * one repeated command. */
 enum { CONTROL_LASTS_US = 1000000, HEARTBEAT_EVERY_US = 200000, ASK_FOR_CONTROL_EVERY_US = 5000 };
+/* A copy without control looks so often whether the camera is still there. That is too seldom to renew a lease. */
+enum { LOOK_EVERY_US = 2 * CONTROL_LASTS_US };
 /* GigE Vision's own registers, which a camera's list of features need not name. */
-enum { HEARTBEAT_TIMEOUT_REGISTER = 0x938, CONTROL_REGISTER = 0xa00, CONTROL_BITS = 3 };
+enum { HEARTBEAT_TIMEOUT_REGISTER = 0x938, CONTROL_REGISTER = 0xa00, DESTINATION_REGISTER = 0xd18, CONTROL_BITS = 3 };
 /* Aravis sends a command again if it has had no answer for 500 ms, which it counts in whole milliseconds. */
 enum { REPEATED_AFTER_US = 498000 };
 /* The turns have ended when none has come for so long at least. */
@@ -60,11 +62,15 @@ struct camera {
   ArvStream* stream;
   _Atomic int64_t heartbeat_us; /* when the last one was sent that found this program in control, or 0 */
   int64_t exposure_us, packet_delay_ns;
+  int64_t set_up_us; /* the least time in which it was taken and set up, or 0 */
   guint packet_bytes;
   guint64 last_id; /* of the last picture that was taken from the stream, or 0 */
   struct owed_pictures owed;
   struct arrivals arrivals;
   uint32_t pace_kbps;
+  guint32 own_address;  /* to which the camera sends once this program has set it up */
+  int64_t turns_end_us; /* no turn by then means that they have ended */
+  int is_offered;       /* it was left before that, in case another host has the chain */
   int is_running;       /* this program has started it, and has not stopped it, though its control may have lapsed */
   int has_been_stopped; /* while its chain ran, and the sinks have not heard that pictures may be missing */
 };
@@ -188,12 +194,13 @@ static int has_control(const struct camera* camera) {
 /* Aravis's own heartbeats are a second apart, which is too slow for CONTROL_LASTS_US. */
 static gpointer send_heartbeats(gpointer data) {
   struct camera* camera = data;
-  for (;; g_usleep(HEARTBEAT_EVERY_US)) {
+  for (int64_t read_us = hm_now_us();; g_usleep(HEARTBEAT_EVERY_US)) {
     int64_t last_us = camera->heartbeat_us;
     const int64_t sent_us = hm_now_us();
-    if (last_us == 0) continue;
+    if (last_us == 0 && sent_us < read_us + LOOK_EVERY_US) continue;
+    read_us = sent_us;
     const int is_kept = (read_register(camera, CONTROL_REGISTER) & CONTROL_BITS) && has_control(camera);
-    atomic_compare_exchange_strong(&camera->heartbeat_us, &last_us, is_kept ? sent_us : 0);
+    if (last_us != 0) atomic_compare_exchange_strong(&camera->heartbeat_us, &last_us, is_kept ? sent_us : 0);
   }
   return NULL;
 }
@@ -230,6 +237,13 @@ static void set_up(struct camera* camera) {
   if (!camera->packet_bytes)
     fprintf(stderr, "hollowmere-gige-source: the camera at %s sends pictures of %u bytes\n", options->camera, bytes);
   camera->packet_bytes = arv_camera_gv_get_packet_size(camera->control, NULL);
+  camera->own_address = read_register(camera, DESTINATION_REGISTER);
+}
+
+/* Whether the camera was offered only a moment ago, and no other host has taken it. */
+static int is_still_set_up(const struct camera* camera) {
+  return camera->is_offered && hm_now_us() < camera->turns_end_us &&
+         read_register(camera, DESTINATION_REGISTER) == camera->own_address;
 }
 
 /* Asks for control until that time, and once at least. Returns whether the camera is this program's, and is set up. */
@@ -239,8 +253,16 @@ static int take_camera(struct camera* camera, int64_t until_us) {
     /* Some cameras refuse by silence, so only a read tells whether one is still there. */
     read_register(camera, HEARTBEAT_TIMEOUT_REGISTER);
     camera->has_been_stopped = 1;
+    camera->is_offered = 0;
     if (hm_now_us() + ASK_FOR_CONTROL_EVERY_US > until_us) return 0;
     g_usleep(ASK_FOR_CONTROL_EVERY_US);
+  }
+  const int needs_only_a_stream = is_still_set_up(camera);
+  camera->is_offered = 0;
+  if (needs_only_a_stream) {
+    camera->heartbeat_us = asked_us;
+    open_stream(camera);
+    return 1;
   }
   /* A camera that refuses this keeps its own, longer time, and only its failover is slower. */
   arv_device_write_register(ARV_DEVICE(device_of(camera)), HEARTBEAT_TIMEOUT_REGISTER, CONTROL_LASTS_US / 1000, NULL);
@@ -249,6 +271,8 @@ static int take_camera(struct camera* camera, int64_t until_us) {
   arv_camera_stop_acquisition(camera->control, NULL);
   camera->is_running = 0;
   set_up(camera);
+  const int64_t took_us = hm_now_us() - asked_us;
+  if (camera->set_up_us == 0 || took_us < camera->set_up_us) camera->set_up_us = took_us;
   return 1;
 }
 
@@ -404,25 +428,39 @@ static void send_waiting(struct hm_program* source, const struct hm_turn* turn, 
 static void serve_turn(struct hm_program* source, const struct hm_turn* turn, struct camera* camera) {
   const struct options* options = camera->options;
   const int64_t due_us = turn->release_us - options->lead_us;
-  if (!has_control(camera) && !take_camera(camera, due_us)) {
-    complain("another program controls the camera");
+  /* The wait can last a period, and control can lapse at any time in it. */
+  do {
+    if (!has_control(camera) && !take_camera(camera, due_us)) {
+      complain("another program controls the camera");
+      return hm_fail(source);
+    }
+    keep_pace(camera, turn->pace_kbps, options->link_mbps);
+    start_camera(camera);
+    settle_owed_pictures(camera, due_us);
+    while (has_control(camera) && hm_now_us() < due_us) sleep_until(MIN(due_us, hm_now_us() + HEARTBEAT_EVERY_US / 4));
+    camera->has_been_stopped |= !has_control(camera);
+  } while (hm_now_us() < due_us);
+  if (!has_control(camera)) {
+    complain("control of the camera has lapsed, since it did not answer or this program stalled");
     return hm_fail(source);
   }
-  keep_pace(camera, turn->pace_kbps, options->link_mbps);
-  start_camera(camera);
-  settle_owed_pictures(camera, due_us);
-  sleep_until(due_us);
-  if (!has_control(camera)) return hm_fail(source);
   (options->triggers ? send_triggered : send_waiting)(source, turn, camera);
 }
 
-/* The next turn comes at this one's release, or up to a period later in a move. But another host's first trigger can be
- * only a period away, and a triggered camera that owes nothing loses nothing by a stop. */
-static int64_t turns_end_at(const struct hm_turn* turn, const struct camera* camera) {
-  const int may_pass_on = camera->options->triggers && turn->pace_kbps > 0 && camera->owed.count == 0;
-  if (may_pass_on)
-    return MAX(turn->release_us + MAX(turn->period_us, LEAST_SILENCE_US) / 2, hm_now_us() + NEXT_TURN_US);
+/* The next turn comes at this one's release, or up to a period later in a move. */
+static int64_t turns_end_at(const struct hm_turn* turn) {
   return MAX(turn->release_us + 2 * turn->period_us, hm_now_us() + LEAST_SILENCE_US);
+}
+
+/* Another host's first trigger can be only a period away, and a triggered camera that owes nothing loses nothing by a
+ * stop. So that one is offered before the turns are known to have ended. */
+static int64_t leave_at(const struct hm_turn* turn, const struct camera* camera) {
+  if (!camera->options->triggers || turn->pace_kbps == 0 || camera->owed.count > 0) return camera->turns_end_us;
+  /* If the camera is too slow to change hands within a period, haste gains nothing, and a late turn would cost frames.
+   */
+  if (camera->set_up_us > turn->period_us / 2)
+    return MAX(turn->release_us + MAX(turn->period_us, LEAST_SILENCE_US) / 2, hm_now_us() + NEXT_TURN_US);
+  return MAX(turn->release_us + turn->period_us / 2, hm_now_us() + MIN(NEXT_TURN_US, turn->period_us / 8));
 }
 
 int main(int count, char** arguments) {
@@ -437,9 +475,12 @@ int main(int count, char** arguments) {
   signal(SIGINT, stop);
   struct hm_turn turn, last = {0};
   for (int64_t leave_at_us = 0; !is_stopping;) {
-    if (!hm_next(&source, &turn, camera.stream ? 5 : 100)) {
+    if (!hm_next(&source, &turn, camera.stream ? 2 : 100)) {
       if (source.problem[0]) complain(source.problem);
-      if (camera.stream && (source.problem[0] || hm_now_us() > leave_at_us)) leave_camera(&camera);
+      if (camera.stream && (source.problem[0] || hm_now_us() > leave_at_us)) {
+        camera.is_offered = has_control(&camera) && leave_at_us < camera.turns_end_us;
+        leave_camera(&camera);
+      }
       continue;
     }
     /* After a break in the turns, of which the sinks have heard, the pictures that wait are as old as that. Without
@@ -450,7 +491,8 @@ int main(int count, char** arguments) {
     camera.has_been_stopped = !is_break && (camera.has_been_stopped || !has_control(&camera));
     serve_turn(&source, &turn, &camera);
     last = turn;
-    leave_at_us = turns_end_at(&turn, &camera);
+    camera.turns_end_us = turns_end_at(&turn);
+    leave_at_us = leave_at(&turn, &camera);
   }
   if (camera.stream) leave_camera(&camera);
   hm_close(&source);

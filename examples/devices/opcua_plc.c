@@ -4,6 +4,7 @@
 #include <errno.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <open62541/client_config_default.h>
 #include <open62541/client_highlevel.h>
 #include <open62541/plugin/log_stdout.h>
@@ -24,6 +25,8 @@
 enum { ANSWER_WITHIN_MS = 2000 };
 /* Linux sends a lost packet again after 200 ms at the soonest. */
 enum { TAKE_BACK_AFTER_MS = 120 };
+/* It repeats a lost request for a connection only after a second. */
+enum { CONNECT_AGAIN_EVERY_MS = 100 };
 
 void quit(int status, const char* format, ...) {
   va_list arguments;
@@ -167,13 +170,6 @@ static void look_up_variables(struct plc* plc, const struct options* options) {
   }
 }
 
-void open_plc(struct plc* plc, const struct options* options) {
-  plc->options = options;
-  plc->client = connect_to_server(options);
-  look_up_variables(plc, options);
-  plc->counter_mask = UINT64_MAX >> (64 - 8 * bytes_of(&plc->writes[options->values + 1].value.value));
-}
-
 static void require_answer(const struct plc* plc, UA_StatusCode status) {
   if (status != UA_STATUSCODE_GOOD)
     quit(LOST_SERVER, "has lost %s: %s", plc->options->server, UA_StatusCode_name(status));
@@ -232,14 +228,43 @@ static int server_socket(void) {
   return found;
 }
 
+/* Ends the connection at once, and keeps the socket. */
+static int reset(int file) {
+  const struct sockaddr nowhere = {.sa_family = AF_UNSPEC};
+  return connect(file, &nowhere, sizeof nowhere) == 0;
+}
+
+/* The fault that has cost a write often costs the first packet of the next connection too. */
+static void connect_again_if_unanswered(UA_Client* unused, void* nothing) {
+  (void)unused, (void)nothing;
+  const int file = server_socket();
+  struct tcp_info info;
+  if (getsockopt(file, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info}) != 0 || info.tcpi_state != TCP_SYN_SENT)
+    return;
+  /* Unlike getpeername, SO_PEERNAME answers before the connection stands. It needs the address's exact length. */
+  struct sockaddr_storage address;
+  socklen_t length = sizeof address;
+  if (getsockname(file, (struct sockaddr*)&address, &length) == 0 &&
+      getsockopt(file, SOL_SOCKET, SO_PEERNAME, &address, &length) == 0 && reset(file))
+    (void)connect(file, (struct sockaddr*)&address, length);
+}
+
+void open_plc(struct plc* plc, const struct options* options) {
+  plc->options = options;
+  plc->client = connect_to_server(options);
+  require_answer(
+      plc, UA_Client_addRepeatedCallback(plc->client, connect_again_if_unanswered, NULL, CONNECT_AGAIN_EVERY_MS, NULL));
+  look_up_variables(plc, options);
+  plc->counter_mask = UINT64_MAX >> (64 - 8 * bytes_of(&plc->writes[options->values + 1].value.value));
+}
+
 /* TCP would send a lost write again, when another copy of the sink may have given the PLC newer verdicts. Only the end
  * of the connection prevents that. open62541 makes a new one for the next request, and keeps its session. */
 static void take_back_if_lost(UA_Client* unused, void* is_taken_back) {
   (void)unused;
   int unacknowledged = 0;
   if (ioctl(server_socket(), SIOCOUTQ, &unacknowledged) != 0 || unacknowledged == 0) return;
-  const struct sockaddr nowhere = {.sa_family = AF_UNSPEC};
-  *(int*)is_taken_back |= connect(server_socket(), &nowhere, sizeof nowhere) == 0;
+  *(int*)is_taken_back |= reset(server_socket());
 }
 
 /* Writes so many variables in one request. */
@@ -274,6 +299,21 @@ enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, 
   fill_values(plc, values, result, length);
   memcpy(variable->data, &cause, bytes_of(variable));
   return write_variables(plc, 0, values + 1);
+}
+
+int holds_last_verdict(struct plc* plc) {
+  const size_t count = plc->options->values + 1;
+  UA_ReadValueId wanted[MOST_VALUES + 1];
+  for (size_t index = 0; index < count; ++index)
+    wanted[index] = (UA_ReadValueId){.nodeId = plc->writes[index].nodeId, .attributeId = UA_ATTRIBUTEID_VALUE};
+  const UA_ReadRequest request = {.nodesToRead = wanted, .nodesToReadSize = count};
+  UA_ReadResponse response = UA_Client_Service_read(plc->client, request);
+  int is_same = response.resultsSize == count;
+  for (size_t index = 0; is_same && index < count; ++index)
+    is_same = UA_order(&response.results[index].value, &plc->writes[index].value.value, &UA_TYPES[UA_TYPES_VARIANT]) ==
+              UA_ORDER_EQ;
+  UA_ReadResponse_clear(&response);
+  return is_same;
 }
 
 enum outcome write_counter(struct plc* plc, uint64_t count) {

@@ -37,6 +37,8 @@ uint64_t read_integer(struct plc* plc, enum integer which);
 int takes_length(const struct plc* plc, size_t length);
 /* Writes the values and the cause. Without a result, which is NULL, all values become zero. */
 enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, size_t length);
+/* Whether the values and the cause are still those that this program wrote last. */
+int holds_last_verdict(struct plc* plc);
 enum outcome write_counter(struct plc* plc, uint64_t count);
 
 #endif

@@ -52,7 +52,8 @@ struct writer {
   struct plc plc;
   uint64_t counter;   /* as last read or written */
   int64_t read_us;    /* when the last read was sent */
-  int64_t request_us; /* what a request usually takes */
+  int64_t request_us; /* what a request for one variable usually takes */
+  int64_t verdict_us; /* the same for the one with all values */
   int64_t held_until_us;
   int64_t in_step_us;       /* when this copy last had no result waiting, or knew that no other was about to write */
   enum hm_cause held_cause; /* of this copy's word in the PLC; HM_OK also for another copy's */
@@ -121,10 +122,20 @@ static int64_t late_from(const struct hm_turn* result) {
   return result->finish_by_us + MIN(result->period_us, LONGEST_WRITING_US);
 }
 
+/* An estimate rises slowly, so that a few slow requests shorten no hold. */
+static void note_time(int64_t* usual_us, int64_t sent_us) {
+  *usual_us = MIN(hm_now_us() - sent_us, *usual_us * 5 / 4 + 500);
+}
+
+/* What a word's values and its count usually take together. */
+static int64_t writing_us(const struct writer* writer) {
+  return MAX(writer->verdict_us, writer->request_us) + writer->request_us;
+}
+
 /* A slow server gets a shorter hold, or the sink would fall ever further behind. */
 static int64_t hold_us(const struct writer* writer) {
   const int64_t period_us = writer->period_us ? writer->period_us : 2 * LONGEST_HOLD_US;
-  return MIN(MIN(period_us / 2, LONGEST_HOLD_US), period_us * 4 / 5 - 2 * writer->request_us);
+  return MIN(MIN(period_us / 2, LONGEST_HOLD_US), period_us * 4 / 5 - writing_us(writer));
 }
 
 static void begin_hold(struct writer* writer, enum hm_cause cause) {
@@ -226,6 +237,19 @@ static int write_values(struct plc* plc, struct word* word) {
   return outcome == WRITTEN;
 }
 
+/* Returns whether the PLC has a count that has had no answer. Another copy may have written the same count, but then
+ * with its own verdict. That can be equal too, so a successor that can be ahead gets a period to show itself by its
+ * next count. */
+static int finds_own_count(struct writer* writer, const struct word* word, uint64_t count) {
+  if (read_integer(&writer->plc, COUNTER) != count || !holds_last_verdict(&writer->plc)) return 0;
+  const struct hm_turn* result = word->result;
+  if (!result || hm_now_us() <= result->release_us + 2 * result->period_us) return 1;
+  const int64_t shown_by_us = hm_now_us() + result->period_us + MARGIN_US;
+  if (shown_by_us > late_from(result)) return 0;
+  sleep_until(shown_by_us);
+  return 1;
+}
+
 /* The PLC acts on this. A server may take a request's items in any order, and refuse only some of them. So the counter
  * has a request of its own, which follows only a verdict that the server has taken whole. Returns whether it moved. */
 static int move_counter(struct writer* writer, const struct word* word) {
@@ -233,11 +257,9 @@ static int move_counter(struct writer* writer, const struct word* word) {
   const int64_t sent_us = hm_now_us();
   const enum outcome outcome = write_counter(&writer->plc, count);
   if (outcome == REFUSED) quit(LOST_SERVER, "%s", writer->plc.refusal);
-  /* If the count is there after all, it may be another copy's too. The read takes it for that, which is the safe side.
-   */
-  if (outcome == TAKEN_BACK) return read_counter(writer, word->result) && writer->counter == count;
-  /* The estimate rises slowly, so that a few slow requests shorten no hold. */
-  writer->request_us = MIN(hm_now_us() - sent_us, writer->request_us * 5 / 4 + 500);
+  if (outcome == TAKEN_BACK && !finds_own_count(writer, word, count))
+    return read_counter(writer, word->result) && writer->counter == count;
+  if (outcome == WRITTEN) note_time(&writer->request_us, sent_us);
   writer->counter = count;
   writer->is_spare = 0;
   writer->takes_over_until_us = 0;
@@ -250,11 +272,12 @@ static int move_counter(struct writer* writer, const struct word* word) {
 static int write_word(struct writer* writer, struct word word) {
   for (int tries = 0; tries < MOST_TRIES; ++tries) {
     if (!await_plc(writer, &word)) return 0;
-    const int has_stalled =
-        hm_now_us() - writer->in_step_us > SLOW_REQUEST_US + LONGEST_HOLD_US + 2 * writer->request_us;
+    const int has_stalled = hm_now_us() - writer->in_step_us > SLOW_REQUEST_US + LONGEST_HOLD_US + writing_us(writer);
     if (has_stalled && meets_other_copy(writer, &word)) continue;
+    const int64_t sent_us = hm_now_us();
     if (!write_values(&writer->plc, &word)) continue;
-    const int was_slow = hm_now_us() - writer->read_us > SLOW_REQUEST_US + 2 * writer->request_us;
+    note_time(&writer->verdict_us, sent_us);
+    const int was_slow = hm_now_us() - writer->read_us > SLOW_REQUEST_US + writing_us(writer);
     if (was_slow && meets_other_copy(writer, &word)) continue;
     if (word.cause == HM_OK && hm_now_us() > late_from(word.result)) {
       complain("the server has held a result up past its deadline");
@@ -272,7 +295,7 @@ static int write_word(struct writer* writer, struct word word) {
 static void await_former_copy(struct writer* writer, const struct hm_turn* result) {
   const int64_t request_us = MAX(MIN(hm_now_us() - writer->read_us, SLOW_REQUEST_US), writer->request_us);
   const int64_t word_us = 4 * request_us + MARGIN_US, late_us = late_from(result) - result->period_us;
-  const int64_t gain_us = result->period_us - hold_us(writer) - 2 * writer->request_us;
+  const int64_t gain_us = result->period_us - hold_us(writer) - writing_us(writer);
   const int64_t last_claim_us = MIN(late_us, hm_now_us() + CATCH_UP_PERIODS * gain_us) - 2 * word_us;
   sleep_until(MIN(hm_now_us() + word_us, late_us));
   int is_writing = read_counter(writer, result);
@@ -340,7 +363,7 @@ int main(int count, char** arguments) {
   open_plc(&writer.plc, &options);
   writer.read_us = hm_now_us();
   writer.counter = read_integer(&writer.plc, COUNTER);
-  writer.request_us = MIN(hm_now_us() - writer.read_us, LONGEST_HOLD_US / 4);
+  writer.verdict_us = writer.request_us = MIN(hm_now_us() - writer.read_us, LONGEST_HOLD_US / 4);
   begin_hold(&writer, HM_OK);
   signal(SIGTERM, stop);
   signal(SIGINT, stop);

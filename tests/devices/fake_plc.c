@@ -7,7 +7,8 @@
  * Small takes only 0 to 9, and LockedCause nothing. With $HIDES_CERTIFICATE the server leaves its certificate out of
  * its first encrypted answer. With $PRINTS_REQUESTS a line "request" follows each request's writes. With $SCAN_US it
  * answers only that often. SIGUSR1 clears Counter. With $PRINTS_TIMES, "NAME@ MICROSECONDS" comes before each write.
- * With $KEEPS_ADDRESS it names no address of its own, so that a client keeps to a relay. */
+ * With $KEEPS_ADDRESS it names no address of its own, so that a client keeps to a relay.
+ * With $REST_US a write of Rest takes so long. */
 #include <open62541/plugin/accesscontrol_default.h>
 #include <open62541/plugin/log_stdout.h>
 #include <open62541/server.h>
@@ -15,6 +16,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 static int has_written;
@@ -39,6 +41,7 @@ static void print_write(UA_Server* server, const UA_NodeId* session, void* sessi
   for (size_t index = 0; index < bytes.length; ++index) printf("%02x", bytes.data[index]);
   puts("");
   has_written = 1;
+  if (getenv("REST_US") && strcmp(name, "Rest") == 0) usleep(atoi(getenv("REST_US")));
 }
 
 static UA_StatusCode read_small(UA_Server* server, const UA_NodeId* session, void* session_context,

@@ -19,6 +19,12 @@ def record(kind, **fields):
     return hollowmere._AGENT_RECORD.pack(*blank._replace(kind=kind, **fields))
 
 
+def deafen(listening):
+    """The kernel drops all packets for that socket."""
+    accept_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    listening.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(accept_nothing)))
+
+
 class Agent(contextlib.ExitStack):
     """An agent's socket for one program. Each result's payload is its frame's number."""
 
@@ -46,10 +52,11 @@ class Agent(contextlib.ExitStack):
                                  release_us=release_us, finish_by_us=release_us + deadline_us, period_us=period_us,
                                  input_offset=8 * frame, input_length=0 if cause else 8))
 
-    def take_turn(self, release_us, period_us, finish_by_us):
+    def take_turn(self, release_us, period_us, finish_by_us, pace_kbps=0, meanwhile=lambda: None):
         """Returns the source's outcome."""
         self.program.send(record(hollowmere._TURN, release_us=release_us, finish_by_us=finish_by_us,
-                                 period_us=period_us, output_capacity=1 << 16))
+                                 period_us=period_us, output_capacity=1 << 16, pace_kbps=pace_kbps))
+        meanwhile()
         return hollowmere._ANSWER_RECORD.unpack_from(self.program.recv(1000))[1]
 
     def await_answers(self, count):
@@ -93,10 +100,8 @@ class Cable(contextlib.ExitStack):
 
         def pull(answer):
             if kind in answer and not self.is_out.is_set() and next(passing, None) is None:
-                accept_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
                 self.pulled = self.near
-                self.pulled.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
-                                       struct.pack("HP", 1, ctypes.addressof(accept_nothing)))
+                deafen(self.pulled)
                 self.is_in.clear()
                 self.is_out.set()
         self.is_out.clear()

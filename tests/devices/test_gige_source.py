@@ -16,6 +16,7 @@ from scripted_agent import Agent
 
 SIDE = 64
 MADE, GAVE_UP, HAD_NOTHING = range(3)
+CONTROL, DESTINATION = 0xa00, 0xd18
 # The fake camera draws a diagonal ramp that moves on by one with each picture.
 SINK = f"""
 import hollowmere, json
@@ -36,6 +37,12 @@ def hosted_plant(period_us=bench.PERIOD_US):
         {"id": "edge-1", "kind": "edge", "lanes": 1, "jitter": "host"},
         *({"id": name, "kind": "device", "host": ["edge-1"], "jitter": "host"} for name in ("cam-1", "plc-1"))],
         "links": [{"id": name, "a": "sw-1", "b": name, "mbps": 1000} for name in ("edge-1", "cam-1", "plc-1")]}
+
+
+def write_register(sender, address, value):
+    """Returns whether the camera has obeyed."""
+    sender.sendto(struct.pack(">BBHHHII", 0x42, 1, 0x82, 8, 1, address, value), ("127.0.0.1", 3956))
+    return sender.recv(100)[:2] == bytes(2)
 
 
 class GigeSource(bench.Bench):
@@ -195,7 +202,7 @@ class GigeSource(bench.Bench):
 
     def scripted_agent(self, *options):
         agent = self.enterContext(Agent(self.folder / "agent.sock"))
-        self.source(*options, HOLLOWMERE_SOCKET=str(self.folder / "agent.sock"))
+        agent.process = self.source(*options, HOLLOWMERE_SOCKET=str(self.folder / "agent.sock"))
         agent.welcome()
         return agent
 
@@ -247,6 +254,64 @@ class GigeSource(bench.Bench):
         self.assertEqual(agent.take_turn(now_us(), 60_000_000, now_us() + 1_000_000), GAVE_UP)
         self.assertIn(agent.take_turn(now_us(), 60_000_000, now_us() + 1_000_000), (MADE, HAD_NOTHING))
 
+    def triggered_source(self):
+        self.start_timed_camera()
+        return self.scripted_agent("--trigger", "--lead-us", 100_000, "--set", "ExposureTimeAbs=100")
+
+    def has_camera_stopped(self):
+        return [line for line in self.lines("fake") if line in ("started", "stopped")][-1] == "stopped"
+
+    def set_ups_after_an_offer(self, meanwhile):
+        """Half of a long period passes with no turn, as in a move to a later phase. Then the next turn comes."""
+        agent = self.triggered_source()
+
+        def take_turn(release_us):
+            self.assertEqual(agent.take_turn(release_us, 60_000_000, now_us() + 20_000_000, 100_000), MADE)
+        take_turn(now_us() - 30_000_000)
+        wait_for(self.has_camera_stopped, "the camera to stop")
+        meanwhile()
+        before = len(self.camera_log("heartbeat_ms"))
+        take_turn(now_us())
+        return len(self.camera_log("heartbeat_ms")) - before
+
+    def test_n1924_a_camera_that_no_other_host_has_taken_is_not_set_up_again(self):
+        self.assertEqual(self.set_ups_after_an_offer(lambda: None), 0)
+
+    def test_n1924_one_that_another_host_has_had_is(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as other:
+            other.settimeout(harness.PATIENCE_S)
+
+            def use_camera():
+                wait_for(lambda: write_register(other, CONTROL, 2), "the camera to be free")
+                write_register(other, DESTINATION, 0x7f000002)
+                write_register(other, CONTROL, 0)
+            self.assertEqual(self.set_ups_after_an_offer(use_camera), 1)
+
+    def test_n1926_control_that_lapses_early_in_a_turn_is_taken_again(self):
+        agent = self.triggered_source()
+
+        def stall():
+            wait_for(lambda: "started" in self.lines("fake"), "the camera to start")
+            agent.process.send_signal(signal.SIGSTOP)
+            time.sleep(1.3)
+            agent.process.send_signal(signal.SIGCONT)
+        self.assertEqual(agent.take_turn(now_us() + 6_000_000, 20_000_000, now_us() + 20_000_000, 0, stall), MADE)
+
+    def test_n1927_a_source_without_turns_ends_when_the_camera_goes(self):
+        agent = self.triggered_source()
+        self.camera.kill()
+        self.require_exit(agent.process, 1, "has gone")
+
+    def test_n1928_a_short_period_frees_the_camera_sooner(self):
+        agent = self.triggered_source()
+
+        def frees_it_soon():
+            release_us = now_us() + 300_000
+            agent.take_turn(release_us, 60_000, release_us + 10_000_000, 100_000)
+            time.sleep(max(0, release_us + 44_000 - now_us()) / 1e6)
+            return self.has_camera_stopped() and now_us() < release_us + 50_000
+        self.assertTrue(any(frees_it_soon() for _ in range(100)), "each try may meet a stall, but not all")
+
     def run_on_two_hosts(self, *options):
         """Returns the source of each host. The chain begins on the first."""
         self.start_timed_camera()
@@ -289,8 +354,7 @@ class GigeSource(bench.Bench):
             other.settimeout(harness.PATIENCE_S)
 
             def set_control(value):
-                other.sendto(struct.pack(">BBHHHII", 0x42, 1, 0x82, 8, 1, 0xa00, value), ("127.0.0.1", 3956))
-                return other.recv(100)[:2] == bytes(2)
+                return write_register(other, CONTROL, value)
             wait_for(lambda: set_control(2), "the camera to free itself")
             failed = sum(word["cause"] == "failed" for word in self.heard(None, 1))
             source.send_signal(signal.SIGCONT)

@@ -4,12 +4,13 @@ import struct
 import sys
 import threading
 import time
+from pathlib import Path
 
 import bench
 import harness
 from harness import wait_for
 from hollowmere import now_us
-from scripted_agent import READ_ANSWER, WRITE_ANSWER, Agent, Cable
+from scripted_agent import READ_ANSWER, WRITE_ANSWER, Agent, Cable, deafen
 
 sys.path.append(str(bench.ROOT / "tests/known"))
 from known import demand, expected_failure  # noqa: E402
@@ -67,9 +68,12 @@ class OpcuaOrder(bench.Bench):
                 seen.append((int.from_bytes(value, "little"), frame, held["Cause"][0]))
         return seen
 
-    def require_holds(self):
+    def holds_us(self):
         times = [(name, int.from_bytes(value)) for name, value in self.writes() if name in ("Counter@", "Rest@")]
-        held_us = [b[1] - a[1] for a, b in zip(times, times[1:]) if a[0] == "Counter@"]
+        return [b[1] - a[1] for a, b in zip(times, times[1:]) if a[0] == "Counter@"]
+
+    def require_holds(self):
+        held_us = self.holds_us()
         self.assertGreaterEqual(min(held_us), HOLD_US - 1000, held_us)
 
     def require_no_write_after_a_successor(self, **details):
@@ -199,6 +203,49 @@ class OpcuaOrder(bench.Bench):
         host.await_answers(1)
         self.tell(host, 3)
         self.assertEqual(self.counts(), [(1, 1, OK), (2, 2, OK), (3, 3, OK)])
+
+    def test_n1921_the_time_that_the_values_take_comes_off_the_hold(self):
+        self.server.kill()
+        self.server.wait()
+        self.start_fake(PRINTS_TIMES="1", REST_US="70000")
+        host = self.host("host")
+        for frame in range(1, 51):
+            host.give(frame, self.began_us, 100_000, DEADLINE_US)
+        host.await_answers(50)
+        # A stall can only make a hold longer.
+        self.assertLess(min(self.holds_us()), 30_000, self.holds_us())
+
+    def test_n1922_a_lost_request_for_a_connection_is_soon_repeated(self):
+        def attempts():
+            names, numbers = (line.split() for line in Path("/proc/thread-self/net/snmp").read_text().splitlines()
+                              if line.startswith("Tcp:"))
+            return int(numbers[names.index("ActiveOpens")])
+        cable = self.enterContext(Cable())
+        host = self.host("host", cable.url)
+        self.tell(host, 1)
+        before = attempts()
+        deafen(cable.listener)
+        cable.pull_at(WRITE_ANSWER)
+        self.give(host, 2)
+        wait_for(lambda: attempts() >= before + 3 or host.process.poll() is not None, "attempts to connect")
+        self.assertGreaterEqual(attempts(), before + 3)
+
+    def find_the_unanswered_count(self, with_frame):
+        """The count of frame 2 has no answer. Another copy writes that count, and frame 3 then reaches the first."""
+        other = self.host("other")
+        cable, host = self.lose_a_write(after=WRITE_ANSWER)
+        self.tell(other, with_frame, release_us=now_us() + 10_000_000)
+        wait_for(lambda: cable.near is not cable.pulled, "a new connection")
+        cable.plug_in()
+        self.give(host, 3)
+        host.await_answers(2)
+        return self.counts()
+
+    def test_n1923_an_unanswered_count_with_the_sinks_own_verdict_is_its_own(self):
+        self.assertEqual(self.find_the_unanswered_count(with_frame=2), [(1, 1, OK), (2, 2, OK), (3, 3, OK)])
+
+    def test_n1923_with_another_verdict_it_is_a_successors(self):
+        self.assertEqual(self.find_the_unanswered_count(with_frame=4), [(1, 1, OK), (2, 4, OK)])
 
     def test_n1884_a_slow_request_does_not_use_up_the_hold(self):
         host = self.host("host")
