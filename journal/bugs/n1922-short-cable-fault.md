@@ -8,6 +8,6 @@
 
 **Cost.** A server that is more than 100 ms away, there and back, cannot be reached again without a restart of the sink.
 
-**Test.** `test_n1922_*` in `tests/devices/test_opcua_order.py` failed before the fix. In the tester's script the counter now stands for at most 0.46 s.
+**Test.** `test_n1922_*` in `tests/devices/test_opcua_order.py` failed before the fix. In the tester's script the counter now stands for at most 0.53 s.
 
-**Still open.** The script makes a fault every 12 results, and the PLC still misses 32 to 35 verdicts in 15 faults, where it missed 49 to 75, and none before writes were taken back. The first three faults cost nothing. But each leaves the sink about 0.3 s behind, and with a whole hold after each count it makes up only 20 ms a period. A shorter hold would bring N1884 back. `tests/known/finds/adapters/repeated_cable_faults_add_up.py` shows it.
+**Still open.** The script makes a fault every 12 results, and the PLC still misses 17 to 35 verdicts in 15 faults, where it missed 49 to 75, and none before writes were taken back. The first three faults cost nothing. But each leaves the sink about 0.3 s behind, and with a whole hold after each count it makes up only 20 ms a period. A shorter hold would bring N1884 back. `tests/known/finds/adapters/repeated_cable_faults_add_up.py` shows it.

@@ -26,7 +26,7 @@ def deafen(listening):
 
 
 class Agent(contextlib.ExitStack):
-    """An agent's socket for one program. Each result's payload is its frame's number."""
+    """An agent's socket for one program. Each result's payload is its frame's number, unless another is given."""
 
     def __init__(self, path):
         super().__init__()
@@ -46,8 +46,8 @@ class Agent(contextlib.ExitStack):
         socket.send_fds(self.program, [record(hollowmere._ATTACHED)], self.memory)
         self.program.recv(1000)
 
-    def give(self, frame, release_us, period_us, deadline_us, cause=0):
-        os.pwrite(self.memory[0], struct.pack("<q", frame), 8 * frame)
+    def give(self, frame, release_us, period_us, deadline_us, cause=0, payload=None):
+        os.pwrite(self.memory[0], struct.pack("<q", payload or frame), 8 * frame)
         self.program.send(record(hollowmere._RESULT, cause=cause, number=frame, instance=frame * period_us,
                                  release_us=release_us, finish_by_us=release_us + deadline_us, period_us=period_us,
                                  input_offset=8 * frame, input_length=0 if cause else 8))

@@ -230,11 +230,12 @@ class OpcuaOrder(bench.Bench):
         wait_for(lambda: attempts() >= before + 3 or host.process.poll() is not None, "attempts to connect")
         self.assertGreaterEqual(attempts(), before + 3)
 
-    def find_the_unanswered_count(self, with_frame):
+    def find_the_unanswered_count(self, with_frame, payload=None):
         """The count of frame 2 has no answer. Another copy writes that count, and frame 3 then reaches the first."""
         other = self.host("other")
         cable, host = self.lose_a_write(after=WRITE_ANSWER)
-        self.tell(other, with_frame, release_us=now_us() + 10_000_000)
+        other.give(with_frame, now_us() + 10_000_000, PERIOD_US, DEADLINE_US, payload=payload)
+        other.await_answers(1)
         wait_for(lambda: cable.near is not cable.pulled, "a new connection")
         cable.plug_in()
         self.give(host, 3)
@@ -246,6 +247,11 @@ class OpcuaOrder(bench.Bench):
 
     def test_n1923_with_another_verdict_it_is_a_successors(self):
         self.assertEqual(self.find_the_unanswered_count(with_frame=4), [(1, 1, OK), (2, 4, OK)])
+
+    @expected_failure("N1923", by_chance=True)
+    def test_n1923_also_if_the_successors_only_verdict_is_equal(self):
+        counts = self.find_the_unanswered_count(with_frame=4, payload=2)
+        demand(len(counts) == 2, f"frame 3 has followed frame 4: {counts}")
 
     def test_n1884_a_slow_request_does_not_use_up_the_hold(self):
         host = self.host("host")
