@@ -16,12 +16,13 @@ All testers are models that had not written the code. Each find has a script on 
 | 2b27e2ff | The operator's tools and upgrades | 11: N1875 to N1877, N1900, N1902 to N1907, and N1870 again | At least 3 |
 | Later fixes | Hosts, verdicts, clocks and shared processes | 8, among them N1821, N1822 and N1909 | All |
 | Later fixes | Commands and changes | 10, among them N1842, N1862, N1863, N1865 to N1869 and N1908 | All |
+| Later fixes | Adapters and exported scripts | 8: N1921 to N1928 | 7 |
 
 N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
 
 Upgrades from 0.5.0, one process at a time, held in 14 runs under load, and in one with TLS, state and hosted devices. A later tester made 39 more at random. Nobody tested the limits on agents' messages but their author.
 
-Two testers found 18 regressions in half an hour, in fixes that had all passed their own tests and scripts. Most lay in the ordinary case beside the one that had been mended.
+Three testers found 25 regressions in half an hour each, in fixes that had all passed their own tests and scripts. Most lay in the ordinary case beside the one that had been mended.
 
 ## The simulation found what merging broke
 
