@@ -6,7 +6,7 @@
 
 **Cause.** The carrier caught up before any controller had confirmed its clock.
 
-**Fix.** That of [N1902](n1902-frozen-former-host.md), since a jump looks like a stall.
+**Fix.** That of [N1902](n1902-frozen-former-host.md), since a jump looks like a stall. After the step that takes it back, nothing is served that may have been served before. That second half showed only when N1909's fix had shortened the wait.
 
 **Test.** `LongStall.N1903*`.
 

@@ -28,7 +28,11 @@ void TimeReached::open(const std::string& node, const dataplane::Moment& now) tr
 void TimeReached::set_clock(const SetClock& clock, const dataplane::Moment& now) {
   if (std::exchange(cluster_, clock.cluster) == clock.cluster && !clock.stepped) return;
   jumped_us_ = 0;
+  const Mark before = mark_;
   wait_for_mark(now.plant);
+  // A step that only takes a jump back ends just after the last turn, whose cycle has yet to begin.
+  if (clock.stepped && before.cluster == cluster_ && before.served_us <= now.plant && before.served_us != 0)
+    resume_us_ = std::max(resume_us_, before.served_us + micros(timers::kTickSlack));
 }
 
 void TimeReached::wait_for_mark(Micros now_us) {
