@@ -155,6 +155,10 @@ static void allow_for_packet_delay(const struct camera* camera) {
                PACKET_TIMEOUT_US + pause_us, NULL);
 }
 
+static ArvGvDevice* device_of(const struct camera* camera) {
+  return ARV_GV_DEVICE(arv_camera_get_device(camera->control));
+}
+
 /* A camera may number its pictures anew at each start, and an old stream would drop them as late. Returns the bytes of
  * a picture. */
 static guint open_stream(struct camera* camera) {
@@ -164,6 +168,12 @@ static guint open_stream(struct camera* camera) {
   camera->owed.count = camera->arrivals.count = 0;
   const guint bytes = arv_camera_get_payload(camera->control, &error);
   if (!error) camera->stream = arv_camera_create_stream(camera->control, NULL, NULL, &error);
+  /* After a stall, Aravis's own heartbeat can note the loss of control only when this thread has taken it again. */
+  if (g_error_matches(error, ARV_DEVICE_ERROR, ARV_DEVICE_ERROR_NOT_CONTROLLER) &&
+      arv_gv_device_take_control(device_of(camera), NULL)) {
+    g_clear_error(&error);
+    camera->stream = arv_camera_create_stream(camera->control, NULL, NULL, &error);
+  }
   if (error) quit(LOST_CAMERA, "cannot open the camera's stream: %s", error->message);
   /* The socket holds what comes while this process waits for a core. Linux charges a small packet several times its
    * size. */
@@ -172,10 +182,6 @@ static guint open_stream(struct camera* camera) {
   for (int index = 0; index < BUFFERS; ++index) arv_stream_push_buffer(camera->stream, arv_buffer_new(bytes, NULL));
   allow_for_packet_delay(camera);
   return bytes;
-}
-
-static ArvGvDevice* device_of(const struct camera* camera) {
-  return ARV_GV_DEVICE(arv_camera_get_device(camera->control));
 }
 
 static guint32 read_register(const struct camera* camera, guint64 address) {
