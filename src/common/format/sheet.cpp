@@ -170,7 +170,8 @@ json::object object_of(const Table& table, const Table::Row& row, const std::vec
       const std::string heading = text_in(table.heading(index));
       notes.push_back(heading + (heading.empty() ? "" : ": ") + text_in(row[index]));
       // Each row gets a copy of the heading, so a small sheet could otherwise fill the memory.
-      if ((note_bytes += notes.back().size()) <= kMaxDescriptionBytes) continue;
+      note_bytes += notes.back().size();
+      if (note_bytes <= kMaxDescriptionBytes) continue;
       mistakes.add(InputError(fmt::format("description: is longer than {} bytes", kMaxDescriptionBytes)));
       notes.clear();
     } else if (matched[index]->name == "description") {

@@ -129,8 +129,9 @@ Loans loans_of(const Occupancy& occupancy, std::span<const GrantPtr> successors)
 }
 
 void add_marks(OldRoom& room, std::vector<ProgramUse> marks) {
+  const ResourceIndex node = node_resource(marks.front().node);
   room.rest.push_back(std::make_shared<const Grant>(Grant{.period_us = room.grants.front()->period_us,
-                                                          .hops = {{node_resource(marks.front().node), {{0, 1, 0}}}},
+                                                          .hops = {{node, {{0, 1, 0}}}},
                                                           .chain = next_key(room),
                                                           .programs = std::move(marks)}));
 }
