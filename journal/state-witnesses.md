@@ -30,7 +30,7 @@ A node's last state may be one whose result never arrived. Nobody can know, so i
 | Guess | What happened | Now |
 |---|---|---|
 | One entry for each node is enough. | A chain came back to a node that had died earlier. That node looked as if it had had the stage all along and lost its memory, so the state began anew in 8 of 8 runs. | A node's last stay is listed apart from its earlier ones. |
-| A stage with state can be kept off its sink's host. | The pilot's loop then needs 36.4 ms of its 33.25. | A spec could at first ask for that host by name, and is now refused ([N1331](bugs/n1331-both-copies-on-one-machine.md)). |
+| A stage with state can be kept off its sink's host. | The pilot's loop then needs 36.4 ms of its 33.25. | A spec could at first ask for that host by name, and now gets a copy on another machine ([N1331](bugs/n1331-both-copies-on-one-machine.md)). |
 | The simulation's kills would hit keepers often enough. | 3 states met a loss of power in 150 seeds. | Kills that aim at a chain with state prefer its keeper. |
 
 ## What it costs

@@ -15,4 +15,13 @@ The new keeper takes from that the states which the trial's returns lack, if no 
 
 **Cost.** One more copy of the states on the stage's node during a trial, and in its answer, from feature version 5 on.
 
-**What remains.** A witness leaves those older states out if its answer would pass 3 MiB. If a stateless branch can give the sink results while all trackers of the spec on trial skip, no witness knows whether the old state has ended. It then begins anew, and the sink is told.
+## The witness no longer guesses
+
+A witness had taken a frame that one of its turns sent for the end of the old states, and a spec with a stateless branch for one that may have ended them. Both lost a state that no result had ended.
+Now that [the keeper tells of each ending](n1878-ended-state-returns.md), a witness keeps the older states for as long as the trial lasts, and only an ending removes one.
+
+One spec on trial can supersede another that has moved a state on. So a witness sets aside what it knows at each spec that leaves a state out, and the inquest takes each state from the last that had it.
+
+**Tests.** `Endings.N1752*` and `Inquests.N1752*`.
+
+**What remains.** A witness leaves those older states out if its answer would pass 3 MiB, or after four such specs in one trial. They then begin anew, and the sink is told.

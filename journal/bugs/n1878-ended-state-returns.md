@@ -12,4 +12,13 @@
 
 **Cost.** Eight small parcels on each grant when a state ends, from feature version 5 on.
 
-**What it rests on.** A witness that is cut off for all eight, and is back when the sink's machine has lost power, still has the old state.
+## A witness that was cut off
+
+One that missed all eight notices still had the old state, and gave it to the next keeper. So the keeper now also has the ledger record each ending, in a new claim, and an inquest leaves out what the ledger lists.
+It repeats that claim until it is taken, also after its own restart.
+
+**Test.** `Endings.N1878*`.
+
+**Cost.** One more entry in the log when a state ends, and the chain's grants are sent again. A claim lists the last 48 endings.
+
+**What it rests on.** The notice is lost on every grant, and the power fails before a controller has the claim. To close that, the sink would have to wait for a controller before it hears a new spec's first result, and a timed change must work without one.

@@ -12,4 +12,4 @@
 
 **Cost.** The line is silent for as long as time went back. Each agent with programs has one more small file beside their socket.
 
-**What is left.** The file does not outlast a boot, and a step of over ten minutes is not waited for. Believing the one agent would have avoided the step, but no agent's clock may move plant time.
+**What is left.** The file does not outlast a boot, so [a coarser one on the disk](n64-plant-time-goes-back.md#the-disks-remember-too) came later. A step of over ten minutes is not waited for. Believing the one agent would have avoided the step, but no agent's clock may move plant time.

@@ -15,8 +15,6 @@ goes by the wall time that snapshots and backups now hold. For a backup of 0.3.0
 
 **Not chosen.** A margin on top of the log's time cannot work: chains run on without controllers for any length of time, and agents have no disk.
 
-**What is left.** If no two controllers' wall clocks have kept time through the outage, nothing knows how long it was, and plant time goes on from the log.
-
 **Cost.** New fields in the notes, the snapshot and the controllers' pongs. A restart with a controller missing waits up to 300 ms for it.
 
 **What failed.** In the simulation every controller's wall clock jumped by minutes at each start. In two seeds of 1,000, two jumped alike, which no
@@ -29,6 +27,26 @@ If they have restarted too, its clock is the only one, and is believed. So in th
 With no wall clocks to go by, the vote used to close 0.9 s after the first agent had called. Running agents that had yet to dial again were then set back. It now stays open for 3 s while a known agent is absent, which is what dialling again can take.
 `PlantClock.AgentsThatHaveToDialAgainAreNotSetBack` failed before.
 
-**The rest is a limit of any system.** Take three wall clocks that are a day apart, and no agent that knows the time. The controllers see the same whether the middle one is right or the last.
-Following the last makes timed changes come a day early in the first case, and following any other names instances twice in the second. And an absent agent may be dead, so every wait for it must end.
+## The disks remember too
 
+We had called the rest a limit of any system, since nothing tells how long the outage was. But no name comes twice if time only goes on from where it *had been*, and disks can tell that.
+The log could not: an idle plant writes nothing, so its last entry may be days old.
+
+| Who saves plant time | When | Who goes by it |
+|---|---|---|
+| Each controller, with its counts | Every 10 s, and less often on a large plant | All controllers, when neither agents nor wall clocks know better |
+| Each agent with a `--data-dir`, on a thread of its own | Every 5 s | The controllers, if a second agent bears it out. After a boot its own carrier serves nothing until 10 s past it. |
+
+Wall clocks that are behind such a time are disproved by it, also if they agree.
+
+**Not chosen.** Adding the 10 s at the controllers would spare the agents their wait, but could make a timed change early.
+
+**Tests.** `Blackout.N64*` and `TimeMarks.*`.
+
+**Cost.** One small synced write in 5 s on each agent's disk, from feature version 5 on. A machine that is back within 10 s of its last write serves its devices only after those. New fields in the notes, the pongs and an agent's hello.
+
+**What is left,** all of it only if no two wall clocks are right:
+
+- A device's agent without a `--data-dir` has booted. It repeats what it served after the last time that others have saved. Nothing remembers that.
+- Agents ran for over ten minutes without controllers, and fewer than two with a disk call within 3 s of the first. One alone may not move plant time, and we do not stop a line for longer than that.
+- Two wall clocks that are ahead alike look just like a long outage.

@@ -152,9 +152,19 @@ TEST_F(Measurement, ALinkThatTurnsSlowNeverSeemsWellAfterItsFirstSilence) {
   EXPECT_TRUE(is_in(LinkState::degraded));
 }
 
+TEST_F(Measurement, N1903ALongStepIsTakenBackWithoutAControllerIfTheNeighboursShowJustThat) {
+  rig.fault(kEdge1, {Fault::Kind::cut});
+  rig.step_clock(kEdge1, 3600 * kSecond);
+  rig.run(30 * kSecond);
+  EXPECT_TRUE(stays_up(kSecond));
+}
+
 TEST_F(Measurement, ARealStepIsFoundLikeASkewAndLastsUntilAControllerHasCorrectedIt) {
   for (const Micros step : {5 * kMs, 500 * kMs, 3600 * kSecond}) {
     rig.fault(kEdge1, {Fault::Kind::cut});
+    // With an earlier error, the neighbours' clocks do not bear a long step out.
+    if (step > kSecond) rig.step_clock(kEdge1, 100 * kMs);
+    rig.run(100 * kMs);
     rig.step_clock(kEdge1, step);
     rig.run(kSecond);
     EXPECT_EQ(rig.links_in(kSw1, LinkState::silent), Links{1}) << step;

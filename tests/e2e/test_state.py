@@ -202,6 +202,21 @@ class Counter(harness.TestCase):
         layout["nodes"][2]["host"] = ["edge-2"]
         self.assertIn("host may not be edge-2", self.cluster.call("PUT", "/v1/plant", layout, expect=409)["message"])
 
+    def test_n1331_a_stage_on_its_sinks_host_outlasts_that_machine(self):
+        layout = plant(camera={"stall": "host"}, plc={"host": ["edge-3"]}, passive=True, buffer_bytes=4_000_000)
+        spec = chain()
+        spec["stages"][0]["on"] = ["edge-3"]
+        self.run_chain(spec, layout)
+        self.settled_node()
+        self.cluster.verify()
+        status = self.cluster.status("c")
+        self.assertEqual([stage["program"] for stage in status["spec"]["stages"]], ["count", "hollowmere-copy"])
+        for same in (spec, status["spec"]):
+            answer = self.cluster.put(same)
+            self.assertEqual((answer["applied"], answer["spec"]), (status["applied"], status["spec"]))
+        self.replace_keeper(Path.unlink, node="edge-3")
+        self.check_counts(power_losses=1)
+
     def test_a_new_program_begins_empty_and_a_state_that_is_too_large_fails_its_trial(self):
         self.run_chain(chain())
         other = self.python(PYTHON_COUNTER, "edge-1", "other", stdout=subprocess.PIPE, text=True)
@@ -214,9 +229,9 @@ class Counter(harness.TestCase):
         self.check_counts(resets=1)
         self.assertIn("too_large", [line["cause"] for line in self.heard()])
 
-    def replace_keeper(self, meanwhile, how=signal.SIGKILL):
+    def replace_keeper(self, meanwhile, how=signal.SIGKILL, node="sw"):
         """Ends the sink's agent, and starts it again after the chain has been revoked."""
-        agent = self.cluster.agent("sw")
+        agent = self.cluster.agent(node)
         os.kill(agent["pid"], how)
         wait_for(lambda: not harness.alive(agent["pid"]), "the agent to end")
         self.cluster.wait_state("c", "revoked")

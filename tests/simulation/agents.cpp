@@ -73,7 +73,9 @@ void Agents::start(Host& host) {
                                                              .address = std::to_string(number),
                                                              .controllers = controllers_.group.size(),
                                                              .boot = world_.bits(),
-                                                             .tick_us = 10 * kMillisecond},
+                                                             .tick_us = 10 * kMillisecond,
+                                                             .time_mark = host.time_mark,
+                                                             .has_booted = true},
                                              host.process.now());
   for (const agent::Fault& fault : host.network_faults) host.core->on_fault(fault, host.process.now());
   if (!mix_.has(Feature::attached)) return;
@@ -165,6 +167,7 @@ void Agents::turn(std::size_t number) {
     host.core->on_carrier(report, now);
   }
   agent::Output output = host.core->poll(now);
+  if (host.has_disk && output.time_mark) host.time_mark = output.time_mark;
   if (host.machine) host.machine->obey(output.for_carrier);
   for (const carrier::Order& order : output.for_carrier) {
     const auto* clock = std::get_if<carrier::SetClock>(&order);

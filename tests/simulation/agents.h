@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -27,6 +28,8 @@ class Agents {
     std::map<std::string, Micros> silent_until;                        // by hosted device, as its carrier has reported
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
     std::vector<agent::Fault> network_faults;
+    bool has_disk = false;
+    std::optional<protocol::TimeMark> time_mark;  // on that disk
     Micros clock_offset_us = 0;
     Micros clock_set_at = -kNever;  // when a controller last moved its plant time by more than the network explains
   };

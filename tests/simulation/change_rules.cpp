@@ -1,6 +1,7 @@
 #include "simulation/change_rules.h"
 
 #include "model/graph.h"
+#include "model/state_copy.h"
 #include "model/waits.h"
 
 namespace hollowmere::simulation {
@@ -349,6 +350,7 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
     return;
   for (const WalkedHop& job : jobs_of(*best->grant)) {
     const Stage& stage = wish.spec->stages[job.stage()];
+    if (is_copy(stage)) continue;  // no program runs it
     const auto ran_it = [&](const Holding& old) {
       return old.spec->params == wish.spec->params && runs_stage(old, stage, job.resource);
     };

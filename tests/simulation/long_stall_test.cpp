@@ -61,5 +61,63 @@ TEST(LongStall, N1903AJumpOfAnAgentsClockNamesNoInstanceTwice) {
   expect_no_instance_twice(plant);
 }
 
+TEST(LongStall, N1931ThePlcHearsOfTheFramesThatWereOnTheirWayAtTheJump) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  Spec spec = plant.line("c", "m");
+  spec.sink = plc_of(1);
+  spec.deadline_us = 5 * spec.period_us;
+  spec.stages[0].wcet_us = spec.period_us * 3 / 4;
+  plant.admit(spec);
+  for (const Micros phase_us : {0, 7'000, 14'000}) {
+    plant.run(kSecond + phase_us);
+    plant.agents.host_of(plc_of(1)).process.step_clock(4 * kSecond);
+    plant.run(8 * kSecond);
+  }
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  for (const Programs::Frame& sent : log.sent) {
+    if (sent.instance_us < log.heard.front().instance_us || sent.instance_us > log.heard.back().instance_us) continue;
+    EXPECT_EQ(std::ranges::count(log.heard, sent.instance_us, &Programs::Frame::instance_us), 1) << sent.at;
+  }
+}
+
+TEST(LongStall, N1903NorDoesAShorterJump) {
+  for (const Micros jump_ms : {64, 150, 400, 600, 730}) {
+    SCOPED_TRACE(jump_ms);
+    Script plant;
+    plant.start_model("m", edge_of(0));
+    Spec spec = plant.line("c", "m");
+    spec.readmit = true;
+    plant.admit(spec);
+    plant.agents.host_of(plc_of(0)).process.step_clock(jump_ms * kMillisecond);
+    plant.run(8 * kSecond);
+    EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+    expect_no_instance_twice(plant);
+  }
+}
+
+TEST(LongStall, N1903WithoutControllersTheNeighboursTellAJumpFromAStall) {
+  for (const bool is_jump : {true, false}) {
+    SCOPED_TRACE(is_jump);
+    Script plant;
+    plant.start_model("m", edge_of(0));
+    plant.admit(plant.line("c", "m"));
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    plant.run(2 * kSecond);
+    if (is_jump) {
+      plant.agents.host_of(plc_of(0)).process.step_clock(4 * kSecond);
+    } else {
+      plant.breakdowns.inflict(Breakdowns::Kind::pause, switch_of(0));
+      plant.run(4 * kSecond);
+      plant.breakdowns.heal();
+    }
+    plant.run(kSecond);
+    EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.start(member);
+    plant.run(8 * kSecond);
+    expect_no_instance_twice(plant);
+  }
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

@@ -282,8 +282,10 @@ class PowerLossOfAHost : public PowerLoss {};
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossOfAHost, ::testing::Values(1));
 
 TEST_P(PowerLossOfAHost, N1331CannotBeTheOnlyMachineWithAState) {
-  spec.stages[1].on = {edge_of(0)};
-  const RefusalPtr refusal = plant.put(spec).refusal;
+  Spec full = spec;
+  full.stages[1].on = {edge_of(0)};
+  full.stages.insert(full.stages.begin(), kMaxStages - full.stages.size(), full.stages[0]);  // no copy can be added
+  const RefusalPtr refusal = plant.put(full).refusal;
   ASSERT_TRUE(refusal);
   EXPECT_THAT(refusal->message, HasSubstr("would be lost with edge0"));
 
@@ -302,11 +304,14 @@ TEST_P(PowerLossOfAHost, N1331CannotBeTheOnlyMachineWithAState) {
 TEST_P(PowerLossOfAHost, N1331LeavesAChainThatRunsThereItsChanges) {
   start(spec);
   spec.stages[1].on = {edge_of(0)};
-  const ledger::Step put = plant.step(spec);
   Chain chain = *plant.status("strip");
-  EXPECT_TRUE(ledger::lack_of_a_witness(*plant.plant, &chain, put));
+  EXPECT_TRUE(ledger::lack_of_a_witness(plant.record.tables(), &chain, spec));
   chain.state_witnesses.push_back({plc_of(0), edge_of(0)});
-  EXPECT_FALSE(ledger::lack_of_a_witness(*plant.plant, &chain, put));
+  EXPECT_TRUE(ledger::lack_of_a_witness(plant.record.tables(), &chain, spec)) << "N1932: it has only run there once";
+  chain.spec = std::make_shared<const Spec>(spec);
+  EXPECT_FALSE(ledger::lack_of_a_witness(plant.record.tables(), &chain, spec));
+  chain.state = State::retired;
+  EXPECT_TRUE(ledger::lack_of_a_witness(plant.record.tables(), &chain, spec)) << "N1932";
 }
 
 }  // namespace

@@ -26,6 +26,7 @@
 #include "agent/ways.h"
 #include "base/codec.h"
 #include "carrier/mixed_dataplane.h"
+#include "carrier/time_reached.h"
 #include "model/timers.h"
 #include "protocol/grants.h"
 #include "protocol/tallies.h"
@@ -182,6 +183,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   Output poll() {
     if (clock_.is_behind_neighbours()) follow_clock(clock_.catch_up(now_.local));
+    if (clock_.take_back_jump(now_.local)) follow_clock(true);
     grants.end_batch(now_);
     for (protocol::AskConfirm& ask : std::exchange(to_confirm_, {})) {
       // A change is `aborted` once its sources have confirmed, and no frame must be taken for it after that.
@@ -229,6 +231,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (auto timings = stopwatch_.take_report(now_.local)) session.send_to_all(std::move(*timings));
     session.poll(host_time(now_.local), output_);
     tell_time(false);
+    mark_time();
     tell_service(session.current(), service_.epoch);
     if (dataplane.has_real_segments() && marking_.is_due(now_.local)) renew_marking();
     output_.for_carrier = dataplane.take_orders();
@@ -353,7 +356,22 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void tell_time(bool stepped) {
-    dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_});
+    dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_, reached_us()});
+  }
+
+  // How far an earlier process may have got in this cluster's time. After a boot only the disk tells.
+  [[nodiscard]] Micros reached_us() const {
+    const std::optional<protocol::TimeMark>& mark = settings.time_mark;
+    if (!mark || mark->cluster != cluster_) return 0;
+    return mark->plant_us + (settings.has_booted ? protocol::TimeMark::kMostBehind : 0);
+  }
+
+  // While the carrier waits for plant time to pass the last mark, that one stays on the disk.
+  void mark_time() {
+    if (now_.local < next_mark_local_ || !has_table_ || feature_version_ < protocol::TimeMark::kVersion) return;
+    if (now_.plant < reached_us() && reached_us() <= now_.plant + carrier::TimeReached::kLongestWait) return;
+    next_mark_local_ = now_.local + protocol::TimeMark::kEvery;
+    output_.time_mark = {cluster_, now_.plant};
   }
 
   void tell_service(bool is_served, std::uint64_t epoch) {
@@ -372,6 +390,7 @@ class Agent::Parts final : private dataplane::Listener {
   // Its nodes may have been given up, and their grants freed, so it serves them again only with the current table.
   void refresh(Micros stall_us) {
     ++stalls_;
+    clock_.note_gap(stall_us, now_.local);
     output_.remarks.push_back(fmt::format("This process was stalled for {} ms.", stall_us / kMillisecond));
     session.renew();
     stall_waits_until_ = stale_until_ = now_.local + micros(timers::kTableWait);
@@ -411,6 +430,7 @@ class Agent::Parts final : private dataplane::Listener {
     tell_time(stepped);
     if (!stepped) return;
     output_.remarks.push_back(fmt::format("Plant time has stepped by {} ms.", (now_.plant - before) / kMillisecond));
+    if (now_.plant > before) next_mark_local_ = now_.local;
     if (now_.plant < before) told_ = told_on_time_;
     dataplane.on_clock_step(before, now_);
     grants.on_clock_step(now_);
@@ -631,6 +651,7 @@ class Agent::Parts final : private dataplane::Listener {
   Micros set_back_us_ = 0;  // the local clock less the host's
   Micros slew_taken_off_us_ = 0;
   Micros next_tick_;
+  Micros next_mark_local_ = -kNever;
   Micros next_defect_ = kNever;
   Output output_;
   std::vector<protocol::AskConfirm> to_confirm_;  // when this batch of news is over

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
+#include "model/timers.h"
 #include "protocol/clock.h"
 
 namespace hollowmere::agent {
@@ -26,6 +28,7 @@ class PlantClock {
   bool correct(const protocol::Clock& clock, Micros local, bool is_same_speaker = false) {
     const bool stepped = set(follower_.follow(offset_, clock, local, is_same_speaker), local);
     corrected_local_ = local;
+    gap_.reset();
     if (stepped) most_.reset();
     if (clock.echo_local_us) note_not_before(clock, *clock.echo_local_us);
     return stepped;
@@ -39,11 +42,26 @@ class PlantClock {
   // A slow answer leaves this clock behind by as long as it took. A neighbour's stamp that arrives before its own time
   // shows that. It is believed only as far as the controllers' answers allow, so no wrong clock spreads.
   void note_stamp(Micros sent_us, Micros arrived_local) {
+    if (gap_ && arrived_local >= gap_->until_local + kToHearFreshStamps / 2)
+      gap_->shown = std::max(gap_->shown, sent_us - arrived_local);
     if (most_ && sent_us - arrived_local <= *most_) shown_ = std::max(shown_, sent_us - arrived_local);
   }
   [[nodiscard]] bool is_behind_neighbours() const { return offset_ && shown_ > *offset_ + kUsualError; }
   // Returns whether it has stepped.
   bool catch_up(Micros local) { return set(shown_, local); }
+
+  // The host's clock has skipped so much time, in a long stall or by a jump. If no controller answers, the neighbours
+  // tell which: after a jump all of their clocks are behind by just that gap.
+  void note_gap(Micros gap_us, Micros local) { gap_ = {gap_us, local}; }
+  // Returns whether it has stepped.
+  bool take_back_jump(Micros local) {
+    if (!gap_ || local < gap_->until_local + kToHearFreshStamps) return false;
+    const Gap gap = *std::exchange(gap_, std::nullopt);
+    const bool was_jump = offset_ && gap.shown != -kNever && std::abs(*offset_ - gap.shown - gap.us) <= kLongestSleep;
+    if (!was_jump) return false;
+    most_.reset();
+    return set(gap.shown, local);
+  }
 
   // No controller has corrected it of late.
   [[nodiscard]] bool is_adrift(Micros local) const { return offset_ && local - corrected_local_ > kAdriftAfter; }
@@ -58,6 +76,16 @@ class PlantClock {
   }
 
  private:
+  struct Gap {
+    Micros us = 0;
+    Micros until_local = 0;
+    Micros shown = -kNever;  // the greatest offset of a neighbour's stamp since then
+  };
+
+  // Those of its first half may have waited in the socket. The agent serves nothing for longer than this anyway.
+  static constexpr Micros kToHearFreshStamps = micros(timers::kTableWait) / 2;
+  // What a gap holds besides a jump.
+  static constexpr Micros kLongestSleep = micros(timers::kLeastPatience);
   static constexpr Micros kAdriftAfter = kSecond;
   // Twice the fastest drift that a link allows (agent/clock_offset.cpp).
   static constexpr Micros kLeanOneIn = 1'000;
@@ -76,6 +104,7 @@ class PlantClock {
   std::optional<Micros> offset_;
   std::optional<Micros> most_;  // that the offset can be, by all answers since the last step
   Micros shown_ = -kNever;      // the least that it can be, by the neighbours' stamps since the last correction
+  std::optional<Gap> gap_;
   Micros latest_ = 0;
   Micros corrected_local_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "model/state_copy.h"
 #include "model/timers.h"
 
 namespace hollowmere::agent {
@@ -26,7 +27,7 @@ void ProgramWatch::set_nodes(const protocol::Slice& slice) {
 
 bool ProgramWatch::is_ready(NodeIndex node, const std::string& program) const {
   const auto found = programs_.find({ids_.at(node), ProgramRole::stage, program});
-  return found != programs_.end() && found->second.processes > 0;
+  return found != programs_.end() ? found->second.processes > 0 : program == kCopyProgram;
 }
 
 void ProgramWatch::set(ProgramRole role, const std::string& node, const std::string& name, std::int32_t processes,

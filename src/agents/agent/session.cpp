@@ -246,7 +246,8 @@ void Session::dial(HostTime now, Output& output) {
     tell(controller, protocol::Hello{.nodes = settings_.nodes,
                                      .address = settings_.address,
                                      .boot = settings_.boot,
-                                     .feature_version = kSupportedFeatureVersion});
+                                     .feature_version = kSupportedFeatureVersion,
+                                     .time_mark = settings_.time_mark});
   }
 }
 

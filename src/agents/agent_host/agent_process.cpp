@@ -12,6 +12,7 @@
 #include "agent_host/agent_socket.h"
 #include "agent_host/carrier_thread.h"
 #include "agent_host/echo_socket.h"
+#include "agent_host/time_mark_file.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/priority.h"
@@ -43,8 +44,9 @@ std::vector<std::string> names_in(const format::Fields& fields, std::string_view
   return names;
 }
 
-agent::Settings completed(const AgentOptions& options, const std::string& address) {
+agent::Settings completed(const AgentOptions& options, const std::string& address, const TimeMarkFile& time_mark) {
   agent::Settings settings = options.settings;
+  time_mark.load(settings);
   settings.address = address;
   settings.controllers = options.controllers.size();
   settings.boot = net::random_number();
@@ -69,7 +71,7 @@ class AgentProcess {
         socket_(loop_, options.listen, options.advertise, options.controllers, keys_, payloads_.port()),
         carrier_(loop_, payloads_, keys_, socket_.contact(), {net::random_number(), options.injects_jitter},
                  options.programs, options.data_dir),
-        agent_(completed(options, socket_.contact()), monotonic_now()) {
+        agent_(completed(options, socket_.contact(), time_mark_), monotonic_now()) {
     if (!options.fault_socket.empty()) {
       faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });
     }
@@ -167,6 +169,7 @@ class AgentProcess {
     carrier_.give(std::move(output.for_carrier));
     socket_.send(output.datagrams);
     echoes_.send(output.pings, monotonic_now());
+    if (output.time_mark) time_mark_.save(*output.time_mark);
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
     for (const std::uint32_t controller : output.connect) dial(controller);
@@ -262,6 +265,7 @@ class AgentProcess {
   CarrierThread carrier_;
   CarrierThread::Report carried_;  // only its counters
   SlewMeter slew_;
+  TimeMarkFile time_mark_{options_.data_dir};
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
   std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};

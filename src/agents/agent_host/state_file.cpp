@@ -7,10 +7,10 @@
 #include <sys/stat.h>
 #include <array>
 #include <atomic>
-#include <fstream>
 #include <optional>
 #include <system_error>
 
+#include "agent_host/saved_file.h"
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "base/files.h"
@@ -41,12 +41,6 @@ struct Layout {
   std::atomic<std::uint32_t> present;
   std::array<Copy, 2> copies;
 };
-
-std::uint64_t this_boot() {
-  std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return key_of_name(id);
-}
 
 // Returns 0, or the error. Linux kills a process that goes past its limit on the size of files.
 int set_size(const Descriptor& file) {
@@ -172,17 +166,11 @@ std::vector<IdleFile> idle_files_in(const fs::path& folder) {
   return files;
 }
 
-// Starts a copy on the disk.
-std::string checksum_of(std::string_view bytes) { return fmt::format("{:016x}", key_of_name(bytes)); }
-
 // Nothing if it is damaged.
 std::optional<std::string> read_copy(const fs::path& copy) {
-  std::ifstream in(copy, std::ios::binary);
-  const std::string content{std::istreambuf_iterator<char>(in), {}};
-  std::string bytes = content.substr(std::min(content.size(), checksum_of("").size()));
-  if (content.starts_with(checksum_of(bytes))) return bytes;
-  log(Level::warning, "state_damaged", {{"file", copy.string()}});
-  return std::nullopt;
+  std::optional<std::string> bytes = read_checked(copy);
+  if (!bytes) log(Level::warning, "state_damaged", {{"file", copy.string()}});
+  return bytes;
 }
 
 // Hands the keeper a copy from the disk for which the folder has no room. It saves nothing.
@@ -236,7 +224,7 @@ StateFiles::~StateFiles() {
     if (bytes.empty()) continue;
     const fs::path copy = data_dir_ / file.path.filename().replace_extension(kCopyExtension);
     try {
-      replace_file(copy, checksum_of(bytes) + bytes, S_IRUSR | S_IWUSR);
+      write_checked(copy, bytes);
       fs::last_write_time(copy, file.used);
     } catch (const std::system_error& error) {
       warn(copy, error.code().value(), "this machine boots");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/state_copy.h"
 #include "model/timers.h"
 
 namespace hollowmere::carrier {
@@ -221,9 +222,12 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::no_grant);
   std::vector<attachment::Origin> origins = origins_of(flow, stage, inputs);
   const std::size_t usable = std::ranges::count(origins, Cause::none, &attachment::Origin::cause);
+  const bool copies = is_copy(flow.holding.spec->stages[stage]);
   if (usable + returns < inputs_needed(*flow.holding.spec, stage)) {
     explain_lack(message, inputs, flow.legs[hop].inputs - returns);
     if (message.is_alive()) message.payload = states.end({}, std::nullopt);
+    if (copies && message.is_alive() && message.label.content == Content::stage_skip)
+      report_.observations.push_back(subject_at(flow, hop + 1));
     report_.turns.push_back({program, flow.grant().chain, message.label.taken_us, flow.period_us, TurnEnd::spared,
                              static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
@@ -232,7 +236,15 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   message.label.exposure_us = oldest_exposure(inputs);
   if (origins.size() > 1) message.lineage = lineage_of(flow, stage, inputs);
   message.payload = std::ranges::find(origins, Cause::none, &attachment::Origin::cause)->input;
-  call(flow, program, message, std::move(origins), std::move(states), window, now);
+  if (!copies) return call(flow, program, message, std::move(origins), std::move(states), window, now);
+  Observation& seen = report_.observations.emplace_back(subject_at(flow, hop + 1));
+  if (std::cmp_less_equal(message.payload.size(), flow.holding.spec->stages[stage].out_bytes)) {
+    message.payload = states.end(std::move(message.payload), std::nullopt);
+  } else {
+    std::tie(seen.kind, seen.fate) = std::pair(Observation::bad, Fate::too_large);
+    message.drop(seen.fate);
+  }
+  answered_.push_back({std::move(message)});
 }
 
 void Calls::inherit(const Flow& flow, const Moment& now) {
@@ -473,7 +485,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   }
   if (call.batch && --call.batch->open == 0) lanes_[call.key.node].leave(call.batch->first_tag);
   call.is_nothing = done.cause == Cause::nothing;
-  if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept, call.is_nothing);
+  if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept);
   if (call.key.stage == 0 && done.taken) call.exposure_us = exposure_from(*done.taken, on_host(call.taken_us, now));
   observe(call, done);
   if (call.fate >= Fate::absent) {

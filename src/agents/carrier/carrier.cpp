@@ -132,7 +132,7 @@ void Carrier::obey(const Order& order, Micros now) {
 }
 
 void Carrier::take(const SetClock& clock) {
-  clock_ = clock;
+  const bool goes_back = clock.offset_us < std::exchange(clock_, clock).offset_us;
   set_time(now_.local);
   stints_.set_clock(clock);
   if (clock.stepped || !has_served_) witness_.begin_anew(now_);
@@ -143,7 +143,7 @@ void Carrier::take(const SetClock& clock) {
   inbox_.clear();
   calls_.clear();
   fabric_.reset_meters();
-  outlets_.restart(now_);
+  outlets_.restart(now_, goes_back);
   forwarder_.restart(now_);
   for (Flow* flow : flows_.all()) schedule_source(*flow);
 }
@@ -221,6 +221,7 @@ void Carrier::take(const protocol::Testimony& testimony) {
 void Carrier::take(const Service& service) {
   if (service.epoch != outlets_.service().epoch) witness_.begin_anew(now_);
   witness_.set_feature_version(service.feature_version);
+  stints_.set_service(service);
   outlets_.set_service(service, now_);
 }
 

@@ -1,6 +1,7 @@
 #include "carrier/inquest.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/codec.h"
 #include "model/timers.h"
@@ -30,14 +31,32 @@ bool Inquest::may_hide_newer(const Summoned& one, const Recollection& known) con
 void Inquest::read_answer(Summoned& one) try {
   const std::shared_ptr<const Questions::Question> question = std::exchange(one.question, nullptr);
   Decoder decoder(*question->answer->answer);
-  auto told = decoder.get<Recollection>();
-  Recollection before_trial = decoder.done() ? told : decoder.get<Recollection>();
+  std::vector<Recollection> told{decoder.get<Recollection>()};
+  while (!decoder.done()) told.push_back(decoder.get<Recollection>());
   // What is older is of an earlier life of the chain, or of a time after which the sink gave its states up.
-  if (told.returned_us >= one.witness.since_us) known_.add(std::move(told));
-  if (before_trial.returned_us >= one.witness.since_us) before_trial_.add(std::move(before_trial));
+  const auto counts = [&](const Recollection& each) { return each.returned_us >= one.witness.since_us; };
+  if (counts(told.front())) known_.add(told.front());
+  if (const Recollection& before = told[told.size() > 1 ? 1 : 0]; counts(before)) before_trial_.add(before);
+  std::ranges::copy_if(told, std::back_inserter(told_), counts);
   one.unknown_until_us = std::min(one.unknown_until_us, question->answer->remembers_from_us);
 } catch (const DecodeError&) {
   // It has told nothing.
+}
+
+// One spec on trial may have gone on with a state that the next has left out.
+StageStates Inquest::left_out_on_trial() const {
+  StageStates states;
+  for (const StageState& before : before_trial_.newest()) {
+    if (known_.has_seen(before.key)) continue;
+    Recollection last = before_trial_;
+    last.add({.endings = known_.endings});
+    for (const Recollection& one : told_) {
+      if (one.has_seen(before.key)) last.add(one);
+    }
+    const StageStates newest = last.newest();
+    if (const StageState* state = find_state(newest, before.key)) states.push_back(*state);
+  }
+  return states;
 }
 
 std::optional<StageStates> Inquest::verdict(const Moment& now) {
@@ -54,9 +73,7 @@ std::optional<StageStates> Inquest::verdict(const Moment& now) {
   StageStates states = known_.newest();
   if (std::ranges::any_of(summoned_, [&](const Summoned& one) { return may_hide_newer(one, before_trial_); }))
     return states;
-  for (StageState& state : before_trial_.newest()) {
-    if (!known_.has_seen(state.key)) states.push_back(std::move(state));
-  }
+  std::ranges::move(left_out_on_trial(), std::back_inserter(states));
   return states;
 }
 

@@ -16,6 +16,8 @@ class Inquest {
  public:
   Inquest(const protocol::HoldingView& holding, NodeIndex sink, Questions& questions, const Moment& now);
 
+  // Those that the ledger has. A witness that was cut off then has not heard of them.
+  void note_endings(const std::vector<StateEnding>& endings) { known_.add({.endings = endings}); }
   // Reads the answers that have come. None while it goes on, and empty if the states are lost.
   std::optional<StageStates> verdict(const Moment& now);
 
@@ -28,12 +30,14 @@ class Inquest {
 
   void read_answer(Summoned& one);
   [[nodiscard]] bool may_hide_newer(const Summoned& one, const Recollection& known) const;
+  [[nodiscard]] StageStates left_out_on_trial() const;
 
   Questions* questions_;
   Micros margin_us_;
   std::vector<Summoned> summoned_;
   Recollection known_;
-  Recollection before_trial_;  // the same, unless a spec on trial has had no result yet
+  Recollection before_trial_;       // the same, without what has passed on specs that are still on trial
+  std::vector<Recollection> told_;  // all that has gone into those two, or lies between them
 };
 
 }  // namespace hollowmere::carrier

@@ -54,12 +54,19 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
   if (is_other_life && holding.phase == Phase::draining) return;
   const bool has_had_break = std::exchange(known_, known) != known;
   const std::int64_t claim = claim_of(holding.state_claims, sink_);
-  if (claim == head_.next_claim) head_.claim = *std::exchange(head_.next_claim, std::nullopt);
+  if (claim == head_.next_claim) {
+    head_.claim = *std::exchange(head_.next_claim, std::nullopt);
+    std::erase_if(head_.unrecorded,
+                  [&](const StateEnding& one) { return std::ranges::count(claim_.endings, one) > 0; });
+  }
+  // No witness is left that could bring those back.
+  if (known.keeps_since_us == kNever || head_.life != known.life) head_.unrecorded.clear();
+  claim_.chain = holding.grant->chain;
   const bool goes_on = inquest_ ? !has_had_break && claim == head_.claim : has_newest(holding, has_had_break);
   const bool had_states_before = known.keeps_since_us < changed_us;
   head_.claim = claim;
   head_.epoch = known.epoch;
-  if (has_had_break || !goes_on) had_states_before ? begin_claim(holding, now) : head_.next_claim.reset();
+  if (has_had_break || !goes_on) had_states_before ? begin_claim(now) : head_.next_claim.reset();
   if (!goes_on) {
     head_.newest_grant = 0;
     if (had_states_before) {
@@ -69,17 +76,27 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
       take_over(is_other_life && !inquest_ ? kept_ : StageStates());
     }
   }
+  const auto recorded = std::ranges::find(holding.state_claims, sink_, &StateClaim::sink);
+  if (inquest_ && recorded != holding.state_claims.end()) inquest_->note_endings(recorded->endings);
   head_.newest_grant = std::max({head_.newest_grant, holding.id, holding.served_grant});
   save();
 }
 
-void Keeper::begin_claim(const protocol::HoldingView& holding, const Moment& now) {
+void Keeper::begin_claim(const Moment& now) {
   head_.next_claim = std::max(now.plant, head_.claim + 1);
-  claim_ = {.chain = holding.grant->chain, .sink = sink_, .asked_us = *head_.next_claim, .replaced_claim = head_.claim};
+  claim_ = {.chain = claim_.chain,
+            .sink = sink_,
+            .asked_us = *head_.next_claim,
+            .replaced_claim = head_.claim,
+            .endings = head_.unrecorded};
   next_claim_local_ = now.local;
 }
 
 Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& messages) {
+  if (known_ && !head_.unrecorded.empty() && !head_.next_claim) {
+    begin_claim(now);
+    save();
+  }
   if (head_.next_claim && service_->feature_version >= kStateRecordsVersion) {
     if (now.local >= next_claim_local_) {
       next_claim_local_ = now.local + protocol::kAskWitnessEvery;
@@ -197,6 +214,16 @@ std::optional<Recollection> Keeper::notice_of(const StageStates& states, Micros 
   return has_news && service_->feature_version >= kStateRecordsVersion ? std::optional(notice) : std::nullopt;
 }
 
+void Keeper::note_ending(const StageState& state, Micros instance_us) {
+  const StateEnding ending{state.key, instance_us};
+  if (endings_.size() < kMostKeptStates) endings_.push_back(ending);
+  endings_to_tell_ = kTimesToTellAnEnding;
+  // No inquest can bring back a state of an earlier life, or one that has no witness.
+  if (!known_ || known_->keeps_since_us == kNever || state.since_us < head_.life) return;
+  if (head_.unrecorded.size() >= kMostKeptStates) head_.unrecorded.erase(head_.unrecorded.begin());
+  head_.unrecorded.push_back(ending);
+}
+
 void Keeper::keep(const protocol::HoldingView& holding, const StageStates& states, Content content,
                   Micros instance_us) {
   if (kept_.empty() && states.empty()) return;
@@ -206,8 +233,7 @@ void Keeper::keep(const protocol::HoldingView& holding, const StageStates& state
     const bool has_ended = content == Content::frame && usable(holding, state.key) == nullptr;
     if (find_state(states, state.key) != nullptr) continue;
     if (has_ended) {
-      if (endings_.size() < kMostKeptStates) endings_.push_back({state.key, instance_us});
-      endings_to_tell_ = kTimesToTellAnEnding;
+      note_ending(state, instance_us);
     } else {
       ++next.emplace_back(state).skipped;
     }

@@ -14,7 +14,8 @@ namespace hollowmere::carrier {
 //
 // It serves only while the ledger shows that nobody else can have kept them since it did. Otherwise it holds an
 // inquest, whose verdict replaces them. After any break it has the ledger record a new claim, which puts all states
-// in doubt that were saved before: on another machine, or in a copy of this one's disk.
+// in doubt that were saved before: on another machine, or in a copy of this one's disk. A claim also records the states
+// that results have ended, so that no later inquest brings one back.
 class Keeper {
  public:
   // Goes on with what an earlier process has left on the shelf. Without a shelf, the states end with this object.
@@ -76,8 +77,9 @@ class Keeper {
     std::uint64_t epoch = 0;                 // release 0.5.0 has saved none
     std::optional<std::int64_t> next_claim;  // that it has asked for, and that the ledger may have by now
     std::optional<LastReturn> last_return;
+    std::vector<StateEnding> unrecorded;  // of which the ledger has yet to hear
     TAGS(untold_reset_us = 1, life = 2, newest_grant = 3, claim = 4, epoch = 5, last_return = 6, first_untold_us = 7,
-         next_claim = 8);
+         next_claim = 8, unrecorded = 9);
   };
   // What the last grant has said of the ledger.
   struct Known {
@@ -88,7 +90,8 @@ class Keeper {
   };
 
   [[nodiscard]] bool has_newest(const protocol::HoldingView& holding, bool has_had_break) const;
-  void begin_claim(const protocol::HoldingView& holding, const Moment& now);
+  void begin_claim(const Moment& now);
+  void note_ending(const StageState& state, Micros instance_us);
   // These are the newest states.
   void take_over(StageStates states);
   void recount_cycles(const Spec& spec, Micros release_us);
@@ -111,7 +114,7 @@ class Keeper {
   Micros next_claim_local_ = 0;
   Micros next_due_us_ = -kNever;
   Micros last_turn_due_us_ = -kNever;  // the latest deadline of a frame for which it has sent states back
-  std::vector<Recollection::Ending> endings_;
+  std::vector<StateEnding> endings_;
   int endings_to_tell_ = 0;              // with so many more results
   bool serves_through_restore_ = false;  // only while the restored ledger's table is being installed
 };

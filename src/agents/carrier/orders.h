@@ -20,6 +20,7 @@ struct SetClock {
   bool stepped = false;
   bool serving = false;       // false while the table may be too old to send by
   std::uint64_t cluster = 0;  // whose time it is
+  Micros reached_us = 0;      // by an earlier process, as far as the disk tells (protocol::TimeMark)
   bool operator==(const SetClock&) const = default;
 };
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "carrier/drop_notes.h"
+#include "model/state_copy.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 
@@ -51,7 +52,7 @@ std::vector<attachment::Origin> origins_of(const Flow& flow, const Message& mess
   const StageSet behind = stages_within(spec, flow.places[message.label.frame.hop].message, message.lineage.spared);
   for (std::size_t stage = 0; stage < std::min(passed, spec.stages.size()); ++stage) {
     const std::optional<std::string> node = node_of(flow, stage);
-    if (!node || (behind >> stage & 1) == 0) continue;
+    if (!node || (behind >> stage & 1) == 0 || is_copy(spec.stages[stage])) continue;
     const bool is_borrowed = (message.lineage.borrowed >> stage & 1) != 0;
     origins.push_back({spec.stages[stage].program,
                        is_borrowed ? lenders_node_of(flow, message.lineage.lender, stage) : *node,
@@ -115,7 +116,7 @@ Micros Outlets::began_us(const Moment& now) {
 
 // No process tells of a cycle before its release. So an earlier one has told of none that starts from then on.
 Micros Outlets::untold_from_us(const Outlet& outlet, const Moment& now) {
-  return began_us(now) - outlet.forecast.least_phase_us();
+  return std::min(began_us(now) - outlet.forecast.least_phase_us(), outlet.known_from_us);
 }
 
 std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& flow) const {
@@ -138,13 +139,18 @@ void Outlets::install(const Flow& flow, Micros changed_us, const Moment& now) {
   for (const auto& [sink, way] : ways_of(flow)) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
     outlet.forecast.install(flow.holding, way, now.plant);
+    Micros known_us = changed_us;
     // The states may be those of another of the chain's specs, which a result on this grant ends.
     if (!outlet.keeper && (is_state_return(*flow.holding.spec, sent_by(sink)) ||
                            keeps_since_us(flow.holding.state_witnesses, sink) != kNever)) {
       const attachment::Program program{attachment::Role::sink, fabric_.node(sink)->spec.id, flow.holding.spec->id};
       outlet.keeper.emplace(sink, host_.shelf_for(program), service_, questions_);
+      // The sink has had no states while this agent has served it, and it still does. So it is their first keeper,
+      // however late it hears of them.
+      if (outlet.last_tag != 0 && now.plant < outlet.last_result.deadline_us + flow.period_us + micros(timers::kMaxLag))
+        known_us = std::min(changed_us, keeps_since_us(flow.holding.state_witnesses, sink));
     }
-    if (outlet.keeper) outlet.keeper->note_grant(flow.holding, changed_us, now);
+    if (outlet.keeper) outlet.keeper->note_grant(flow.holding, known_us, now);
     wake(outlet, now.plant);
   }
 }
@@ -446,7 +452,6 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
       outlet.waiting.erase(outlet.waiting.begin());
     return wake(outlet, now.plant + Stints::kRetryAfter);
   }
-  const Micros ask_us = outlet.keeper ? outlet.keeper->inquire(now, report_.testimonies) : kNever;
   const Micros deadline_us = outlet.forecast.longest_deadline_us();
   const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
   const Micros from_us = std::max(now.plant - memory_us, untold_from_us(outlet, now));
@@ -460,6 +465,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
     outlet.forecast.miss(*next.missing);
     tell(outlet, {*next.missing, {{.frame = {.fate = fate}}}}, now);
   }
+  const Micros ask_us = outlet.keeper ? outlet.keeper->inquire(now, report_.testimonies) : kNever;
   auto& receipts = outlet.receipts;
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
@@ -545,11 +551,13 @@ void Outlets::poll(const Moment& now) {
   questions_.poll(now.local, report_.testimonies);
 }
 
-void Outlets::restart(const Moment& now) {
+void Outlets::restart(const Moment& now, bool goes_back) {
   began_local_ = now.local;
   for (auto& [key, outlet] : outlets_) {
     outlet.forecast.restart(now.plant);
-    outlet.last = {};
+    const bool goes_on = goes_back && outlet.last.period_us != 0 && outlet.last.name_us <= now.plant;
+    outlet.known_from_us = goes_on ? outlet.last.start_us : kNever;
+    if (!goes_on) outlet.last = {};
     outlet.waiting.clear();
     outlet.givers.clear();
     outlet.receipts.clear();

@@ -58,8 +58,8 @@ class Outlets {
   void poll(const Moment& now);
   // In plant time.
   [[nodiscard]] Micros next_poll() const { return timers_.empty() ? kNever : timers_.begin()->first; }
-  // After a step of the clock.
-  void restart(const Moment& now);
+  // After a step of the clock. If that only takes a jump back, each sink goes on after its last word.
+  void restart(const Moment& now, bool goes_back);
 
  private:
   using Key = std::pair<std::string, NodeIndex>;  // the chain and its sink
@@ -110,6 +110,7 @@ class Outlets {
     BroughtInputs brought;
     std::optional<Keeper> keeper;  // once a spec has had a stage with state for this sink
     Micros timer_us = kNever;
+    Micros known_from_us = kNever;  // the start of a cycle that was told before the clock's last step
     // This agent has been stalled for so long that another host may have told the sink the results which are missing
     // here. It tells of no missing frame until one comes in time again, or the ledger confirms its duty.
     bool may_be_replaced = false;

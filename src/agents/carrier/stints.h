@@ -48,6 +48,7 @@ class Stints {
   // The carrier is so late that any of its devices may have got another host, or its clock has jumped.
   void note_long_stall(Micros now_local) { long_stall_local_ = now_local; }
   void set_clock(const SetClock& clock);
+  void set_service(const Service& service) { reached_.set_checked(service.is_served); }
   [[nodiscard]] Micros next_look() const;
   void note_informed(const Informed& order);
   // Adds the words for the other hosts that are due, and the devices for which this agent has fallen silent.

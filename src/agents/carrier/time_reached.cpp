@@ -9,8 +9,9 @@
 namespace hollowmere::carrier {
 namespace {
 
-// When this host's own clock has jumped ahead and is set right, its chains wait only if that takes no longer.
-constexpr Micros kLongestWaitAfterAJump = kSecond / 2;
+// When this host's own clock has jumped ahead and is set right, its chains wait only if that takes no longer. After
+// a longer jump the carrier has served nothing until the clock was checked.
+constexpr Micros kLongestWaitAfterAJump = micros(timers::kLongStall + timers::kMaxLag);
 // A gap that no controller has taken back was a stall, and is forgotten in so many times its length.
 constexpr Micros kToForgetAGap = 16;
 
@@ -19,20 +20,23 @@ constexpr Micros kToForgetAGap = 16;
 void TimeReached::open(const std::string& node, const dataplane::Moment& now) try {
   if (std::exchange(is_open_, true)) return;
   shelf_ = host_.shelf_for({attachment::Role::source, node});
-  if (const std::string bytes = shelf_ ? shelf_->read() : ""; !bytes.empty()) mark_ = Decoder(bytes).get<Mark>();
+  const std::string bytes = shelf_ ? shelf_->read() : "";
+  mark_ = bytes.empty() ? Mark{cluster_, on_disk_us_, on_disk_us_} : Decoder(bytes).get<Mark>();
   wait_for_mark(now.plant);
 } catch (const DecodeError&) {
   // A damaged shelf says no more than an empty one.
 }
 
 void TimeReached::set_clock(const SetClock& clock, const dataplane::Moment& now) {
+  on_disk_us_ = clock.reached_us;
   if (std::exchange(cluster_, clock.cluster) == clock.cluster && !clock.stepped) return;
   jumped_us_ = 0;
   const Mark before = mark_;
   wait_for_mark(now.plant);
   // A step that only takes a jump back ends just after the last turn, whose cycle has yet to begin.
-  if (clock.stepped && before.cluster == cluster_ && before.served_us <= now.plant && before.served_us != 0)
-    resume_us_ = std::max(resume_us_, before.served_us + micros(timers::kTickSlack));
+  const bool is_taken_back =
+      clock.stepped && before.cluster == cluster_ && before.served_us <= now.plant && before.served_us != 0;
+  sources_resume_us_ = is_taken_back ? before.served_us + micros(timers::kTickSlack) : -kNever;
 }
 
 void TimeReached::wait_for_mark(Micros now_us) {
@@ -52,7 +56,10 @@ void TimeReached::note_time(const dataplane::Moment& now) {
 // A source has its turn a cycle ahead.
 bool TimeReached::serve(const Instance& instance, bool is_source, const dataplane::Moment& now) {
   const Micros cycle_us = instance.end_us - instance.start_us;
-  if (instance.start_us - (is_source ? cycle_us : 0) <= resume_us_) return false;
+  if (is_source ? instance.start_us - cycle_us <= std::max(resume_us_, sources_resume_us_)
+                : instance.start_us <= resume_us_)
+    return false;
+  if (is_checked_) jumped_us_ = 0;
   longest_cycle_us_ = std::max(longest_cycle_us_, cycle_us);
   if (now.plant < mark_.served_us + micros(timers::kTickSlack)) return true;
   mark_ = {cluster_, now.plant, std::max(mark_.steady_us, now.plant - jumped_us_)};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/state.h"
+#include "model/state_copy.h"
 
 namespace hollowmere::carrier {
 
@@ -16,7 +17,8 @@ TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>
     witness_ = &witness;
     keeper_ = {flow.grant().chain, keeper.node};
     deadline_us_ = keeper.deadline_us;
-    is_watched_trial_ = is_watched_trial(flow, keeper.node);
+    is_copy_ = is_copy(spec.stages[stage]);
+    is_trial_ = flow.holding.is_candidate;
     if (stage < flow.holding.state_limits.size()) most_bytes_ = flow.holding.state_limits[stage];
   }
   const auto is_return = [&](const Message& input) { return is_state_return(flow, input.label.frame.hop); };
@@ -27,7 +29,9 @@ TurnStates::TurnStates(const Flow& flow, std::size_t stage, std::vector<Message>
       has_returned = input.is_alive();
       const auto own = std::ranges::find(states, state_key(flow.holding, stage), &StageState::key);
       if (own != states.end()) returned_ = *own;
-      if (has_returned) witness.note_return(flow, input.label, std::move(states));
+      if (!has_returned) continue;
+      returned_us_ = input.label.taken_us + delay_of(spec, sent_by(keeper_.second));
+      witness.note_return(flow, input.label, std::move(states));
       continue;
     }
     for (StageState& state : states) {
@@ -66,15 +70,14 @@ void TurnStates::begin(const Flow& flow, std::size_t place, attachment::Turn& tu
   returned_us_ = instance_us + delay_of(*flow.holding.spec, sent_by(keeper_.second));
 }
 
-attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept,
-                                   bool is_skip) {
+attachment::Buffer TurnStates::end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept) {
   if (!holds_states_) return made;
   if (kept && has_own_) states_.back().bytes = kept->text();
   // The witness has noted the return already, unless that was empty.
-  if (has_turn_) {
-    witness_->note(keeper_, {returned_us_, {}, {{states_.back().instance_us + deadline_us_, states_.back()}}},
-                   is_watched_trial_ && is_skip);
-  }
+  Recollection seen{returned_us_};
+  for (const StageState& state : std::span(states_).last(is_copy_ ? states_.size() : has_turn_ ? 1 : 0))
+    seen.made.push_back({state.instance_us + deadline_us_, state});
+  if (!seen.made.empty()) witness_->note(keeper_, std::move(seen), is_trial_);
   return with_states(made, std::exchange(states_, {}));
 }
 

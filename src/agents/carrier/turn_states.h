@@ -27,23 +27,23 @@ class TurnStates {
     return !kept || kept->size() <= most_bytes_;
   }
   // The payload that goes on, given what the program has made and kept. Without a turn, give it nothing.
-  [[nodiscard]] attachment::Buffer end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept,
-                                       bool is_skip = false);
+  [[nodiscard]] attachment::Buffer end(attachment::Buffer made, const std::optional<attachment::Buffer>& kept);
 
  private:
   StageStates states_;                  // that go on; once a turn has begun, the stage's own is the last
   std::optional<StageState> returned_;  // none if the keeper has none for this stage
-  Micros returned_us_ = 0;              // when the keeper sent the states back for the turn
+  Micros returned_us_ = -kNever;        // when the keeper sent the states back, if they have come
   bool holds_states_ = false;           // the stage's message ends with states
   bool has_own_ = false;
   bool has_turn_ = false;  // and so leaves a state
+  bool is_copy_ = false;   // which has no turn, and shows the witness all that it hands on (model/state_copy.h)
   bool is_whole_ = true;
   std::size_t most_bytes_ = SIZE_MAX;
   // These four only if the stage has a state of its own.
   Witness* witness_ = nullptr;
   Witness::Key keeper_;
   Micros deadline_us_ = 0;  // of that sink
-  bool is_watched_trial_ = false;
+  bool is_trial_ = false;
 };
 
 }  // namespace hollowmere::carrier

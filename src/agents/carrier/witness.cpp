@@ -1,6 +1,7 @@
 #include "carrier/witness.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/codec.h"
 
@@ -16,6 +17,8 @@ constexpr Micros kLongestBurst = 10 * kMillisecond;
 constexpr std::size_t kLongestAnswer = kMostKeptStates * kMaxStateBytes;
 // A choice matters for a period or two. This only bounds what a neighbour can make a witness remember.
 constexpr std::size_t kMostChosen = 4 * kMostKeptStates;
+// Each further one takes a spec that supersedes another on trial.
+constexpr std::size_t kMostSetAside = 4;
 
 auto rank_of(const Recollection::Made& one) { return std::pair(one.deadline_us, one.state.name); }
 
@@ -28,11 +31,9 @@ void add_missing(std::vector<Recollection::Made>& known, std::vector<Recollectio
   }
 }
 
-bool needs_turn_with_state(const Spec& spec, hollowmere::Message message) {
-  if (is_from_source(message)) return false;
-  const auto needs_it = [&](hollowmere::Message input) { return needs_turn_with_state(spec, input); };
-  return spec.stages[stage_of(message)].state_bytes > 0 ||
-         std::ranges::all_of(inputs_of(spec, stage_of(message)), needs_it);
+bool leaves_a_state_out(const Recollection& next, const Recollection& known) {
+  return next.returned_us > known.returned_us &&
+         std::ranges::any_of(known.returned, [&](const StageState& state) { return !next.has_seen(state.key); });
 }
 
 // Recollection::newest never takes a returned state from which another has been made.
@@ -55,9 +56,9 @@ void Recollection::add(Recollection other) {
   }
   add_missing(made, std::move(other.made));
   add_missing(chosen, std::move(other.chosen));
-  for (const Ending& ending : other.endings) {
-    const auto known = std::ranges::find(endings, ending.key, &Ending::key);
-    Ending& own = known != endings.end() ? *known : endings.emplace_back(ending);
+  for (const StateEnding& ending : other.endings) {
+    const auto known = std::ranges::find(endings, ending.key, &StateEnding::key);
+    StateEnding& own = known != endings.end() ? *known : endings.emplace_back(ending);
     own.instance_us = std::max(own.instance_us, ending.instance_us);
   }
   if (endings.size() > kMostChosen) endings.erase(endings.begin(), endings.end() - kMostChosen);
@@ -91,7 +92,7 @@ StageStates Recollection::newest() const {
     if (find_state(states, state.key) == nullptr && !is_replaced) states.push_back(state);
   }
   std::erase_if(states, [&](const StageState& state) {
-    const auto ending = std::ranges::find(endings, state.key, &Ending::key);
+    const auto ending = std::ranges::find(endings, state.key, &StateEnding::key);
     return ending != endings.end() && state.since_us < ending->instance_us;
   });
   return states;
@@ -102,28 +103,24 @@ bool Recollection::has_seen(std::uint64_t key) const {
          std::ranges::any_of(made, [&](const Made& one) { return one.state.key == key; });
 }
 
-bool is_watched_trial(const Flow& flow, NodeIndex sink) {
-  const Spec& spec = *flow.holding.spec;
-  return flow.holding.is_candidate && std::ranges::all_of(sinks_of(spec), [&](const Sink& one) {
-           return one.node != sink || needs_turn_with_state(spec, one.from);
-         });
-}
-
 void Witness::begin_anew(const Moment& now) {
   memory_.clear();
   began_local_ = next_answer_local_ = now.local;
   forgotten_us_ = -kNever;
 }
 
-void Witness::note(Key key, Recollection seen, bool is_idle_trial) {
+void Witness::note(Key key, Recollection seen, bool is_trial) {
   if (memory_.size() >= kMostChains && !memory_.contains(key)) make_room();
-  auto& [latest, before_trial] = memory_[key];
-  if (is_idle_trial) {
-    if (!before_trial) before_trial = latest;
+  auto& [latest, set_aside] = memory_[key];
+  // An older keeper tells of no ending.
+  if (is_trial && feature_version_ >= kStateRecordsVersion) {
+    if (set_aside.empty() || leaves_a_state_out(seen, latest)) set_aside.push_back(latest);
+    if (set_aside.size() > kMostSetAside) set_aside.erase(set_aside.begin());
   } else if (seen.returned_us >= latest.returned_us) {
-    before_trial.reset();
-  } else if (before_trial) {
-    before_trial->add(seen);
+    set_aside.clear();
+  } else if (!set_aside.empty()) {
+    set_aside.front().add(seen);
+    for (Recollection& later : std::span(set_aside).subspan(1)) later.add({.chosen = seen.chosen});
   }
   latest.add(std::move(seen));
 }
@@ -140,8 +137,7 @@ void Witness::note_return(const Flow& flow, const Label& label, StageStates stat
   if (states.empty() && flow.holding.is_candidate) return;
   const hollowmere::Message message = flow.places[label.frame.hop].message;
   note({flow.grant().chain, source_of(message)},
-       {label.taken_us + delay_of(*flow.holding.spec, message), std::move(states)},
-       is_watched_trial(flow, source_of(message)));
+       {label.taken_us + delay_of(*flow.holding.spec, message), std::move(states)}, flow.holding.is_candidate);
 }
 
 void Witness::ask(const protocol::Testimony& question) {
@@ -161,10 +157,9 @@ void Witness::answer(const Moment& now, std::vector<protocol::Testimony>& answer
     const auto found = memory_.find({testimony.chain, testimony.sink});
     const Memory memory = found == memory_.end() ? Memory() : found->second;
     testimony.answer = encode(without_replaced_bytes(memory.latest));
-    if (memory.before_trial && feature_version_ >= kStateRecordsVersion) {
-      const std::string older = encode(without_replaced_bytes(*memory.before_trial));
-      if (testimony.answer->size() + older.size() <= kLongestAnswer) *testimony.answer += older;
-    }
+    std::string older;
+    for (const Recollection& one : memory.set_aside) older += encode(without_replaced_bytes(one));
+    if (testimony.answer->size() + older.size() <= kLongestAnswer) *testimony.answer += older;
     testimony.remembers_from_us = std::max(now.plant - (now.local - began_local_), forgotten_us_);
     next_answer_local_ =
         std::max(next_answer_local_, now.local - kLongestBurst) + std::ssize(*testimony.answer) / kAnswerBytesPerMicro;

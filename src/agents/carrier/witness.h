@@ -22,19 +22,12 @@ struct Recollection {
     TAGS(deadline_us = 1, state = 2);
   };
 
-  // A result of a spec that lacks this state has ended its line, if that began before then.
-  struct Ending {
-    std::uint64_t key = 0;
-    Micros instance_us = 0;
-    TAGS(key = 1, instance_us = 2);
-  };
-
   Micros returned_us = -kNever;
   StageStates returned;    // which the keeper had then
   std::vector<Made> made;  // the states that it may have taken since
   // Those that it has chosen among several with one parent, without their bytes. Each has the last deadline of those.
   std::vector<Made> chosen;
-  std::vector<Ending> endings;
+  std::vector<StateEnding> endings;
   TAGS(returned_us = 1, returned = 2, made = 3, chosen = 4, endings = 5);
 
   // The order of the calls does not matter.
@@ -44,10 +37,6 @@ struct Recollection {
   [[nodiscard]] bool has_seen(std::uint64_t key) const;
 };
 
-// Whether the flow's spec is on trial, and can give that sink no result unless a stage with state sends a frame. Its
-// witnesses then know whether it has had one.
-bool is_watched_trial(const Flow& flow, NodeIndex sink);
-
 class Witness {
  public:
   using Key = std::pair<ChainKey, NodeIndex>;  // a chain, and the sink that keeps its states
@@ -55,14 +44,14 @@ class Witness {
   // When the process begins, when plant time steps, and when a backup is restored: that ledger does not list the nodes
   // that have run the stage since, so what is remembered here could pass for the newest.
   void begin_anew(const Moment& now);
-  // `is_idle_trial` says that it comes from a spec on trial, and shows no result of that spec.
-  void note(Key key, Recollection seen, bool is_idle_trial = false);
+  // `is_trial` says that it comes from a spec on trial.
+  void note(Key key, Recollection seen, bool is_trial = false);
   // The keeper's message of that instance has brought these states to a stage here.
   void note_return(const Flow& flow, const Label& label, StageStates states);
 
   // Answers leave at a pace that a management link can bear beside its heartbeats. A repeated question gets only one.
   void ask(const protocol::Testimony& question);
-  // An answer is an encoded Recollection. From feature version 5 on, that from before an idle trial may follow it.
+  // An answer is an encoded Recollection. From feature version 5 on, those that a trial has set aside may follow it.
   void answer(const Moment& now, std::vector<protocol::Testimony>& answers);
   void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] Micros next_answer_local() const { return asked_.empty() ? kNever : next_answer_local_; }
@@ -70,8 +59,9 @@ class Witness {
  private:
   struct Memory {
     Recollection latest;
-    // A keeper sends back only the states of the spec on trial, but has the others until that spec's first result.
-    std::optional<Recollection> before_trial;
+    // A keeper sends back only the states of the spec on trial, but has the others until a result ends them. So these
+    // are what was known before the trial, and before each further spec on trial that has left a state out.
+    std::vector<Recollection> set_aside;
   };
 
   void make_room();

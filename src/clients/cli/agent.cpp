@@ -78,7 +78,7 @@ const Registration kAgent({
      {"--program-socket",
       "A Unix socket for sources, stages and sinks; each node gets a link to it in the same folder"},
      {"--program-group", "A group whose members may use that socket [default: only the agent's user]"},
-     {"--data-dir", "A directory of its own, in which it leaves the stages' states when it stops, for after a boot"},
+     {"--data-dir", "A directory of its own, in which it leaves plant time and the stages' states, for after a boot"},
      {"--payload-port", "The UDP port for attached chains' frames; 0 picks a free one", Option::optional, "0"},
      {"--inject-jitter", "Add the plant's delays and jitter to the real ones of attached chains", Option::flag},
      {"--fault-socket", "A Unix socket through which `replay` can simulate faults"},

@@ -4,6 +4,7 @@
 
 #include "model/draw.h"
 #include "model/remnant.h"
+#include "model/state_copy.h"
 #include "model/walk.h"
 
 namespace hollowmere {
@@ -26,7 +27,10 @@ const AttachedProgram* AttachedPrograms::find(NodeIndex node, ProgramRole role, 
   for (const AttachedProgram& one : std::ranges::equal_range(on(node), std::pair(role, program), {}, name)) {
     if ((!host || one.witness() == *host) && (best == nullptr || one.processes > best->processes)) best = &one;
   }
-  return best;
+  // Every agent runs the copy by itself.
+  static const AttachedProgram copy{.name = std::string(kCopyProgram), .processes = INT32_MAX};
+  static const ProgramKey copy_key = key_of_name(kCopyProgram);
+  return best == nullptr && role == ProgramRole::stage && program == copy_key ? &copy : best;
 }
 
 std::span<const AttachedProgram> AttachedPrograms::on(NodeIndex node) const {

@@ -24,13 +24,24 @@ struct StateWitness {
   TAGS(sink = 1, node = 2, since_us = 3, until_us = 4);
 };
 
+// A result of a spec that lacks this state has ended its line, if that began before then.
+struct StateEnding {
+  std::uint64_t key = 0;  // as in carrier::StageState
+  Micros instance_us = 0;
+  bool operator==(const StateEnding&) const = default;
+
+  TAGS(key = 1, instance_us = 2);
+};
+
 // An agent has taken over the keeping of a sink's states, so those that any other has saved are out of date.
 struct StateClaim {
   NodeIndex sink = 0;
   std::int64_t number = 0;  // that agent's choice, which it saves with the states; the first keeper has 0, and no entry
+  // The last states that have ended at that sink. A witness that was cut off meanwhile still remembers them.
+  std::vector<StateEnding> endings;
   bool operator==(const StateClaim&) const = default;
 
-  TAGS(sink = 1, number = 2);
+  TAGS(sink = 1, number = 2, endings = 3);
 };
 
 // A stage with state: the marks by which it is known again in another spec, and the identity of its state.

@@ -3,6 +3,7 @@
 // How an agent, or a follower, keeps its plant time in step with a controller's.
 
 #include <algorithm>
+#include <cstdint>
 #include <optional>
 
 #include "base/tags.h"
@@ -19,6 +20,20 @@ struct Clock {
   [[nodiscard]] bool is_valid() const {
     return is_instant(plant_us) && is_instant(echo_local_us.value_or(0)) && is_instant(behind_us);
   }
+};
+
+// A plant time that a machine has reached, as it has saved it on its disk. Nothing else outlasts a loss of power that
+// the wall clocks do not keep time through.
+struct TimeMark {
+  // How often it is saved, and how far its machine can have got beyond it, with a slow disk.
+  static constexpr Micros kEvery = 5 * kSecond;
+  static constexpr Micros kMostBehind = 2 * kEvery;
+  // The feature version from which it is saved.
+  static constexpr std::uint32_t kVersion = 5;
+
+  std::uint64_t cluster = 0;  // whose time it is
+  Micros plant_us = 0;
+  TAGS(cluster = 1, plant_us = 2);
 };
 
 // Plant time less the monotonic clock, after an answer that came at `local_us`.

@@ -33,7 +33,8 @@ struct Hello {
   std::string address;                // where its neighbours send frames
   std::uint64_t boot = 0;             // random for each start of the process
   std::uint32_t feature_version = 0;  // the highest that it supports
-  TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9);
+  std::optional<TimeMark> time_mark;  // that an earlier process has left
+  TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9, time_mark = 40);
 };
 
 // Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict.

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/tags.h"
 #include "model/chain.h"
@@ -24,7 +25,9 @@ struct Testimony {
   Micros remembers_from_us = 0;       // what the witness's node did before then is not in the answer
   // If set, this is no question. It asks the ledger for a StateClaim with the number `asked_us`, in place of this one.
   std::optional<std::int64_t> replaced_claim;
-  TAGS(chain = 1, sink = 2, witness = 3, asked_us = 4, answer = 5, remembers_from_us = 6, replaced_claim = 7);
+  std::vector<StateEnding> endings;  // of that claim
+  TAGS(chain = 1, sink = 2, witness = 3, asked_us = 4, answer = 5, remembers_from_us = 6, replaced_claim = 7,
+       endings = 8);
 };
 
 }  // namespace hollowmere::protocol

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 
+#include "admission/add_copy.h"
 #include "admission/edit.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
@@ -328,12 +329,13 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   request.closed.clear();
   absl::flat_hash_set<std::string_view> retired;
   for (ledger::Step& step : decide.steps) {
+    add_copy_if_needed(ledger, step);
     const std::string& id = ledger::id_of(step);
     const bool is_put = std::holds_alternative<ledger::Put>(step);
     request.present.push_back(retired.contains(id) ? nullptr : is_put ? ledger.find_live(id) : ledger.find(id));
     if (request.dry_run) {
       RefusalPtr mismatch = drained_host_of(ledger, step);
-      if (!mismatch) mismatch = lack_of_a_witness(ledger.plant(), ledger.find(id).get(), step);
+      if (!mismatch) mismatch = lack_of_a_witness(ledger, step);
       if (!mismatch && request.present.back()) mismatch = harm_to_state(ledger, step, decide.at.has_value());
       if (!mismatch) mismatch = ledger.mismatch(step);
       request.mismatches.push_back(mismatch ? mismatch : ledger.untimely(decide, request.mismatches.size()));

@@ -48,7 +48,9 @@ class Controller::Parts final : private admission::Context {
                     [this](const protocol::AskTallies& ask) { feed.ask_tallies(ask); },
                     [this](NodeIndex node) { return monitor.absent_at(node); },
                     [this] { return monitor.awaits_agents(host_time(standing.now)); }},
-                   std::move(notes)) {}
+                   {notes.epoch, std::move(notes.records)}) {
+    if (notes.reached_us && is_instant(*notes.reached_us)) standing.clock.note_reached(plant_time(*notes.reached_us));
+  }
 
   void on_role(const replica::Role& role) {
     if (role.leader && role.term != std::exchange(led_term_, role.term)) ++counters.leader_changes;
@@ -198,6 +200,9 @@ class Controller::Parts final : private admission::Context {
     counts->alarm_raised_us = monitor.learned().raised_us;
     counts->wall_lead_us = monitor.wall_lead_us();
     counts->cluster = cluster_id;
+    const std::optional<PlantTime> reached = standing.clock.reached(host_time(standing.now));
+    if (reached && standing.tables().feature_version >= protocol::TimeMark::kVersion)
+      counts->reached_us = micros(*reached);
     return counts;
   }
 
@@ -232,7 +237,7 @@ class Controller::Parts final : private admission::Context {
        },
        [this](std::string name) { monitor.note_second_agent(std::move(name), host_time(standing.now)); },
        [this](const std::string& address, protocol::Misses misses) { inquiries.on_answer(address, std::move(misses)); },
-       [this](const protocol::Hello& hello) { monitor.note_voter(hello); }}};
+       [this](const protocol::Hello& hello) { monitor.note_voter(hello, cluster_id); }}};
   admission::Admissions admissions{*this, proposer, pool, settings.self, settings.members};
   Reads reads{proposer, [this](std::vector<Reads::Read> ready) { answer_reads(std::move(ready)); }};
   repair::Service repairs{proposer, pool, settings.repair_sizes};

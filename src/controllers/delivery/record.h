@@ -39,7 +39,9 @@ struct Checkpoint {
   Micros alarm_raised_us = 0;
   std::optional<Micros> wall_lead_us;  // and this, from health::WallClocks
   std::uint64_t cluster = 0;
-  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4, wall_lead_us = 20, cluster = 30);
+  std::optional<Micros> reached_us;  // and this, from health::PlantClock::reached
+  TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4, wall_lead_us = 20, cluster = 30,
+       reached_us = 40);
 };
 
 // The rows of each process.

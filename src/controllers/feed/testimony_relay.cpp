@@ -20,7 +20,9 @@ constexpr std::size_t kMostWaitingBytes = 16 << 20;
 void TestimonyRelay::take(SessionId from, protocol::Testimony testimony) {
   const std::size_t bytes = testimony.answer ? testimony.answer->size() : 0;
   Waiting& waiting = waiting_[from];
-  if (bytes > kLongestAnswer || waiting.testimonies.size() >= kMostWaiting || waiting.bytes > kMostWaitingBytes) return;
+  if (bytes > kLongestAnswer || testimony.endings.size() > kMostKeptStates ||
+      waiting.testimonies.size() >= kMostWaiting || waiting.bytes > kMostWaitingBytes)
+    return;
   waiting.bytes += bytes;
   waiting.testimonies.push_back(std::move(testimony));
 }
@@ -48,7 +50,8 @@ TestimonyRelay::Addressed TestimonyRelay::work(const ledger::Ledger& ledger,
       if (kind == Kind::answer) std::swap(sender, receiver);
       if (sender != from || !passed_.emplace(testimony.chain, testimony.sink, testimony.witness, kind).second) continue;
       if (kind == Kind::claim) {
-        ledger::ClaimStates claim{chain->id(), {testimony.sink, testimony.asked_us}, *testimony.replaced_claim};
+        ledger::ClaimStates claim{
+            chain->id(), {testimony.sink, testimony.asked_us, std::move(testimony.endings)}, *testimony.replaced_claim};
         if (ledger::is_news(ledger.tables(), *chain, claim)) log.propose({std::move(claim)}, {});
       } else if (receiver) {
         addressed.emplace_back(*receiver, std::move(testimony));

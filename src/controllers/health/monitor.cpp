@@ -34,8 +34,11 @@ std::size_t count_agents(const ledger::Tables& tables) {
 
 }  // namespace
 
-void Monitor::note_voter(const protocol::Hello& hello) {
-  if (!clock_.is_sure()) electorate_.note(hello);
+void Monitor::note_voter(const protocol::Hello& hello, std::uint64_t cluster) {
+  if (clock_.is_sure()) return;
+  electorate_.note(hello);
+  if (hello.time_mark && hello.time_mark->cluster == cluster && is_instant(hello.time_mark->plant_us))
+    clock_.take_mark(hello.boot, plant_time(hello.time_mark->plant_us));
 }
 
 protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
@@ -141,14 +144,18 @@ void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage mes
 void Monitor::pong(const Situation& at, replica::Member to) {
   const std::optional<HostTime> resumed = clock_.resumed_at();
   const std::optional<PlantTime> by_wall = wall_clocks_.own(at.now);
+  // Until it has caught up, its notes may be those of another cluster.
+  const std::optional<PlantTime> saved = clock_.is_sure() || !at.caught_up ? std::nullopt : clock_.reached(at.now);
   out_.to_peers.emplace_back(to, Pong{clock_.answer(peers_[to].echo_us, at.now), clock_.source(),
                                       leads(at) ? std::optional(at.applied) : std::nullopt,
                                       resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt,
-                                      by_wall ? std::optional(micros(*by_wall)) : std::nullopt, clock_.is_in_doubt()});
+                                      by_wall ? std::optional(micros(*by_wall)) : std::nullopt, clock_.is_in_doubt(),
+                                      saved ? std::optional(micros(*saved)) : std::nullopt});
 }
 
 void Monitor::take(const Situation& at, replica::Member from, const Pong& pong) {
   if (pong.by_wall_clock_us) wall_clocks_.hear(from, plant_time(*pong.by_wall_clock_us), at.now);
+  if (pong.reached_us && is_instant(*pong.reached_us)) clock_.note_reached(plant_time(*pong.reached_us));
   if (!pong.clock.is_valid() || pong.source == TimeSource::none || pong.source > TimeSource::controller) return;
   const HostTime asked = host_time(pong.clock.echo_local_us.value_or(0));
   // It was meant for an earlier process, whose clock may have been another.

@@ -55,7 +55,7 @@ class Monitor {
         peers_(members) {}
 
   // Before each heartbeat of that process.
-  void note_voter(const protocol::Hello& hello);
+  void note_voter(const protocol::Hello& hello, std::uint64_t cluster = 0);
   // It lists only nodes that the agent may speak for. Returns the answer.
   protocol::Ack on_heartbeat(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat);
   // These two need the tables.

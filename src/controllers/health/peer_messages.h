@@ -25,7 +25,9 @@ struct Pong {
   std::optional<Micros> resumed_ago_us;    // as PlantClock::resumed_at, since a follower may be the first to resume
   std::optional<Micros> by_wall_clock_us;  // plant time, from one that has restarted
   bool is_in_doubt = false;                // as PlantClock::is_in_doubt
-  TAGS(clock = 1, source = 2, leader_applied = 3, resumed_ago_us = 4, by_wall_clock_us = 5, is_in_doubt = 20);
+  std::optional<Micros> reached_us;        // as PlantClock::reached, from one that has restarted
+  TAGS(clock = 1, source = 2, leader_applied = 3, resumed_ago_us = 4, by_wall_clock_us = 5, is_in_doubt = 20,
+       reached_us = 40);
 };
 
 // The heartbeats of the sender's subscribers. One message for many costs far less than a packet from each agent.

@@ -1,6 +1,7 @@
 #include "health/plant_clock.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "model/timers.h"
@@ -33,6 +34,13 @@ protocol::Clock PlantClock::answer(std::optional<Micros> asked_us, HostTime now)
   return {asked_us, micros(read(now).value_or(PlantTime())),
           std::max<Micros>(0, most_offset_us_ - offset_us_.value_or(0))};
 }
+
+std::optional<PlantTime> PlantClock::reached(HostTime now) const {
+  if (!is_sure()) return saved_;
+  return read(doubt_ ? now - doubt_->skipped : now);
+}
+
+void PlantClock::note_reached(PlantTime saved) { saved_ = std::max(saved_.value_or(saved), saved); }
 
 void PlantClock::raise(Micros offset_us) { offset_us_ = std::max(offset_us_.value_or(offset_us), offset_us); }
 
@@ -134,6 +142,23 @@ void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, Ho
   known.offset_us = std::max(known.offset_us.value_or(offset_us), offset_us);
 }
 
+void PlantClock::take_mark(std::uint64_t boot, PlantTime mark) { marks_[boot] = mark; }
+
+// The latest time that so many agents have reached. One that is running counts with its clock.
+PlantTime PlantClock::reached_by_agents(std::size_t needed, HostTime now) const {
+  std::vector<PlantTime> times;
+  for (const auto& [boot, vote] : votes_) {
+    const auto mark = marks_.find(boot);
+    if (vote.offset_us) {
+      times.push_back(plant_time(micros(now) + *vote.offset_us));
+    } else if (mark != marks_.end()) {
+      times.push_back(mark->second);
+    }
+  }
+  std::ranges::sort(times, std::greater());
+  return times.size() >= needed ? times[needed - 1] : PlantTime();
+}
+
 bool PlantClock::has_time_from(std::uint64_t boot) const {
   const auto found = votes_.find(boot);
   return found != votes_.end() && found->second.offset_us;
@@ -174,9 +199,10 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now,
   // Agents whose time lies before the log's have it from another cluster, which a restore has replaced.
   const bool agents_know =
       offsets.size() >= needed && offsets[(offsets.size() - 1) / 2] > micros(logged - timers::kLease) - micros(now);
+  const PlantTime reached = std::max({logged, saved_.value_or(logged), reached_by_agents(needed, now)});
   // With no wall clocks to go by either, an agent that has yet to call may be the only one to know.
   const bool awaits_callers =
-      wall.time < logged && votes_.size() < agents && now < *closes_at_ - timers::kLease + kToCall;
+      wall.time < reached && votes_.size() < agents && now < *closes_at_ - timers::kLease + kToCall;
   if (!agents_know && (wall.is_awaited || awaits_callers)) return;
   raise(micros(logged) - micros(now));
   if (agents_know) {
@@ -186,12 +212,14 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now,
     const std::vector<Micros> all = sorted_offsets(false);
     if (all.size() >= kQuorum) raise(all[all.size() - std::max(kQuorum, all.size() / 4)]);
     most_offset_us_ = *offset_us_ + micros(kAgreement);
-  } else if (wall.time >= logged) {
+  } else if (wall.time >= reached) {
     raise(micros(*wall.time) - micros(now));
     most_offset_us_ = *offset_us_ + micros(kAgreement);
   } else {
+    raise(micros(reached) - micros(now));
     resumed_at_ = now;
   }
+  marks_.clear();
   source_ = TimeSource::agents;
 }
 

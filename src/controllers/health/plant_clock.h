@@ -28,7 +28,8 @@ struct Reckoning {
 // A controller's plant time, as an offset from the host's monotonic clock. Followers go by the leader's.
 //
 // After all controllers restart, only the agents know the time, and their chains run by it. They then vote once, and
-// the median wins. If they have restarted too, the wall clocks tell how long that has taken.
+// the median wins. If they have restarted too, the wall clocks tell how long that has taken. If those are lost or
+// behind, it goes on from the latest time that the disks show: the log's, a controller's own, or that of two agents.
 //
 // A time that was read over the network is behind by its journey. Whoever passes it on says by how much at most, so
 // that no agent is set back for it. Within that margin, a new leader follows the agents' median once more.
@@ -49,6 +50,11 @@ class PlantClock {
   // Another controller did.
   void note_resumed(HostTime then) { resumed_at_ = resumed_at_.value_or(then); }
 
+  // A time that the cluster is known to have reached, for the disk. An idle plant's log can be hours behind that.
+  [[nodiscard]] std::optional<PlantTime> reached(HostTime now) const;
+  // As this controller or another has saved it.
+  void note_reached(PlantTime saved);
+
   // What the host's SlewMeter reads (base/slew.h). Plant time does not follow that.
   void set_slew(Micros slew_us);
 
@@ -66,6 +72,8 @@ class PlantClock {
 
   // From an agent, which may have no clock yet.
   void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now);
+  // What an earlier process of that agent has saved (protocol::TimeMark).
+  void take_mark(std::uint64_t boot, PlantTime mark);
   [[nodiscard]] bool has_time_from(std::uint64_t boot) const;
   // That process has turned out to have no vote (health/electorate.h).
   void strike_vote(std::uint64_t boot, HostTime now);
@@ -90,6 +98,7 @@ class PlantClock {
   void raise(Micros offset_us);
   void settle(HostTime now);
   [[nodiscard]] std::vector<Micros> sorted_offsets(bool only_confirmed) const;
+  [[nodiscard]] PlantTime reached_by_agents(std::size_t needed, HostTime now) const;
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
@@ -100,6 +109,8 @@ class PlantClock {
   std::optional<HostTime> settles_at_;          // as a leader that may be behind
   Duration best_round_trip_{};                  // of the answers from that source
   std::map<std::uint64_t, Vote> votes_;         // by the agent's boot number
+  std::map<std::uint64_t, PlantTime> marks_;    // likewise
+  std::optional<PlantTime> saved_;              // the latest of the controllers', until the clock is sure
   std::size_t confirmed_ = 0;
   std::optional<HostTime> closes_at_;  // once an agent has called
   HostTime last_voter_at_;

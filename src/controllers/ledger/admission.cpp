@@ -229,7 +229,7 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
   for (std::uint32_t index = 0; index < decide.steps.size(); ++index) {
     if (RefusalPtr refusal = drained_host_of(*this, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
-    if (RefusalPtr refusal = lack_of_a_witness(plant(), find(id_of(decide.steps[index])).get(), decide.steps[index]))
+    if (RefusalPtr refusal = lack_of_a_witness(*this, decide.steps[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
     const bool ends_its_states = wishes[index].is_paired && !at;
     if (RefusalPtr refusal = ends_its_states ? nullptr : harm_to_state(*this, decide.steps[index], at.has_value()))

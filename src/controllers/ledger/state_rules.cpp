@@ -7,6 +7,8 @@
 #include "ledger/ledger.h"
 #include "ledger/state_naming.h"
 #include "model/state.h"
+#include "model/state_copy.h"
+#include "model/state_names.h"
 #include "model/walk.h"
 
 namespace hollowmere::ledger {
@@ -55,7 +57,8 @@ RefusalPtr refusal_for(Reason reason, std::size_t stage, std::string_view why) {
 bool ends_with_first_result(const Candidate& candidate) {
   const Spec& spec = *candidate.version->spec;
   const auto first_with_state = std::ranges::find_if(spec.stages, &Stage::state_bytes);
-  return candidate.is_alone && spec.other_sinks.empty() && spec.stages.end() - first_with_state <= 1 &&
+  const std::ptrdiff_t last_stages = copy_before(spec, spec.sink) ? 2 : 1;  // a copy is tried by a skip too
+  return candidate.is_alone && spec.other_sinks.empty() && spec.stages.end() - first_with_state <= last_stages &&
          !candidate.version->sink_missing;
 }
 
@@ -82,7 +85,10 @@ void add_witnesses(const Holding& holding, Micros now_us, std::vector<StateWitne
   const Spec& spec = *holding.spec;
   for (const WalkedHop& job : spec.attached ? jobs_of(*holding.grant) : Walk()) {
     if (spec.stages[job.stage()].state_bytes == 0) continue;
-    const StateWitness present{keeper_of(spec, job.stage()).node, index_of_resource(job.resource), now_us};
+    const NodeIndex sink = keeper_of(spec, job.stage()).node;
+    // A copy sees all of its sink's states, and the keeper's own machine remembers none after a loss of power.
+    if (copy_before(spec, sink).value_or(job.stage()) != job.stage()) continue;
+    const StateWitness present{sink, index_of_resource(job.resource), now_us};
     const auto is_same = [&](const StateWitness& one) { return one.sink == present.sink && one.node == present.node; };
     const auto last = std::find_if(witnesses.rbegin(), witnesses.rend(), is_same);
     if (last != witnesses.rend() && last->until_us >= now_us) {
@@ -139,22 +145,47 @@ bool is_tied_to_keeper(const Plant& plant, const Spec& spec, std::size_t stage) 
          std::ranges::count(plant.nodes()[keeper_of(spec, stage).node].hosts, own.on.front()) > 0;
 }
 
+// Only release 0.5.0 has admitted such a spec.
+bool runs_without_a_witness(const Plant& plant, const Chain& chain, NodeIndex sink) {
+  return std::ranges::any_of(chain.all_versions(), [&](const Version* version) {
+    const Spec& spec = *version->spec;
+    return version->state != State::retired && !copy_before(spec, sink) &&
+           std::ranges::any_of(stages_with_state(spec), [&](std::size_t stage) {
+             return is_tied_to_keeper(plant, spec, stage) && keeper_of(spec, stage).node == sink;
+           });
+  });
+}
+
 }  // namespace
 
-RefusalPtr lack_of_a_witness(const Plant& plant, const Chain* chain, const Step& step) {
-  const Put* put = std::get_if<Put>(&step);
-  for (std::size_t stage = 0; put != nullptr && stage < put->spec->stages.size(); ++stage) {
-    if (!is_tied_to_keeper(plant, *put->spec, stage)) continue;
-    const NodeIndex sink = keeper_of(*put->spec, stage).node;
-    const NodeIndex host = put->spec->stages[stage].on.front();
-    const auto is_there = [&](const StateWitness& one) { return one.sink == sink && one.node == host; };
-    if (chain != nullptr && std::ranges::any_of(chain->state_witnesses, is_there)) continue;
+RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spec& spec) {
+  const Plant& plant = *tables.plant;
+  const bool knows_copies = tables.feature_version >= kStateRecordsVersion;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (spec.attached && is_copy(spec.stages[stage]) && !knows_copies)
+      return refusal_for(Reason::not_upgraded, stage,
+                         "is a copy, which an older agent cannot make; finish the upgrade");
+    if (!is_tied_to_keeper(plant, spec, stage)) continue;
+    const NodeIndex sink = keeper_of(spec, stage).node;
+    if (copy_before(spec, sink).value_or(stage) != stage) continue;
+    const NodeIndex host = spec.stages[stage].on.front();
+    if (chain != nullptr && runs_without_a_witness(plant, *chain, sink)) continue;
+    const char* copy_needs = knows_copies ? "another edge node, and room for one more stage after the last, which "
+                                            "must be the one that feeds that sink"
+                                          : "a finished upgrade";
     return refusal_for(Reason::impossible, stage,
-                       fmt::format("would be lost with {}, which both runs that stage and hosts its sink {}; let "
-                                   "the stage run on another node, or give the sink an agent of its own",
-                                   plant.nodes()[host].id, plant.nodes()[sink].id));
+                       fmt::format("would be lost with {}, which both runs that stage and hosts its sink {}, and a "
+                                   "copy on another machine needs {}; let the stage run on another node, or give the "
+                                   "sink an agent of its own",
+                                   plant.nodes()[host].id, plant.nodes()[sink].id, copy_needs));
   }
   return nullptr;
+}
+
+RefusalPtr lack_of_a_witness(const Ledger& ledger, const Step& step) {
+  const Put* put = std::get_if<Put>(&step);
+  if (put == nullptr || !put->spec->attached) return nullptr;
+  return lack_of_a_witness(ledger.tables(), ledger.find(put->spec->id).get(), *put->spec);
 }
 
 // Each switch that the put makes possible is checked: to its spec, and from there to the chain's timed one.
@@ -235,7 +266,8 @@ void note_witnesses(const Tables& tables, Draft& chain) {
 }
 
 bool is_news(const Tables& tables, const Chain& chain, const ClaimStates& claim) {
-  const auto [sink, number] = claim.claim;
+  const NodeIndex sink = claim.claim.sink;
+  const std::int64_t number = claim.claim.number;
   return tables.feature_version >= kStateRecordsVersion && (chain.state != State::retired || chain.versions) &&
          std::ranges::count(chain.state_witnesses, sink, &StateWitness::sink) > 0 &&
          claim_of(chain.state_claims, sink) == claim.replaced && number > claim.replaced && is_instant(number);
@@ -245,8 +277,17 @@ Outcome Ledger::run(const ClaimStates& claim) {
   const ChainPtr before = find(claim.id);
   if (!before || !is_news(tables_, *before, claim)) return {};
   Draft chain(*before);
-  std::erase_if(chain.state_claims, [&](const StateClaim& one) { return one.sink == claim.claim.sink; });
-  chain.state_claims.push_back(claim.claim);
+  const auto last = std::ranges::find(chain.state_claims, claim.claim.sink, &StateClaim::sink);
+  StateClaim& own = last != chain.state_claims.end() ? *last : chain.state_claims.emplace_back(claim.claim);
+  own.number = claim.claim.number;
+  for (StateEnding ending : claim.claim.endings) {
+    if (const auto known = std::ranges::find(own.endings, ending.key, &StateEnding::key); known != own.endings.end()) {
+      ending.instance_us = std::max(ending.instance_us, known->instance_us);
+      own.endings.erase(known);
+    }
+    own.endings.push_back(ending);
+  }
+  if (own.endings.size() > kMostKeptStates) own.endings.erase(own.endings.begin(), own.endings.end() - kMostKeptStates);
   publish(before, std::move(chain));
   return {};
 }

@@ -15,7 +15,8 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed);
 
 // Why a put would leave a state on one machine alone, if it would. A chain that has run so already may go on.
 // `chain` is null for a new id.
-RefusalPtr lack_of_a_witness(const Plant& plant, const Chain* chain, const Step& step);
+RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spec& spec);
+RefusalPtr lack_of_a_witness(const Ledger& ledger, const Step& step);
 
 // Why the chain could not keep its states in the next plant, if it could not.
 std::optional<std::string> harm_to_state(const Plant& plant, const Plant& next, const Chain& chain);

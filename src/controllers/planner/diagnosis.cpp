@@ -9,6 +9,7 @@
 #include "model/frames.h"
 #include "model/remnant.h"
 #include "model/state.h"
+#include "model/state_copy.h"
 #include "model/walk.h"
 #include "planner/link_table.h"
 #include "planner/missing_programs.h"
@@ -367,6 +368,12 @@ Refusal on_way_of_state(const Plant& plant, const Spec& spec, const Line& line, 
       stage, plant.nodes()[line.spec.sink].id, is_bound_by_period ? "period" : "deadline", line.spec.deadline_us,
       refusal.message);
   if (refusal.best_deadline_us) refusal.message += fmt::format("; it needs about {} us", *refusal.best_deadline_us);
+  if (const std::optional<std::size_t> copy = copy_before(spec, line.spec.sink)) {
+    refusal.message += fmt::format(
+        ". That way passes another machine, where stages[{}] keeps a copy, since the sink's host must not be the only "
+        "one to have a state",
+        *copy);
+  }
   refusal.field = fmt::format("stages[{}].state_bytes", stage);
   if (is_bound_by_period) refusal.best_deadline_us.reset();
   return refusal;

@@ -1,0 +1,117 @@
+// A state ends with the first result of a spec that lacks it, and not before. These stories lose the keeper's machine
+// while such a spec is on trial, and then abort it.
+
+#include <gmock/gmock.h>
+
+#include "simulation/descent_script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+class Endings : public Descent {
+ protected:
+  // The other chain's line stands still, so the trial stays open.
+  ChangeId begin_open_trial(const Spec& next) {
+    plant.stop_line(camera_of(1));
+    Spec other = plant.line("other", "other0", 1);
+    other.deadline_us = spec.deadline_us;
+    other.stages[0].on = {edge_of(2)};
+    const controller::Reply reply = plant.changeover({plant.step(next), plant.step(other)});
+    EXPECT_FALSE(reply.refusal) << reply.refusal->message;
+    return reply.changes.at(0);
+  }
+  void lose_power_and_abort(ChangeId change) {
+    ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+    cut_power();
+    boot_after(kMillisecond);
+    plant.cancel(change);
+    plant.run(3 * kSecond);
+    plant.start_line(camera_of(0));
+    const std::size_t before = heard().size();
+    plant.run(3 * kSecond);
+    EXPECT_GT(heard().size(), before);
+  }
+  void give_both_stages_a_state() {
+    spec.stages[0] = spec.stages[1];
+    spec.stages[0].program = "detect0";
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Endings, ::testing::Range<std::uint64_t>(0, 4));
+
+TEST_P(Endings, N1878AWitnessThatHasMissedTheEndingBringsNoStateBack) {
+  spec.stages[0].on = {edge_of(2)};
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  plant.stop_line(camera_of(0));
+  spec.stages[1].program = "other0";
+  spec.stages[1].state_bytes = 0;
+  spec.stages[1].on = {edge_of(2)};
+  const ChangeId change = begin_open_trial(spec);
+  plant.run(3 * kSecond);
+  // The keeper's notices pass this hop, and the new spec's frames do not.
+  const Agents::Host& before_witness = plant.agents.host_of(is_passive() ? machine : switch_of(1));
+  plant.agents.impair(before_witness, plant.agents.host_of(edge_of(1)), {1});
+  plant.start_line(camera_of(0));
+  EXPECT_EQ(plant.hears("strip", kSecond).back(), "other0");
+  plant.stop_line(camera_of(0));
+  plant.run(500 * kMillisecond);
+  plant.agents.impair(before_witness, plant.agents.host_of(edge_of(1)), {0});
+  plant.run(3 * kSecond);
+  lose_power_and_abort(change);
+  EXPECT_EQ(beginnings(), 2);
+}
+
+TEST_P(Endings, N1752AStatelessBranchOfTheSpecOnTrialEndsNothing) {
+  give_both_stages_a_state();
+  start(spec);
+  plant.stop_line(camera_of(0));
+  Spec next = spec;
+  next.stages[1].program = "other0";
+  next.stages[1].state_bytes = 0;
+  next.stages.push_back(next.stages[1]);
+  next.stages[1].from = {sent_by(camera_of(0))};
+  next.stages[2].from = {made_by(0), made_by(1)};
+  const ChangeId change = plant.put(next).changes.at(0);
+  plant.run(3 * kSecond);
+  lose_power_and_abort(change);
+  EXPECT_EQ(beginnings(), 2) << "one for each stage";
+}
+
+TEST_P(Endings, AStateThatASupersededTrialHasMovedOnIsNotTakenBack) {
+  give_both_stages_a_state();
+  start(spec);
+  spec.params = R"({"recipe":2})";
+  begin_open_trial(spec);
+  plant.run(3 * kSecond);
+  plant.stop_line(camera_of(0));
+  plant.run(kSecond);
+  spec.stages[1].program = "other0";
+  const ChangeId change = begin_open_trial(spec);
+  plant.run(3 * kSecond);
+  lose_power_and_abort(change);
+  EXPECT_EQ(beginnings(), 2) << "one for each stage";
+}
+
+// The sink's agent learns of the new spec from a table, in which the chain has a later revision. An inquest would then
+// have to wait for the witness.
+TEST(FirstKeeper, N1992HoldsNoInquestThoughItHearsLateOfItsStates) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  Spec spec = plant.line("press", "m");
+  spec.sink = plc_of(1);
+  plant.admit(spec);
+  plant.breakdowns.cut_off_hall(1, 500 * kMillisecond);
+  spec.stages[0].state_bytes = 100;
+  spec.period_us = 40'000;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(100 * kMillisecond);
+  spec.params = R"({"recipe":2})";
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(200 * kMillisecond);
+  plant.breakdowns.cut_off_hall(0, 600 * kMillisecond);
+  EXPECT_EQ(plant.hears("press", 3 * kSecond), Script::Words{"m"});
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
