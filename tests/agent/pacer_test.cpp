@@ -8,6 +8,7 @@
 #include "carrier/pacers.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
+#include "support/known.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -100,6 +101,12 @@ TEST_F(Marks, EndBeforeTheSenderCanHaveFailedAndComeBackOnlyWithAController) {
     EXPECT_LT(run(micros(timers::kFailAfter), true, false, is_stalled), micros(timers::kFailAfter) - 100'000);
     EXPECT_EQ(run(kSecond, false, false), 0);
   }
+}
+
+TEST_F(Marks, U17ComeBackAfterASilenceThoughNoControllerWorks) {
+  run(kSecond, false, true);
+  run(kSecond, true, false);
+  expected_failure("U17", run(kSecond, false, false) > 0);
 }
 
 struct IdleHost final : Host {

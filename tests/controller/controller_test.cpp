@@ -141,6 +141,15 @@ TEST_F(Controllers, EachSavesHowItsWallClockStandsAsSoonAsItKnows) {
   }
 }
 
+TEST_F(Controllers, N1934EachSavesThatAgainWhenItsWallClockHasBeenSet) {
+  pass(500 * kMillisecond);
+  for (const auto& member : members) {
+    ASSERT_TRUE(member->poll(now, 1'000 * kSecond).notes);
+    const auto notes = member->poll(now + kMillisecond, 4'600 * kSecond).notes;
+    EXPECT_TRUE(notes && notes->wall_lead_us > 4'000 * kSecond);
+  }
+}
+
 TEST_F(Controllers, OneThatHearsNoOtherDoesNotGoOnNamingItsLastLeader) {
   const auto leader_after = [&](Micros deaf_us) {
     now += deaf_us;

@@ -5,6 +5,7 @@
 #include "ledger/state_rules.h"
 #include "model/state.h"
 #include "model/state_names.h"
+#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::ledger {
@@ -122,6 +123,12 @@ TEST_F(StateNaming, N1875MatchesTheStagesOfATimedSpecFromBeforeTheUpgrade) {
   chain.versions = std::make_shared<const Versions>(draft);
   note_state_names(tables, &chain, draft);
   EXPECT_THAT(identities_in(draft.state_names, *timed), ElementsAre(first[1], first[0], _));
+}
+
+TEST_F(StateNaming, N1875AlsoIfItsTimeComesBeforeTheUpgradeIsFinished) {
+  const Identities first = admit({{"a", 1}, {"b", 2}});
+  tables.feature_version = kStateRecordsVersion - 1;
+  expected_failure("N1875", put({{"b", 2}, {"a", 1}}).at(0) == first[1]);
 }
 
 TEST_F(StateNaming, N1754IsNotMisledByATimedSpecWithAnotherSink) {

@@ -4,6 +4,7 @@
 
 #include "model/state_copy.h"
 #include "simulation/descent_script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -103,6 +104,54 @@ TEST_P(PinnedTracker, N1331IsRefusedIfItsLoopCannotPassAnotherMachine) {
   const RefusalPtr refusal = plant.put(spec).refusal;
   ASSERT_TRUE(refusal);
   EXPECT_THAT(refusal->message, HasSubstr("stages[2] keeps a copy"));
+}
+
+// No ledger of this release takes such a put, so the spec is written into the backup of a chain that is revoked.
+class PinnedTrackerOfAnOlderRelease : public PinnedTracker {
+ protected:
+  void SetUp() override {
+    Spec elsewhere = spec;
+    elsewhere.stages[1].on = {edge_of(1)};
+    elsewhere.stages[0].on = spec.stages[0].on = {edge_of(2)};
+    start(elsewhere);
+    plant.breakdowns.inflict(Kind::kill, edge_of(1));
+    plant.run(3 * kSecond);
+    ledger::Tables tables = ledger::decode_tables(back_up());
+    auto chain = std::make_shared<Chain>(*tables.chains[0]);
+    ASSERT_EQ(chain->state, State::revoked);
+    elsewhere = *chain->spec;
+    elsewhere.stages[1].on = {machine};
+    chain->spec = std::make_shared<const Spec>(elsewhere);
+    tables.chains.edit(0) = chain;
+    lose_controllers();
+    restore(ledger::encode_tables(tables));
+    ASSERT_EQ(node_of_tracker(), machine);
+    before = beginnings();
+  }
+
+  std::ptrdiff_t before = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PinnedTrackerOfAnOlderRelease, ::testing::Values(1));
+
+TEST_P(PinnedTrackerOfAnOlderRelease, N1331KeepsItsStateOnceItsOwnerHasAddedTheCopy) {
+  spec.stages.push_back({.wcet_us = 100,
+                         .out_bytes = spec.stages[1].out_bytes,
+                         .on = {edge_of(1), edge_of(2)},
+                         .program = std::string(kCopyProgram),
+                         .state_bytes = 1});
+  expect_commit(plant.put(spec));
+  cut_power();
+  boot_after(3 * kSecond);
+  EXPECT_EQ(plant.hears("strip", kSecond), Script::Words{"track0"});
+  EXPECT_EQ(beginnings(), before);
+}
+
+TEST_P(PinnedTrackerOfAnOlderRelease, N1331KeepsItsStateAsItIs) {
+  cut_power();
+  boot_after(3 * kSecond);
+  EXPECT_EQ(plant.hears("strip", kSecond), Script::Words{"track0"});
+  expected_failure("N1331", beginnings() == before);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/descent_script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -91,6 +92,85 @@ TEST_P(Endings, AStateThatASupersededTrialHasMovedOnIsNotTakenBack) {
   plant.run(3 * kSecond);
   lose_power_and_abort(change);
   EXPECT_EQ(beginnings(), 2) << "one for each stage";
+}
+
+// Each of these loses a keeper's notices on every grant, and its machine's power at once after that.
+class LostNotices : public Endings {
+ protected:
+  void TearDown() override {}
+
+  void run_until(const std::function<bool()>& is_done) {
+    for (int steps = 0; !is_done(); plant.run(100)) ASSERT_LT(++steps, 30'000);
+  }
+  void lose_from(NodeIndex node, double loss) {
+    for (const Agents::Host& host : plant.agents.hosts()) plant.agents.impair(plant.agents.host_of(node), host, {loss});
+  }
+  void lose_power_now() {
+    ASSERT_TRUE(plant.breakdowns.inflict(Breakdowns::Kind::kill, machine));
+    states.lose_power(machine);
+    for (const NodeIndex node : {machine, edge_of(1), edge_of(2)}) lose_from(node, 0);
+  }
+  [[nodiscard]] bool has_given_no_wrong_state() const try {
+    states.require_no_old_state();
+    return true;
+  } catch (const Violation&) {
+    return false;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostNotices, ::testing::Values(1));
+
+TEST_P(LostNotices, N1330TheCopyThatWasHeardLivesOn) {
+  spec.standby = true;
+  start(spec);
+  std::string maker;
+  plant.agents.programs.on_result = [&](const attachment::Result& result) {
+    if (!result.origins.empty()) maker = result.origins.back().node;
+  };
+  run_until([&] { return !maker.empty(); });
+  const std::string preferred = maker;
+  plant.agents.programs.on_work = [&](const auto& program, const auto&, const auto&) {
+    if (program.name != "track0" || program.node != preferred) return;
+    lose_from(*plant.plant->find_node(preferred), 1);
+    lose_from(machine, 1);
+  };
+  run_until([&] { return maker != preferred; });
+  plant.agents.programs.on_work = [](const auto&, const auto&, const auto&) {};
+  lose_power_now();
+  boot_after(3 * kSecond);
+  expected_failure("N1330", has_given_no_wrong_state());
+}
+
+TEST_P(LostNotices, N1878AnEndedStateStaysEnded) {
+  start(spec);
+  plant.stop_line(camera_of(0));
+  spec.stages[1].program = "other0";
+  spec.stages[1].state_bytes = 0;
+  const ChangeId change = begin_open_trial(spec);
+  plant.run(3 * kSecond);
+  bool is_heard = false;
+  plant.agents.programs.on_result = [&](const attachment::Result& result) { is_heard |= result.payload.size() > 0; };
+  plant.agents.programs.on_work = [&](const auto& program, const auto&, const auto&) {
+    if (program.name != "other0") return;
+    lose_from(machine, 1);
+    plant.breakdowns.inflict(Breakdowns::Kind::cut_management, machine);
+    plant.stop_line(camera_of(0));
+  };
+  plant.start_line(camera_of(0));
+  run_until([&] { return is_heard; });
+  plant.agents.programs.on_work = [](const auto&, const auto&, const auto&) {};
+  plant.agents.kill(plant.agents.host_of(machine), false);
+  states.lose_power(machine);
+  lose_from(machine, 0);
+  plant.run(500 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.agents.start(plant.agents.host_of(machine));
+  plant.run(5 * kSecond);
+  plant.cancel(change);
+  plant.run(3 * kSecond);
+  plant.start_line(camera_of(0));
+  EXPECT_EQ(plant.hears("strip", 3 * kSecond).back(), "track0");
+  expected_failure("N1878", beginnings() == 2);
 }
 
 // The sink's agent learns of the new spec from a table, in which the chain has a later revision. An inquest would then

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -109,6 +110,15 @@ TEST_F(Blackout, N64OneAgentsDiskMovesNoClockButKeepsItsDevicesFromOldInstances)
   boot_all_machines();
   plant.run(35 * kSecond);
   expect_only_new_instances();
+}
+
+TEST_F(Blackout, N64AnAgentWithoutADiskGivesNoInstanceAgain) {
+  lose_controllers();
+  plant.run(10 * kSecond);
+  boot_all_machines();
+  plant.run(3 * kSecond);
+  const auto& sent = plant.agents.programs.log_of("c").sent;
+  expected_failure("N64", std::ranges::is_sorted(sent, {}, &Programs::Frame::instance_us));
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ namespace hollowmere::controller {
 namespace {
 
 constexpr Micros kTick = 10 * kMillisecond;
+// A time service slews a wall clock that is wrong by much less.
+constexpr Micros kLeastWallStep = kSecond / 2;
 constexpr Micros kRetimeWithin = 10 * kSecond;
 constexpr Micros kChoresEvery = 50 * kMillisecond;
 constexpr Micros kWeighPastEvery = kSecond;
@@ -166,8 +168,7 @@ class Controller::Parts final : private admission::Context {
       groomer.tend(*standing.ledger, standing.now, standing.leading(), repairs.is_idle() && !is_alarmed());
       admissions.work();
       if (standing.serving()) reads.work();
-      // Until that is on the disk, a restart would go by the ledger's wall time, which is one leader's alone.
-      if (monitor.wall_lead_us() && !std::exchange(has_noted_wall_lead_, true)) deliveries.save_soon();
+      watch_wall_lead();
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
       inquiries.poll(standing.now);
       free_drained();
@@ -191,6 +192,14 @@ class Controller::Parts final : private admission::Context {
     const Micros due = std::min({next_chores_, admissions.next_due(), micros(monitor.next_work()),
                                  micros(repairs.next_due().value_or(host_time(kNever)))});
     return expecting ? std::min(standing.now + kTick, due) : due;
+  }
+
+  // Until the lead is on the disk, a restart would go by the ledger's wall time, which is one leader's alone. If the
+  // wall clock has been set, it would take that step for time that has passed.
+  void watch_wall_lead() {
+    const std::optional<Micros> lead_us = monitor.wall_lead_us();
+    const std::optional<Micros> last_us = std::exchange(wall_lead_us_, lead_us);
+    if (lead_us && (!last_us || std::abs(*lead_us - *last_us) >= kLeastWallStep)) deliveries.save_soon();
   }
 
   [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes_of(
@@ -491,7 +500,7 @@ class Controller::Parts final : private admission::Context {
   Micros last_gossip_ = kNever;
   bool freeing_ = false;
   bool has_retimed_ = false;
-  bool has_noted_wall_lead_ = false;
+  std::optional<Micros> wall_lead_us_;  // at the last poll
 };
 
 Controller::Controller(const Settings& settings, delivery::Checkpoint notes)
