@@ -27,6 +27,15 @@ std::vector<Sinks::Key> keys_where(const Table& accounts, Test test) {
 
 Micros start_of(const CycleLog& log) { return log.duty().from_us; }
 
+// The end of the period of an account's own last frame. Its log may go on with a successor's frames, but after a
+// restore that one counts them itself.
+Micros own_frames_until(const auto& account, const CycleLog& log) {
+  const Cycles cycles(log.duty());
+  Micros until_us = -kNever;
+  for (const auto& run : account.arrivals) until_us = std::max(until_us, cycles.after(run.last_release_us, 1));
+  return until_us;
+}
+
 }  // namespace
 
 // A log's periods begin at its own releases, and another version may release earlier in the same cycle.
@@ -205,9 +214,10 @@ void Sinks::end(const protocol::EndDuty& message) {
     if (found == accounts_.end()) continue;
     found->second.is_in_doubt = false;
     for (CycleLog& log : found->second.logs) {
+      const Micros served_us = std::min(restored_us_, own_frames_until(found->second, log));
       // A restored ledger may make a timed change that had been cancelled, and date it before the restore.
       if (start_of(log) <= message.from_us)
-        log.end_unless_served(std::max(message.until_us, vouched_before_restore_us_), restored_us_);
+        log.end_unless_served(std::max(message.until_us, vouched_before_restore_us_), served_us);
     }
   }
 }
@@ -241,8 +251,13 @@ void Sinks::keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_
     const auto found = kept.find(account.row);
     if (found != kept.end() && found->second->generation == key.first) continue;
     // A later generation from a backup may date from before this one was taken up again.
-    const bool succeeded = found != kept.end() && found->second->generation > key.first && !account.is_in_doubt;
-    account.open_log()->end_unknown(succeeded ? found->second->from_us : at_us, restored_us_ == now);
+    Micros until_us = at_us;
+    if (found != kept.end() && found->second->generation > key.first) {
+      const Micros served_us =
+          account.is_in_doubt ? std::min(at_us, own_frames_until(account, *account.open_log())) : -kNever;
+      until_us = std::max(found->second->from_us, served_us);
+    }
+    account.open_log()->end_unknown(until_us, restored_us_ == now);
     account.is_in_doubt = true;
   }
 }
