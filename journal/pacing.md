@@ -54,6 +54,6 @@ permission has run out. Our first version began again when the way was heard aga
 **What it costs.** With no controller, a cable that is out for a second leaves its chains unmarked until a controller is back.
 
 **What it assumes.** Two agents that have both failed, but still hear each other, share no port with agents that are heard. Their room counts again as soon as they are merely `unreachable`. A restored backup does not know
-the grants that were made after it, so their senders are not waited for. Nothing stops a hosted camera.
+the grants that were made after it, so their senders are not waited for. Nothing stops a hosted camera. [U3](bugs/u3-freed-room-used-twice.md) has since narrowed the last two.
 
 **The check.** `MarkedFrames` in the simulation sees every marked parcel. It holds each against its pacer's bound, and requires that a freed segment which still marks fits its ports beside all booked ones that have begun to.

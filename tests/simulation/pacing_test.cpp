@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "format/read.h"
+#include "replica/tally.h"
 #include "simulation/script.h"
 
 namespace hollowmere::simulation {
@@ -150,6 +151,111 @@ TEST_P(PacedWithHosts, ACamerasProgramMayAnswerOnlyWhenThePictureHasCrossedItsSt
   plant.admit(heavy("c", 0, 1));
   EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
   EXPECT_EQ(plant.marked_frames.unmarked("c"), 0);
+}
+
+// U3. Two cameras have the third edge node as their host, whose cable holds only one's pictures.
+class PacedCameras : public Paced {
+ protected:
+  PacedCameras()
+      : Paced([](Layout& layout) {
+          for (const NodeIndex cell : {0, 1}) layout.nodes[camera_of(cell)].hosts = {edge_of(2)};
+          layout.timing.hyperperiod_us = kLongPeriod;
+        }) {}
+
+  // From the old chain's last turn to the new one's first.
+  Micros pause_between_cameras() {
+    plant.run(3 * kSecond);
+    EXPECT_EQ(plant.hears("new", kSecond), Words{"m"});
+    EXPECT_THAT(plant.record.tables().freed_room, ::testing::IsEmpty());
+    return plant.agents.programs.log_of("new").sent.at(0).instance_us -
+           plant.agents.programs.log_of("old").sent.back().instance_us;
+  }
+
+  static constexpr std::int32_t kLongPeriod = 800 * kMillisecond;
+  static constexpr Micros kToStop = 240 * kMillisecond;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PacedCameras, ::testing::Values(1, 2));
+
+TEST_P(PacedCameras, OneGetsAnothersRoomOnlyWhenThatHasHadTimeToStop) {
+  plant.admit(heavy("old", 0, 2));
+  replace_old_by_new();
+  EXPECT_GT(pause_between_cameras(), kToStop);
+}
+
+TEST_P(PacedCameras, AlsoAfterADrainThatIsShorterThanThat) {
+  const auto slow = [&](const std::string& id, NodeIndex cell) {
+    Spec spec = heavy(id, cell, 2);
+    std::tie(spec.period_us, spec.bytes) = std::tuple(kLongPeriod, 700'000);
+    return spec;
+  };
+  plant.admit(slow("old", 0));
+  plant.retire("old");
+  while (!plant.status("old")->grants.empty()) plant.run(kMillisecond);
+  ASSERT_FALSE(plant.put(heavy("new", 1, 2)).refusal);
+  EXPECT_GT(pause_between_cameras(), 2 * kLongPeriod);
+}
+
+TEST_P(PacedCameras, OneDoesNotWaitForItself) {
+  plant.admit(heavy("old", 0, 2));
+  ledger::Put put = plant.step(heavy("new", 0, 2));
+  put.interrupt = true;
+  ASSERT_FALSE(plant.changeover({ledger::Retire{"old"}, put}).refusal);
+  EXPECT_LT(pause_between_cameras(), kToStop);
+}
+
+TEST_P(PacedCameras, OneWhoseHostHasDiedKeepsItsRoomOnlyForAMoment) {
+  plant.admit(heavy("old", 0, 2));
+  ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(2)), nullptr);
+  while (!plant.status("old")->grants.empty()) plant.run(kMillisecond);
+  const auto has_room = [&] {
+    return std::ranges::any_of(plant.record.tables().freed_room,
+                               [](const ledger::FreedRoomPtr& room) { return room->sender == camera_of(0); });
+  };
+  plant.run(100 * kMillisecond);
+  EXPECT_TRUE(has_room());
+  plant.run(kSecond);
+  EXPECT_FALSE(has_room());
+}
+
+// U3. The backup has no chain. One that is admitted after it goes on while its agents hear no controller.
+class PacedAfterARestore : public Paced {
+ protected:
+  void restore_after(const std::function<void()>& lost_history) {
+    ledger::Tables tables = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
+    plant.admit(heavy("old", 0, 2));
+    lost_history();
+    for (Member member = 0; member < plant.controllers.group.size(); ++member) plant.controllers.group.crash(member);
+    ledger::begin_epoch(tables, 2, 1'000'000);
+    // The last listeners are the rules for changes, which go by what clients were told in the lost history.
+    plant.record.on_applied.pop_back();
+    plant.record.on_revision.pop_back();
+    plant.record.restore(tables);
+    plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(tables)));
+    plant.controllers.group.start_all();
+    plant.run(4 * kSecond);
+    ASSERT_FALSE(plant.put(heavy("new", 1, 1)).refusal);
+    plant.run(kSecond);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PacedAfterARestore, ::testing::Values(1, 2));
+
+TEST_P(PacedAfterARestore, ANewChainWaitsForAnAgentThatMayRunALostGrant) {
+  const std::array unheard{camera_of(0), edge_of(2)};
+  restore_after([&] {
+    for (const NodeIndex node : unheard) set_management(node, agent::Fault::Kind::cut);
+  });
+  EXPECT_EQ(plant.marked_frames.marked("new"), 0);
+  for (const NodeIndex node : unheard) set_management(node, agent::Fault::Kind::restore);
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.hears("new", kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.unmarked("new"), 0);
+}
+
+TEST_P(PacedAfterARestore, ButNotForOneThatIsDead) {
+  restore_after([&] {
+    for (const NodeIndex node : {camera_of(0), edge_of(2)}) plant.breakdowns.inflict(Breakdowns::Kind::kill, node);
+  });
+  EXPECT_EQ(plant.hears("new", kSecond), Words{"m"});
 }
 
 TEST_P(Paced, ALineWhoseStageHasFailedBrieflyOutlivesTheNodeOfItsFallback) {

@@ -55,7 +55,9 @@ std::string waits_for(const Chain& chain, const Plant& plant) {
   }
   if (chain.hindrance) return fmt::format("a way around {} for its timed change", plant.part_id(*chain.hindrance));
   for (const Holding& holding : chain.grants) {
-    if (holding.awaits_room) return "the agent that last had its room in a switch to confirm that it has stopped";
+    if (holding.awaits_room)
+      return "the sender that last had its room in a switch to stop, or an agent that has not been heard since a "
+             "restore";
     const bool is_installing = holding.phase == Phase::installing;
     if (is_installing && !holding.is_reported) return installation_of(holding);
     const bool is_starting = chain.state == State::admitted && !chain.versions && holding.phase == Phase::active;

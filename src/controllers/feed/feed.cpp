@@ -246,7 +246,7 @@ void Feed::work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
       std::visit([&](auto& one) { propose(ledger, found->second, std::move(one)); }, report);
   }
   if (testimonies_.has_work()) pass_on_testimonies(ledger, now);
-  vacating_.work(ledger.tables(), now, log_, [this](NodeIndex sender, const protocol::AskVacate& ask) {
+  vacating_.work(ledger.tables(), now, plant_now, log_, [this](NodeIndex sender, const protocol::AskVacate& ask) {
     if (owners_[sender] != nullptr) tell(*owners_[sender], ask);
   });
   if (now >= next_ask_) {

@@ -19,7 +19,7 @@ class Vacating {
 
   void note(std::span<const NodeIndex> nodes, const protocol::Vacated& answer);
   // The agents must have been told of all that `tables` has.
-  void work(const ledger::Tables& tables, HostTime now, ledger::CommandLog& log, Ask ask);
+  void work(const ledger::Tables& tables, HostTime now, PlantTime plant_now, ledger::CommandLog& log, Ask ask);
 
  private:
   std::map<NodeIndex, Revision> answers_;

@@ -10,6 +10,10 @@
 namespace hollowmere::ledger {
 namespace {
 
+// A source program waits two periods for its next turn, and then stops its camera. The rest also covers a GigE camera's
+// own lapse a second after its host's death, since the host has failed by then.
+Micros linger_us(const Holding& gone) { return 2 * gone.spec->period_us + 200 * kMillisecond; }
+
 bool is_marked(const Tables& tables, const Grant& grant) {
   return grant.attached && tables.plant->has_segments() && !tables.programs->assumed;
 }
@@ -33,12 +37,16 @@ FreedRoom take_entry(Tables& tables, NodeIndex sender, NodeIndex receiver) {
   return {.sender = sender, .receiver = receiver, .freed_us = tables.time_us};
 }
 
-void add_segment(Tables& tables, const Segment& segment) {
+void add_segment(Tables& tables, const Segment& segment, const Holding& gone) {
   const Plant& plant = *tables.plant;
-  if (plant.is_hosted(segment.sender(plant)) || plant.is_hosted(segment.receiver(plant))) return;
+  const bool is_of_a_camera = plant.is_hosted(segment.sender(plant));
+  if ((is_of_a_camera || plant.is_hosted(segment.receiver(plant))) && tables.feature_version < kFreedStretchesVersion)
+    return;
   FreedRoom entry = take_entry(tables, segment.sender(plant), segment.receiver(plant));
   entry.revision = tables.revision;
   entry.travel_us = std::max(entry.travel_us, travel_us(plant, segment));
+  if (is_of_a_camera) entry.linger_us = std::max(entry.linger_us, linger_us(gone));
+  entry.until_us = 0;
   const Grant alone{.hops = {segment.hops.begin(), segment.hops.end()}};
   for (const PortDraw& draw : port_draws_of(plant, std::array{&alone})) {
     auto share = std::ranges::find_if(
@@ -50,41 +58,50 @@ void add_segment(Tables& tables, const Segment& segment) {
   tables.freed_room.push_back(std::make_shared<const FreedRoom>(std::move(entry)));
 }
 
+// A camera has one stream, so a booked stretch of it stands for its freed ones on the ports that they share.
+void take_back_room(Tables& tables, const Segment& stretch) {
+  const auto is_booked = [&](const FreedRoom::Share& share) {
+    return share.rate <= stretch.run().amount && std::ranges::count(stretch.hops, share.port, &Hop::resource) > 0;
+  };
+  for (FreedRoomPtr& room : tables.freed_room) {
+    if (room->sender != stretch.sender(*tables.plant) || std::ranges::none_of(room->shares, is_booked)) continue;
+    FreedRoom rest = *room;
+    std::erase_if(rest.shares, is_booked);
+    room = std::make_shared<const FreedRoom>(std::move(rest));
+  }
+  std::erase_if(tables.freed_room, [](const FreedRoomPtr& room) { return room->shares.empty(); });
+}
+
+bool has_failed(const Tables& tables, NodeIndex node) {
+  return !tables.plant->has_part(node_part(node)) || tables.health[node_part(node)].condition == Condition::failed;
+}
+
 // A sender stops marking when its receiver misses it. A receiver that is out of touch cannot have said that it does.
 bool may_be_in_use(const Tables& tables, const FreedRoom& room) {
+  // A camera that has failed with its only host may well be sending.
   return tables.plant->has_part(node_part(room.sender)) &&
-         (tables.health[node_part(room.sender)].condition != Condition::failed ||
+         (room.linger_us > 0 || !has_failed(tables, room.sender) ||
           is_out_of_touch(tables.health[node_part(room.receiver)].condition));
 }
 
-}  // namespace
-
-void note_freed_room(Tables& tables, const Chain* before, const Chain& after) {
-  if (!tables.plant->has_segments()) return;
-  for (const Holding& was : before != nullptr ? before->grants : std::span<const Holding>()) {
-    if (!is_marked(tables, *was.grant) || std::ranges::count(after.grants, was.id, &Holding::id) > 0 ||
-        has_drained(was, after))
-      continue;
-    for (const Segment& segment : segments_of(std::span(was.grant->hops).subspan(was.grant->kept_at)))
-      add_segment(tables, segment);
-  }
-  const auto awaits = [](const Chain* chain) {
-    return chain && std::ranges::any_of(chain->grants, &Holding::awaits_room);
-  };
-  if (awaits(&after) && !awaits(before)) tables.awaiting_room.push_back(after.id());
-  if (awaits(before) && !awaits(&after)) std::erase(tables.awaiting_room, after.id());
+// One that is silent to its neighbours stops marking by itself.
+bool may_run_lost_grants(const Tables& tables, NodeIndex agent) {
+  const Plant& plant = *tables.plant;
+  return plant.has_part(node_part(agent)) && tables.health[node_part(agent)].condition < Condition::doubted &&
+         std::ranges::any_of(plant.ports(agent), [&](const Plant::Port& port) { return plant.is_passive(port.to); });
 }
 
 // The ports of a switch share its memory, so all of those count.
 bool needs_freed_room(const Tables& tables, const Queues& booked, const Grant& grant) {
-  if (!is_marked(tables, grant)) return false;
   const Plant& plant = *tables.plant;
   std::vector<PortDraw> draws = port_draws_of(plant, std::array{&grant});
   const std::size_t own = draws.size();
   absl::flat_hash_set<NodeIndex> passed;
   for (const PortDraw& draw : draws) passed.insert(plant.from(draw.port));
   for (const FreedRoomPtr& room : tables.freed_room) {
-    if (!may_be_in_use(tables, *room)) continue;
+    const bool is_its_own_camera =
+        room->linger_us > 0 && std::ranges::count(std::span(draws).first(own), room->sender, &PortDraw::sender) > 0;
+    if (is_its_own_camera || !may_be_in_use(tables, *room)) continue;
     for (const auto& [port, input, rate, burst_bytes] : room->shares) {
       if (plant.has_part(part_of(port)) && passed.contains(plant.from(port)))
         draws.push_back({.port = port, .input = input, .rate = rate, .frame_bytes = burst_bytes});
@@ -96,11 +113,61 @@ bool needs_freed_room(const Tables& tables, const Queues& booked, const Grant& g
                              [&](const PortDraw& draw) { return queues.is_overbooked(draw.port); });
 }
 
+}  // namespace
+
+void note_freed_room(Tables& tables, const Chain* before, const Chain& after) {
+  if (!tables.plant->has_segments()) return;
+  const auto is_of_a_camera = [&](const Segment& one) { return tables.plant->is_hosted(one.sender(*tables.plant)); };
+  for (const Holding& was : before != nullptr ? before->grants : std::span<const Holding>()) {
+    if (!is_marked(tables, *was.grant) || std::ranges::count(after.grants, was.id, &Holding::id) > 0) continue;
+    const bool may_linger = std::max(was.stop_us, was.stopped_us) > after.changed_us - linger_us(was);
+    for (const Segment& segment : segments_of(std::span(was.grant->hops).subspan(was.grant->kept_at))) {
+      if (!has_drained(was, after) || (may_linger && is_of_a_camera(segment))) add_segment(tables, segment, was);
+    }
+  }
+  for (const Holding& holding : tables.freed_room.empty() ? std::span<const Holding>() : after.grants) {
+    if (!is_marked(tables, *holding.grant) || holding.grant->is_fallback()) continue;
+    for (const Segment& segment : segments_of(holding.grant->hops)) {
+      if (is_of_a_camera(segment)) take_back_room(tables, segment);
+    }
+  }
+  const auto awaits = [](const Chain* chain) {
+    return chain && std::ranges::any_of(chain->grants, &Holding::awaits_room);
+  };
+  if (awaits(&after) && !awaits(before)) tables.awaiting_room.push_back(after.id());
+  if (awaits(before) && !awaits(&after)) std::erase(tables.awaiting_room, after.id());
+}
+
+bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding) {
+  if (!is_marked(tables, *holding.grant)) return false;
+  // A chain that has run must be able to leave the very nodes that are not heard.
+  const bool is_new_spec = !version.has_run && !holding.repairs;
+  if (is_new_spec && std::ranges::any_of(holding.grant->hops, &Hop::is_paced) &&
+      std::ranges::any_of(tables.inherited, [&](NodeIndex node) { return may_run_lost_grants(tables, node); }))
+    return true;
+  return needs_freed_room(tables, booked, *holding.grant);
+}
+
+bool is_due(const Tables& tables, const FreedRoom& room, Micros now_us) {
+  return room.linger_us > 0 && (room.until_us != 0 ? room.until_us <= now_us : has_failed(tables, room.confirmer()));
+}
+
 Outcome Ledger::run(const Vacated& vacated) {
+  const auto is_confirmed = [&](const FreedRoom& room) {
+    const auto sender = std::ranges::lower_bound(vacated.senders, room.confirmer(), {}, &Vacated::Sender::node);
+    return sender != vacated.senders.end() && sender->node == room.confirmer() && room.revision <= sender->revision;
+  };
+  for (FreedRoomPtr& room : tables_.freed_room) {
+    if (room->linger_us == 0 || room->until_us != 0 ||
+        !(is_confirmed(*room) || is_due(tables_, *room, tables_.time_us)))
+      continue;
+    FreedRoom lingering = *room;
+    lingering.until_us = tables_.time_us + room->linger_us + room->travel_us;
+    room = std::make_shared<const FreedRoom>(std::move(lingering));
+  }
   std::erase_if(tables_.freed_room, [&](const FreedRoomPtr& room) {
-    const auto sender = std::ranges::lower_bound(vacated.senders, room->sender, {}, &Vacated::Sender::node);
     return !plant().has_part(node_part(room->sender)) ||
-           (sender != vacated.senders.end() && sender->node == room->sender && room->revision <= sender->revision);
+           (room->linger_us > 0 ? is_due(tables_, *room, tables_.time_us) : is_confirmed(*room));
   });
   return {};
 }
@@ -113,10 +180,12 @@ void Ledger::end_waits_for_room() {
       continue;
     }
     std::optional<Draft> chain;
-    for (const Holding& holding : before->grants) {
-      if (!holding.awaits_room || needs_freed_room(tables_, occupancy_.queues(), *holding.grant)) continue;
-      if (!chain) chain.emplace(*before);
-      chain->find_grant(holding.id).holding->awaits_room = false;
+    for (const Version* version : before->all_versions()) {
+      for (const Holding& holding : version->grants) {
+        if (!holding.awaits_room || must_await_room(tables_, occupancy_.queues(), *version, holding)) continue;
+        if (!chain) chain.emplace(*before);
+        chain->find_grant(holding.id).holding->awaits_room = false;
+      }
     }
     if (chain) publish(before, std::move(*chain));
   }

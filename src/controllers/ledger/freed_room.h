@@ -6,6 +6,9 @@
 // grant that fits only thanks to it *awaits its room*: its frames are not marked, and only a repair sends any.
 //
 // A sender that has failed is not waited for, since it stops marking by itself (agent/marking.h).
+//
+// A hosted camera confirms nothing, and goes on until its source program notices that the turns have ended. So its room
+// is kept for some time after its host has confirmed or failed, and after a drain that is shorter than that time.
 
 #include <cstdint>
 #include <memory>
@@ -23,7 +26,10 @@ namespace hollowmere::ledger {
 
 struct Tables;
 
-// What some segments between two agents could bring to the ports on their way. They were all freed at one time.
+// Earlier releases would wait for ever for a hosted camera to confirm.
+inline constexpr std::uint32_t kFreedStretchesVersion = 5;
+
+// What some segments between two nodes could bring to the ports on their way. They were all freed at one time.
 struct FreedRoom {
   // The sum of some PortDraws (model/queues.h).
   struct Share {
@@ -40,7 +46,14 @@ struct FreedRoom {
   Micros freed_us = 0;
   Micros travel_us = 0;  // the longest that a frame of theirs can be on its way
   std::vector<Share> shares;
-  TAGS(sender = 1, receiver = 2, revision = 3, freed_us = 4, travel_us = 5, shares = 6);
+  // These two are only for a hosted camera.
+  Micros linger_us = 0;  // how long it may send after its last turn
+  Micros until_us = 0;   // when it will have stopped, or 0 while its host may still give it turns
+
+  // The node whose agent is asked to confirm.
+  [[nodiscard]] NodeIndex confirmer() const { return linger_us > 0 ? receiver : sender; }
+
+  TAGS(sender = 1, receiver = 2, revision = 3, freed_us = 4, travel_us = 5, shares = 6, linger_us = 7, until_us = 8);
 };
 
 using FreedRoomPtr = std::shared_ptr<const FreedRoom>;
@@ -48,7 +61,12 @@ using FreedRoomPtr = std::shared_ptr<const FreedRoom>;
 // Call it for each new status. It notes the grants that are gone, and whether the chain has one that awaits its room.
 void note_freed_room(Tables& tables, const Chain* before, const Chain& after);
 
-// Whether a grant that is booked in `booked` would overfill a port if the freed room were still in use.
-bool needs_freed_room(const Tables& tables, const Queues& booked, const Grant& grant);
+// Whether a holding of that version, which is booked in `booked`, has to await its room. After a restore a new spec's
+// also waits for the agents that have yet to be heard, since any room may be that of a grant which the backup lacks.
+bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding);
+
+// Whether a Vacated command at that plant time would end a hosted camera's room, or begin its last wait, with no word
+// of any agent.
+bool is_due(const Tables& tables, const FreedRoom& room, Micros now_us);
 
 }  // namespace hollowmere::ledger

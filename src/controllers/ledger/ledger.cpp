@@ -219,7 +219,7 @@ Outcome Ledger::outcome_of(const Command& command, bool tends_old_rooms) {
   advance_changes();
   if (tends_old_rooms) tend_old_rooms();
   if (room_before != std::tuple(tables_.openings, tables_.freed_room.size()) ||
-      std::holds_alternative<SetHealth>(command.action))
+      std::holds_alternative<SetHealth>(command.action) || std::holds_alternative<Register>(command.action))
     end_waits_for_room();
   outcome.revision = tables_.revision;
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
@@ -354,8 +354,8 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   advance_alone(before.get(), draft);
   if (draft.committed.state != State::displaced) draft.old_room.reset();
   for (const auto& [id, grant] : added) {
-    if (Holding* holding = draft.find_grant(id).holding) {
-      holding->awaits_room = needs_freed_room(tables_, occupancy_.queues(), *grant);
+    if (const auto [version, holding] = draft.find_grant(id); holding != nullptr) {
+      holding->awaits_room = must_await_room(tables_, occupancy_.queues(), *version, *holding);
     } else {
       occupancy_.release(*grant);
     }
