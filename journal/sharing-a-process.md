@@ -15,4 +15,4 @@ A withheld frame counts as `failed`. So the existing inquiry lets its chain try 
 
 **What went wrong first.** All three holds outlasted their reasons, and a tester found each within twenty minutes: beside a stopped line, after a short spell, and with no other chain on the copy. A hold now needs a chain that it helps, and lapses without one.
 
-**What is left.** A crash and a kill look alike. That is the rest of [N1130](bugs/n1130-trial-kills-the-last-copy.md), and [U5](bugs/u5-kill-looks-like-a-crash.md), [N1830](bugs/n1830-one-kill-on-a-shared-fallback.md) and [N1831](bugs/n1831-no-fallback-for-an-untried-spec.md).
+**What is left.** A kill is now [told from a crash](bugs/u5-kill-looks-like-a-crash.md), but a crash by chance and one on deadly frames look alike. That is the rest of [N1130](bugs/n1130-trial-kills-the-last-copy.md), [N1830](bugs/n1830-one-kill-on-a-shared-fallback.md) and [N1831](bugs/n1831-no-fallback-for-an-untried-spec.md).

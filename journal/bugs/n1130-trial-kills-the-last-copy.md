@@ -31,7 +31,7 @@ The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), s
 
 **What no design can mend,** while a copy has only one process, chains share it, and promise 7 stands:
 
-- *A running chain's bad frames, through its fallback.* Until the fallback's copy has had a frame, a crash on frames looks exactly like a kill with a frame in hand. Promise 7 demands that the fallback gets the next frames after the kill, so it gets them after the crash too.
+- *A running chain's bad frames, through its fallback.* Until the fallback's copy has had a frame, a crash on frames looks exactly like one by chance, as of a GPU. Promise 7 demands that the fallback gets the next frames after that, so it gets them after either. [Knowing a kill](u5-kill-looks-like-a-crash.md) does not help here.
 - *A standby, or the second copy of full protection.* It has no gap only because it works on each frame before anybody knows how its twin has fared. That includes a new recipe's first frame.
 
 Both need another promise or another process: a gap at each new spec, or copies that serve only the protected chain. A user gets the latter from a `program` name of its own.

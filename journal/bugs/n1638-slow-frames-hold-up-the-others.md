@@ -15,4 +15,14 @@ The chains of a batch that keeps overrunning are first tried one at a time.
 
 **Tests.** `SlowFramesAreWithheldUntilOneIsQuickAgain` and the four after it in `tests/agent/shared_process_test.cpp`. In one run of the tester's script the others lost 19 of 600 frames, where they had lost 276.
 
-**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period. Slow frames between quick ones are not withheld, which a test marks as expected to fail.
+**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period.
+
+## Slow frames between quick ones
+
+**Cause.** One quick frame cleared the record, so a camera whose every other frame was slow was never withheld.
+
+**Fix.** Each turn that another chain misses puts the slow frames ten quick ones in debt, and the record stays until that is paid. Quick frames always get the program, and the next slow one brings the hold back.
+
+**Tests.** `SlowFramesBetweenQuickOnesAreWithheldToo`, and `RareOverrunsWithholdNothing` for the other side.
+
+**What is left.** Frames that are slow so rarely that the others miss fewer than one turn in ten are not withheld. A stricter rule would turn the stalls of a busy host into outages.

@@ -11,4 +11,4 @@ The judge reads the verdicts on parts that go into the same entry, so no repair 
 
 **Tests.** `ACopyThatTakesNoChainIsNotAmongThoseThatAreLeft` and `NorIsOneOnWhichNoOtherChainMayRun` in `tests/health/deaths_test.cpp`, and `IsKeptForTheOldSpecThoughADrainedNodeHasAnother` in `tests/simulation/last_copy_test.cpp`.
 
-**Cost.** [U5](u5-kill-looks-like-a-crash.md) now also hits a model of which all copies but two are out of use. A copy that is only full still counts as left.
+**Cost.** What is left of [U5](u5-kill-looks-like-a-crash.md) also hits a model of which all copies but two are out of use. A copy that is only full still counts as left.

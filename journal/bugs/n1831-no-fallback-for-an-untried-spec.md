@@ -1,13 +1,17 @@
-# N1831: a new spec's fallback does not stand in for a copy that never answers
+# N1831: a new spec's fallback did not stand in for a copy that never answers
 
-**Open.**
+Mended wherever the agent has any sign that the copy is at fault.
 
 **Found by** the simulation.
 
-**It shows** when a protected chain gets a new spec while one copy of its model overruns every frame and does not answer. The fallback on the sound copy gets no frame, so the sink misses more than `gap_us` allows, and the change aborts.
+**It showed** when a protected chain got a new spec while one copy of its model hung or overran. The fallback on the sound copy got no frame, so the sink missed more than `gap_us` allows.
 
-**Cause.** It is the price of [N1130](n1130-trial-kills-the-last-copy.md). Until the program has answered one of a new spec's frames, a sick copy looks just like a recipe that hangs every copy. The agent keeps those frames from the fallback.
+**Cause.** It was the price of [N1130](n1130-trial-kills-the-last-copy.md). Until the program had answered one of a new spec's frames, every overrun was taken for a recipe that would hang the other copy too.
 
-**Why it stays.** Starting the fallback would let one mistyped recipe stop other lines again, which is worse than an abort. The agent could start it where nothing else needs that copy, but it does not know the other chains. That was not built.
+**Fix.** An overrun says nothing against the new spec if the process has not read the frame, as when it is paused. Nor does it if the program was overrunning already, on frames that it used to answer in time (`carrier/track_record.h`).
+Three overruns still fail a trial, as the rules of changes demand.
 
-**Test.** `--seed 7 --controllers 5 --mix --states --with attached` is listed in `tests/simulation/open_seeds.cpp`.
+**Tests.** `SickCopy` in `tests/simulation/last_copy_test.cpp`, and `AnOverrunSaysWhetherTheFrameWasRead` in `tests/attachment/deaths_test.cpp`.
+
+**What is left.** A copy that has had no other frames, and first hangs on the new spec's, looks just like a deadly recipe. The fallback could start where nothing else needs its copy, but only its own agent knows that, and no message tells it why it was started.
+`--seed 7 --controllers 5 --mix --states --with attached` is such a case, and is listed in `tests/simulation/open_seeds.cpp`.

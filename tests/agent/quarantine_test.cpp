@@ -77,7 +77,8 @@ TEST_F(Quarantined, ADeathOnAFallbackKeepsTheLastProcessOnlyForOtherChains) {
   EXPECT_EQ(seconds_withheld(true), 0);
 }
 
-TEST_F(Quarantined, OneKillOnAFallbackCostsItsChainOnlyAMomentBesideOthers) {
+// A kill is told from a crash before it gets here, but a crash by chance is not told from one on deadly frames.
+TEST_F(Quarantined, OneCrashOnAFallbackCostsItsChainOnlyAMomentBesideOthers) {
   set_processes(2);
   die_leaving(1);
   quarantine.note_death_on_fallback(kModel, kBad);

@@ -43,16 +43,26 @@ TEST_F(FrameInHand, ADeathThatTakesLongerThanTheTurnCountsToo) {
   read();
   EXPECT_EQ(poll(1ms).done.at(0).cause, Cause::overran);
   hm_close(&stage);
-  EXPECT_THAT(poll().unanswered, ElementsAre(FieldsAre(7, true)));
+  EXPECT_THAT(poll().unanswered, ElementsAre(FieldsAre(7, true, false)));
 }
 
 TEST_F(FrameInHand, AHangIsToldEarlyAndCountsOnce) {
   read();
   poll(1ms);
-  EXPECT_THAT(poll(200ms).unanswered, ElementsAre(FieldsAre(7, false)));
-  EXPECT_THAT(poll(800ms).unanswered, ElementsAre(FieldsAre(7, true)));
+  EXPECT_THAT(poll(200ms).unanswered, ElementsAre(FieldsAre(7, false, false)));
+  EXPECT_THAT(poll(800ms).unanswered, ElementsAre(FieldsAre(7, true, false)));
   hm_close(&stage);
   EXPECT_THAT(poll(1s).unanswered, IsEmpty());
+}
+
+// N1831
+TEST_F(FrameInHand, AnOverrunSaysWhetherTheFrameWasRead) {
+  EXPECT_TRUE(poll(1ms).done.at(0).is_unread);
+  hm_program& other = attach(kStage);
+  agent->call(kStage, {.tag = 8, .stage = 1, .finish_by = now + 1ms}, now);
+  hm_turn turn;
+  ASSERT_TRUE(hm_next(&other, &turn, 0));
+  EXPECT_FALSE(poll(1ms).done.at(0).is_unread);
 }
 
 TEST_F(FrameInHand, AProcessThatWasPausedBeforeTheFrameCameHangsWithoutIt) {

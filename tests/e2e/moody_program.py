@@ -7,6 +7,8 @@ It crashes on "kills" and hangs on "jams", as its frame or among its params.
 The sink prints a JSON line for each period.
 """
 import json
+import os
+import signal
 import sys
 import time
 from pathlib import Path
@@ -34,6 +36,8 @@ for item in getattr(hollowmere, role)(node, name, Path(folder, "cluster")):
         item.fail()
     elif mood() == "crashes" or item.input == b"kills" or (role == "stage" and item.params.get("kills")):
         sys.exit(1)
+    elif mood() == "is killed":
+        os.kill(os.getpid(), signal.SIGTERM)
     elif mood() == "quits":
         item.fail()
         sys.exit(1)

@@ -73,6 +73,14 @@ class CrashingPrograms(harness.TestCase):
     def test_nor_do_frames_that_hang_it(self):
         self.check_that_others_survive("jams", edges=2, copies=1)
 
+    def test_a_model_that_is_killed_with_a_frame_in_hand_leaves_its_chain_the_last_copy(self):
+        """U5"""
+        self.begin(2, [1, 2])
+        self.set_mood("edge-1", "is killed")
+        wait_for(lambda: self.copies() == 1, "the loss of one copy")
+        wait_for(lambda: self.next_causes("c0", 15) == [None] * 15, "results from the other", timeout=20)
+        self.assertEqual(edge_nodes(self.cluster.status("c0")), ["edge-2"])
+
     def test_a_recipe_that_crashes_the_model_leaves_its_other_copy_to_the_old_recipe(self):
         self.begin(2, [1])
         recipe = {**self.cluster.status("c0")["spec"], "params": {"kills": True}}

@@ -135,18 +135,98 @@ TEST(LastProcess, OutlivesDeadlyPicturesThatComeThroughAFallback) {
   EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
 }
 
-TEST_P(LastCopyOfOthers, IsGivenToAChainWhoseModelWasOnlyKilled) {
-  plant.admit(plant.line("other", "m", 1));
-  plant.admit(plant.line("c", "m"));
-  plant.agents.programs.on_work = [this](const attachment::Program& program, const attachment::Turn& turn,
-                                         attachment::Done& done) {
-    if (program.role != Role::stage || turn.instance.chain != "c" || copies() < 2) return;
-    done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true};
-    plant.world.after(run_time_of("m") + 100, [this, program] { plant.agents.programs.set(program, {}); });
+std::ptrdiff_t misses_of(const Script& plant) {
+  return std::ranges::count_if(plant.agents.programs.log_of("c").heard,
+                               [](const Programs::Frame& frame) { return frame.cause != attachment::Cause::none; });
+}
+
+// N1831. The copy overruns on another chain's frames too, so that says nothing of the new spec.
+TEST(SickCopy, DoesNotKeepANewSpecFromItsFallback) {
+  Script plant;
+  for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+  Spec spec = plant.line("c", "m");
+  spec.protection = Protection::edge;
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, plant.instant_in(2 * kSecond)).refusal);
+  const Micros instant = plant.world.now() + 2 * kSecond;
+  const NodeIndex edge = plant.status("c")->grants.front().grant->programs.front().node;
+  Spec other = plant.line("other", "m", 1);
+  other.stages[0].on = {edge};
+  plant.admit(other);
+  plant.run(instant - 100 * kMillisecond - plant.world.now());
+  plant.agents.programs.set({Role::stage, plant.plant->nodes()[edge].id, "m"}, {1, Mood::overrunning});
+  plant.run(kSecond);
+  ASSERT_GT(plant.agents.programs.log_of("c").heard.size(), 2);
+  EXPECT_EQ(misses_of(plant), 0);
+}
+
+// N1831. The process was paused before the new spec's first frame came.
+TEST(SickCopy, NorDoesOneThatHasNotReadItsFrames) {
+  Script plant;
+  for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+  Spec spec = plant.line("c", "m");
+  spec.protection = Protection::edge;
+  spec.params = R"({"threshold":1})";
+  plant.agents.programs.on_work = [&](const attachment::Program& program, const attachment::Turn& turn,
+                                      attachment::Done& done) {
+    if (program.role == Role::stage && program.node == plant.plant->nodes()[edge_of(0)].id)
+      done = {.tag = turn.tag, .cause = attachment::Cause::overran, .is_at_work = true, .is_unread = true};
   };
+  ASSERT_FALSE(plant.put(spec).refusal);
+  ASSERT_EQ(plant.status("c")->grants.front().grant->programs.front().node, edge_of(0));
   plant.run(3 * kSecond);
-  ASSERT_EQ(copies(), 1);
-  expected_failure("U5", plant.status("c")->state == State::running);
+  EXPECT_LE(misses_of(plant), 2);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+// The model's processes are ended by a signal while they have a frame of "c" in hand.
+class KilledModel : public ::testing::Test {
+ protected:
+  void start(std::initializer_list<NodeIndex> cells, std::size_t processes, Protection protection) {
+    for (const NodeIndex cell : cells) plant.set_program("m", edge_of(cell), {processes});
+    plant.admit(plant.line("other", "m", 1));
+    Spec spec = plant.line("c", "m");
+    spec.protection = protection;
+    plant.admit(spec);
+    plant.agents.programs.on_work = [this](const attachment::Program& program, const attachment::Turn& turn,
+                                           attachment::Done& done) {
+      if (program.role != Role::stage || turn.instance.chain != "c" || kills == 0) return;
+      --kills;
+      done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true, .was_killed = true};
+      plant.world.after(run_time_of("m") + 100, [&programs = plant.agents.programs, program] {
+        programs.set(program, {programs.state_of(program).processes - 1});
+      });
+    };
+  }
+
+  Script plant;
+  int kills = 0;  // that are still to come
+};
+
+// U5
+TEST_F(KilledModel, LeavesItsChainTheLastCopy) {
+  start({0, 1}, 1, Protection::none);
+  kills = 1;
+  plant.run(2 * kSecond);
+  ASSERT_EQ(kills, 0);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+TEST_F(KilledModel, ThatKillsItselfOnEachFrameKeepsTheLastOfThreeCopies) {
+  start({0, 2, 1}, 1, Protection::none);
+  kills = 100;
+  plant.run(4 * kSecond);
+  EXPECT_LE(100 - kills, 2);
+}
+
+// N1830
+TEST_F(KilledModel, OnASharedFallbackLeavesItsChainTheLastProcess) {
+  start({0, 1}, 2, Protection::edge);
+  ASSERT_EQ(plant.status("c")->grants.front().grant->programs.front().node, edge_of(0));
+  ASSERT_NE(plant.breakdowns.inflict(Kind::kill, edge_of(0)), nullptr);
+  kills = 1;
+  plant.run(200 * kMillisecond);
+  ASSERT_EQ(kills, 0);
+  EXPECT_EQ(plant.hears("c", 3 * kSecond), Words{"m"});
 }
 
 }  // namespace

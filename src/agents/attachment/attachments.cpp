@@ -5,13 +5,13 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <algorithm>
 #include <array>
 #include <deque>
 #include <fstream>
 #include <map>
 
+#include "attachment/exit_watch.h"
 #include "attachment/listener.h"
 #include "attachment/reader.h"
 #include "attachment/records.h"
@@ -153,7 +153,7 @@ class Attachments::State {
   struct Connection {
     Descriptor socket;
     std::optional<Entries::iterator> entry;
-    Descriptor process;  // none if the kernel does not let the agent see it
+    ExitWatch process;
     HostTime welcomed{};
   };
 
@@ -238,9 +238,9 @@ class Attachments::State {
     connection.entry = entry;
     connection.welcomed = now;
     std::erase(strangers_, socket);
-    connection.process = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, peer.pid, 0)));
+    connection.process = ExitWatch(peer.pid);
     epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = kExit | socket}};
-    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, connection.process.get(), &exit);
+    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, connection.process.descriptor(), &exit);
     if (now >= quiet_until_ && may_be_throttled(peer.pid)) {
       quiet_until_ = now + kBetweenWarnings;
       log(Level::warning, "real_time_is_throttled",
@@ -264,7 +264,9 @@ class Attachments::State {
     if (!why.empty()) send_record(socket, record_of(HM_REFUSED, why));
     CHECK(watch(EPOLL_CTL_DEL, socket, 0));
     if (const auto entry = connections_.at(socket).entry) {
-      (*entry)->second.crew->leave(socket);
+      Crew& crew = *(*entry)->second.crew;
+      if (crew.loans_of(socket) > 0 && connections_.at(socket).process.was_killed()) crew.note_kill(socket);
+      crew.leave(socket);
       settle(*entry);
     }
     std::erase(strangers_, socket);

@@ -85,6 +85,8 @@ struct Done {
   bool has_died = false;             // it is `absent`, and its process had read the turn
   std::optional<Buffer> kept;        // the state that it leaves, if that is not the one which it got
   std::optional<HostTime> taken;     // when a source says that it took its frame
+  bool was_killed = false;           // with `has_died`: the process did not crash, but was stopped by a signal
+  bool is_unread = false;            // with `is_at_work`: the process has not even looked at the turn
 };
 
 // An answer that came after its turn had ended as `overran`. Only its run time is of use.
@@ -96,7 +98,8 @@ struct Overrun {
 // A turn has ended as `overran`, and the process that read it has still not answered.
 struct Unanswered {
   std::uint64_t tag = 0;
-  bool is_final = false;  // the process has died or counts as hung; otherwise it is timers::kFailingAfter overdue
+  bool is_final = false;    // the process has died or counts as hung; otherwise it is timers::kFailingAfter overdue
+  bool was_killed = false;  // as in Done, and before it was that far overdue, when a watchdog may be the killer
 };
 
 // What a sink hears of one period.

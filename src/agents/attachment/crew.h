@@ -24,6 +24,7 @@ class Crew {
   [[nodiscard]] Answer by_own_clock(int socket, Answer answer) const;
   virtual void on_answer(int socket, const Answer& answer, HostTime now) = 0;
   void note_unread_at_exit(int socket) { processes_.at(socket).left_some_unread = true; }
+  void note_kill(int socket) { processes_.at(socket).was_killed = true; }
   virtual void leave(int socket) = 0;
 
   [[nodiscard]] uid_t user() const { return user_; }

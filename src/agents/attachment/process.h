@@ -64,6 +64,7 @@ class Process {
   Duration clock_lead{};  // is added to the times of each record as it is sent
   bool hangs = false;
   bool left_some_unread = false;  // it has gone, and never saw at least the last of its loans
+  bool was_killed = false;        // it has gone, as ExitWatch::was_killed says
   std::uint64_t failures = 0;     // since its last good answer
 
  private:

@@ -79,8 +79,10 @@ void Workers::leave(int socket) {
   const Process& process = gone.mapped();
   for (const Process::Loan& loan : process.loans()) {
     const bool was_read = !process.left_some_unread || &loan != &process.loans().back();
-    if (!loan.is_over) events_.done.push_back({.tag = loan.tag, .cause = Cause::absent, .has_died = was_read});
-    if (loan.is_over && was_read && !process.hangs) events_.unanswered.push_back({loan.tag, true});
+    const bool was_killed = process.was_killed && !loan.is_stuck;
+    if (!loan.is_over)
+      events_.done.push_back({.tag = loan.tag, .cause = Cause::absent, .has_died = was_read, .was_killed = was_killed});
+    if (loan.is_over && was_read && !process.hangs) events_.unanswered.push_back({loan.tag, true, was_killed});
   }
   if (ready() > 0) return;
   for (const auto& [finish_by, batch] : std::exchange(waiting_, {})) {
@@ -137,7 +139,8 @@ void Workers::expire(HostTime now) {
     for (std::size_t left = process.loans().size(); Process::Loan & loan : process.loans()) {
       --left;
       if (expiry_of(loan) <= now && !std::exchange(loan.is_over, true)) {
-        events_.done.push_back({.tag = loan.tag, .cause = Cause::overran, .is_at_work = true});
+        events_.done.push_back(
+            {.tag = loan.tag, .cause = Cause::overran, .is_at_work = true, .is_unread = process.unread() > left});
       } else if (expiry_of(loan) <= now && !was_hung) {
         loan.is_stuck = true;
         const bool hangs = expiry_of(loan) <= now;

@@ -329,6 +329,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
         shortage_.withholds(program, call.grant, {window.start_us, window.due_us, flow.period_us}, now.plant))
       return on_done({.tag = tags_, .cause = Cause::failed}, now);
     call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
+    call.finds_it_sick = track_record_.is_sick(program, now.plant) && !flow.holding.is_repair &&
+                         !track_record_.are_proven(program, call.frames());
   }
   const Micros taken_us = message.label.taken_us;
   attachment::Turn turn{.tag = tags_,
@@ -432,6 +434,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     call.called_us = now.plant;
     batch->has_probationer |= call.is_on_probation;
     batch->has_slow_suspect |= call.is_slow_suspect;
+    batch->is_proven &= track_record_.are_proven(call.program, call.frames());
     batch->run_times.push_back({.chain = turn.instance.chain,
                                 .stage = static_cast<std::uint8_t>(turn.stage - 1),
                                 .program = call.program.name,
@@ -465,7 +468,8 @@ void Calls::observe(const Call& call, const attachment::Done& done) {
   const bool is_bad = seen.fate == Fate::failed || seen.fate == Fate::too_large ||
                       (done.has_died && !call.is_bystander()) || has_overrun;
   seen.kind = is_bad ? Observation::bad : seen.fate == Fate::on_time ? Observation::good : Observation::excused;
-  if (done.is_at_work || (done.has_died && !call.is_bystander())) {
+  const bool may_hang_it = done.is_at_work && !done.is_unread && !call.finds_it_sick;
+  if (may_hang_it || (done.has_died && !call.is_bystander())) {
     seen.is_unanswered = true;
   } else if (done.run_time && !done.has_died) {
     seen.is_unanswered = false;
@@ -478,11 +482,16 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (found == calls_.end() || found->second.fate) return;
   Call& call = found->second;
   if (fate_of(done.cause, false) == Fate::on_time && !call.states.may_keep(done.kept)) done.cause = Cause::too_large;
+  if (done.has_died && done.was_killed && excuse_kill(call, now)) done.has_died = false;
   call.fate = fate_of(done.cause, is_host_to_blame(call, now));
   if (done.is_at_work) {
     Slowness& slow = slow_jobs_.try_emplace(call.job(), Slowness{call.called_us + call.owed_us()}).first->second;
     slow.until_us = now.plant + kAwaitOverrun + call.key.period_us;
+    if (call.batch && call.batch->is_proven && call.fate == Fate::overran)
+      track_record_.note_sickness(call.program, slow.until_us);
   }
+  if (call.batch && done.run_time && !done.has_died)
+    track_record_.note_answer(call.program, call.frames(), call.key.period_us, now.plant);
   if (call.batch && --call.batch->open == 0) lanes_[call.key.node].leave(call.batch->first_tag);
   call.is_nothing = done.cause == Cause::nothing;
   if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept);
@@ -497,7 +506,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
         {call.program, call.key.chain, call.taken_us, call.key.period_us, kind, call.key.stage, call.is_on_trial});
   }
   note_use_of_process(call, done, now);
-  if (done.has_died) note_casualty(call, Casualty::dead, now);
+  if (done.has_died) note_casualty(call, Casualty::dead, done.was_killed, now);
   if (done.run_time && !done.has_died && call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const Label& asked : std::exchange(call.waiting, {})) answer(call, asked);
@@ -521,17 +530,23 @@ void Calls::on_unanswered(const attachment::Unanswered& turn, const Moment& now)
   const auto found = calls_.find(turn.tag);
   if (found == calls_.end() || found->second.key.stage == 0) return;
   Call& call = found->second;
+  // A large process takes longer to go than a turn lasts.
+  if (turn.was_killed && excuse_kill(call, now)) return;
   if (!std::exchange(call.is_stuck, true)) note_overrun(call);
-  note_casualty(call, turn.is_final ? Casualty::dead : Casualty::stuck, now);
+  if (!call.finds_it_sick) note_casualty(call, turn.is_final ? Casualty::dead : Casualty::stuck, turn.was_killed, now);
+}
+
+bool Calls::excuse_kill(const Call& call, const Moment& now) {
+  return track_record_.excuse_kill(call.program, call.frames(), call.called_us, now.plant);
 }
 
 // A source's death harms no other chain.
-void Calls::note_casualty(const Call& call, Casualty::Kind kind, const Moment& now) {
+void Calls::note_casualty(const Call& call, Casualty::Kind kind, bool was_killed, const Moment& now) {
   if (!call.batch || call.is_bystander()) return;
   const bool is_alone = call.is_on_probation || call.is_alone();
   const bool is_repeated = kind == Casualty::dead &&
                            quarantine_.note_death(call.program, call.frames(), is_alone, call.called_us, now.plant);
-  if (kind == Casualty::dead && is_alone && call.is_on_fallback)
+  if (kind == Casualty::dead && is_alone && call.is_on_fallback && !was_killed)
     quarantine_.note_death_on_fallback(call.program, call.frames());
   report_.casualties.push_back({call.program, call.key.chain, call.key.stage, kind, is_alone, is_repeated});
 }
@@ -539,6 +554,7 @@ void Calls::note_casualty(const Call& call, Casualty::Kind kind, const Moment& n
 void Calls::on_presence(const attachment::Presence& presence) {
   if (presence.program.role != attachment::Role::stage) return;
   quarantine_.note_presence(presence);
+  track_record_.forget_sickness(presence.program);
   slow_frames_.forget(presence.program);
   shortage_.forget(presence.program);
   presence.processes == 0 ? void(crews_.erase(presence.program))
@@ -566,7 +582,11 @@ void Calls::note_overrun(const Call& call) {
 void Calls::note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now) {
   if (!call.batch) return;
   if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant, now.plant);
-  if (!done.is_at_work) slow_frames_.note_crowded_out(call.program, call.frames());
+  if (!done.is_at_work) {
+    slow_frames_.note_crowded_out(call.program, call.frames());
+  } else if (call.is_alone() || call.is_slow_suspect) {
+    slow_frames_.note_overdue(call.program, call.frames(), call.called_us);
+  }
   if (!call.batch->waits_for.empty())
     shortage_.note_starved(call.program, call.grant, call.batch->waits_for, now.plant);
 }
@@ -594,6 +614,7 @@ void Calls::sweep(Micros now_plant) {
   if (now_plant < swept_us_ + dataplane::kMaxCatchUp) return;
   swept_us_ = now_plant;
   quarantine_.sweep(now_plant);
+  track_record_.sweep(now_plant);
   slow_frames_.sweep(now_plant);
   shortage_.sweep(now_plant);
   absl::erase_if(slow_jobs_, [&](const auto& slow) { return slow.second.until_us < now_plant; });
@@ -613,6 +634,7 @@ void Calls::clear() {
   waiting_.clear();
   next_start_us_ = kNever;
   quarantine_.clear();
+  track_record_.clear();
   slow_frames_.clear();
   shortage_.clear();
   for (auto& [program, crew] : crews_) crew.busy.clear();

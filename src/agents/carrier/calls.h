@@ -17,6 +17,7 @@
 #include "carrier/process_shortage.h"
 #include "carrier/quarantine.h"
 #include "carrier/slow_frames.h"
+#include "carrier/track_record.h"
 #include "carrier/turn_states.h"
 
 namespace hollowmere::carrier {
@@ -88,6 +89,7 @@ class Calls {
     std::size_t open = 0;           // turns that have not ended
     bool has_probationer = false;   // one of its frames is on probation, and takes the blame for a death
     bool has_slow_suspect = false;  // the same for an overrun
+    bool is_proven = true;          // all its frames are (TrackRecord)
     std::int32_t priority = 0;      // the highest of its chains
     absl::InlinedVector<GrantId, 1> grants;
     absl::InlinedVector<GrantId, 1> waits_for;  // those of a lower priority that have the process which it needs
@@ -140,6 +142,7 @@ class Calls {
     bool is_stuck = false;         // it has been reported as such
     bool is_slow_suspect = false;  // it is the only frame of its batch that SlowFrames suspects
     bool is_on_fallback = false;
+    bool finds_it_sick = false;  // it is a new spec's, and the program overran before it had that spec's frames
     std::int32_t priority = 0;
     GrantId grant = 0;    // whose inputs it got
     StageSet behind = 0;  // its stage, and all that lead to that
@@ -168,7 +171,8 @@ class Calls {
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void answer(const Call& call, const Label& asked);
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
-  void note_casualty(const Call& call, Casualty::Kind kind, const Moment& now);
+  bool excuse_kill(const Call& call, const Moment& now);
+  void note_casualty(const Call& call, Casualty::Kind kind, bool was_killed, const Moment& now);
   void keep_one_slow_suspect(std::vector<attachment::Turn>& turns, const Moment& now);
   void note_overrun(const Call& call);
   void note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now);
@@ -191,6 +195,7 @@ class Calls {
   std::vector<Waiting> waiting_;  // oldest first
   Micros next_start_us_ = kNever;
   Quarantine quarantine_;
+  TrackRecord track_record_;
   SlowFrames slow_frames_;
   ProcessShortage shortage_;
   std::vector<Answered> answered_;
