@@ -1,12 +1,17 @@
 # N1312 and N1314: one failure on passive switches can still cost a chain its reserve
 
-Both are open. [The crowded ring](../whose-reserve.md#the-crowded-ring) found them.
+One case of N1312 is mended, and the rest are open. [The crowded ring](../whose-reserve.md#the-crowded-ring) found them.
 
 **N1312.** A sender cannot tell which part of a way has failed, so it starts the fallbacks around all of them. The ledger keeps reserve for one part at a time.
 [N1311's rule](n1311-reserve-behind-a-passive-switch.md) needs two silent nodes, and cannot choose between two parts that both ways cross. In the other cases a fallback that the failure does not call for can win.
-`PassiveReserve.AlsoIfOnlyOneNodeFallsSilent` loses 42 cycles so, and is marked as expected to fail.
+`PassiveReserve.AlsoIfOnlyOneNodeFallsSilent` lost 42 cycles so.
 
-No order of claims can mend that, since the hop sees the same for either failure. The reserve of a passive part would have to hold every fallback that its failure starts, and not only those that cover it.
+**Fix of that case.** The hop sees the same for either failure, but the sender does not. The chain needs its fallback around the switch only if the one around the node is dead too, and the sender then misses that one's way as well.
+So its claim names that second node, and N1311's rule applies. No message is new.
+
+**Wrong guess.** At first the evidence lasted only until the part was `down`. The ledger then drops the dead fallback, and nobody watches its way any more. The sender now remembers that silence.
+
+**What is left.** The fallback around the node may cross the failed part only further on, or two parts may be crossed by both ways. The reserve of a passive part would have to hold every fallback that its failure starts, and not only those that cover it.
 That changes what is stored and what fits, and was not built.
 
 In one more run, two simulated chains lost a cycle each to a fallback around a trunk, which had taken their slots first when an edge node went deaf. That was not traced further.

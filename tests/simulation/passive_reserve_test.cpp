@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/script.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -69,10 +68,10 @@ TEST(PassiveReserve, IsForTheChainThatIsProtectedAgainstTheSwitch) {
     EXPECT_EQ(heard_after_the_loss_of_a_switch(seed, Rival::on_another_node), Script::Words{"full"}) << seed;
 }
 
+// N1312
 TEST(PassiveReserve, AlsoIfOnlyOneNodeFallsSilent) {
-  const Script::Words heard = heard_after_the_loss_of_a_switch(1, Rival::on_the_same_node);
-  ASSERT_EQ(heard.back(), "full");
-  expected_failure("N1312", std::ranges::count(heard, "no_grant") == 0);
+  for (const std::uint64_t seed : {1, 2, 3})
+    EXPECT_EQ(heard_after_the_loss_of_a_switch(seed, Rival::on_the_same_node), Script::Words{"full"}) << seed;
 }
 
 }  // namespace

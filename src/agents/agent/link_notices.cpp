@@ -29,6 +29,11 @@ bool is_repeat(const Defect& defect, const Defect& last, const Moment& now) {
 }  // namespace
 
 void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now) {
+  if (notice.defect.ended || notice.defect.is_doubted) {
+    silences_.erase(notice.failed);
+  } else {
+    silences_[notice.failed] = now.local;
+  }
   if (grants_.protected_on(notice.failed).empty() || !is_instant(notice.defect.from_us) ||
       !is_instant(notice.heard_us) || !is_instant(notice.defect.until_us) ||
       std::abs(notice.defect.until_us - now.plant) > micros(timers::kMaxLag))
@@ -43,8 +48,8 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
   if (notice.defect.was_only_late && response.last.ended) return;
   response.last = notice.defect;
   absl::erase_if(response.switches, [&](auto& each) {
-    auto& [one, clearance, is_counted_on, made_up_for_us] = each.second;
-    if (!one.apply(grants_, dataplane_, notice.defect, now)) return true;
+    auto& [one, clearance, is_counted_on, detours, made_up_for_us] = each.second;
+    if (!with_best_reason(each.second).apply(grants_, dataplane_, notice.defect, now)) return true;
     // Such a frame may be waiting for a tick upstream, and get here only after the first notice.
     const bool may_still_come =
         is_counted_on && notice.defect.until_us < notice.heard_us + clearance.lag_us + 2 * micros(timers::kTick);
@@ -56,6 +61,16 @@ void LinkNotices::receive(const protocol::LinkNotice& notice, const Moment& now)
   // A copy, since a notice to a node in this process comes back here before `send` returns.
   for (const ResourceIndex link : std::vector(response.upstream.begin(), response.upstream.end()))
     dataplane_.send(protocol::reversed(link), notice, now);
+}
+
+// The claim names the second silent node, which shows each hop that one node's death does not explain the failure
+// (dataplane/reserve_arbiter.h).
+Switch LinkNotices::with_best_reason(const Takeover& takeover) const {
+  Switch turn = takeover.turn;
+  for (const auto& [way, far_node] : takeover.detours) {
+    if (silences_.contains(way)) turn.bypass.far_node = far_node;
+  }
+  return turn;
 }
 
 LinkNotices::Failure& LinkNotices::failure_of(ResourceIndex link) {
@@ -91,8 +106,18 @@ void LinkNotices::follow(Failure& failure, const GrantTable::Entry& entry, const
   if (grants_.has_node(entry.host_of(at.place))) {
     Response& response = failure.responses[at.link];
     for (const Switch& each : switching.switches) {
-      const dataplane::Clearance clearance = failed.clearance(*grants_.find(each.fallback)->holding.grant);
-      response.switches.insert_or_assign(each.fallback, Takeover{each, clearance, entry.holding.grant->tick_us > 0});
+      const Grant& fallback = *grants_.find(each.fallback)->holding.grant;
+      Takeover takeover{each, failed.clearance(fallback), entry.holding.grant->tick_us > 0};
+      if (each.bypass.reserve == protocol::Bypass::for_link) takeover.detours = failed.detours_beside(fallback);
+      // The ledger drops a fallback whose way is down, and nobody tells of that way any more.
+      if (const auto known = response.switches.find(each.fallback); known != response.switches.end()) {
+        for (const FailedHop::Detour& old : known->second.detours) {
+          if (silences_.contains(old.way) &&
+              std::ranges::count(takeover.detours, old.way, &FailedHop::Detour::way) == 0)
+            takeover.detours.push_back(old);
+        }
+      }
+      response.switches.insert_or_assign(each.fallback, std::move(takeover));
     }
     for (const Switching::Upstream& next : switching.upstream) response.upstream.insert(next.link);
   }
@@ -113,6 +138,7 @@ void LinkNotices::on_changes(const std::vector<GrantId>& twins) {
 
 void LinkNotices::poll(const Moment& now) {
   std::erase_if(failures_, [&](const auto& each) { return now.local - each.second.told_local > kSecond; });
+  absl::erase_if(silences_, [&](const auto& each) { return now.local - each.second > micros(timers::kPromise); });
   for (auto& [link, failure] : failures_) learn(link, failure);
   hops_seen_ = 0;
 }

@@ -29,7 +29,8 @@ class LinkNotices {
   struct Takeover {
     Switch turn;
     dataplane::Clearance clearance;
-    bool is_counted_on = false;       // the chain's gap leaves out the frames that are made up for
+    bool is_counted_on = false;  // the chain's gap leaves out the frames that are made up for
+    std::vector<FailedHop::Detour> detours;
     Micros made_up_for_us = -kNever;  // the notice's `heard_us`
   };
   // Of one node, to a notice that comes over one of its links.
@@ -44,6 +45,7 @@ class LinkNotices {
     Micros told_local = 0;
   };
 
+  [[nodiscard]] Switch with_best_reason(const Takeover& takeover) const;
   Failure& failure_of(ResourceIndex link);
   void learn(ResourceIndex link, Failure& failure);
   void follow(Failure& failure, const GrantTable::Entry& entry, const FailedHop& failed, Switching::Upstream at);
@@ -51,7 +53,8 @@ class LinkNotices {
   const GrantTable& grants_;
   dataplane::Dataplane& dataplane_;
   std::map<ResourceIndex, Failure> failures_;
-  std::size_t hops_seen_ = 0;  // since the last poll
+  absl::btree_map<ResourceIndex, Micros> silences_;  // the local time of the last notice of each that has not ended
+  std::size_t hops_seen_ = 0;                        // since the last poll
 };
 
 }  // namespace hollowmere::agent

@@ -112,6 +112,22 @@ Switching FailedHop::switching_at(PlaceIndex place) const {
   return switching;
 }
 
+std::vector<FailedHop::Detour> FailedHop::detours_beside(const Grant& fallback) const {
+  std::vector<Detour> detours;
+  if (!hops_[failed_].hop->is_paced()) return detours;
+  std::vector<PartIndex> covered = parts_within(entry_, failed_);
+  std::erase_if(covered, [&](PartIndex part) { return std::ranges::count(fallback.covers, part) == 0; });
+  for (const auto& [other, keepings] : around_far_node_) {
+    for (const protocol::Keeping& keeping : keepings) {
+      if (keeping.twin_place != near_place() || other->path[keeping.hop + 1] == entry_.path[failed_ + 1]) continue;
+      const std::vector<PartIndex> parts = parts_within(*other, keeping.hop);
+      if (std::ranges::find_first_of(parts, covered) != parts.end())
+        detours.push_back({other->hops()[keeping.hop].resource, other->path[keeping.hop + 1]});
+    }
+  }
+  return detours;
+}
+
 dataplane::Clearance FailedHop::clearance(const Grant& fallback) const {
   const auto is_covered = [&](const WalkedHop& hop) {
     std::vector<PartIndex> parts = parts_within(entry_, hop.index);

@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 #include <span>
+#include <vector>
 
 #include "agent/grant_table.h"
 
@@ -44,6 +45,15 @@ class FailedHop {
   // Of the grant's frames, from the link and the node beyond it. If the grant has a tick of its own, its gap counts on
   // this, and it is from all that the fallback covers: any of that may have failed together.
   [[nodiscard]] dataplane::Clearance clearance(const Grant& fallback) const;
+
+  // The first segment of a fallback around the far node.
+  struct Detour {
+    ResourceIndex way = 0;
+    NodeIndex far_node = 0;
+  };
+  // Those that leave from the same node as the failed segment, for another, and share a passive part with it that this
+  // fallback covers. If one of them is silent too, that part is likelier to have failed than the far node.
+  [[nodiscard]] std::vector<Detour> detours_beside(const Grant& fallback) const;
 
  private:
   struct Way {
