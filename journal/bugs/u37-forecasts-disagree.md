@@ -12,5 +12,6 @@ An earlier tester left this as a lead. Tests written from the code showed two of
 
 **Cost.** Two more rehearsals for each such device.
 
-**What is left.** An added link can give a protected chain a way around that is too slow. `plant --dry-run` then breaks no grant, which is true: the chain runs on, with `protection_missing`.
-`plan --plant` says that it has no place, which is true of a new cluster. The test of that is marked as expected to fail. One try with timed changes showed no disagreement.
+**The second case.** An added link can give a protected chain a way around that is too slow. `plant --dry-run` then breaks no grant, which is true: the chain runs on, with `protection_missing`.
+`plan --plant` said that it had no place, which is true only of a new cluster. A chain that finds no other place now keeps its grants there too, if all that they lack is protection against parts that had no way around.
+`AChainThatGainsAWayAroundKeepsItsGrantsInAPlanAsInADryRun` shows it. One try with timed changes showed no disagreement.

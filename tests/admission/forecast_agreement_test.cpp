@@ -4,7 +4,6 @@
 #include "plant_scenes.h"
 #include "repair/sweep.h"
 #include "repair/what_if.h"
-#include "support/known.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -41,7 +40,7 @@ TEST(Forecasts, AChainThatGainsAWayAroundKeepsItsGrantsInAPlanAsInADryRun) {
   Layout layout = small_layout();
   layout.links.push_back({"slow", kCamera, kSwitch, 1'000, 1, 125'000, 50'000});
   ASSERT_TRUE(bench.checked(layout).layout);
-  expected_failure("U37", planned_on(bench, layout).kept == 1);
+  EXPECT_EQ(planned_on(bench, layout).kept, 1U);
 }
 
 TEST(Forecasts, TimedChangesKeepTheirGrantsOnTheSamePlant) {

@@ -37,21 +37,25 @@ Grant bound_to(const Plant& plant, const Spec& spec, Grant grant) {
 }
 
 // Of the parts that the grants do not survive, those that nothing could. Their paths must be legal.
-std::vector<PartIndex> unavoidable_for(const Plant& plant, const Spec& spec, const std::vector<Grant>& grants) {
+std::vector<PartIndex> unavoidable_for(const Plant& plant, const Spec& spec, const std::vector<Grant>& grants,
+                                       const IsExcused& is_excused) {
   if (spec.protection == Protection::none) return {};
   std::vector<const Grant*> all;
   all.reserve(grants.size());
   for (const Grant& grant : grants) all.push_back(&grant);
   std::vector<PartIndex> parts = exposure_of(plant, spec, all).missing;
-  std::erase_if(parts,
-                [&](PartIndex part) { return has_way_around(plant, spec, part, stretches_of(plant, grants.front())); });
+  std::erase_if(parts, [&](PartIndex part) {
+    return !(is_excused && is_excused(part)) && has_way_around(plant, spec, part, stretches_of(plant, grants.front()));
+  });
   return parts;
 }
 
 }  // namespace
 
-std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants) {
-  return is_within_bounds(plant, spec, grants) ? copy_grants(plant, spec, grants) : std::vector<GrantPtr>();
+std::vector<GrantPtr> accept_suggested(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants,
+                                       const IsExcused& is_excused) {
+  return is_within_bounds(plant, spec, grants) ? copy_grants(plant, spec, grants, {}, is_excused)
+                                               : std::vector<GrantPtr>();
 }
 
 std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, const Chain& chain,
@@ -71,7 +75,7 @@ std::vector<GrantPtr> copy_own_grants(const Plant& plant, const Spec& spec, cons
 }
 
 std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const std::vector<GrantPtr>& grants,
-                                  std::span<const NodeIndex> may_lack) {
+                                  std::span<const NodeIndex> may_lack, const IsExcused& is_excused) {
   const std::size_t least = spec.standby ? 2 : 1;
   if (grants.size() < least || grants[least - 1]->is_fallback()) return {};
   std::vector<Grant> bound;
@@ -80,7 +84,7 @@ std::vector<GrantPtr> copy_grants(const Plant& plant, const Spec& spec, const st
     if (copy.cuts_frames || path_fault(plant, spec, copy) || unrouted_stretch(plant, spec, copy)) return {};
     if (bound.size() > 1 && !goes_with(plant, spec, copy, bound.front())) return {};
   }
-  const std::vector<PartIndex> unavoidable = unavoidable_for(plant, spec, bound);
+  const std::vector<PartIndex> unavoidable = unavoidable_for(plant, spec, bound, is_excused);
   std::vector<GrantPtr> copies;
   for (Grant& copy : bound) {
     copy.unavoidable = unavoidable;

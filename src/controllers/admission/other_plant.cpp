@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
+#include <functional>
 #include <map>
 
+#include "admission/booking.h"
 #include "admission/plan_request.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
@@ -18,7 +20,8 @@ namespace hollowmere::admission {
 namespace {
 
 // The chain as the other plant would read it from `get -o json`. Throws InputError if its spec makes no sense there.
-Applicant translate(const Chain& chain, const Plant& from, const Plant& to) {
+Applicant translate(const Chain& chain, const Plant& from, const Plant& to,
+                    const analysis::IsExcused& is_excused = nullptr) {
   std::string text;
   format::write_status(text, chain, from);
   boost::json::monotonic_resource storage;
@@ -33,21 +36,39 @@ Applicant translate(const Chain& chain, const Plant& from, const Plant& to) {
   if (!same_slots) return applicant;
   try {
     const format::Fields fields{format::Field(status)};
-    applicant.grants = analysis::accept_suggested(to, *applicant.spec, format::read_grants(fields, to, applicant.spec));
+    applicant.grants =
+        analysis::accept_suggested(to, *applicant.spec, format::read_grants(fields, to, applicant.spec), is_excused);
   } catch (const InputError&) {
     applicant.grants.clear();  // a part of its path is gone
   }
   return applicant;
 }
 
-// Leaves each with its grants, or with none and a refusal.
+// A change of the plant stops no chain for a part that gains a way around. So these are its grants, if all that they
+// lack on the other plant is protection against parts that had none.
+Grants grants_as_protected_today(const Chain& chain, const Plant& from, const Plant& to) {
+  if (chain.grants.empty() || chain.spec->protection == Protection::none) return {};
+  const auto had_no_way_around = [&](PartIndex part) {
+    return std::ranges::any_of(chain.grants.front().grant->unavoidable, [&](PartIndex old) {
+      return is_link_part(old) == is_link_part(part) && is_zone_part(old) == is_zone_part(part) &&
+             from.part_id(old) == to.part_id(part);
+    });
+  };
+  return translate(chain, from, to, had_no_way_around).grants;
+}
+
+// Leaves each with its grants, or with none and a refusal. `last_resort` gives the grants for one that finds no place.
 void admit(repair::Rehearsal& rehearsal, std::vector<Applicant>& applicants, std::vector<Transplant::Refused>& refused,
-           job_pool::Progress& progress) {
+           job_pool::Progress& progress, const std::function<Grants(std::size_t index)>& last_resort = nullptr) {
   planner::Planner& planner = rehearsal.planner();
   progress.done = 0;
   progress.total = applicants.size();
   plan_together(planner, applicants, {}, progress);
-  for (Applicant& applicant : applicants) {
+  for (std::size_t index = 0; index < applicants.size(); ++index) {
+    Applicant& applicant = applicants[index];
+    if (applicant.grants.empty() && last_resort) {
+      if (Grants grants = last_resort(index); book_all(planner, grants)) applicant.grants = std::move(grants);
+    }
     if (!applicant.grants.empty()) continue;
     const bool explains = refused.size() < repair::Rehearsal::kMostExplained && !progress.abandoned;
     const RefusalPtr why =
@@ -116,6 +137,7 @@ Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_
   for (const SpecPtr& spec : other.chains) left_out.insert(spec->id);
   Transplant result;
   std::vector<Applicant> applicants;
+  std::vector<ChainPtr> originals;  // of those
   std::map<Micros, std::vector<ledger::Step>> timed;
   for (const ChainPtr& chain : today.sorted_chains()) {
     const bool comes_later = chain->state == State::revoked && chain->timed && chain->next().spec;
@@ -127,15 +149,20 @@ Transplant transplant(const ledger::Tables& today, const OtherPlant& other, job_
         ledger::Step step = timed_step_of(*chain, *today.plant, *other.plant);
         timed[chain->next().at.wall_us].push_back(std::move(step));
       }
-      if (applicant) applicants.push_back(std::move(*applicant));
+      if (!applicant) continue;
+      applicants.push_back(std::move(*applicant));
+      originals.push_back(chain);
     } catch (const InputError& error) {
       result.refused.push_back({chain->id(), make_refusal(Reason::impossible, error.what())});
     }
   }
 
   repair::Rehearsal rehearsal(ledger::genesis(other.plant, 1, true), progress);
-  const std::vector<Applicant> as_today = applicants;
-  admit(rehearsal, applicants, result.refused, progress);
+  std::vector<Applicant> as_today = applicants;
+  admit(rehearsal, applicants, result.refused, progress, [&](std::size_t index) {
+    if (!as_today[index].grants.empty()) return Grants();
+    return as_today[index].grants = grants_as_protected_today(*originals[index], *today.plant, *other.plant);
+  });
   absl::btree_map<std::string, bool> is_moved;
   for (std::size_t index = 0; index < applicants.size(); ++index) {
     if (!applicants[index].grants.empty())
