@@ -10,4 +10,4 @@
 
 **Cost.** If that sink finds no way, the move is placed again at the final verdict, 0.63 s later than before.
 
-**What is left.** By reading, the move still comes first if the first verdict that the ledger gets is the final one.
+**The rest,** by reading, was that the move still came first if the first verdict was the final one. That no longer shows, since a version without frames now gets only free room. `AlsoIfTheFirstVerdictIsTheFinalOne` passed when it was written.

@@ -425,6 +425,16 @@ TEST_F(TornInAMove, GetsItsSinkBackBeforeALowerPriorityIsRepaired) {
   EXPECT_TRUE(chain()->without.empty());
 }
 
+// N345
+TEST_F(TornInAMove, AlsoIfTheFirstVerdictIsTheFinalOne) {
+  run_on(kEdgeB, "low", 0);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::failed);
+  leader.mend();
+  lose({kEdgeA, kEdgeB});
+  EXPECT_EQ(state("low"), State::revoked);
+  EXPECT_TRUE(chain()->without.empty());
+}
+
 TEST_F(TornInAMove, GoesOnWithItsMoveIfTheSinkHasNoWay) {
   run_on(kEdgeC, "full", 0);
   lose({kEdgeA});
