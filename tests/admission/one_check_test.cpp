@@ -381,6 +381,25 @@ TEST(PlantChange, MovesAChainOffACordonedNodeThatIsToGo) {
   EXPECT_EQ(bench.ledger.find("c")->state, State::running);
 }
 
+// N1960
+TEST(PlantChange, ThatDoesNotFollowItsMovesLeavesNoChainExposed) {
+  Bench bench(ladder_layout());
+  ASSERT_FALSE(bench.put(protected_spec(Protection::full)));
+  bench.settle();
+  const std::vector<PartIndex> exposed = bench.ledger.find("c")->exposed;
+  Layout layout = ladder_layout();
+  layout.links.pop_back();  // one of the PLC's two cables
+  const auto moves = moves_for_plant(bench.ledger.tables(), layout);
+  ASSERT_TRUE(moves && moves->size() == 1);
+  bench.leader.apply({ledger::Decide{.plant_version = 1, .moves = *moves}});
+  bench.settle();
+  ASSERT_TRUE(std::holds_alternative<ledger::SetPlant>(change_plant(bench.ledger.tables(), layout)));
+  ASSERT_NE(bench.ledger.find("c")->exposed, exposed);
+  bench.settle();
+  EXPECT_EQ(bench.ledger.find("c")->exposed, exposed);
+  EXPECT_THAT(bench.faults(), IsEmpty());
+}
+
 // Both go through `near`.
 std::vector<GrantPtr> close_pair() {
   Layout layout = forked_layout();

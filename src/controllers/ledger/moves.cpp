@@ -6,6 +6,7 @@
 #include "ledger/drained_hosts.h"
 #include "ledger/home.h"
 #include "ledger/ledger.h"
+#include "ledger/ways_around.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
@@ -26,6 +27,11 @@ std::vector<GrantPtr> without(std::vector<GrantPtr> grants, const std::vector<Gr
   const absl::flat_hash_set<GrantPtr> gone(others.begin(), others.end());
   std::erase_if(grants, [&](const GrantPtr& grant) { return gone.contains(grant); });
   return grants;
+}
+
+// The marks that the chain's grants lack in that plant. The ledger plans nothing, so it marks no further standby.
+std::vector<SetPlant::WaysAround> lacking_marks(Ways& ways, const Chain& chain) {
+  return ways.changes_for(chain, [](const Chain& /*chain*/, const Holding& /*standby*/) { return false; });
 }
 
 }  // namespace
@@ -124,10 +130,25 @@ bool Ledger::spares_nominations(const Decide& decide, const std::vector<GrantPtr
 }
 
 void Ledger::end_nominations(absl::FunctionRef<bool(const Nomination&)> ends) {
+  std::vector<std::string> exposed;  // by moves for a plant that has not come
+  for (const NominationPtr& nomination : tables_.nominations) {
+    if (nomination->puts.empty() && nomination->until_us <= tables_.time_us && ends(*nomination))
+      std::ranges::copy(nomination->moved, std::back_inserter(exposed));
+  }
   if (std::erase_if(tables_.nominations, [&](const NominationPtr& nomination) { return ends(*nomination); }) == 0)
     return;
   nominated_ = NominationIndex(tables_.nominations);
   ++tables_.openings;
+  Ways ways(plant());
+  for (const std::string& id : exposed) {
+    const ChainPtr before = find(id);
+    if (!before || before->over()) continue;
+    Draft chain(*before);
+    for (const SetPlant::WaysAround& change : lacking_marks(ways, *before)) {
+      for (Version* version : chain.all_versions()) mark_ways(*version, change);
+    }
+    publish(before, std::move(chain));
+  }
 }
 
 void Ledger::end_nominations_of(const Decide& decide) {
@@ -166,6 +187,10 @@ ChainPtr Ledger::begin_move(const Move& move, Purpose purpose) {
 Outcome Ledger::move_each(const Decide& decide) {
   Outcome outcome;
   if (decide.plant_version != tables_.plant_version) return outcome;
+  // A move for another plant may be exposed to a part that has a way around in this one. Protecting it again would undo
+  // the move, so that waits until the change has had its time. A nomination without puts stands for that wait.
+  Nomination wait;
+  Ways ways(plant());
   for (auto move = decide.moves.begin(); move != decide.moves.end(); ++move) {
     if (!book_move(*move, decide)) continue;
     // A chain's timed change may move with it. That was planned for the same status, so it is booked first.
@@ -174,6 +199,14 @@ Outcome Ledger::move_each(const Decide& decide) {
                             !move->is_upcoming && book_move(*next, decide);
     outcome.statuses.push_back(begin_move(*move, move->purpose));
     if (has_second) outcome.statuses.back() = begin_move(*++move, next->purpose);
+    if (heals(move->purpose)) continue;
+    const Chain& moved = *outcome.statuses.back();
+    wait.until_us = std::max(wait.until_us, tables_.time_us + longest_move(*moved.spec) + micros(timers::kPromise));
+    if (!lacking_marks(ways, moved).empty()) wait.moved.push_back(move->id);
+  }
+  if (!wait.moved.empty()) {
+    tables_.nominations.push_back(std::make_shared<const Nomination>(std::move(wait)));
+    nominated_ = NominationIndex(tables_.nominations);
   }
   return outcome;
 }

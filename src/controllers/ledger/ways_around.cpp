@@ -48,7 +48,7 @@ std::vector<SetPlant::WaysAround> Ways::changes_for(const Chain& chain, CanPart 
     if (!asks_for_protection(spec) || holding.grant->is_fallback() || holding.phase == Phase::draining) continue;
     std::vector<PartIndex> parts;
     std::ranges::copy_if(holding.grant->unavoidable, std::back_inserter(parts), [&](PartIndex part) {
-      return is_named_by(spec.protection, plant_, part) && exist(spec, *holding.grant, part);
+      return plant_.has_part(part) && is_named_by(spec.protection, plant_, part) && exist(spec, *holding.grant, part);
     });
     const bool too_close =
         is_too_close(chain, holding) && (holding.flaw == Flaw::too_close || can_part(chain, holding));
