@@ -2,7 +2,7 @@
 
 **The problem.** A GigE Vision camera obeys one program. The source took it at its start and kept it, so no spare could attach (W3), and a copy that had lost it never knew (N1581).
 
-**The rule.** A copy controls the camera only while it gets turns. It takes control at a turn and sets everything anew, and gives it up when the turns end or its agent goes.
+**The rule.** A copy controls the camera only while it gets turns. It takes control at a turn, or just before the first ([N1925](bugs/n1925-first-frames-wait-for-set-up.md)), and sets everything anew, and gives it up when the turns end or its agent goes.
 Control is a lease of 1 s, which a heartbeat renews every 0.2 s. After a gap of that length the source assumes nothing, and takes the camera again. A camera that triggers itself then has one `failed` frame, since material may have passed unseen.
 
 A hosted, triggered camera is offered to other hosts after half a period without a turn. If none has taken it, its features are not set again (N1924).

@@ -8,7 +8,7 @@
 2. **A write follows a fresh read, and is sent once.** After a slow request the sink reads again. It takes a lost write back with a reset. A count that is there after all is its own if the verdict is (N1923).
 3. **A successor claims before it writes, and a copy that has stalled looks for a claim** (N1894). The claim is a cause with no count. The successor waits longer after it than the other takes from its look to its count, as in Fischer's mutual exclusion.
 4. **Every word is held from when its count was written,** or was first seen, whoever wrote it.
-5. **A count stands for a period that has passed.** Silence is counted only by a copy that has no agent (N1887, N1888).
+5. **A count stands for a period that has passed.** Silence is counted only by a copy that has had the chain and has lost its agent (N1887, N1888, N1945).
 
 A copy that has given way in error keeps getting results. It writes one `late` for those that it left out, and goes on.
 Another copy's `lost` is no sign of a successor. Otherwise a spare whose agent is down would silence the copy in use for good.
@@ -19,4 +19,6 @@ Another copy's `lost` is no sign of a successor. Otherwise a spare whose agent i
 | Go by a word's deadline alone | With a deadline of several periods, an overtaken result is still in date. |
 | Never write again after another copy has | A chain could not return to a host, and two copies could silence each other. |
 
-**What is left.** OPC UA has no conditional write. So a copy that stalls between its read and its write, or a gateway that holds a request, can still come after a successor. No claim is made if the result has no time to spare, or if the server is so slow that the wait could not be made up. With claims, 25 ms for a request and a drain every 3 s, the PLC got only 315 of 365 results.
+The agent now also gives each result [a lease](sink-leases.md), which settles what the counter cannot show.
+
+**What is left.** OPC UA has no conditional write. So a copy that stalls between its read and its write, or a gateway that holds a request, can still come after a successor while [its session lasts](bugs/n1891-old-count-arrives-late.md). No claim is made if the result has no time to spare, or if the server is so slow that the wait could not be made up. With claims, 25 ms for a request and a drain every 3 s, the PLC got only 315 of 365 results.

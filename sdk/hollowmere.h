@@ -66,6 +66,7 @@ struct hm_turn {
   /* The rest is private. */
   const char* memory;
   uint64_t origins_offset;
+  const int64_t* lease_us; /* of a result, if its agent gives leases */
 };
 
 /* One of a stage's inputs, or one of the stages that a sink's result has passed. */
@@ -86,7 +87,9 @@ struct hm_origin {
  * `attached` brings two descriptors, of the input and the output memory. Before `ready`, map both, the first
  * read-only, and then add F_SEAL_FUTURE_WRITE to the second.
  * A batch is several `turn`s in a row, which are answered one by one in any order. A sink gets `result` in place of
- * `turn`. If it takes that late, it at once sets the first byte of the result's output, where there is one.
+ * `turn`. If it takes that late, it at once sets the first byte of the result's output, where there is one. The rest
+ * of that is an hm_result_output, if it is so long.
+ * A source's `attached` may have an output, of an int64_t, in which the agent keeps what hm_first_turn_us() gives.
  * The input memory also holds the hm_origin_records. */
 enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT };
 enum hm_outcome { HM_MADE, HM_GAVE_UP, HM_HAD_NOTHING, HM_TOOK_LATE };
@@ -143,6 +146,13 @@ struct hm_agent_record {
   uint32_t missed, pace_kbps;
 };
 
+/* After its lease, another host of the device may have given out later results. The agent changes that time while the
+ * sink has the result, and gives INT64_MAX if there is no other host. */
+struct hm_result_output {
+  char is_taken_late, unused[7];
+  int64_t lease_us;
+};
+
 struct hm_origin_record {
   uint64_t input_offset, input_length;
   uint32_t cause;
@@ -170,6 +180,7 @@ struct hm_program {
   pid_t attached_by;
   int64_t clock_offset_us; /* or INT64_MIN if it is not known */
   int64_t retry_at_us;
+  const int64_t* first_turn_us;
   void* memory[2];
   size_t memory_bytes[2];
 };
@@ -237,6 +248,7 @@ static inline void hm_close(struct hm_program* self) {
   if (self->socket >= 0 && self->attached_by == getpid()) shutdown(self->socket, SHUT_RDWR);
   if (self->socket >= 0) close(self->socket);
   self->socket = -1;
+  self->first_turn_us = NULL;
   self->taken = self->ended = 0;
   memset(&self->next_answer, 0, sizeof self->next_answer);
   if (self->unpin && self->memory[0] && self->memory[1] && self->attached_by == getpid()) self->unpin(self->memory[0]);
@@ -304,6 +316,20 @@ static inline void hm_fail(struct hm_program* self) { hm_end_(self, HM_GAVE_UP, 
 
 /* There is nothing to send this period. No later stage is called, and the sink hears HM_NOTHING, which is no miss. */
 static inline void hm_skip(struct hm_program* self) { hm_end_(self, HM_HAD_NOTHING, 0); }
+
+/* For a source whose device takes time to get ready: when its turns are to begin or last began, or 0. The agent knows
+ * that about 0.1 s before the first release at the least. The chain may still be cancelled. */
+static inline int64_t hm_first_turn_us(const struct hm_program* self) {
+  return self->first_turn_us ? __atomic_load_n(self->first_turn_us, __ATOMIC_RELAXED) : 0;
+}
+
+static inline int hm_has_ended_(const int64_t* lease_us) {
+  return lease_us && hm_now_us() > __atomic_load_n(lease_us, __ATOMIC_RELAXED);
+}
+
+/* Whether no other host of a sink's device can have given out a later result by now. A sink gets no result of which
+ * that is untrue, so ask only if much time can pass before you act on it. */
+static inline int hm_may_act(const struct hm_turn* result) { return !hm_has_ended_(result->lease_us); }
 
 /* `index` is below the turn's `origin_count`. */
 static inline struct hm_origin hm_origin_at(const struct hm_turn* turn, size_t index) {
@@ -414,6 +440,8 @@ static inline void hm_receive_(struct hm_program* self, const struct pollfd* pol
     hm_give_up_(self, record->text);
   } else if (record->kind == HM_ATTACHED) {
     hm_map_(self, CMSG_FIRSTHDR(&message));
+    if (self->memory[1] && record->output_capacity >= sizeof(int64_t))
+      self->first_turn_us = (const int64_t*)(const void*)((const char*)self->memory[1] + record->output_offset);
   } else {
     ++self->taken;
   }
@@ -427,6 +455,19 @@ static inline int hm_is_reset_(struct hm_program* self, const struct hm_agent_re
   const int is_reset = self->last_reset != self->told_reset;
   self->told_reset = self->last_reset;
   return is_reset;
+}
+
+static inline const int64_t* hm_lease_of_(const struct hm_program* self, const struct hm_agent_record* record) {
+  if (record->kind != HM_RESULT || record->output_capacity < sizeof(struct hm_result_output)) return NULL;
+  return &((const struct hm_result_output*)(const void*)((const char*)self->memory[1] + record->output_offset))
+              ->lease_us;
+}
+
+static inline void hm_drop_if_overtaken_(struct hm_program* self) {
+  if (self->taken != 1 || !hm_has_ended_(hm_lease_of_(self, &self->records[0]))) return;
+  const struct hm_answer_record answer = {HM_DONE, HM_TOOK_LATE, self->records[0].number, 0};
+  hm_send_(self, answer);
+  self->taken = 0;
 }
 
 static inline void hm_read_(struct hm_program* self, const struct hm_agent_record* record, struct hm_turn* turn) {
@@ -449,6 +490,7 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->skipped = record->skipped;
   turn->origin_count = record->origin_count;
   turn->origins_offset = record->origins_offset;
+  turn->lease_us = hm_lease_of_(self, record);
   turn->hop = self->took_late ? self->attach.node : record->hop_length > 0 ? turn->memory + record->hop_offset : "";
   turn->params = record->params_length > 0 ? turn->memory + record->params_offset : "{}";
   turn->params_length = record->params_length > 0 ? record->params_length : 2;
@@ -516,6 +558,7 @@ static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, 
     const int readable = poll(&watched, 1, wait_ms);
     if (readable > 0) hm_receive_(self, &watched);
     if (is_too_slow) hm_skip_overdue_(self, timeout_ms < 0 ? INT64_MAX : end_us);
+    hm_drop_if_overtaken_(self);
     if (readable < 0 || (readable == 0 && (self->taken > 0 || (timeout_ms >= 0 && hm_now_us() >= end_us)))) break;
   }
   for (int i = 0; i < self->taken; ++i) hm_read_(self, &self->records[i], &turns[i]);

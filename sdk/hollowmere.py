@@ -44,6 +44,7 @@ _ANSWER_RECORD = struct.Struct("=IIQQ")
 _READY_RECORD = struct.Struct("=IIqQ")
 _ANSWER_DETAILS = struct.Struct("=IIQq")  # follows an answer that has kept a state, or says when its frame was taken
 _AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
+_LEASE_OFFSET, _RESULT_OUTPUT_BYTES = 8, 16
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
 _OLDEST_FRAME_US, _NEWEST_FRAME_US = 1800 * 10**6, 10**6  # a camera's own clock may be a little ahead
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
@@ -372,6 +373,14 @@ class Result(_Instance):
         self.program, self.node = self.made_by[-1] if self.made_by else (None, None)
         self.taken_us = None if self.cause else self.taken_us
         self.state_reset, self._state_since = False, record.state_since
+        output = connection.memory[1][record.output_offset:][:min(record.output_capacity, _RESULT_OUTPUT_BYTES)]
+        self._lease_us = output[_LEASE_OFFSET:].cast("q") if len(output) >= _RESULT_OUTPUT_BYTES else None
+
+    def may_act(self) -> bool:
+        """Whether no other host of the device can have given out a later result by now.
+
+        A sink gets no result of which that is untrue, so ask only if much time can pass before you act on it."""
+        return self._lease_us is None or now_us() <= self._lease_us[0]
 
 
 def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result:
@@ -453,6 +462,10 @@ class Program(Generic[_Item]):
                         if isinstance(items[0], Result):
                             if is_too_slow:
                                 items[0] = _skip_overdue(self._connection, items[0], end)
+                            if not items[0].may_act():
+                                for number in list(self._connection.owed):
+                                    self._connection.answer(number, _TOOK_LATE)
+                                continue
                             self._back_by_us = now_us() + items[0].period_us
                             self._tell_of_reset(items[0])
                         return items

@@ -1,7 +1,7 @@
 /* A source that sends a GigE Vision camera's pictures, with Aravis. docs/devices.md is the guide.
  *
  * It ends when it loses the camera, so that the sinks hear `absent` and systemd starts it again. A camera obeys
- * one program at a time, so each copy has control of it only while it gets turns. */
+ * one program at a time, so each copy has control of it only while it gets turns, and just before. */
 #include <arv.h>
 #include <getopt.h>
 #include <hollowmere.h>
@@ -40,6 +40,8 @@ enum { REPEATED_AFTER_US = 498000 };
 enum { LEAST_SILENCE_US = 100000 };
 /* A turn that is due already comes so soon after the answer to the last. */
 enum { NEXT_TURN_US = 20000 };
+/* The camera is taken so long before its first turn, and twice the time of its set-up. */
+enum { READY_AHEAD_US = 100000, LOOK_FOR_TURNS_EVERY_MS = 5 };
 /* What Ethernet adds to each IP packet on the wire, with a VLAN tag, the preamble and the gap. */
 enum { FRAME_OVERHEAD = 42 };
 
@@ -469,6 +471,12 @@ static int64_t leave_at(const struct hm_turn* turn, const struct camera* camera)
   return MAX(turn->release_us + turn->period_us / 2, hm_now_us() + MIN(NEXT_TURN_US, turn->period_us / 8));
 }
 
+/* A set-up within the first turn would cost a short period its first frames. If another host still has the camera, the
+ * first turn asks for it. */
+static int get_ready(struct camera* camera) {
+  return !(read_register(camera, CONTROL_REGISTER) & CONTROL_BITS) && take_camera(camera, 0);
+}
+
 int main(int count, char** arguments) {
   static struct options options;
   static struct hm_program source;
@@ -480,12 +488,18 @@ int main(int count, char** arguments) {
   signal(SIGTERM, stop);
   signal(SIGINT, stop);
   struct hm_turn turn, last = {0};
-  for (int64_t leave_at_us = 0; !is_stopping;) {
-    if (!hm_next(&source, &turn, camera.stream ? 2 : 100)) {
+  for (int64_t leave_at_us = 0, ready_for_us = 0; !is_stopping;) {
+    if (!hm_next(&source, &turn, camera.stream ? 2 : LOOK_FOR_TURNS_EVERY_MS)) {
       if (source.problem[0]) complain(source.problem);
       if (camera.stream && (source.problem[0] || hm_now_us() > leave_at_us)) {
         camera.is_offered = has_control(&camera) && leave_at_us < camera.turns_end_us;
         leave_camera(&camera);
+      }
+      const int64_t first_us = hm_first_turn_us(&source), left_us = first_us - hm_now_us();
+      if (!camera.stream && first_us != ready_for_us && left_us > 0 &&
+          left_us < READY_AHEAD_US + 2 * camera.set_up_us) {
+        ready_for_us = first_us;
+        if (get_ready(&camera)) leave_at_us = first_us + LEAST_SILENCE_US;
       }
       continue;
     }

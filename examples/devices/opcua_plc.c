@@ -23,8 +23,11 @@
 #endif
 
 enum { ANSWER_WITHIN_MS = 2000 };
-/* Linux sends a lost packet again after 200 ms at the soonest. */
-enum { TAKE_BACK_AFTER_MS = 120 };
+/* For a server that takes longer than SESSION_MS to open a session. */
+enum { LONG_SESSION_MS = 10000, MOST_SESSIONS_FOR_A_READ = 3 };
+/* Linux sends a lost packet again after 200 ms at the soonest. If that is lost too, a new connection is quicker than
+ * its further tries. */
+enum { BEFORE_REPEAT_US = 120000, AFTER_REPEAT_US = 300000, LOOK_EVERY_MS = 10 };
 /* It repeats a lost request for a connection only after a second. */
 enum { CONNECT_AGAIN_EVERY_MS = 100 };
 
@@ -113,6 +116,10 @@ static void pin_trusted_endpoint(UA_ClientConfig* config, const struct options* 
   UA_Client_delete(asker);
 }
 
+static int has_lost_session(UA_StatusCode status) {
+  return status == UA_STATUSCODE_BADSESSIONIDINVALID || status == UA_STATUSCODE_BADSESSIONCLOSED;
+}
+
 static UA_Client* connect_to_server(const struct options* options) {
   UA_ClientConfig config = {.logging = UA_Log_Stdout_new(UA_LOGLEVEL_ERROR)};
   UA_StatusCode status;
@@ -132,7 +139,13 @@ static UA_Client* connect_to_server(const struct options* options) {
   config.requestedSessionTimeout = SESSION_MS;
   if (options->certificate) pin_trusted_endpoint(&config, options);
   UA_Client* client = UA_Client_newWithConfig(&config);
+  const int64_t began_us = hm_now_us();
   status = client ? UA_Client_connect(client, options->server) : UA_STATUSCODE_BADOUTOFMEMORY;
+  if (client && status != UA_STATUSCODE_GOOD && hm_now_us() > began_us + SESSION_MS * 1000) {
+    UA_Client_disconnect(client);
+    UA_Client_getConfig(client)->requestedSessionTimeout = LONG_SESSION_MS;
+    status = UA_Client_connect(client, options->server);
+  }
   if (status != UA_STATUSCODE_GOOD)
     quit(LOST_SERVER, "cannot connect to %s: %s", options->server, UA_StatusCode_name(status));
   return client;
@@ -146,6 +159,14 @@ static size_t bytes_of(const UA_Variant* value) {
   return is_byte_string(value) ? 0 : value->type->memSize * (UA_Variant_isScalar(value) ? 1 : value->arrayLength);
 }
 
+/* If the session has ended, open62541 opens another for the next request. */
+static UA_StatusCode read_variable(const struct plc* plc, size_t index, UA_Variant* value) {
+  UA_StatusCode status = UA_STATUSCODE_BADSESSIONCLOSED;
+  for (int sessions = 0; has_lost_session(status) && sessions < MOST_SESSIONS_FOR_A_READ; ++sessions)
+    status = UA_Client_readValueAttribute(plc->client, plc->writes[index].nodeId, value);
+  return status;
+}
+
 /* A server takes only a variable's own type, so each is read once to learn that. */
 static void look_up_variables(struct plc* plc, const struct options* options) {
   for (size_t index = 0; index < options->values + 2; ++index) {
@@ -156,7 +177,7 @@ static void look_up_variables(struct plc* plc, const struct options* options) {
     write->value.hasValue = true;
     if (UA_NodeId_parse(&write->nodeId, UA_STRING((char*)name)) != UA_STATUSCODE_GOOD)
       quit(BAD_INPUT, "%s is no node id, such as ns=3;s=Reject", name);
-    const UA_StatusCode status = UA_Client_readValueAttribute(plc->client, write->nodeId, value);
+    const UA_StatusCode status = read_variable(plc, index, value);
     if (status != UA_STATUSCODE_GOOD) quit(BAD_INPUT, "cannot read %s: %s", name, UA_StatusCode_name(status));
     const unsigned kind = value->type ? value->type->typeKind : UA_DATATYPEKIND_VARIANT;
     if (index >= options->values) {
@@ -178,7 +199,7 @@ static void require_answer(const struct plc* plc, UA_StatusCode status) {
 uint64_t read_integer(struct plc* plc, enum integer which) {
   const size_t index = plc->options->values + which;
   UA_Variant value;
-  require_answer(plc, UA_Client_readValueAttribute(plc->client, plc->writes[index].nodeId, &value));
+  require_answer(plc, read_variable(plc, index, &value));
   if (!UA_Variant_hasScalarType(&value, plc->writes[index].value.value.type))
     quit(LOST_SERVER, "%s has another type now", plc->options->variables[index]);
   uint64_t number = 0;
@@ -258,13 +279,24 @@ void open_plc(struct plc* plc, const struct options* options) {
   plc->counter_mask = UINT64_MAX >> (64 - 8 * bytes_of(&plc->writes[options->values + 1].value.value));
 }
 
+struct open_write {
+  const struct hm_turn* result;
+  int64_t sent_us;
+  int is_taken_back;
+};
+
 /* TCP would send a lost write again, when another copy of the sink may have given the PLC newer verdicts. Only the end
- * of the connection prevents that. open62541 makes a new one for the next request, and keeps its session. */
-static void take_back_if_lost(UA_Client* unused, void* is_taken_back) {
+ * of the connection prevents that. open62541 makes a new one for the next request, and keeps its session. That takes
+ * longer than a repeat, which is harmless while the result's lease lasts. */
+static void take_back_if_lost(UA_Client* unused, void* data) {
   (void)unused;
+  struct open_write* write = data;
+  const int may_repeat = write->result && write->result->lease_us && hm_may_act(write->result);
+  if (hm_now_us() < write->sent_us + (may_repeat ? AFTER_REPEAT_US : BEFORE_REPEAT_US)) return;
+  if (write->is_taken_back) return;
   int unacknowledged = 0;
   if (ioctl(server_socket(), SIOCOUTQ, &unacknowledged) != 0 || unacknowledged == 0) return;
-  *(int*)is_taken_back |= reset(server_socket());
+  write->is_taken_back = reset(server_socket());
 }
 
 /* Writes so many variables in one request. */
@@ -272,15 +304,15 @@ static enum outcome write_variables(struct plc* plc, size_t first, size_t count)
   /* Nor may the kernel go on sending the write after this process has died. */
   const struct linger not_at_all = {.l_onoff = 1, .l_linger = 0};
   setsockopt(server_socket(), SOL_SOCKET, SO_LINGER, &not_at_all, sizeof not_at_all);
-  int is_taken_back = 0;
+  struct open_write write = {plc->result, hm_now_us(), 0};
   UA_UInt64 timer = 0;
-  require_answer(
-      plc, UA_Client_addRepeatedCallback(plc->client, take_back_if_lost, &is_taken_back, TAKE_BACK_AFTER_MS, &timer));
+  require_answer(plc, UA_Client_addRepeatedCallback(plc->client, take_back_if_lost, &write, LOOK_EVERY_MS, &timer));
   const UA_WriteRequest request = {.nodesToWrite = plc->writes + first, .nodesToWriteSize = count};
   UA_WriteResponse response = UA_Client_Service_write(plc->client, request);
   UA_Client_removeCallback(plc->client, timer);
-  if (!is_taken_back) require_answer(plc, response.responseHeader.serviceResult);
-  enum outcome outcome = is_taken_back ? TAKEN_BACK : WRITTEN;
+  write.is_taken_back |= has_lost_session(response.responseHeader.serviceResult);
+  if (!write.is_taken_back) require_answer(plc, response.responseHeader.serviceResult);
+  enum outcome outcome = write.is_taken_back ? TAKEN_BACK : WRITTEN;
   for (size_t index = 0; index < count && outcome == WRITTEN; ++index) {
     const UA_StatusCode status =
         index < response.resultsSize ? response.results[index] : UA_STATUSCODE_BADUNKNOWNRESPONSE;

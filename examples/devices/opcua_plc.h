@@ -2,12 +2,14 @@
 #ifndef OPCUA_PLC_H
 #define OPCUA_PLC_H
 
+#include <hollowmere.h>
 #include <open62541/client.h>
 
 enum { LOST_SERVER = 1, BAD_INPUT = 2 };
 enum { MOST_VALUES = 256 };
-/* A PLC has only a few sessions, and keeps that of a killed sink for so long. */
-enum { SESSION_MS = 10000 };
+/* A server ends a session that has had no request for so long, and then refuses a write that was held up on its way.
+ * That is before the repair of a chain whose host is cut off, so such a write cannot follow the next host's. */
+enum { SESSION_MS = 500 };
 
 struct options {
   const char *node, *chain, *server, *certificate, *key, *trust, *uri, *user;
@@ -22,11 +24,13 @@ struct plc {
   size_t result_bytes;                   /* that the values take, apart from a ByteString */
   uint64_t counter_mask;                 /* the bits that the counter's type has */
   char refusal[512];                     /* of the last write that was REFUSED */
+  const struct hm_turn* result;          /* for which the writes are made, or NULL */
 };
 
 enum integer { CAUSE, COUNTER };
 
-/* A write that is TAKEN_BACK has had no answer. The server may have got it, but cannot get it any later. */
+/* A write that is TAKEN_BACK has had no answer, or no session. The server may have taken it, but cannot do so any
+ * later. */
 enum outcome { WRITTEN, REFUSED, TAKEN_BACK };
 
 __attribute__((format(printf, 2, 3), noreturn)) void quit(int status, const char* format, ...);

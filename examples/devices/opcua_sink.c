@@ -1,7 +1,8 @@
 /* A sink that writes each period's result to a PLC's OPC UA server, with open62541. docs/devices.md is the guide.
  *
  * It ends when it cannot write, so that no result counts as delivered which the PLC never got. systemd starts it again.
- * A PLC with several hosts has a copy on each. They know of each other only by the PLC's counter.
+ * A PLC with several hosts has a copy on each. They know of each other by the PLC's counter, and by the lease that
+ * the agent gives with each result.
  */
 #include <getopt.h>
 #include <hollowmere.h>
@@ -26,7 +27,7 @@ static const char usage[] =
     "  --uri URI            The one in the sink's certificate [default: urn:hollowmere:opcua-sink]\n"
     "  --user NAME          Log in, with the password in $OPCUA_PASSWORD. Needs --certificate\n";
 
-enum { SILENT_AFTER_PERIODS = 3, LEAST_SILENCE_MS = 100, WATCH_AT_FIRST_MS = 300 };
+enum { SILENT_AFTER_PERIODS = 3, LEAST_SILENCE_MS = 100 };
 /* The deadline ends when the sink has a result. Writing it may then take a period, and no more than this. */
 enum { LONGEST_WRITING_US = 100000 };
 /* A word stays in the PLC for half a period after its count, or this long, so that the PLC can act on it. */
@@ -50,6 +51,7 @@ struct word {
 
 struct writer {
   struct plc plc;
+  const struct hm_program* sink;
   uint64_t counter;   /* as last read or written */
   int64_t read_us;    /* when the last read was sent */
   int64_t request_us; /* what a request for one variable usually takes */
@@ -191,9 +193,17 @@ static int await_plc(struct writer* writer, const struct word* word) {
   }
 }
 
+/* An agent that has given this copy's place to a spare has hung up. */
+static int is_vouched_for(const struct writer* writer, const struct word* word) {
+  return word->result && word->result->lease_us && hm_may_act(word->result) &&
+         poll(&(struct pollfd){writer->sink->socket, 0, 0}, 1, 0) == 0;
+}
+
 /* Another copy may have got the chain while this one stalled, and may not have moved the counter yet. It has then left
- * its claim, or has replaced that by its values, whose count comes next. Returns whether either shows. */
+ * its claim, or has replaced that by its values, whose count comes next. Returns whether either shows. The look takes
+ * time that the sink must make up, so it is left out while the agent vouches that there is no such copy. */
 static int meets_other_copy(struct writer* writer, const struct word* word) {
+  if (is_vouched_for(writer, word)) return 0;
   const int is_own_cause = word->cause == claim || writer->held_cause == claim;
   for (int looks = 0; looks < MOST_READS; ++looks) {
     writer->in_step_us = hm_now_us();
@@ -268,17 +278,22 @@ static int move_counter(struct writer* writer, const struct word* word) {
   return 1;
 }
 
+/* A successor waits for a word that takes its usual time, so only a copy that was held up asks this. */
+static int is_overtaken(const struct word* word) { return word->result && !hm_may_act(word->result); }
+
 /* Returns whether the PLC has got the word. Each try begins with a read of the counter. */
 static int write_word(struct writer* writer, struct word word) {
   for (int tries = 0; tries < MOST_TRIES; ++tries) {
     if (!await_plc(writer, &word)) return 0;
     const int has_stalled = hm_now_us() - writer->in_step_us > SLOW_REQUEST_US + LONGEST_HOLD_US + writing_us(writer);
     if (has_stalled && meets_other_copy(writer, &word)) continue;
+    if ((has_stalled || tries > 0) && is_overtaken(&word)) return 0;
     const int64_t sent_us = hm_now_us();
     if (!write_values(&writer->plc, &word)) continue;
     note_time(&writer->verdict_us, sent_us);
     const int was_slow = hm_now_us() - writer->read_us > SLOW_REQUEST_US + writing_us(writer);
     if (was_slow && meets_other_copy(writer, &word)) continue;
+    if (was_slow && is_overtaken(&word)) return 0;
     if (word.cause == HM_OK && hm_now_us() > late_from(word.result)) {
       complain("the server has held a result up past its deadline");
       word.cause = HM_LATE;
@@ -328,6 +343,7 @@ static int write_result(struct writer* writer, const struct hm_turn* result) {
   const int is_after_gap = writer->period_us == 0 || result->instance - writer->last_instance >= gap_us;
   writer->last_instance = result->instance;
   writer->period_us = result->period_us;
+  writer->plc.result = result;
   if (is_after_gap) take_over(writer, result);
   writer->untold += result->skipped;
   if (writer->untold > 0 && write_word(writer, (struct word){HM_LATE, writer->untold, result})) writer->untold = 0;
@@ -341,12 +357,13 @@ static int write_result(struct writer* writer, const struct hm_turn* result) {
 /* An agent that turns this copy away says that another process has its name. */
 static int is_turned_away(const struct hm_program* sink) { return strstr(sink->problem, "another ") != NULL; }
 
-/* Only a copy that has no agent knows that results are lost. With an agent, silence may mean that the chain has ended,
- * has another host, or has a longer period now. The old verdict then goes, but nothing is counted. */
+/* Only a copy that has had the chain and has lost its agent knows that results are lost. With an agent, silence may
+ * mean that the chain has ended, has another host, or has a longer period now. The old verdict then goes, but nothing
+ * is counted. */
 static void tell_silence(struct writer* writer, const struct hm_program* sink) {
   const struct word lost = {HM_LOST, 1, NULL};
   if (sink->problem[0]) complain(sink->problem);
-  if (sink->problem[0] && !is_turned_away(sink)) {
+  if (sink->problem[0] && writer->period_us > 0 && !is_turned_away(sink)) {
     write_word(writer, lost);
   } else if (sink->problem[0] || writer->period_us == 0 || writer->held_cause == HM_LOST) {
     read_counter(writer, NULL);
@@ -358,7 +375,7 @@ static void tell_silence(struct writer* writer, const struct hm_program* sink) {
 int main(int count, char** arguments) {
   const struct options options = read_options(count, arguments);
   static struct hm_program sink;
-  static struct writer writer;
+  static struct writer writer = {.sink = &sink};
   if (!hm_open(&sink, HM_SINK, options.node, options.chain, NULL)) quit(BAD_INPUT, "a name is too long");
   open_plc(&writer.plc, &options);
   writer.read_us = hm_now_us();
@@ -368,13 +385,14 @@ int main(int count, char** arguments) {
   signal(SIGTERM, stop);
   signal(SIGINT, stop);
   struct hm_turn result;
-  int64_t patience_us = LEAST_SILENCE_MS * 1000, silent_at_us = hm_now_us() + WATCH_AT_FIRST_MS * 1000;
+  int64_t patience_us = LEAST_SILENCE_MS * 1000, silent_at_us = hm_now_us() + patience_us;
   while (!is_stopping) {
     const int64_t now_us = hm_now_us();
     if (poll(&(struct pollfd){sink.socket, POLLIN, 0}, 1, 0) == 0) writer.in_step_us = now_us;
     if (hm_next(&sink, &result, LEAST_SILENCE_MS / 2)) {
       /* This is the only answer for which the agent counts a result that the sink has taken as missed. */
       if (!write_result(&writer, &result)) hm_end_(&sink, HM_TOOK_LATE, 0);
+      writer.plc.result = NULL;
       patience_us = MAX(SILENT_AFTER_PERIODS * result.period_us, LEAST_SILENCE_MS * 1000);
       /* The next result may reach another host, as late as its deadline. */
       silent_at_us = MAX(hm_now_us(), result.finish_by_us) + patience_us;

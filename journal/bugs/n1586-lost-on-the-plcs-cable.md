@@ -12,4 +12,7 @@
 
 **Cost.** Such results are counted up to 60 ms later. Pings leave every 50 ms, so each end of an outage can be wrong by the results of that time.
 
-**What nobody knows.** Whether a result reached a device that answers no pings, or was lost in an outage of under 0.3 s.
+**A regression.** A PLC that dropped only its pings for 0.3 s got every result, and they counted as `lost`. So after a lost ping the host also knocks: it asks for a TCP connection to the device's echo port, as Java's `isReachable` does. A refusal vouches for the results as a ping's answer would. It says nothing of the device's health, since a firewall may give it. `Knocks.*` and `Knocker.*` test the new parts, and only the tester's script was seen to fail before.
+That costs up to 40 small packets in each silence, and none otherwise. To count such results as `unobserved` would have hidden the commoner case, a cable that is out.
+
+**What nobody knows.** Whether a result reached a device that answers no pings, or was lost in an outage of under 0.3 s. A device that drops its knocks with its pings looks like a cut cable.

@@ -10,4 +10,4 @@
 
 **Test.** `Coincidences.N1843…`. It was seen to fail without the fix. So were `RetireInAnInterlude.N1843…`, which add an attached chain, and a source that hears of the cancel and the retire at once.
 
-**What is left.** [N1910](n1910-lost-before-a-retire-in-an-interlude.md).
+The fix of [N1910](n1910-lost-before-a-retire-in-an-interlude.md) has since replaced this rule.

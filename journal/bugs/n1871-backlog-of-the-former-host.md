@@ -17,4 +17,4 @@
 
 **Cost.** One field in the hosts' words. A slow program delays its successor's first results.
 
-**Left.** A `late` that the former program reads after the deadline can follow the next host's results.
+**The rest.** A `late` that the former program read after the deadline could still follow the next host's results. Each word now has [a lease](../sink-leases.md), and the SDK leaves it out once that has ended. `test_the_former_hosts_program_hears_nothing_once_the_next_has_begun` failed before that. `SinkLease.*` and `Attached.N1871*` test the parts.

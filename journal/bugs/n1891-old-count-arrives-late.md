@@ -12,5 +12,9 @@
 
 **Not chosen.** A timeout just below the 0.7 s of a repair would miss a drain, which hands over in 0.1 s.
 
-**Open.** The tester's script has a relay, which acknowledges the count and then repeats it itself. No client can take that back, and OPC UA has no conditional write. With the cut moved to the sink's own connection, the script showed the bug before the fix, and not after.
-The manual now tells the PLC to act only on a count that goes up. `tests/known/finds/connectors/gateway_delivers_an_old_count.py` is expected to fail.
+**A gateway.** The tester's script has a relay, which acknowledges the count and then repeats it itself. No client can take that back, and OPC UA has no conditional write. But a server refuses a write whose session has ended, which is a lease that the server itself enforces.
+So the sink asks for a session that ends after 0.5 s without a request, and makes one at least every 0.22 s. A repair from a host that is cut off begins later than that. This also stops a write in the middle of which the sink has stalled. The script passes, and `test_n1891_nor_a_count_that_a_gateway_*` failed before.
+
+That costs up to six reads a second, and a new session after a stall or a fault of over 0.3 s. A server that cannot open a session in 0.5 s is asked for one of 10 s.
+
+**Open.** A server may grant a longer session than it is asked for. And a drain can hand over within 0.5 s of a write that is held up, if the deadline is that short. Nothing that a client sends can make the server refuse that write, so the manual still tells the PLC to act only on a count that goes up. `test_n1891_nor_one_that_is_held_for_less_than_a_session` is expected to fail.

@@ -1,4 +1,4 @@
-# N1894, partly open: two copies wrote the same counts in step
+# N1894: two copies wrote the same counts in step
 
 **Found by** a load test of the fix of N1882, with a loss or a pause in each of 32 drains. With 15 ms for a request, the PLC got the counts 12, 12, 13, 13, 14, 14, and acted on frames 15, 16, 14 and 18.
 
@@ -10,5 +10,5 @@
 
 **Test.** `test_n1894_*` in `tests/devices/test_opcua_order.py` failed before the fix. In the load test, four runs of five had doubled counts before, and none of six after.
 
-**Cost and limit.** The first result on a new host waits for about 80 ms and 15 requests. If its deadline or a slow server leaves no time for that, the race remains, and a test of that is expected to fail.
+**Cost and limit.** The first result on a new host waits for about 80 ms and 15 requests. If its deadline or a slow server leaves no time for that, there is no claim. The former copy then gives way because its [lease](../sink-leases.md) has ended. That was a marked test, whose stand-in for the agent now gives leases.
 With 30 ms for a request and a period of 100 ms, twelve plain drains now gave the PLC 307 of 385 results, in order. Before, it got 356 of 366, with doubled counts and in the wrong order. Up to 25 ms it gets all.

@@ -1,6 +1,6 @@
 # N1910: frames that are lost in an interlude just before a retire are in no count
 
-**Open.** It is what is left of [N1350](n1350-lost-in-an-interlude.md) after the fix of [N1843](n1843-misses-after-a-version-ended.md).
+It was what was left of [N1350](n1350-lost-in-an-interlude.md) after the fix of [N1843](n1843-misses-after-a-version-ended.md).
 
 **Found by** reading that fix.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The sink does not keep the time at which the version stopped, so it counts only the frames that came.
 
-**What was tried.** `Sinks::end` can lower `unbroken_until_us` to the end of the duty that follows the interlude, and `note_interlude` can bound it by a draining grant's `stop_us`. The cycles before that time are then due. That mended the test below and passed 250 mixed seeds, but came too late for the checks of the release.
+**Fix.** The cycles of such an interlude are due until the duty after it ends, or until the grant stops if that news comes first. This replaces N1843's rule, by which none of them was due then.
 
-**Test.** `RetireInAnInterlude.N1910…` is an expected failure.
+**Test.** `RetireInAnInterlude.N1910…`, which was an expected failure.

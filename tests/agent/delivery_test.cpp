@@ -407,6 +407,18 @@ TEST_P(Frames, APausedSinkCountsTheCyclesThatItSleptThrough) {
   EXPECT_GT(delivery.host_lag, 0);
 }
 
+TEST_P(Frames, N1392APausedSinkBlamesItselfThoughItIsAskedBeforeTheFramesHaveCome) {
+  rig.admit({});
+  rig.run(kSecond);
+  rig.at(kPlc).paused = true;
+  rig.run(600 * kMs);
+  for (const Delivery& row : rig.at(kPlc).agent->tallies(rig.now())) EXPECT_EQ(row.lost, 0);
+  rig.at(kPlc).paused = false;
+  rig.run(kSecond);
+  EXPECT_EQ(rig.delivery().lost, 0);
+  EXPECT_NEAR(rig.delivery().host_lag, 35, 3);
+}
+
 TEST_P(Frames, AHostThatLagsBrieflyLosesNothing) {
   rig.admit({});
   rig.at(kEdge1).paused = true;

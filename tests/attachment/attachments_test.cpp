@@ -402,6 +402,35 @@ TEST_F(Attached, AResultThatIsTakenAfterItsDeadlineIsLateAndAMiss) {
   EXPECT_THAT(poll().taken, ElementsAre(FieldsAre(1, Cause::overran, false)));
 }
 
+TEST_F(Attached, N1871ASinkGetsNoResultWhoseLeaseHasEnded) {
+  go_ahead_of_the_sink();
+  hm_program& sink = attach(kSink);
+  // More than its socket holds.
+  for (std::uint64_t tag = 1; tag <= 70; ++tag) deliver(tag);
+  const hm_turn in_hand = take(sink);
+  EXPECT_TRUE(hm_may_act(&in_hand));
+  EXPECT_TRUE(agent->renew_lease(kSink, plant_time(1), now - 2h));
+  EXPECT_TRUE(agent->renew_lease(kSink, plant_time(70), now));
+  EXPECT_FALSE(hm_may_act(&in_hand));
+  hm_turn next;
+  EXPECT_FALSE(hm_next(&sink, &next, 0));
+  const std::vector<Taken> taken = poll().taken;
+  EXPECT_EQ(std::ranges::count(taken, Cause::overran, &Taken::cause), 63);
+  EXPECT_EQ(take(sink).instance, 70);
+  hm_done(&sink, 0);
+  poll();
+  EXPECT_FALSE(agent->renew_lease(kSink, plant_time(1), now));
+}
+
+TEST_F(Attached, N1925ASourceHearsWhenItsTurnsAreToBegin) {
+  hm_program& source = attach(kSource);
+  EXPECT_EQ(hm_first_turn_us(&source), 0);
+  agent->announce_turns(kSource, now + 1s);
+  EXPECT_EQ(hm_first_turn_us(&source), micros(now + 1s));
+  hm_close(&source);
+  EXPECT_EQ(hm_first_turn_us(&source), 0);
+}
+
 TEST_F(Attached, ASinkThatGoesWithAResultInHandHasDiedOfIt) {
   hm_program& sink = attach(kSink);
   deliver(1);

@@ -287,6 +287,19 @@ class GigeSource(bench.Bench):
                 write_register(other, CONTROL, 0)
             self.assertEqual(self.set_ups_after_an_offer(use_camera), 1)
 
+    def test_n1925_the_camera_is_set_up_before_its_first_turn_and_left_if_that_does_not_come(self):
+        agent = self.triggered_source()
+        before = len(self.camera_log("heartbeat_ms"))
+
+        def is_set_up():
+            agent.announce_turns(now_us() + 90_000)
+            return len(self.camera_log("heartbeat_ms")) > before
+        wait_for(is_set_up, "the camera to be set up")
+        with socket.socket(type=socket.SOCK_DGRAM) as other:
+            other.settimeout(harness.PATIENCE_S)
+            wait_for(lambda: write_register(other, CONTROL, 2), "the camera to be free")
+        self.assertNotIn("started", self.lines("fake"))
+
     def test_n1926_control_that_lapses_early_in_a_turn_is_taken_again(self):
         agent = self.triggered_source()
 

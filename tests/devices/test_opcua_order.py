@@ -10,7 +10,7 @@ import bench
 import harness
 from harness import wait_for
 from hollowmere import now_us
-from scripted_agent import READ_ANSWER, WRITE_ANSWER, Agent, Cable, deafen
+from scripted_agent import READ_ANSWER, SESSION_ANSWER, WRITE_ANSWER, WRITE_REQUEST, Agent, Cable, deafen
 
 sys.path.append(str(bench.ROOT / "tests/known"))
 from known import demand, expected_failure  # noqa: E402
@@ -18,6 +18,7 @@ from known import demand, expected_failure  # noqa: E402
 OK, FAILED, LATE, LOST, NOTHING = 0, 3, 5, 6, 8
 # With so long a period and deadline, no stall of the machine makes a result late or shortens a hold.
 PERIOD_US, DEADLINE_US, HOLD_US = 20_000_000, 60_000_000, 50_000
+NEVER_US = 2**63 - 1
 
 
 class OpcuaOrder(bench.Bench):
@@ -119,12 +120,21 @@ class OpcuaOrder(bench.Bench):
     def test_a_copy_without_an_agent_does_not_silence_the_one_in_use(self):
         host = self.host("host")
         self.tell(host, 1)
+        self.enterContext(Agent(self.folder / "stray.sock")).give_one_and_go(LOST)
         stray = self.sink("stray")
-        wait_for(lambda: self.counts()[-1][2] == LOST, "the other copy's word")
+        wait_for(lambda: [cause for *_, cause in self.counts()[-2:]] == [LOST, LOST], "the other copy's own word")
         stray.kill()
         stray.wait()
         self.tell(host, 2)
         self.assertEqual(self.counts()[-1][1:], (2, OK))
+
+    def test_n1945_a_copy_that_has_never_had_the_chain_writes_nothing_while_it_lacks_its_agent(self):
+        host = self.host("host")
+        self.tell(host, 1)
+        self.sink("spare")
+        wait_for(lambda: self.lines("spare"), "the spare to miss its agent")
+        time.sleep(0.5)
+        self.assertEqual(self.counts(), [(1, 1, OK)])
 
     def stall_at_write(self, cable, after):
         """Returns an event that tells of the stall, and one that ends it."""
@@ -139,15 +149,19 @@ class OpcuaOrder(bench.Bench):
         cable.before_answer = stall
         return has_stalled, goes_on
 
-    def wake_as_the_successor_begins(self, writes_before_stall, deadline_us=DEADLINE_US):
+    def wake_as_the_successor_begins(self, writes_before_stall, deadline_us=DEADLINE_US, has_lease=False):
         cables = [self.enterContext(Cable()) for _ in range(2)]
         old, new = self.host("old", cables[0].url), self.host("new", cables[1].url)
+        if has_lease:
+            old.set_lease(NEVER_US)
         self.tell(old, 1)
         stalls = [self.stall_at_write(cables[0], writes_before_stall), self.stall_at_write(cables[1], 0)]
         for host, frames, (has_stalled, _) in zip((old, new), ([2, 3], [4]), stalls):
             self.give(host, *frames, release_us=now_us() + 10_000_000 if host is new else None,
                       deadline_us=deadline_us)
             self.assertTrue(has_stalled.wait(harness.PATIENCE_S))
+            if has_lease:
+                old.set_lease(now_us())
         time.sleep(0.2)
         for host, results, (_, goes_on) in zip((old, new), (2, 1), stalls):
             goes_on.set()
@@ -161,24 +175,26 @@ class OpcuaOrder(bench.Bench):
         self.wake_as_the_successor_begins(writes_before_stall=1)
         self.assertEqual(self.counts(), [(1, 1, OK), (2, 2, OK), (3, 4, OK)])
 
-    @expected_failure("N1894")
     def test_n1894_also_if_the_successor_has_no_time_for_a_claim(self):
-        self.wake_as_the_successor_begins(writes_before_stall=0, deadline_us=PERIOD_US // 4)
-        frames = [frame for _, frame, cause in self.counts() if cause == OK]
-        demand(frames == sorted(set(frames)), f"the PLC got the frames {frames}")
+        self.wake_as_the_successor_begins(writes_before_stall=0, deadline_us=PERIOD_US // 4, has_lease=True)
+        self.assertEqual(self.counts(), [(1, 1, OK), (2, 4, OK)])
 
-    def lose_a_write(self, after):
+    def lose_a_write(self, after, has_lease=False):
         cable = self.enterContext(Cable())
         host = self.host("host", cable.url)
+        if has_lease:
+            host.set_lease(NEVER_US)
         self.tell(host, 1)
         cable.pull_at(after)
         self.give(host, 2)
         self.assertTrue(cable.is_out.wait(harness.PATIENCE_S))
         return cable, host
 
-    def require_lost_write_stays_lost(self, after):
+    def require_lost_write_stays_lost(self, after, has_lease=False):
         new = self.host("new")
-        cable, old = self.lose_a_write(after)
+        cable, old = self.lose_a_write(after, has_lease)
+        if has_lease:
+            old.set_lease(now_us())
         self.take_over(new, 3)
         self.tell(new, self.counts()[-1][1] + 1, release_us=now_us())
         # The sink connects anew when it has taken its write back.
@@ -195,6 +211,68 @@ class OpcuaOrder(bench.Bench):
 
     def test_n1891_nor_do_lost_values(self):
         self.require_lost_write_stays_lost(after=READ_ANSWER)
+
+    def hold_a_count(self, seconds):
+        """A gateway holds it until a successor has begun so much later. Returns the counts before and after."""
+        cable = self.enterContext(Cable())
+        old, new = self.host("old", cable.url), self.host("new")
+        self.tell(old, 1)
+        is_held, goes_on, is_answered = threading.Event(), threading.Event(), threading.Event()
+        self.addCleanup(goes_on.set)
+
+        def hold(request):
+            if WRITE_REQUEST in request and b"Counter" in request:
+                is_held.set()
+                goes_on.wait(harness.PATIENCE_S)
+        cable.before_request = hold
+        self.give(old, 2)
+        self.assertTrue(is_held.wait(harness.PATIENCE_S))
+        time.sleep(seconds)
+        self.take_over(new, 3)
+        self.tell(new, self.counts()[-1][1] + 1, release_us=now_us())
+        before = self.counts()
+        cable.before_answer = lambda answer: is_answered.set()
+        goes_on.set()
+        # After a stall of the machine, the sink may have given the server up.
+        wait_for(lambda: is_answered.is_set() or old.process.poll() is not None, "the server's answer")
+        return before, self.counts()
+
+    def test_n1891_nor_a_count_that_a_gateway_has_acknowledged_and_holds(self):
+        before, after = self.hold_a_count(0.7)  # as long as a repair waits for a host that is cut off
+        self.assertEqual(after, before)
+
+    @expected_failure("N1891", by_chance=True)
+    def test_n1891_nor_one_that_is_held_for_less_than_a_session(self):
+        before, after = self.hold_a_count(0)
+        demand(after == before, f"an old count has followed the successor's: {after}")
+
+    def test_n1891_a_sink_whose_session_has_ended_in_a_stall_opens_another(self):
+        cable = self.enterContext(Cable())
+        host = self.host("host", cable.url)
+        self.tell(host, 1)
+        for frame, answer in (2, READ_ANSWER), (3, WRITE_ANSWER):
+            stalls = iter([0.8])
+            cable.before_answer = lambda data: time.sleep(next(stalls, 0) if answer in data else 0)
+            self.tell(host, frame)
+        self.assertEqual(self.counts(), [(1, 1, OK), (2, 2, OK), (3, 3, OK)])
+
+    def test_n1891_a_server_that_is_slow_to_open_a_session_gets_a_longer_one(self):
+        cable = self.enterContext(Cable())
+        cable.before_answer = lambda answer: time.sleep(0.7 if SESSION_ANSWER in answer else 0)
+        self.tell(self.host("host", cable.url), 1)
+        self.assertEqual(self.counts(), [(1, 1, OK)])
+
+    def test_n1891_nor_a_count_whose_lease_ends_while_it_is_lost(self):
+        self.require_lost_write_stays_lost(after=WRITE_ANSWER, has_lease=True)
+
+    def test_n1922_a_write_is_left_to_tcp_while_its_lease_lasts(self):
+        cable, host = self.lose_a_write(after=WRITE_ANSWER, has_lease=True)
+        wait_for(lambda: cable.near is not cable.pulled, "a new connection")
+        # TCP has repeated it by then. A stall can only make this longer.
+        self.assertGreater(now_us() - cable.pulled_at_us, 250_000)
+        cable.plug_in()
+        host.await_answers(1)
+        self.assertEqual(self.counts(), [(1, 1, OK), (2, 2, OK)])
 
     def test_n1891_the_only_copy_writes_a_lost_count_again(self):
         cable, host = self.lose_a_write(after=WRITE_ANSWER)
@@ -230,10 +308,12 @@ class OpcuaOrder(bench.Bench):
         wait_for(lambda: attempts() >= before + 3 or host.process.poll() is not None, "attempts to connect")
         self.assertGreaterEqual(attempts(), before + 3)
 
-    def find_the_unanswered_count(self, with_frame, payload=None):
+    def find_the_unanswered_count(self, with_frame, payload=None, has_lease=False):
         """The count of frame 2 has no answer. Another copy writes that count, and frame 3 then reaches the first."""
         other = self.host("other")
-        cable, host = self.lose_a_write(after=WRITE_ANSWER)
+        cable, host = self.lose_a_write(after=WRITE_ANSWER, has_lease=has_lease)
+        if has_lease:
+            host.set_lease(now_us())
         other.give(with_frame, now_us() + 10_000_000, PERIOD_US, DEADLINE_US, payload=payload)
         other.await_answers(1)
         wait_for(lambda: cable.near is not cable.pulled, "a new connection")
@@ -248,10 +328,9 @@ class OpcuaOrder(bench.Bench):
     def test_n1923_with_another_verdict_it_is_a_successors(self):
         self.assertEqual(self.find_the_unanswered_count(with_frame=4), [(1, 1, OK), (2, 4, OK)])
 
-    @expected_failure("N1923", by_chance=True)
     def test_n1923_also_if_the_successors_only_verdict_is_equal(self):
-        counts = self.find_the_unanswered_count(with_frame=4, payload=2)
-        demand(len(counts) == 2, f"frame 3 has followed frame 4: {counts}")
+        counts = self.find_the_unanswered_count(with_frame=4, payload=2, has_lease=True)
+        self.assertEqual(counts, [(1, 1, OK), (2, 2, OK)])
 
     def test_n1884_a_slow_request_does_not_use_up_the_hold(self):
         host = self.host("host")

@@ -5,11 +5,12 @@ import struct
 import subprocess
 import sys
 import time
+import uuid
 
 import bench
 import harness
 from harness import wait_for
-from scripted_agent import Cable
+from scripted_agent import Agent, Cable
 
 OK, ABSENT, FAILED, LATE, LOST, NOTHING = 0, 1, 3, 5, 6, 8
 # Of every five periods it skips one, fails one, and sends too few bytes in one.
@@ -41,6 +42,10 @@ class OpcuaSink(bench.Bench):
     LIBRARY, PROGRAM, FAKE = "open62541", "hollowmere-opcua-sink", "fake_plc"
 
     def sink(self, *options, values=("Reject", "Box", "Rest"), **environment):
+        """If there is no cluster, it gets one `lost` from a stand-in for its agent, and then goes on by itself."""
+        if not hasattr(self, "cluster"):
+            environment["HOLLOWMERE_SOCKET"] = path = str(self.folder / uuid.uuid4().hex[:8])
+            self.enterContext(Agent(path)).give_one_and_go(LOST)
         return self.spawn("program", *bench.UNPRIVILEGED, self.program, "--node", "plc-1", "--chain", "c", "--server",
                           "opc.tcp://127.0.0.1:4840", "--cause", "ns=1;s=Cause", "--counter", "ns=1;s=Counter",
                           *(f"--value=ns=1;s={name}" for name in values), *options, **environment)

@@ -97,6 +97,39 @@ TEST(FormerHost, HasItsLastGoodResultsCountedThoughItWasDeaf) {
                    missed == cycles - std::ranges::count(heard, attachment::Cause::none, &Programs::Frame::cause));
 }
 
+TEST(FormerHost, N1810ThatDiesDelaysASlowCamerasRepairByNoMoreThanItsOwnTurns) {
+  constexpr std::int32_t kPeriod = 500'000;
+  for (const std::int32_t release_us : {0, 250'000, 490'000}) {
+    for (Micros wait_us = 0; wait_us < kPeriod; wait_us += kPeriod / 5) {
+      TwoHosts plant(true, kPeriod);
+      plant.spec.stages[0].on = {edge_of(2)};
+      plant.spec.release_us = release_us;
+      plant.start();
+      plant.run(wait_us);
+      plant.breakdowns.inflict(TwoHosts::Kind::kill, plant.former);
+      plant.run(2 * kSecond);
+      EXPECT_EQ(plant.status("c")->state, State::running) << release_us << " after " << wait_us;
+      plant.run(kSecond);
+      plant.expect_no_cycle_twice();
+    }
+  }
+}
+
+TEST(FormerHost, N1810ThatIsDeafGivesNoTurnWhichItsSuccessorGivesToo) {
+  constexpr std::int32_t kPeriod = 500'000;
+  for (const std::int32_t release_us : {0, 250'000, 490'000}) {
+    for (Micros wait_us = 0; wait_us < kPeriod; wait_us += kPeriod / 10) {
+      TwoHosts plant(true, kPeriod);
+      plant.spec.release_us = release_us;
+      plant.start();
+      plant.run(wait_us);
+      plant.breakdowns.inflict(TwoHosts::Kind::deaf, plant.former);
+      plant.run(3 * kSecond);
+      plant.expect_no_cycle_twice();
+    }
+  }
+}
+
 // N1585
 TEST(FormerHost, TellsNothingOfARetiredSpecUntilTheChainIsToComeBackOnAnother) {
   TwoHosts plant(true);

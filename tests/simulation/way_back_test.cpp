@@ -114,7 +114,7 @@ TEST_P(RetireInAnInterlude, N1910FramesThatWereLostBeforeItAreCounted) {
   plant.run(2 * kSecond);
   const auto rows = delivery::add_up(plant.ask(controller::ReadDelivery{}).tallies);
   ASSERT_EQ(rows.size(), 1U);
-  expected_failure("N1910", std::cmp_greater_equal(rows.begin()->cycles(), due));
+  EXPECT_GE(rows.begin()->cycles(), static_cast<std::uint64_t>(due));
 }
 
 TEST_P(Coincidences, U9NoResultOfACancelledModelComesOnceItsChangeSaysAborted) {

@@ -78,6 +78,8 @@ class Agent::Parts final : private dataplane::Listener {
     now_.local += gap;
     now_.plant = clock_.at(now_.local);
     if (was_stalled) refresh(gap);
+    // A shorter stall costs no frame. After a longer one the node has failed, and the controllers count its cycles.
+    if (gap > micros(timers::kMaxLag) && gap < micros(timers::kPromise)) dataplane.note_stall(now_.plant - gap, now_);
     // The carrier waits for the answer to a heartbeat.
     if (gap > micros(timers::kUnsureAfter) / 2 && dataplane.has_stints()) session.note_news();
     return now_;
@@ -704,6 +706,7 @@ void Agent::on_datagram(std::string_view from, std::string_view bytes, Micros no
   parts_->on_datagram(from, bytes, waited_us);
 }
 
+void Agent::on_knock_answered(const Echo& echo) { parts_->devices.on_knock_answered(echo); }
 void Agent::on_echo(const Echo& echo, Micros now) { parts_->devices.on_echo(echo, parts_->advance(now)); }
 
 void Agent::on_carrier(const carrier::Report& report, Micros now) {

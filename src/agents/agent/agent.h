@@ -77,6 +77,7 @@ class Agent {
   void on_datagram(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
   // A hosted device has answered a ping. Hand over those that are waiting before each poll.
   void on_echo(const Echo& echo, Micros now);
+  void on_knock_answered(const Echo& echo);
   void on_carrier(const carrier::Report& report, Micros now);
   // What the host's SlewMeter reads (base/slew.h). Give it before the other calls of each round.
   void set_slew(Micros slew_us);

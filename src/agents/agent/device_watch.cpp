@@ -12,6 +12,8 @@ namespace {
 
 constexpr Micros kEvery = micros(kPingEvery);
 constexpr std::int32_t kMostUnanswered = 5;
+// In one silence. They last until the device has failed, and its chains have left it.
+constexpr std::int64_t kMostKnocks = micros(timers::kPromise) / kEvery;
 constexpr std::int32_t kAnswersForTrust = 40;
 // A stretch is degraded if it loses so many of so many pings, or if so many in a row are slow. A short outage counts as
 // no more than two losses.
@@ -70,13 +72,15 @@ void DeviceWatch::ping(protocol::LinkName name, Stretch& stretch, const dataplan
     stretch.silent_since_local = std::max(stretch.answered_local, now.local - longest_us);
     has_news_ = true;
   }
+  const bool has_knock =
+      stretch.is_trusted && stretch.sent_since_an_answer > 0 && stretch.sent - stretch.answered < kMostKnocks;
   stretch.sent_since_an_answer = std::min(stretch.sent_since_an_answer + 1, kMostUnanswered);
   const Echo echo{name, ++stretch.sent, now.local};
   const std::optional<Micros> round_trip_us = dataplane_.round_trip(stretch.port);
   if (!round_trip_us) return;
   if (!has_real_devices_) return take(stretch, echo, *round_trip_us, now);
   if (stretch.own_ip == 0 || stretch.device_ip == 0) return;
-  out.push_back({stretch.own_ip, stretch.device_ip, dataplane_.keep_alive_dscp(), echo});
+  out.push_back({stretch.own_ip, stretch.device_ip, dataplane_.keep_alive_dscp(), echo, has_knock});
   stretch.first_ping_local = std::min(stretch.first_ping_local, now.local);
 }
 
@@ -85,6 +89,12 @@ void DeviceWatch::on_echo(const Echo& echo, const dataplane::Moment& now) {
   if (found != stretches_.end() && echo.number <= found->second.sent && is_instant(echo.sent_local) &&
       echo.sent_local <= now.local)
     take(found->second, echo, now.local - echo.sent_local, now);
+}
+
+void DeviceWatch::on_knock_answered(const Echo& echo) {
+  const auto found = stretches_.find(echo.stretch);
+  if (found != stretches_.end() && echo.number > found->second.knock.number && echo.number <= found->second.sent)
+    found->second.knock = echo;
 }
 
 void DeviceWatch::take(Stretch& stretch, const Echo& echo, Micros round_trip_us, const dataplane::Moment& now) {
@@ -118,8 +128,8 @@ Reaches DeviceWatch::reaches() const {
   for (const auto& [name, stretch] : stretches_) {
     if (!has_real_devices_ || !stretch.is_trusted) continue;
     Reach& reach = all[stretch.device];
-    reach.answered_local = std::max(reach.answered_local, stretch.answered_local);
-    reach.is_silent &= stretch.silent_since_local.has_value();
+    reach.answered_local = std::max({reach.answered_local, stretch.answered_local, stretch.knock.sent_local});
+    reach.is_silent &= stretch.silent_since_local && stretch.sent - stretch.knock.number > kMostUnanswered;
   }
   return all;
 }

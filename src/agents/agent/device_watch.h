@@ -32,6 +32,9 @@ class DeviceWatch {
   void tick(const dataplane::Moment& now, std::vector<Ping>& out);
   void on_echo(const Echo& echo, const dataplane::Moment& now);
 
+  // The answer to a knock vouches for results, but not for the device's health, since a firewall may have given it.
+  void on_knock_answered(const Echo& echo);
+
   // What the pings say of a watched device, by the local times at which they left.
   struct Contact {
     Micros answered_local = -kNever;  // the latest one that has been answered
@@ -59,11 +62,12 @@ class DeviceWatch {
     std::uint32_t own_ip = 0;
     std::uint32_t device_ip = 0;
     Micros next_ping_local = -kNever;
-    Micros first_ping_local = kNever;  // that was for a real device
-    std::int64_t sent = 0;             // the number of the last ping
-    std::int64_t answered = 0;         // that of the latest one that has been answered
-    Micros answered_local = -kNever;   // and when that left
-    Micros resumed_local = -kNever;    // as in Contact
+    Micros first_ping_local = kNever;   // that was for a real device
+    std::int64_t sent = 0;              // the number of the last ping
+    std::int64_t answered = 0;          // that of the latest one that has been answered
+    Micros answered_local = -kNever;    // and when that left
+    Micros resumed_local = -kNever;     // as in Contact
+    Echo knock{.sent_local = -kNever};  // the latest that has been answered
     std::int32_t sent_since_an_answer = 0;
     std::int32_t answers_in_a_row = 0;
     std::int32_t slow_in_a_row = 0;

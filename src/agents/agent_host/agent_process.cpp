@@ -12,6 +12,7 @@
 #include "agent_host/agent_socket.h"
 #include "agent_host/carrier_thread.h"
 #include "agent_host/echo_socket.h"
+#include "agent_host/knocker.h"
 #include "agent_host/time_mark_file.h"
 #include "base/error.h"
 #include "base/log.h"
@@ -87,6 +88,7 @@ class AgentProcess {
       const Micros now = monotonic_now();
       const bool is_read = read_datagrams(now);
       echoes_.drain([&](const agent::Echo& echo) { agent_.on_echo(echo, now); });
+      knocker_.drain(monotonic_now(), [&](const agent::Echo& echo) { agent_.on_knock_answered(echo); });
       hear_carrier(now);
       if (now >= next_look_at_connections_) look_at_connections(now);
       agent::Output output = agent_.poll(now, !is_read);
@@ -170,6 +172,7 @@ class AgentProcess {
     socket_.send(output.datagrams);
     echoes_.send(output.pings, monotonic_now());
     if (output.time_mark) time_mark_.save(*output.time_mark);
+    knocker_.send(output.pings, monotonic_now());
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
     for (const std::uint32_t controller : output.connect) dial(controller);
@@ -261,6 +264,7 @@ class AgentProcess {
   PayloadSocket payloads_;
   AgentSocket socket_;
   EchoSocket echoes_;
+  Knocker knocker_;
   AddressWatch address_{socket_.address(), options_.advertise.value_or(options_.listen).host, options_.controllers};
   CarrierThread carrier_;
   CarrierThread::Report carried_;  // only its counters

@@ -200,6 +200,12 @@ class Runner final : private carrier::Host {
     if (programs_ == nullptr) return unanswered_.taken.push_back({result.tag, attachment::Cause::absent});
     programs_->deliver(sink, std::move(result), host_time(monotonic_now()));
   }
+  void announce_turns(const attachment::Program& source, HostTime first) override {
+    if (programs_ != nullptr) programs_->announce_turns(source, first);
+  }
+  bool renew_lease(const attachment::Program& sink, PlantTime from, HostTime lease) override {
+    return programs_ != nullptr && programs_->renew_lease(sink, from, lease);
+  }
   std::unique_ptr<carrier::Shelf> shelf_for(const attachment::Program& sink) override {
     return states_ == nullptr ? nullptr : states_->open(sink);
   }

@@ -315,11 +315,21 @@ void Attachments::call(const Program& program, Turn turn, HostTime now) {
   state_->settle(entry);
 }
 
+void Attachments::announce_turns(const Program& source, HostTime first) {
+  if (const auto entry = state_->entries.find(source); entry != state_->entries.end())
+    entry->second.crew->announce_turns(first);
+}
+
 void Attachments::deliver(const Program& sink, Result result, HostTime now) {
   const auto entry = state_->entries.find(sink);
   if (entry == state_->entries.end()) return state_->events.taken.push_back({result.tag, Cause::absent});
   dynamic_cast<Reader&>(*entry->second.crew).deliver(std::move(result), now);
   state_->settle(entry);
+}
+
+bool Attachments::renew_lease(const Program& sink, PlantTime from, HostTime lease) {
+  const auto entry = state_->entries.find(sink);
+  return entry != state_->entries.end() && dynamic_cast<Reader&>(*entry->second.crew).renew_lease(from, lease);
 }
 
 }  // namespace hollowmere::attachment

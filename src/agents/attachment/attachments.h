@@ -115,6 +115,8 @@ struct Result {
   // These two are only for a payload.
   std::optional<HostTime> taken;         // as in Turn
   std::optional<PlantTime> state_since;  // of the last state to begin anew, until a program has taken that news
+  // After this time another host may have told the sink of later instances (carrier/sink_leases.h).
+  HostTime lease = host_time(kNever);
 };
 
 // Whether a sink has taken a result by its deadline.
@@ -171,9 +173,14 @@ class Attachments {
   // comes of it, from a later poll(), and no later than the first at or after `finish_by`.
   void call(const Program& program, Turn turn, HostTime now);
 
+  // Lets a source get its device ready, since its turns are to begin at that time.
+  void announce_turns(const Program& source, HostTime first);
+
   // The sink gets it when it asks for it, and as `late` if that is after the deadline. Exactly one Taken comes of it,
   // as a Done does of a turn.
   void deliver(const Program& sink, Result result, HostTime now);
+  // Sets the lease of each result from that instance on which the sink has yet to answer. Returns whether there is any.
+  bool renew_lease(const Program& sink, PlantTime from, HostTime lease);
 
  private:
   class State;

@@ -38,6 +38,10 @@ bool Crew::hangs() const {
   return ready() == 0 && std::ranges::any_of(processes_, [](const auto& one) { return one.second.hangs; });
 }
 
+void Crew::announce_turns(HostTime first) {
+  for (auto& [socket, process] : processes_) process.announce_turns(first);
+}
+
 Buffer Crew::buffer(std::size_t size) {
   std::size_t limit = inputs_->size();
   for (const auto& [socket, process] : processes_) limit = std::min(limit, process.room_to_keep());

@@ -35,6 +35,8 @@ class Crew {
   // None is ready, and one would be if it answered.
   [[nodiscard]] bool hangs() const;
 
+  void announce_turns(HostTime first);
+
   // For a frame that may have to wait.
   Buffer buffer(std::size_t size);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstring>
 
 #include "base/error.h"
@@ -16,14 +17,24 @@ Process::Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inpu
       outputs_(Arena::make(reach_)) {
   if (!outputs_) throw InputError("the agent has no memory or open files left");
   const std::array files{inputs_->descriptor(), outputs_->descriptor()};
-  if (!send_record(socket, record_of(HM_ATTACHED), false, files))
-    throw InputError("the agent cannot pass on its memory");
+  if (greeting.program.role == Role::source)
+    announcement_ = outputs_->allocate(sizeof(std::int64_t), reach_).value_or(Buffer());
+  hm_agent_record welcome = record_of(HM_ATTACHED);
+  welcome.output_offset = outputs_->offset_of(announcement_, reach_).value_or(0);
+  welcome.output_capacity = announcement_.size();
+  if (!send_record(socket, welcome, false, files)) throw InputError("the agent cannot pass on its memory");
 }
 
 void Process::on_ready() {
   if (has_mapped_) throw InputError("it said twice that it is ready");
   if (!outputs_->is_sealed()) throw InputError("it has not sealed its memory");
   has_mapped_ = true;
+}
+
+void Process::announce_turns(HostTime first) {
+  if (announcement_.size() == 0) return;
+  std::atomic_ref(*reinterpret_cast<std::int64_t*>(announcement_.data()))
+      .store(micros(first + clock_lead), std::memory_order_relaxed);
 }
 
 // Returns where the process finds them.

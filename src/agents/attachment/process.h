@@ -39,6 +39,9 @@ class Process {
   [[nodiscard]] bool has_mapped() const { return has_mapped_; }
   [[nodiscard]] bool is_idle() const { return has_mapped_ && loans_.empty(); }
 
+  // Only a source hears this.
+  void announce_turns(HostTime first);
+
   // Frames that wait stay within so much of either memory. The rest is for those that the process works on.
   [[nodiscard]] std::size_t room_to_keep() const { return reach_ / 2; }
 
@@ -76,6 +79,7 @@ class Process {
   bool has_mapped_ = false;
   std::shared_ptr<Arena> inputs_;
   std::shared_ptr<Arena> outputs_;
+  Buffer announcement_;  // in a source's output memory
   std::uint64_t sent_ = 0;
   std::vector<Loan> loans_;
 };

@@ -28,6 +28,12 @@ bool is_marked_late(const Process::Loan& loan) {
   return loan.output.size() > 0 && std::atomic_ref(*loan.output.data()).load(std::memory_order_relaxed) != std::byte();
 }
 
+void set_lease(const Process& process, const Process::Loan& loan, HostTime lease) {
+  auto* shared = reinterpret_cast<hm_result_output*>(loan.output.data());
+  const Micros until_us = lease == host_time(kNever) ? INT64_MAX : micros(lease + process.clock_lead);
+  std::atomic_ref(shared->lease_us).store(until_us, std::memory_order_relaxed);
+}
+
 }  // namespace
 
 void Reader::deliver(Result result, HostTime now) {
@@ -41,6 +47,22 @@ void Reader::deliver(Result result, HostTime now) {
   }
   waiting_.push_back({std::move(result), std::exchange(skipped_, 0)});
   hand_out(now);
+}
+
+bool Reader::renew_lease(PlantTime from, HostTime lease) {
+  const Process& process = processes_.begin()->second;
+  bool has_any = false;
+  for (const Process::Loan& loan : process.loans()) {
+    if (loan.record.instance < micros(from)) continue;
+    set_lease(process, loan, lease);
+    has_any = true;
+  }
+  for (Waiting& one : waiting_) {
+    if (one.result.instance.name < from) continue;
+    one.result.lease = lease;
+    has_any = true;
+  }
+  return has_any;
 }
 
 void Reader::on_answer(int socket, const Answer& answer, HostTime now) {
@@ -92,8 +114,10 @@ void Reader::hand_out(HostTime now) {
     record.skipped = skipped;
     record.taken_us = result.taken ? micros(*result.taken) : 0;
     record.state_since = result.state_since ? micros(*result.state_since) : 0;
-    if (std::optional<Process::Loan> loan = process.prepare(record, result.payload, result.origins, 1)) {
+    if (std::optional<Process::Loan> loan =
+            process.prepare(record, result.payload, result.origins, sizeof(hm_result_output))) {
       *loan->output.data() = std::byte();
+      set_lease(process, *loan, result.lease);
       if (!result.hop.empty()) process.name_hop(*loan, result.hop);
       loan->tag = result.tag;
       loan->is_over = missed.has_value();

@@ -21,6 +21,7 @@ class Reader final : public Crew {
   // How many results its process has yet to take, or to be told of.
   [[nodiscard]] std::uint32_t untaken() const;
   void deliver(Result result, HostTime now);
+  bool renew_lease(PlantTime from, HostTime lease);
   void on_answer(int socket, const Answer& answer, HostTime now) override;
   void leave(int socket) override;
   void expire(HostTime now) override;

@@ -219,6 +219,7 @@ void Carrier::take(const protocol::Testimony& testimony) {
 }
 
 void Carrier::take(const Service& service) {
+  if (service.epoch != outlets_.service().epoch && outlets_.service().epoch != 0) stints_.note_restore();
   if (service.epoch != outlets_.service().epoch) witness_.begin_anew(now_);
   witness_.set_feature_version(service.feature_version);
   stints_.set_service(service);
@@ -234,6 +235,7 @@ void Carrier::take(const protocol::Remove& remove) {
 
 void Carrier::take(const protocol::SetStints& news) {
   stints_.set(news);
+  if (news.stints.empty()) outlets_.close(news.chain);
   outlets_.follow_stints(news.chain, now_);
 }
 
@@ -303,7 +305,17 @@ void Carrier::schedule(Micros at_us, Task task) { tasks_.emplace(std::max(at_us,
 // A source gets its turn a period ahead. Its frame waits for the release, and may be as late as the first hop allows.
 void Carrier::schedule_source(Flow& flow) {
   const Micros release_us = flow.upcoming_release(now_.plant);
-  if (release_us != kNever) schedule(Cycles(flow).after(release_us, -1), CallSource{flow.holding.id, release_us});
+  if (release_us == kNever) return;
+  const Micros turn_us = Cycles(flow).after(release_us, -1);
+  schedule(turn_us, CallSource{flow.holding.id, release_us});
+  if (flow.has_released) return;
+  for (const protocol::PlaceIndex place : flow.sources) {
+    const std::string& chain = flow.holding.spec->id;
+    if (flow.places[place].node == nullptr || is_state_return(flow, place) ||
+        !stints_.window_of(chain, {flow.path[place], true}, release_us))
+      continue;
+    host_.announce_turns({attachment::Role::source, flow.places[place].node->spec.id, chain}, on_host(turn_us, now_));
+  }
 }
 
 void Carrier::run(CallSource task) {

@@ -25,10 +25,15 @@ void Forecast::Term::follow_grants() {
 }
 
 void Forecast::install(const protocol::HoldingView& holding, const Way& way, Micros now) {
+  if (!terms_.contains(holding.generation) && is_ending()) {
+    for (auto& [generation, other] : terms_) other.was_ending = true;
+  }
   Term& term = terms_[holding.generation];
+  term.was_ending &= holding.phase == Phase::draining;
   term.cycles = Cycles(*holding.grant);
   term.period_us = holding.grant->period_us;
   term.source = holding.spec->source;
+  term.is_closed &= holding.phase == Phase::draining;
   const bool has_begun = term.from_us <= now && term.from_us < term.until_us;
   if (holding.from_us != 0 && !holding.is_held && (!has_begun || term.from_us > holding.from_us))
     term.from_us = holding.from_us;
@@ -88,6 +93,7 @@ void Forecast::begin(const protocol::BeginDuty& begin) {
   if (is_new) term.way = {term.cycles.phase_of(duty.from_us), duty.deadline_us, duty.deadline_us};
   term.from_us = std::min(term.from_us, duty.from_us);
   term.has_duty = true;
+  term.is_closed = false;
   term.unseen_until_us = -kNever;
   // After a backup has been restored.
   if (std::exchange(term.ended_us, std::nullopt)) term.until_us = kNever;
@@ -137,9 +143,14 @@ void Forecast::hear(const Frame& frame) {
 // instant that is open. If the handover is later than that, the spec has been retired and its chain is to come back.
 void Forecast::expect_until(Micros until_us, Micros now) {
   for (auto& [generation, term] : terms_) {
-    if (term.has_duty || term.until_us != kNever || until_us <= term.cycles.after(now + micros(timers::kTimeToHear), 2))
+    const bool may_be_repaired = !term.is_closed && until_us <= term.cycles.after(now + micros(timers::kTimeToHear), 2);
+    if (term.has_duty || term.until_us != kNever || may_be_repaired)
       term.gone_us = std::max(term.gone_us, std::min(until_us, term.until_us));
   }
+}
+
+void Forecast::close() {
+  for (auto& [generation, term] : terms_) term.is_closed = true;
 }
 
 void Forecast::restart(Micros now) {
@@ -277,6 +288,10 @@ bool Forecast::has_begun(Revision generation) const {
 bool Forecast::is_ending() const {
   const auto drains = [](const auto& grant) { return grant.second.turns_end_us != kNever; };
   return std::ranges::all_of(terms_, [&](const auto& term) { return std::ranges::all_of(term.second.grants, drains); });
+}
+
+bool Forecast::has_ended(Revision generation) const {
+  return is_ending() || (terms_.contains(generation) && terms_.at(generation).was_ending);
 }
 
 Micros Forecast::longest_deadline_us() const {

@@ -46,6 +46,8 @@ class Forecast {
   void miss(const Frame& frame);
   // The sink is this host's until then, though the frames may be on grants that lead to the next.
   void expect_until(Micros until_us, Micros now);
+  // The chain is over, so a later handover is for another spec than these.
+  void close();
   // After a step of the clock.
   void restart(Micros now);
 
@@ -63,8 +65,8 @@ class Forecast {
   // The earlier one is another camera's, in a pause of the later one's spec. That may be too short to cost a release.
   [[nodiscard]] bool may_both_be_sent(const Frame& earlier, const Frame& later) const;
   [[nodiscard]] bool has_begun(Revision generation) const;
-  // All of its grants drain.
-  [[nodiscard]] bool is_ending() const;
+  // All of the chain's grants drain, or have done so at some time since that spec last had another.
+  [[nodiscard]] bool has_ended(Revision generation) const;
   [[nodiscard]] Micros longest_deadline_us() const;
   // How soon after its start a cycle may have its release, and how late.
   [[nodiscard]] Micros least_phase_us() const;
@@ -97,6 +99,8 @@ class Forecast {
     Micros least_phase_us = kNever;
     Micros gone_us = -kNever;  // its source has had turns up to then on grants that have gone
     bool has_duty = false;
+    bool is_closed = false;
+    bool was_ending = false;           // when a later spec came
     std::optional<Micros> ended_us;    // its duty has, so `until_us` is final
     Micros unseen_until_us = -kNever;  // but for this, if the path fails before its last due frame
 
@@ -112,6 +116,7 @@ class Forecast {
     void follow_grants();
   };
 
+  [[nodiscard]] bool is_ending() const;
   void skip_pause(Term& term);
   [[nodiscard]] Micros first_release(const Term& term, Micros from_us) const;
   static Frame frame_after(const Frame& last, Revision generation, const Term& term, Micros release_us);

@@ -37,6 +37,11 @@ class Host {
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
   virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
+  virtual void announce_turns(const attachment::Program& /*source*/, HostTime /*first*/) {}
+  // A host whose sinks take each result at once has none to renew.
+  virtual bool renew_lease(const attachment::Program& /*sink*/, PlantTime /*from*/, HostTime /*lease*/) {
+    return false;
+  }
 
   // For the states that the agent keeps for a sink. Given a source, it is for carrier/time_reached.h.
   // Null if the host has no place that outlasts the process.

@@ -1,6 +1,7 @@
 #include "carrier/host_pact.h"
 
 #include <algorithm>
+#include <limits>
 #include <tuple>
 
 namespace hollowmere::carrier {
@@ -12,8 +13,10 @@ constexpr std::size_t kRoomForNews = protocol::kMaxDatagramBytes - 120;
 // Agents whose clocks differ by more have stepped.
 constexpr Micros kMostClockLead = 100 * kMillisecond;
 
+constexpr NodeIndex kUnknownHost = std::numeric_limits<NodeIndex>::max();
+
 // It does not depend on the numbers, so news that has fitted in one word fits in the next.
-std::size_t most_bytes_of(const protocol::EndNews& news) { return 122 + news.chain.size() + 42 * news.stints.size(); }
+std::size_t most_bytes_of(const protocol::EndNews& news) { return 122 + news.chain.size() + 48 * news.stints.size(); }
 
 bool has(const std::vector<NodeIndex>& nodes, NodeIndex node) { return std::ranges::count(nodes, node) > 0; }
 
@@ -45,6 +48,12 @@ std::map<NodeIndex, Micros> losses_between(std::span<const Stint> before, std::s
   return losses;
 }
 
+// Of the stint that takes the instances from that host at that instant, or 0.
+Micros lead_of(NodeIndex host, Micros lost_us, std::span<const Stint> stints) {
+  const auto next = std::ranges::find(stints, lost_us, &Stint::from_us);
+  return next != stints.end() && next != stints.begin() && std::prev(next)->host == host ? next->former_lead_us : 0;
+}
+
 // Only a clock that has jumped ahead serves such an instance, and no line must stand still until that time.
 bool is_far_ahead(const Instance& instance, Micros now_us) {
   return instance.start_us - (instance.end_us - instance.start_us) > now_us + kSecond;
@@ -52,7 +61,7 @@ bool is_far_ahead(const Instance& instance, Micros now_us) {
 
 bool is_sound(const protocol::EndNews& news, Micros now_us) {
   const auto is_in_range = [&](const Stint& one) {
-    return one.end == news.end && is_instant(one.from_us) && is_instant(one.after_us);
+    return one.end == news.end && is_instant(one.from_us) && is_instant(one.after_us) && one.former_lead_us >= 0;
   };
   return news.version.ledger_us <= now_us + kMostClockLead && !news.stints.empty() &&
          most_bytes_of(news) <= kRoomForNews && std::ranges::all_of(news.stints, is_in_range) &&
@@ -112,6 +121,11 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
     const Micros since_local = news.is_next ? end.awaits_since_local : kNever;
     // Another host may have told of a later ledger than this agent's controller has.
     if (version >= end.version || !is_binding_) adopt(key, version, std::move(stints), now, since_local);
+    // Unless this agent has gone on serving the end, some host that the restored plant lacks may have.
+    const Micros stops_local =
+        silent_by({.promised_local = restored_local_, .echoed_local = now.local}, restored_local_);
+    if (now.local < stops_local && end.served.end_us < now.plant - micros(timers::kPromise))
+      end.ousted.push_back({kUnknownHost, -kNever, stops_local});
     end.awaits_since_local = news.awaits_repair ? std::min(since_local, now.local) : kNever;
     end.last_informed_local = news.awaits_repair ? std::min(end.last_informed_local, informed_local_) : kNever;
   }
@@ -154,7 +168,8 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     // A new process also finds handovers that are long past.
     const Micros age_us = end.stints.empty() ? now.plant - loss->second - micros(timers::kPromise) : 0;
     const Micros decided_local = std::min(warned_local, now.local - std::max<Micros>(0, age_us));
-    end.ousted.push_back({pair.second, loss->second, silent_by(line, decided_local)});
+    end.ousted.push_back(
+        {pair.second, loss->second, silent_by(line, decided_local), lead_of(pair.second, loss->second, stints)});
   }
   // A restore can take instances from a node that is no longer a host. It gets no answer now, and so falls silent.
   for (const auto& [host, from_us] : losses) {
@@ -198,9 +213,21 @@ void HostPact::tell_all(const Pair& pair, Line& line) {
 
 std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Moment& now) {
   const Pair pair(word.to, word.from);
-  const auto found = lines_.find(pair);
   const auto is_usable = [&](const protocol::EndNews& news) { return is_sound(news, now.plant); };
-  if (found == lines_.end() || !is_instant(word.began_us) || !std::ranges::all_of(word.news, is_usable)) return {};
+  if (!is_instant(word.began_us) || !std::ranges::all_of(word.news, is_usable)) return {};
+  // Only a device's hosts tell of its stints. So a later ledger than this agent's has given it a further one.
+  for (const protocol::EndNews& news : word.news) {
+    const auto known = ends_.find({news.chain, news.end});
+    const auto hosts = hosts_.find(news.end.device);
+    if (known == ends_.end() || hosts == hosts_.end() || news.version.ledger_us <= known->second.version.ledger_us ||
+        !has(hosts->second.own, word.to) || has(hosts->second.own, word.from) || has(hosts->second.far, word.from))
+      continue;
+    std::map<NodeIndex, Hosts> more = hosts_;
+    more.at(news.end.device).far.push_back(word.from);
+    set_hosts(std::move(more), now);
+  }
+  const auto found = lines_.find(pair);
+  if (found == lines_.end()) return {};
   Line& line = found->second;
   const bool is_new_process = std::exchange(line.far_boot, word.boot) != word.boot;
   if (is_new_process) {
@@ -286,6 +313,22 @@ bool HostPact::is_behind_backlog(const Key& key, const Moment& now) const {
   });
 }
 
+// The counterpart of is_behind_backlog. Only a host that is to follow this one waits.
+Micros HostPact::awaited_until(const Key& key, const Moment& now) const {
+  const auto found = ends_.find(key);
+  if (found == ends_.end() || found->second.backlog_until_us == 0) return -kNever;
+  const End& end = found->second;
+  Micros until_local = end.backlog_until_us - now.plant + now.local;
+  for (const auto& [pair, line] : lines_) {
+    const auto follows = [&, far = pair.second](const Stint& one) {
+      return one.host == far && one.from_us > end.served.name_us;
+    };
+    if (is_binding_ && is_shared(key, pair) && std::ranges::any_of(end.stints, follows))
+      until_local = std::min(until_local, line.echoed_local + micros(timers::kOverdueAfter));
+  }
+  return until_local;
+}
+
 void HostPact::speak(const Moment& now, std::vector<protocol::HostWord>& words) {
   for (auto& [pair, line] : lines_) {
     const bool is_due = line.is_due || (!ends_.empty() && line.sent_local <= now.local - kWordEvery);
@@ -349,20 +392,22 @@ void HostPact::on_clock_step(const Moment& now) {
   }
 }
 
-bool HostPact::would_have_heard(const Key& key, Micros now_local) const {
+Micros HostPact::sure_until(const Key& key) const {
   const auto found = ends_.find(key);
-  return found == ends_.end() ||
-         is_answered(key.second.device, std::min(informed_local_, found->second.last_informed_local), now_local);
+  if (found == ends_.end()) return kNever;
+  return answered_until(key.second.device, std::min(informed_local_, found->second.last_informed_local));
 }
 
-bool HostPact::is_answered(NodeIndex device, Micros informed_local, Micros now_local) const {
-  if (!is_binding_ || informed_local > now_local - kLease) return true;
+Micros HostPact::answered_until(NodeIndex device, Micros informed_local) const {
   const auto hosts = hosts_.find(device);
-  return hosts == hosts_.end() || std::ranges::all_of(hosts->second.far, [&](NodeIndex far) {
-           const Line& line = lines_.at({hosts->second.own.front(), far});
-           return line.answered_local > now_local - kPromise ||
-                  (informed_local > now_local - kLongLease && line.heard_local < informed_local - kLongApart);
-         });
+  if (!is_binding_ || hosts == hosts_.end()) return kNever;
+  Micros until_local = kNever;
+  for (const NodeIndex far : hosts->second.far) {
+    const Line& line = lines_.at({hosts->second.own.front(), far});
+    const Micros lease_us = line.heard_local + kLongApart < informed_local ? kLongLease : kLease;
+    until_local = std::min(until_local, std::max(line.answered_local + kPromise, informed_local + lease_us));
+  }
+  return until_local;
 }
 
 bool HostPact::is_contested(const Key& key, Micros name_us, Micros now_local) const {
@@ -376,10 +421,12 @@ bool HostPact::serve(const Key& key, const Instance& instance, const Moment& now
   const auto found = ends_.find(key);
   if (found == ends_.end()) return true;
   End& end = found->second;
-  // A source has its turn a cycle ahead, and the other host's grant may have any phase.
-  const Micros lead_us = key.second.is_source ? instance.end_us - instance.start_us : 0;
-  const Micros earliest_local = instance.start_us - lead_us - (now.plant - now.local);
   const auto may_serve_it = [&](const Ousted& one) {
+    // A source has its turn a cycle ahead of its release, and the other host's grant may have any phase.
+    const Micros lead_us = !key.second.is_source ? 0
+                           : one.lead_us > 0     ? one.lead_us
+                                                 : instance.end_us - instance.start_us;
+    const Micros earliest_local = instance.start_us - lead_us - (now.plant - now.local);
     return one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
   };
   if (is_binding_ && (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others) ||

@@ -57,6 +57,8 @@ class HostPact {
   // All news that a controller had by then has come.
   void note_informed(Micros at_local) { informed_local_ = std::max(informed_local_, at_local); }
 
+  // A backup has been restored, and its stints come next. Any node may have been a host in the history that is lost.
+  void note_restore(const Moment& now) { restored_local_ = now.local; }
   // An end that the news no longer names keeps its stints while its last frames may be told of.
   void set(const protocol::SetStints& news, const Moment& now);
   // Gives this agent the instances from `from_us` until `until_us`, as a later ledger must have done.
@@ -76,9 +78,13 @@ class HostPact {
   [[nodiscard]] bool is_own(const Stint& stint) const;
   // The first rule, for any chain of the device that awaits no repair, and for one end.
   [[nodiscard]] bool would_have_heard(NodeIndex device, Micros now_local) const {
-    return is_answered(device, informed_local_, now_local);
+    return now_local < answered_until(device, informed_local_);
   }
-  [[nodiscard]] bool would_have_heard(const Key& key, Micros now_local) const;
+  [[nodiscard]] bool would_have_heard(const Key& key, Micros now_local) const { return now_local < sure_until(key); }
+  // When the first rule silences this agent, unless it gets another answer. This and the next are local times.
+  [[nodiscard]] Micros sure_until(const Key& key) const;
+  // Until when the other hosts are sure to wait for this agent's backlog.
+  [[nodiscard]] Micros awaited_until(const Key& key, const Moment& now) const;
   // The second rule: the instance has to wait.
   [[nodiscard]] bool is_contested(const Key& key, Micros name_us, Micros now_local) const;
   // Another host's program may still act on earlier results, so later ones have to wait.
@@ -93,6 +99,7 @@ class HostPact {
     NodeIndex host = 0;
     Micros from_us = 0;
     Micros stops_local = 0;  // from then on it serves none that it has not told of
+    Micros lead_us = 0;      // as in Stint::former_lead_us
   };
   struct Backlog {
     Micros told_local = 0;  // by the far host's clock
@@ -135,7 +142,7 @@ class HostPact {
   using Pair = std::pair<NodeIndex, NodeIndex>;  // the own node and the far one
 
   [[nodiscard]] bool is_shared(const Key& key, const Pair& pair) const;
-  [[nodiscard]] bool is_answered(NodeIndex device, Micros informed_local, Micros now_local) const;
+  [[nodiscard]] Micros answered_until(NodeIndex device, Micros informed_local) const;
   // From `warned_local` on, the ledger without these stints has only been one that awaits the repair.
   bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now,
              Micros warned_local = kNever);
@@ -151,6 +158,7 @@ class HostPact {
   bool is_binding_ = false;
   std::optional<Micros> began_local_;
   Micros informed_local_ = -kNever;
+  Micros restored_local_ = -kNever;
   std::map<NodeIndex, Hosts> hosts_;
   std::map<Pair, Line> lines_;
   std::map<Key, End> ends_;

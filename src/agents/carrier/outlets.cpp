@@ -173,6 +173,11 @@ void Outlets::follow_stints(const std::string& chain, const Moment& now) {
   }
 }
 
+void Outlets::close(const std::string& chain) {
+  for (auto found = outlets_.lower_bound({chain, 0}); found != outlets_.end() && found->first.first == chain; ++found)
+    found->second.forecast.close();
+}
+
 void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   Outlet& outlet = outlet_of({begin.chain, begin.duty.sink});
   outlet.forecast.begin(begin);
@@ -234,8 +239,8 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
     stints_.infer(flow.holding.spec->id, {flow.path[place]}, frame.name_us, frame.name_us + 1, deadline_us);
   }
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
-  if (message.is_alive() &&
-      (found == outlets_.end() || (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.is_ending())))
+  if (message.is_alive() && (found == outlets_.end() ||
+                             (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.has_ended(generation))))
     message.drop(Fate::no_grant);
   // A copy whose turns began with other states must not take the place of one that can be told.
   StageStates states = take_states(flow, message);
@@ -471,6 +476,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
   const Micros look_us = tell_of_backlog(outlet, now) ? now.plant + Stints::kRetryAfter : kNever;
+  leases_.renew(*outlet.key, now);
   wake(outlet, std::min({next.at_us, look_us, outlet.forecast.empty() ? kNever : ask_us,
                          over_us == kNever ? kNever : over_us + memory_us + 1}));
   if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
@@ -524,7 +530,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     state_since = plant_time(*reset_us);
     word.receipt->reset.emplace(*outlet.key, *reset_us);
   }
-  host_.deliver({attachment::Role::sink, node->spec.id, chain},
+  const attachment::Program program{attachment::Role::sink, node->spec.id, chain};
+  host_.deliver(program,
                 {.instance = {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)},
                  .deadline = on_host(frame.deadline_us, now),
                  .cause = word.message.cause(),
@@ -534,7 +541,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                  .tag = tags_,
                  .hop = std::move(word.hop),
                  .taken = taken,
-                 .state_since = state_since});
+                 .state_since = state_since,
+                 .lease = leases_.grant(*outlet.key, program, frame.name_us, now)});
 }
 
 void Outlets::note_time(const Moment& now) {
@@ -548,6 +556,7 @@ void Outlets::note_time(const Moment& now) {
 void Outlets::poll(const Moment& now) {
   if (!began_local_) began_local_ = now.local;
   while (next_poll() <= now.plant) advance(outlets_.at(timers_.begin()->second), now);
+  leases_.poll(now);
   questions_.poll(now.local, report_.testimonies);
 }
 

@@ -16,6 +16,7 @@
 #include "carrier/keeper.h"
 #include "carrier/message.h"
 #include "carrier/orders.h"
+#include "carrier/sink_leases.h"
 #include "carrier/stints.h"
 
 namespace hollowmere::carrier {
@@ -41,6 +42,8 @@ class Outlets {
   void end(const protocol::EndDuty& end, const Moment& now);
   // Call it when those of the chain have changed.
   void follow_stints(const std::string& chain, const Moment& now);
+  // The ledger has no stints for the chain any more, so none of its specs goes on at another host.
+  void close(const std::string& chain);
   // Reports what this copy counts as: at once if it is bad news, and otherwise when the sink has taken it or missed it.
   void arrive(const Flow& flow, Message message, const Moment& now);
   // The payload of the message in which the keeper at that place of the flow sends its states back. None if its sink
@@ -144,6 +147,7 @@ class Outlets {
   Host& host_;
   dataplane::Fabric& fabric_;
   Stints& stints_;
+  SinkLeases leases_{host_, stints_};
   Report& report_;
   TellWitnesses tell_witnesses_;
   Service service_;

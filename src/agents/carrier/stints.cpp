@@ -22,6 +22,7 @@ void Stints::configure(const protocol::Slice& slice) {
     if (!hosts.far.empty()) shared_devices_.push_back(device);
     by_device[device] = std::move(hosts);
   }
+  std::ranges::sort(shared_devices_);
   pact_.set_hosts(std::move(by_device), now_);
   if (!slice.nodes.empty()) reached_.open(slice.nodes.front().node.id, now_);
 }
@@ -95,6 +96,8 @@ std::optional<Stints::Window> Stints::window_of(const std::string& chain, const 
     window.from_us = std::max(window.from_us, now_.plant + kRetryAfter);
   const auto next = std::find_if_not(later, stints.end(), is_own);
   if (next != stints.end() && next->after_us != 0) window.until_us = next->after_us;
+  // The ledger knows of no host before the first, which therefore waits for none.
+  if (next != stints.end() && next == stints.begin()) window.until_us = next->from_us;
   return window;
 }
 
@@ -104,13 +107,19 @@ bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instanc
   if (pact_.empty()) return true;
   const std::optional<Window> window = window_of(chain, end, instance.name_us);
   const bool has_stalled = now_.local < unsure_until_local_ || silent_devices_.contains(end.device);
-  // What lies before the first stint has no window, so a host that has been away would catch up on it out of order.
-  const std::span<const Stint> stints = pact_.stints_of({chain, end});
-  if (has_stalled && !stints.empty() && !pact_.is_own(stints.front()) && instance.name_us < stints.front().from_us &&
-      stints.front().from_us < now_.plant)
-    return false;
   const Micros grace_us = micros(has_stalled ? timers::kTickSlack : timers::kLeastPatience);
   return window && now_.plant - grace_us <= window->until_us && pact_.serve({chain, end}, instance, now_);
+}
+
+bool Stints::is_shared(NodeIndex device) const { return std::ranges::binary_search(shared_devices_, device); }
+
+Micros Stints::alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const {
+  const std::optional<Window> window = window_of(chain, end, name_us);
+  if (!window) return -kNever;
+  const HostPact::Key key(chain, end);
+  const Micros sure_local = pact_.sure_until(key);
+  if (window->until_us == kNever) return sure_local;
+  return std::min(sure_local, std::max(window->until_us - now_.plant + now_.local, pact_.awaited_until(key, now_)));
 }
 
 Micros Stints::last_handover_us(const std::string& chain, const HostedEnd& end) const {

@@ -19,7 +19,7 @@ inline bool brings_its_stints(const protocol::HoldingView& holding) {
 }
 
 // Which instances are this agent's to serve at each hosted source and sink (ledger/stints.h). An end without stints has
-// no other host, and neither has one before its first.
+// no other host. What lies before its first stint must be served before that begins.
 class Stints {
  public:
   // What waits for `is_unsure_of` to end tries again after so long.
@@ -36,6 +36,7 @@ class Stints {
 
   void configure(const protocol::Slice& slice);
   void set(const protocol::SetStints& news) { pact_.set(news, now_); }
+  void note_restore() { pact_.note_restore(now_); }
   // Returns the chains whose stints have changed.
   std::vector<std::string> hear(const protocol::HostWord& word) { return pact_.hear(word, now_); }
   // This agent has learned from a neighbour or from a frame that one of its grants has the end for that time. The
@@ -70,6 +71,10 @@ class Stints {
   void note_backlog(const std::string& chain, const HostedEnd& end, Micros until_us) {
     if (!pact_.empty()) pact_.note_backlog({chain, end}, until_us);
   }
+  // Whether the device has a host in another agent.
+  [[nodiscard]] bool is_shared(NodeIndex device) const;
+  // Until when no other host can serve a later instance than this one, as far as is known now.
+  [[nodiscard]] Micros alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const;
   // Where this agent last has to pass the end on, or -kNever.
   [[nodiscard]] Micros last_handover_us(const std::string& chain, const HostedEnd& end) const;
 
@@ -77,7 +82,7 @@ class Stints {
   const dataplane::Fabric& fabric_;
   HostPact pact_;
   TimeReached reached_;
-  std::vector<NodeIndex> shared_devices_;  // that have a host in another agent
+  std::vector<NodeIndex> shared_devices_;  // ascending; those that have a host in another agent
   std::set<NodeIndex> silent_devices_;
   Micros next_report_local_ = -kNever;  // of those
   dataplane::Moment now_{.local = kNever};

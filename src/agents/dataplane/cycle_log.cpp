@@ -122,6 +122,15 @@ void CycleLog::record(Micros release_us, Fate fate, Micros now) {
   if (known == Fate::lost || period >= told_before_) known = std::max(known, fate);
 }
 
+void CycleLog::note_stall(Micros from_us, Micros now) {
+  if (joining_until_ != 0) return;
+  const Cycles cycles(duty_);
+  const Micros first_us = std::max(duty_.from_us, from_us - duty_.deadline_us);
+  for (Micros release_us = cycles.first_release(cycles.phase_of(duty_.from_us), first_us);
+       release_us + duty_.deadline_us < now; release_us = cycles.after(release_us, 1))
+    record(release_us, Fate::host_lag, std::max(from_us, release_us));
+}
+
 void CycleLog::end_before(std::int64_t period) {
   end_ = std::min(end_, period);
   if (end_ >= base_) return;

@@ -32,6 +32,8 @@ class CycleLog {
     return release_us >= duty_.from_us && (!ended() || ended_by(release_us) < end_);
   }
   void record(Micros release_us, protocol::Fate fate, Micros now);
+  // This process has stood still until now, so it is to blame for what was due meanwhile and never comes.
+  void note_stall(Micros from_us, Micros now);
   // Periods that do not end by then were not due, even if they have been counted.
   void end(Micros until_us);
   // The duty ended at some unknown time before `at_us`, so the misses after its last good period may not have been due.

@@ -13,7 +13,10 @@ void Sinks::note_interlude(const protocol::HoldingView& holding, const Interlude
     const auto found = accounts_.find({holding.generation, terms.index.value_or(0)});
     if (found == accounts_.end()) continue;
     if (holding.has_skipped_pause) {
-      found->second.unbroken_until_us = interlude.until_us;
+      // The chain may have been retired since, and its source then goes on only until that.
+      const Micros stop_us = holding.phase == Phase::draining ? holding.stop_us : kNever;
+      found->second.unbroken_until_us =
+          std::max(found->second.unbroken_until_us, std::min(interlude.until_us, stop_us));
       found->second.unbroken_phase_us = holding.grant->release_us;
     }
     if (found->second.interlude_until_us >= interlude.until_us) continue;
@@ -41,13 +44,10 @@ absl::btree_map<Micros, protocol::Fate> Sinks::frames_in(const OpenInterlude& in
     auto& best = by_cycle[account.cycles.containing(release_us)];
     best = std::max(best, std::pair(fate, release_us));
   });
-  // A version that has ended within the interlude has had no cycle of its next duty, and nothing tells when it stopped.
-  const auto goes_on = [&](const CycleLog& log) {
-    return log.from_us() >= interlude.until_us && log.from_us() < log.until_us();
-  };
-  if (account.unbroken_until_us == interlude.until_us && std::ranges::any_of(account.logs, goes_on)) {
+  // A later time than its end is of the next interlude.
+  if (account.unbroken_until_us <= interlude.until_us) {
     for (Micros release_us = account.cycles.first_release(account.unbroken_phase_us, from_us);
-         release_us < interlude.until_us; release_us = account.cycles.after(release_us, 1)) {
+         release_us < account.unbroken_until_us; release_us = account.cycles.after(release_us, 1)) {
       if (!is_due(release_us))
         by_cycle.try_emplace(account.cycles.containing(release_us), protocol::Fate::lost, release_us);
     }

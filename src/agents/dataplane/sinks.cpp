@@ -153,6 +153,12 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
   }
 }
 
+void Sinks::note_stall(Micros from_us, Micros now) {
+  for (auto& [key, account] : accounts_) {
+    for (CycleLog& log : account.logs) log.note_stall(from_us, now);
+  }
+}
+
 void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   Account& account = account_of({message.duty.generation, message.duty.index.value_or(0)}, now);
   // A restored ledger may come to a generation again that it had ended for being ahead of the backup.
@@ -213,6 +219,9 @@ void Sinks::end(const protocol::EndDuty& message) {
     const auto found = accounts_.find({message.generation, sink});
     if (found == accounts_.end()) continue;
     found->second.is_in_doubt = false;
+    // An unbroken interlude leads up to the next duty, and is cut short if that ends before it has begun.
+    if (Micros& unbroken_until_us = found->second.unbroken_until_us; message.from_us >= unbroken_until_us)
+      unbroken_until_us = std::min(unbroken_until_us, message.until_us);
     for (CycleLog& log : found->second.logs) {
       const Micros served_us = std::min(restored_us_, own_frames_until(found->second, log));
       // A restored ledger may make a timed change that had been cancelled, and date it before the restore.

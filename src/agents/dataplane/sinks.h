@@ -35,6 +35,8 @@ class Sinks {
   void note_terms(const protocol::HoldingView& holding);
   void note_interlude(const protocol::HoldingView& holding, const Interlude& interlude);
   void arrive(Key key, Micros release_us, protocol::Fate fate, Micros now);
+  // As in CycleLog.
+  void note_stall(Micros from_us, Micros now);
   void prefetch(Key key) const { accounts_.prefetch(key); }
 
   void begin(const protocol::BeginDuty& message, Micros now);

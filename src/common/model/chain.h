@@ -129,9 +129,12 @@ struct Stint {
   NodeIndex host = 0;
   Micros from_us = 0;
   Micros after_us = 0;  // the host before has served its last instance by then, and this one begins later; or 0
+  // For a source: if the host before has not heard of this stint, it gives each turn at most so long before the turn's
+  // cycle starts. With 0 that may be a whole cycle.
+  std::int32_t former_lead_us = 0;
   bool operator==(const Stint&) const = default;
 
-  TAGS(end = 1, host = 2, from_us = 3, after_us = 4);
+  TAGS(end = 1, host = 2, from_us = 3, after_us = 4, former_lead_us = 5);
 };
 
 // What a sink expects: one frame released in each cycle from `from_us` on, on whichever grant of the generation.

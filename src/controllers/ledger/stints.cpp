@@ -15,6 +15,8 @@
 namespace hollowmere::ledger {
 namespace {
 
+constexpr std::uint32_t kNamesFormerLeadFrom = 5;  // the feature version
+
 // A grant that has a term, and whose spec has the end in question.
 struct Bearer {
   Ranked ranked;
@@ -119,6 +121,20 @@ Micros last_served_us(const Plant& plant, std::span<const Bearer> bearers, const
                   begin_after(plant.timing(), stint.after_us));
 }
 
+// See Stint::former_lead_us. A host that has started none of its present grants may still run one that has gone.
+std::int32_t lead_of(NodeIndex host, std::span<const Bearer> bearers, const Grant& next) {
+  std::int32_t lead_us = 0;
+  bool has_started = false;
+  for (const Bearer& one : bearers) {
+    if (one.host != host) continue;
+    const Grant& grant = *one.holding().grant;
+    if (grant.period_us != next.period_us || grant.rate || next.rate) return 0;
+    lead_us = std::max(lead_us, grant.period_us - grant.release_us);
+    has_started |= one.holding().phase == Phase::active;
+  }
+  return has_started ? lead_us : 0;
+}
+
 // No host catches up on what is so long ago.
 void drop_old_stints(const Tables& tables, std::vector<Stint>& stints) {
   while (stints.size() > 1 && stints[1].from_us < tables.time_us - micros(timers::kStintsKeptFor))
@@ -130,6 +146,13 @@ void follow_bearers(const Tables& tables, const HostedEnd& end, std::span<const 
                     std::vector<Stint>& stints) {
   const std::vector<Stint> known = stints;
   std::erase_if(stints, [&](const Stint& one) { return one.from_us >= open_us; });
+  // The first host has had its grant, and tells of the frames of a source that hears late. Any next one must wait for
+  // that, so the first stint goes only if another takes its place.
+  const auto replaces_first = [&](Micros at_us) {
+    return at_us <= known.front().from_us && best_bearer_at(bearers, at_us, {}) != nullptr;
+  };
+  if (stints.empty() && !known.empty() && std::ranges::none_of(turning_points(bearers, tables.time_us), replaces_first))
+    stints.push_back(known.front());
   for (const Micros at_us : turning_points(bearers, stints.empty() ? tables.time_us : open_us)) {
     const auto former = stints.empty() ? std::nullopt : std::optional(stints.back().host);
     const Bearer* best = best_bearer_at(bearers, at_us, former);
@@ -141,7 +164,8 @@ void follow_bearers(const Tables& tables, const HostedEnd& end, std::span<const 
     // After an abort, no grant tells any more of the term that it had before the instant.
     if (const auto same = std::ranges::find(known, at_us, &Stint::from_us); same != known.end())
       after_us = std::max(after_us, same->after_us);
-    stints.push_back({end, host, at_us, after_us});
+    const bool names_lead = end.is_source && former && tables.feature_version >= kNamesFormerLeadFrom;
+    stints.push_back({end, host, at_us, after_us, names_lead ? lead_of(*former, bearers, *best->holding().grant) : 0});
   }
   if (stints != known) drop_old_stints(tables, stints);
 }

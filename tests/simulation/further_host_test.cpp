@@ -1,0 +1,118 @@
+// A device gets another host, of which its only one has not heard from a controller.
+
+#include <gmock/gmock.h>
+
+#include "admission/plant_change.h"
+#include "ledger/tables.h"
+#include "replica/tally.h"
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using Kind = Breakdowns::Kind;
+
+class FurtherHost : public ::testing::Test {
+ protected:
+  // The simulation starts programs only on the hosts of its first plant, so that has both.
+  FurtherHost() {
+    EXPECT_FALSE(plant.ask(controller::Write{{with_hosts({edge_of(0)})}}).refusal);
+    for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+    spec.deadline_us = 150'000;
+    spec.stages[0].on = {edge_of(0)};
+    plant.admit(spec);
+    plant.run(500 * kMillisecond);
+  }
+
+  [[nodiscard]] ledger::SetPlant with_hosts(const std::vector<NodeIndex>& hosts) const {
+    Layout layout = plant.record.tables().plant->layout();
+    for (const NodeIndex device : {camera_of(0), plc_of(0)}) layout.nodes[device].hosts = hosts;
+    return std::get<ledger::SetPlant>(admission::change_plant(plant.record.tables(), layout));
+  }
+  [[nodiscard]] ledger::SetPlant with_further_host() const { return with_hosts({edge_of(0), edge_of(1)}); }
+  void move_to_further_host() {
+    for (const NodeIndex device : {camera_of(0), plc_of(0)}) {
+      for (const std::size_t processes : {0, 1}) plant.set_program("c", device, {processes});
+    }
+    spec.stages[0].on = {edge_of(1)};
+    ASSERT_FALSE(plant.put(spec).refusal);
+  }
+  void expect_one_host(Micros from) const {
+    const Programs::Log& log = plant.agents.programs.log_of("c");
+    for (const auto* frames : {&log.sent, &log.heard}) {
+      std::set<NodeIndex> hosts;
+      for (const Programs::Frame& frame : *frames) {
+        if (frame.at >= from) hosts.insert(frame.agent);
+      }
+      EXPECT_THAT(hosts, ::testing::SizeIs(1));
+    }
+  }
+
+  Script plant{1, [](Layout& layout) {
+                 for (Node& node : layout.nodes) {
+                   node.passive = node.kind == NodeKind::network_switch;
+                   node.buffer_bytes = node.passive ? 2'000'000 : 0;
+                 }
+                 layout.nodes[camera_of(0)].hosts = layout.nodes[plc_of(0)].hosts = {edge_of(0), edge_of(1)};
+               }};
+  Spec spec = plant.line("c", "m");
+};
+
+TEST_F(FurtherHost, N1870SilencesAFailedOneThatReturnsWithoutTheControllers) {
+  plant.breakdowns.inflict(Kind::pause, edge_of(0));
+  plant.run(3 * kSecond);
+  ASSERT_FALSE(plant.ask(controller::Write{{with_further_host()}}).refusal);
+  move_to_further_host();
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+  const Micros from = plant.world.now();
+  plant.breakdowns.heal();
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  plant.run(3 * kSecond);
+  expect_one_host(from);
+}
+
+TEST_F(FurtherHost, N1870SilencesOneThatLosesTheControllersAtThatMoment) {
+  const controller::Write change{{with_further_host()}};
+  plant.controllers.call(*plant.controllers.group.leader(), change, [](const auto& /*reply*/) {});
+  const auto hosts = [&] { return plant.record.tables().plant->nodes()[plc_of(0)].hosts.size(); };
+  for (int steps = 0; steps < 100'000 && hosts() == 1; ++steps) plant.run(10);
+  ASSERT_EQ(hosts(), 2U);
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  plant.run(2 * kSecond);
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  const std::size_t heard = log.heard.size();
+  plant.run(kSecond);
+  EXPECT_EQ(log.heard.size(), heard) << "it cannot be sure that it would hear of a handover";
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+}
+
+TEST_F(FurtherHost, N2050ARestoreThatBringsTheFormerOneBackServesNoCycleTwice) {
+  ledger::Tables backup = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
+  ASSERT_FALSE(plant.retire("c").refusal);
+  plant.run(2 * kSecond);
+  ASSERT_FALSE(plant.ask(controller::Write{{with_hosts({edge_of(1)})}}).refusal);
+  move_to_further_host();
+  ASSERT_EQ(plant.hears("c", 12 * kSecond).back(), "m");
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+  ledger::begin_epoch(backup, 2, 1'000'000);
+  // The last listeners are the rules for changes, which go by what clients were told in the lost history.
+  plant.record.on_applied.pop_back();
+  plant.record.on_revision.pop_back();
+  plant.record.restore(backup);
+  plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(backup)));
+  plant.controllers.group.start_all();
+  plant.run(8 * kSecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  const auto cycle = [&](const Programs::Frame& frame) { return frame.instance_us / spec.period_us; };
+  for (const auto* frames : {&log.sent, &log.heard}) {
+    EXPECT_EQ(frames->back().agent, edge_of(0));
+    EXPECT_EQ(std::ranges::adjacent_find(*frames, std::greater_equal(), cycle), frames->end());
+  }
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
